@@ -134,6 +134,7 @@ final class AnomalyCollector implements ViolationSink {
           signatureCounts.merge(signature, sample.getOfferCount(), Integer::sum);
           anomalies.addAll(sample.selectInstances(quota));
         });
+    anomalies.replaceAll(this::attributePhantom);
     anomalies.sort(
         Comparator.comparing((Anomaly anomaly) -> !anomaly.isConfirmable())
             .thenComparing(anomaly -> anomaly.proof().derivations().size())
@@ -144,6 +145,27 @@ final class AnomalyCollector implements ViolationSink {
     anomalies.removeIf(
         anomaly -> proofCounts.merge(anomaly.signature(), 1, Integer::sum) > signatureLimit);
     return anomalies;
+  }
+
+  /** Repeatable read allows a cycle through an absent row that a transaction at that level read. */
+  private Anomaly attributePhantom(Anomaly anomaly) {
+    boolean isAllowed =
+        anomaly.weakestViolatedModel() == ConsistencyModel.REPEATABLE_READ
+            && history.hasRepeatableReadTransaction()
+            && anomaly.proof().listEdges().stream()
+                .anyMatch(
+                    edge ->
+                        edge.type().isAntiDependency()
+                            && edge.evidence().get(0).value() == null
+                            && history.isAtRepeatableRead(history.findTransaction(edge.from())));
+    return isAllowed
+        ? new Anomaly(
+            anomaly.anomaly(),
+            anomaly.adyaClass(),
+            anomaly.signature(),
+            ConsistencyModel.SERIALIZABLE,
+            anomaly.proof())
+        : anomaly;
   }
 
   /** Returns the counts. Valid after {@link #buildAnomalies}. */

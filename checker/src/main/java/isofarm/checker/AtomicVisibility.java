@@ -5,6 +5,7 @@ import static isofarm.history.table.History.NONE;
 import isofarm.checker.graph.CycleSearch;
 import isofarm.checker.graph.Dependency;
 import isofarm.checker.graph.DependencyGraph;
+import isofarm.checker.inference.DeleteEffects;
 import isofarm.checker.inference.Inference;
 import isofarm.checker.inference.KeyAccesses;
 import isofarm.checker.recovery.RecoveryAnomalies;
@@ -55,6 +56,7 @@ final class AtomicVisibility {
   private final int[] sources;
 
   private final BitSet deletedKeys = new BitSet();
+  private final BitSet uncertainWrites;
 
   /** For each transaction, one bit for each written key modulo 64, which saves most searches. */
   private final long[] writtenKeyMasks;
@@ -83,6 +85,7 @@ final class AtomicVisibility {
     this.anomalyLimit = anomalyLimit;
     graph = inference.getGraph();
     keyAccesses = inference.getKeyAccesses();
+    uncertainWrites = DeleteEffects.findUncertainWrites(history, keyAccesses, model);
     sources = createTable(history.getAccessCount());
     writtenKeyMasks = new long[history.getTransactionCount()];
     observingReads = createTable(history.getTransactionCount());
@@ -243,7 +246,7 @@ final class AtomicVisibility {
       return;
     }
     int write = findLastWrite(writer, key, history.getAccessEnd(writer));
-    if (write == NONE || isBlindDelete(write)) {
+    if (write == NONE || isBlindDelete(write) || uncertainWrites.get(write)) {
       return;
     }
     Miss miss =

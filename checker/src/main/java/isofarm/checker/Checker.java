@@ -70,8 +70,10 @@ public final class Checker {
     AtomicVisibility.findAnomalies(
             history, inference, model, invalidTransactions, Integer.MAX_VALUE)
         .forEach(collector::acceptAnomaly);
-    List<Anomaly> missingWrites = new ArrayList<>(RecoveryAnomalies.findAnomalies(history, model));
-    missingWrites.addAll(LostWrites.findAnomalies(history, inference.getKeyAccesses()));
+    List<Anomaly> missingWrites =
+        new ArrayList<>(
+            RecoveryAnomalies.findAnomalies(history, inference.getKeyAccesses(), model));
+    missingWrites.addAll(LostWrites.findAnomalies(history, inference.getKeyAccesses(), model));
     for (Anomaly anomaly : missingWrites) {
       collector.acceptAnomaly(anomaly);
       anomaly
@@ -152,7 +154,7 @@ public final class Checker {
     Checker checker = new Checker(history, model, key -> true, signatureLimit, closureWords, false);
     CheckResult result = check.apply(checker);
     List<Anomaly> certain = new ArrayList<>(result.anomalies());
-    if (model.implies(ConsistencyModel.SERIALIZABLE)
+    if (model.implies(ConsistencyModel.REPEATABLE_READ)
         && checker.inference.getMixingRule().hasMixedKey()
         && certain.removeIf(
             new WeakerWriters(history, checker.inference.getKeyAccesses())::mayExplain)) {

@@ -30,9 +30,15 @@ final class ModelSurvey {
   private static boolean isViolated(DerivedAnomalies derived, ConsistencyModel model) {
     ModelRules rules = ModelRules.forModel(model);
     Inference inference = derived.inference();
+    if (model == ConsistencyModel.REPEATABLE_READ
+        && derived.history().hasRepeatableReadTransaction()) {
+      // The graph of another model has item edges from the reads of absent rows.
+      return !Checker.findAnomalies(derived.history(), model).isEmpty();
+    }
     if (inference.hasViolation(rules)
         || !derived.history().listMalformedScans().isEmpty()
-        || !RecoveryAnomalies.findAnomalies(derived.history(), model).isEmpty()) {
+        || !RecoveryAnomalies.findAnomalies(derived.history(), inference.getKeyAccesses(), model)
+            .isEmpty()) {
       return true;
     }
     inference.addOrderEdges(rules);

@@ -18,6 +18,9 @@ record WeakerWriters(History history, KeyAccesses keyAccesses) {
   /** Returns whether {@code anomaly} needs an anti-dependency that a weaker writer may hide. */
   boolean mayExplain(Anomaly anomaly) {
     return anomaly.weakestViolatedModel().implies(ConsistencyModel.REPEATABLE_READ)
+        // A check of repeatable read also attributes the cycles of snapshot isolation to that
+        // model.
+        && (anomaly.adyaClass().startsWith("G2") || !anomaly.proof().derivations().isEmpty())
         && (anomaly.proof().listEdges().stream()
                 .filter(edge -> edge.type().isAntiDependency())
                 .anyMatch(edge -> mayHide(edge.evidence().get(0), edge.to()))

@@ -18,8 +18,9 @@ import java.util.function.IntFunction;
  * Parses histories such as {@code 1:r:x 2:w:x:5 2:c 1:r:x:5 1:c}. A token is the session, a verb
  * and its arguments: r (key, result), l (locking read), w, a (key, element), d, s (start, end,
  * rows), c (commit), u (unknown commit), x (rollback). w0 and d0 affect no row. BEGIN is implicit,
- * except that b (level) begins at a weaker level. The other actions are n (connect to a node) and,
- * in session 0, q (quiet milliseconds), kill (node) and start (node).
+ * except that b (level) begins at a weaker level, and level (name) at the run's own. The other
+ * actions are n (connect to a node) and, in session 0, q (quiet milliseconds), kill (node) and
+ * start (node).
  */
 final class Notation {
   private static final Map<String, IntFunction<Action>> ACTIONS =
@@ -50,6 +51,10 @@ final class Notation {
         TransactionMode mode =
             new TransactionMode(parts.get(2), false, ConsistencyModel.parseName(parts.get(2)));
         steps.add(new Step(session, mode.toRequest(), Reply.OK, 0));
+        continue;
+      } else if (parts.get(1).equals("level")) {
+        openSessions.add(session);
+        steps.add(new Step(session, new Request(Verb.BEGIN, parts.get(2), ""), Reply.OK, 0));
         continue;
       } else if (openSessions.add(session)) {
         steps.add(new Step(session, new Request(Verb.BEGIN, "serializable", ""), Reply.OK, 0));

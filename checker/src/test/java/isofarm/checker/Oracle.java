@@ -8,11 +8,9 @@ import isofarm.history.step.Request;
 import isofarm.history.step.Step;
 import isofarm.history.step.Verb;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.stream.Stream;
 
 /**
  * Decides validity with no dependency graph, by trying every commit order of the committed
@@ -31,55 +29,7 @@ final class Oracle {
   }
 
   static boolean isValid(SimulatedRun run, ConsistencyModel model) {
-    return !hasLostAppend(run.transactions) && new Oracle(run.transactions, model).extendOrder();
-  }
-
-  /** At every model, an acknowledged append must be read if a later append of its session is. */
-  private static boolean hasLostAppend(List<SimulatedTransaction> transactions) {
-    for (String key : SimulatedRun.KEYS) {
-
-      List<Request> writes =
-          transactions.stream().flatMap(writer -> listWrites(writer, key).stream()).toList();
-      if (writes.stream()
-              .filter(write -> write.verb() == Verb.APPEND && write.second().endsWith(","))
-              .distinct()
-              .count()
-          < writes.size()) {
-        continue;
-      }
-      for (SimulatedTransaction first : transactions) {
-        for (SimulatedTransaction second : transactions) {
-          if (first.outcome != Outcome.COMMITTED
-              || first.session != second.session
-              || first.start >= second.start) {
-            continue;
-          }
-          List<String> lost =
-              new ArrayList<>(listWrites(first, key).stream().map(Request::second).toList());
-          List<List<String>> lists =
-              listReadLists(transactions.stream().filter(reader -> !reader.equals(first)), key);
-          lists.forEach(lost::removeAll);
-          List<String> later = listWrites(second, key).stream().map(Request::second).toList();
-          if (!lost.isEmpty()
-              && lists.stream().anyMatch(list -> !Collections.disjoint(list, later))) {
-            return true;
-          }
-        }
-      }
-    }
-    return false;
-  }
-
-  private static List<List<String>> listReadLists(
-      Stream<SimulatedTransaction> readers, String key) {
-    return readers
-        .filter(reader -> reader.outcome == Outcome.COMMITTED)
-        .flatMap(reader -> reader.operations.stream())
-        .filter(read -> readsKey(read.request(), key))
-        .map(read -> getResult(read.reply(), key))
-        .filter(Objects::nonNull)
-        .map(text -> List.of(text.split("(?<=,)")))
-        .toList();
+    return new Oracle(run.transactions, model).extendOrder();
   }
 
   private static List<Request> listWrites(SimulatedTransaction transaction, String key) {

@@ -44,6 +44,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.IntConsumer;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -62,6 +63,7 @@ final class RunGenerator implements PlanListener {
   private final @Nullable FaultSource faults;
   private final RunTally tally;
   private Supplier<List<Step>> history = List::of;
+  private LongConsumer sleeper = millis -> {};
 
   RunGenerator(Campaign campaign, TargetInfo info, long seed, RunParameters parameters) {
     StrategyName strategy = StrategyName.parseName(parameters.strategy());
@@ -103,7 +105,10 @@ final class RunGenerator implements PlanListener {
                 source,
                 new SideRounds(workload, sampler, campaign.target().limits()),
                 new WriteAudit(
-                    campaign.model(), campaign.target().statementTimeout(), () -> history.get()),
+                    campaign.model(),
+                    campaign.target().statementTimeout(),
+                    () -> history.get(),
+                    millis -> sleeper.accept(millis)),
                 campaign,
                 target,
                 seed,
@@ -160,8 +165,12 @@ final class RunGenerator implements PlanListener {
     return stepIndexes;
   }
 
-  /** Sets the source of the steps so far, which audits examine. */
-  void setHistory(Supplier<List<Step>> newHistory) {
+  /**
+   * Sets the source of the steps so far, which audits examine, and the function with which they
+   * wait.
+   */
+  void setHistory(Supplier<List<Step>> newHistory, LongConsumer newSleeper) {
+    sleeper = newSleeper;
     history = newHistory;
   }
 

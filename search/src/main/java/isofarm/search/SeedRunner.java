@@ -4,6 +4,7 @@ import isofarm.checker.Checker;
 import isofarm.checker.exact.ExactCheck;
 import isofarm.checker.recovery.LostWrites;
 import isofarm.checker.recovery.MissingWrite;
+import isofarm.checker.recovery.SuspectedWrite;
 import isofarm.config.Campaign;
 import isofarm.config.ConsistencyModel;
 import isofarm.execution.Executor;
@@ -27,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 
 /**
  * Executes one run and checks it at growing prefixes, so that a slow target reports early. The
@@ -82,8 +84,19 @@ public final class SeedRunner {
     this.instance = instance;
     segments = new ClearedSegments(model);
     executor = new Executor(instance, generator.getSource());
-    generator.setHistory(executor::getSteps);
-    audit = new WriteAudit(model, instance.getDriver().getStatementTimeout(), executor::getSteps);
+    generator.setHistory(executor::getSteps, this::pauseRun);
+    audit =
+        new WriteAudit(
+            model, instance.getDriver().getStatementTimeout(), executor::getSteps, this::pauseRun);
+  }
+
+  /** Returns early if the thread is interrupted, for which the executor's next step throws. */
+  private void pauseRun(long millis) {
+    long endNanos = System.nanoTime() + Duration.ofMillis(millis).toNanos();
+    while (endNanos - System.nanoTime() > 0 && !Thread.currentThread().isInterrupted()) {
+      LockSupport.parkNanos(Math.min(PROGRESS_INTERVAL.toNanos(), endNanos - System.nanoTime()));
+      var unused = listener.acceptProgress(generator.summarizeCounts());
+    }
   }
 
   /**
@@ -194,9 +207,13 @@ public final class SeedRunner {
 
   /** Decides whether the writes that the run's last reads lack, without an anomaly, are lost. */
   private void auditWrites(CheckedPrefix run) throws InterruptedException {
+    // With real-time order, a read that misses a write is a sighting already.
+    boolean isFurtherProofDue =
+        !model.implies(ConsistencyModel.STRONG_SNAPSHOT_ISOLATION)
+            && run.stepCount() % FAILED_RUNS_PER_AUDIT == 0;
     if (executor.hasTerminalFailure()
         || run.history().getFaults().hasFaultDuring(run.stepCount(), run.stepCount())
-        || (!reportedSightings.isEmpty() && run.stepCount() % FAILED_RUNS_PER_AUDIT != 0)) {
+        || (!reportedSightings.isEmpty() && !isFurtherProofDue)) {
       return;
     }
     Set<String> citedKeys = new HashSet<>();
@@ -205,7 +222,9 @@ public final class SeedRunner {
     }
     List<MissingWrite> missingWrites =
         LostWrites.findMissingWrites(run.history(), key -> !citedKeys.contains(key));
-    if (missingWrites.isEmpty()) {
+    List<SuspectedWrite> suspectedWrites =
+        SuspectedWrite.findSuspectedWrites(run.history(), key -> !citedKeys.contains(key));
+    if (missingWrites.isEmpty() && suspectedWrites.isEmpty()) {
       return;
     }
     AtomicInteger lastSession =
@@ -214,7 +233,10 @@ public final class SeedRunner {
         .getSource()
         .replaceSource(
             audit.auditRun(
-                missingWrites, executor.listActiveSessions(), lastSession::incrementAndGet));
+                missingWrites,
+                suspectedWrites,
+                executor.listActiveSessions(),
+                lastSession::incrementAndGet));
     executor.reopenRun();
     while (executor.executeSteps(Integer.MAX_VALUE, PROGRESS_INTERVAL)) {
       // To stop at the end of the campaign could turn a lost write into exit code 0.

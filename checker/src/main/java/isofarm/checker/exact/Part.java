@@ -131,7 +131,10 @@ final class Part {
   /** Returns the members in the order of their commits, which is most often an execution. */
   private List<Member> createMembers(
       ConsistencyModel model, boolean isMixed, boolean addsRealTimeOrder) {
-    ConsistencyModel base = model.findCommonModel(ConsistencyModel.REPEATABLE_READ);
+    ConsistencyModel base =
+        isMixed
+            ? ConsistencyModel.READ_COMMITTED
+            : model.findCommonModel(ConsistencyModel.REPEATABLE_READ);
     if (model.implies(ConsistencyModel.SERIALIZABLE) && !isMixed) {
       base = ConsistencyModel.SERIALIZABLE;
     } else if (model.implies(ConsistencyModel.SNAPSHOT_ISOLATION)) {

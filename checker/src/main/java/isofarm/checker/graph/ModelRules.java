@@ -4,6 +4,8 @@ import static isofarm.checker.graph.Subgraph.RW_MASK;
 
 import isofarm.config.ConsistencyModel;
 import isofarm.history.proof.EdgeType;
+import isofarm.history.step.Verb;
+import isofarm.history.table.History;
 
 /**
  * The cycles that a model forbids.
@@ -40,6 +42,18 @@ public record ModelRules(
   /** Of the models that repeat reads, only repeatable read allows phantoms. */
   public boolean repeatsScans() {
     return repeatsReads && rwMask != DependencyGraph.createMask(EdgeType.RW);
+  }
+
+  /**
+   * Returns whether {@code read} found no row for a predicate: in a scan or, under repeatable read,
+   * in any read at that level.
+   */
+  public boolean isPredicateRead(History history, int read) {
+    return history.getValue(read) == History.NONE
+        && (history.getVerb(read) == Verb.SCAN
+            || (repeatsReads
+                && !repeatsScans()
+                && history.isAtRepeatableRead(history.getTransaction(read))));
   }
 
   /** Returns whether the model requires an equivalent serial execution. */

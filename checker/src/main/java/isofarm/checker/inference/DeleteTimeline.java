@@ -3,13 +3,14 @@ package isofarm.checker.inference;
 import static isofarm.history.table.History.NONE;
 
 import isofarm.history.table.History;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
 
-/** Decides from real-time order that no delete of the current key explains a nil read. */
-final class DeleteTimeline {
+/** Decides from real-time order that no delete of one key explains a nil read. */
+public final class DeleteTimeline {
   private final History history;
 
   /** By end position, of the committed values up to it, the write whose transaction began last. */
@@ -18,14 +19,11 @@ final class DeleteTimeline {
   /** By start position, the latest position at which a delete up to it may have committed. */
   private final NavigableMap<Integer, Integer> latestDeleteEnds = new TreeMap<>();
 
-  DeleteTimeline(KeyContext context) {
-    history = context.history;
-    for (int index = 0; index < context.writes.size(); index++) {
-      int write = context.writes.getInt(index);
+  /** Creates the timeline of {@code writes}, each of which may be a committed state of the key. */
+  public DeleteTimeline(History history, IntList writes) {
+    this.history = history;
+    for (int write : writes) {
       int writer = history.getTransaction(write);
-      if (!context.mayBeCommittedState(index)) {
-        continue;
-      }
       if (history.getValue(write) == NONE) {
         latestDeleteEnds.merge(
             history.getStartPosition(writer),
@@ -63,10 +61,18 @@ final class DeleteTimeline {
    */
   int findMissedWrite(int nilRead) {
     Map.Entry<Integer, Integer> write = latestWrites.lowerEntry(getStart(nilRead));
-    Map.Entry<Integer, Integer> deleteEnd =
-        latestDeleteEnds.floorEntry(history.getEndPosition(history.getTransaction(nilRead)));
-    return write != null && (deleteEnd == null || deleteEnd.getValue() < getStart(write.getValue()))
+    return write != null && findLatestDeleteEnd(nilRead) < getStart(write.getValue())
         ? write.getValue()
         : NONE;
+  }
+
+  /**
+   * Returns the latest position at which a delete that may explain {@code nilRead} may have
+   * committed.
+   */
+  public int findLatestDeleteEnd(int nilRead) {
+    Map.Entry<Integer, Integer> deleteEnd =
+        latestDeleteEnds.floorEntry(history.getEndPosition(history.getTransaction(nilRead)));
+    return deleteEnd == null ? Integer.MIN_VALUE : deleteEnd.getValue();
   }
 }

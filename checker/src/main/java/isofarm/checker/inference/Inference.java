@@ -5,6 +5,7 @@ import static isofarm.history.table.History.NONE;
 import isofarm.checker.graph.Dependency;
 import isofarm.checker.graph.DependencyGraph;
 import isofarm.checker.graph.ModelRules;
+import isofarm.config.ConsistencyModel;
 import isofarm.history.proof.Edge;
 import isofarm.history.proof.EdgeType;
 import isofarm.history.proof.Observation;
@@ -67,7 +68,12 @@ public final class Inference {
   }
 
   private void inferKeys(IntPredicate isSelectedKey) {
-    RegisterInference registers = new RegisterInference(context, versions);
+    // Only the models that repeat reads use the edges to deletes, so only own levels matter here.
+    BitSet uncertainWrites =
+        context.mixingRule.hasMixedKey()
+            ? DeleteEffects.findUncertainWrites(history, keyAccesses, ConsistencyModel.SERIALIZABLE)
+            : new BitSet();
+    RegisterInference registers = new RegisterInference(context, versions, uncertainWrites);
     ValueIndex uniqueValues = new UniqueValueIndex(context);
     for (int key = 0; key < history.getSymbols().getKeyCount(); key++) {
       KeyType type = history.getKeyType(key);

@@ -7,14 +7,15 @@ import isofarm.checker.graph.DependencyGraph;
 import isofarm.checker.graph.ModelRules;
 import isofarm.history.proof.EdgeType;
 import isofarm.history.step.Outcome;
-import isofarm.history.step.Verb;
 import isofarm.history.table.History;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.EnumSet;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The accesses of the current key, and the rules that lists and registers have in common. */
@@ -205,8 +206,7 @@ final class KeyContext {
   }
 
   EdgeType getAntiDependencyType(int read) {
-    boolean isAbsentFromScan = history.getVerb(read) == Verb.SCAN && history.getValue(read) == NONE;
-    return isAbsentFromScan ? EdgeType.PREDICATE_RW : EdgeType.RW;
+    return rules.isPredicateRead(history, read) ? EdgeType.PREDICATE_RW : EdgeType.RW;
   }
 
   void addEdge(EdgeType type, int fromAccess, int toAccess) {
@@ -261,7 +261,7 @@ final class KeyContext {
     if (!rules.includesRealTimeOrder() || mixingRule.isMixedKey(history.getKey(read))) {
       return;
     }
-    deletes = deletes == null ? new DeleteTimeline(this) : deletes;
+    deletes = deletes == null ? new DeleteTimeline(history, listPossibleStates()) : deletes;
     int write = deletes.findMissedWrite(read);
     if (write != NONE) {
       // The edge needs real-time order, so it cannot join the graph, which serves every model.
@@ -281,5 +281,10 @@ final class KeyContext {
         write,
         graph.isUpdatingRead(read),
         NONE);
+  }
+
+  private IntList listPossibleStates() {
+    return IntArrayList.toList(
+        IntStream.range(0, writes.size()).filter(this::mayBeCommittedState).map(writes::getInt));
   }
 }

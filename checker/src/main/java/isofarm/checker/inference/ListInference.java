@@ -279,6 +279,9 @@ final class ListInference {
     int missing = NONE;
     for (int index = 0; index < context.accesses.size(); index++) {
       int access = context.accesses.getInt(index);
+      if (history.getOwnModel(history.getTransaction(access)) != null) {
+        continue; // A weaker level has no session order.
+      }
       int session = history.getSession(history.getTransaction(access));
       int witness = readsOfOwnAppends.get(access) ? access : NONE;
       if (history.getVerb(access).isWrite()) {

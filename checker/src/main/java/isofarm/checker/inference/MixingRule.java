@@ -60,9 +60,7 @@ public final class MixingRule {
     if (rules.allowsAdjacentRw()) {
       return own == null || own.implies(ConsistencyModel.SNAPSHOT_ISOLATION);
     }
-    return own == null
-        && (!weaklyWrittenKeys.get(history.getKey(read))
-            || rules.equals(ModelRules.forModel(ConsistencyModel.REPEATABLE_READ)));
+    return own == null && !weaklyWrittenKeys.get(history.getKey(read));
   }
 
   /** Returns whether the level of the transaction of {@code access} allows {@code violation}. */

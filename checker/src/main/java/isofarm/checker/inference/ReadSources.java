@@ -3,6 +3,8 @@ package isofarm.checker.inference;
 import static isofarm.history.table.History.NONE;
 import static java.util.Objects.requireNonNull;
 
+import isofarm.checker.graph.ModelRules;
+import isofarm.config.ConsistencyModel;
 import isofarm.history.step.Outcome;
 import isofarm.history.step.Verb;
 import isofarm.history.table.History;
@@ -12,6 +14,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.function.BiPredicate;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
@@ -23,6 +26,7 @@ public final class ReadSources {
   private final IntList sources = new IntArrayList();
   private final IntList otherWrites = new IntArrayList();
   private final History history;
+  private final KeyAccesses keyAccesses;
   private final int read;
   private final boolean isList;
   private boolean hasConcurrentWriter;
@@ -30,6 +34,7 @@ public final class ReadSources {
   /** A writer that has not ended before {@code position} is concurrent with {@code read}. */
   public ReadSources(History history, KeyAccesses keyAccesses, int read, int position) {
     this.history = history;
+    this.keyAccesses = keyAccesses;
     this.read = read;
     int key = history.getKey(read);
     isList = history.getKeyType(key) == KeyType.LIST;
@@ -77,64 +82,118 @@ public final class ReadSources {
                         || (isList && history.getValue(other) != history.getValue(source)));
   }
 
-  /** Returns the writes that the result lacks and that no source can have superseded, in order. */
-  public IntList listMissingWrites() {
+  /**
+   * Returns the writes that the result lacks and that no source can have superseded under {@code
+   * model}, in order.
+   */
+  public IntList listMissingWrites(ConsistencyModel model) {
+    ModelRules rules = ModelRules.forModel(model);
+    return listWritesAfterSources((source, write) -> !maySupersede(source, write, rules));
+  }
+
+  /** Returns the writes that would be missing if transactions took effect in real-time order. */
+  public IntList listLaterWrites() {
+    return listWritesAfterSources(
+        (source, write) ->
+            history.isCommitted(history.getTransaction(source))
+                && getEnd(source) < getStart(write));
+  }
+
+  private IntList listWritesAfterSources(BiPredicate<Integer, Integer> isOrdered) {
     boolean isGarbage = history.getValue(read) != NONE && sources.isEmpty();
     if (hasConcurrentWriter || isGarbage || otherWrites.isEmpty()) {
       return IntList.of();
     }
-    IntList missingWrites = new IntArrayList();
+    IntList writes = new IntArrayList();
     for (int write : otherWrites) {
-      if (!maySourceSupersede(write) && mustTakeEffect(write)) {
-        missingWrites.add(write);
+      if (!history.isPartial(history.getTransaction(write))
+          && followsSources(write, isOrdered)
+          && (isList || isLastWrite(write))) {
+        writes.add(write);
       }
     }
-    return missingWrites;
+    return writes;
   }
 
-  /** A delete does nothing if its snapshot lacks the row, so it counts only after a read of it. */
-  private boolean mustTakeEffect(int write) {
-    return !history.isPartial(history.getTransaction(write))
-        && (history.getVerb(write) != Verb.DELETE || followsRead(write, value -> value != NONE));
-  }
-
-  private boolean maySourceSupersede(int write) {
-    for (int source : sources) {
-      if (maySupersede(source, write)) {
-        return true;
+  private boolean followsSources(int write, BiPredicate<Integer, Integer> isOrdered) {
+    for (int index = sources.size() - 1; index >= 0; index--) {
+      if (!isOrdered.test(sources.getInt(index), write)) {
+        return false;
       }
     }
-    return false;
+    return true;
+  }
+
+  private boolean isLastWrite(int write) {
+    return streamWrites(history.getTransaction(write), history.getKey(write), write + 1)
+        .findAny()
+        .isEmpty();
+  }
+
+  /** Returns the writes of {@code transaction} to {@code key}, from {@code firstAccess} on. */
+  private IntStream streamWrites(int transaction, int key, int firstAccess) {
+    int rank = keyAccesses.findRank(key, firstAccess);
+    return IntStream.range(rank < 0 ? ~rank : rank, keyAccesses.getEnd(key))
+        .map(keyAccesses::getAccess)
+        .takeWhile(access -> history.getTransaction(access) == transaction)
+        .filter(access -> history.getVerb(access).isWrite());
   }
 
   /**
    * An append is superseded only by a lost update, which some models permit. A register write is
-   * superseded by any source that may follow it; two nodes need not order blind writes by time.
+   * superseded by any source that neither {@code rules} nor a read of its transaction order before
+   * it.
    */
-  private boolean maySupersede(int source, int write) {
+  private boolean maySupersede(int source, int write, ModelRules rules) {
     if (isList) {
       return getStart(source) <= getEnd(write) && getEnd(write) < getEnd(source);
     }
-    boolean isEarlier =
-        history.isCommitted(history.getTransaction(source))
-            && getEnd(source) < getStart(write)
-            && history.getNode(history.getTransaction(source))
-                == history.getNode(history.getTransaction(write));
-    int result = history.getValue(read);
-    return !isEarlier
-        && !(isCertainSource(source)
-            && getStart(source) <= getEnd(write)
-            && followsRead(write, value -> value == result));
+    int first = history.getTransaction(source);
+    int second = history.getTransaction(write);
+    if (first == second || getStart(source) > getEnd(write)) {
+      return true;
+    }
+    return !(rules.includesProcessOrder() && history.precedesInSession(first, second))
+        && !(rules.includesRealTimeOrder() && history.precedesInRealTime(first, second))
+        && !followsObservation(source, write);
   }
 
-  /** Returns whether the transaction of {@code write} had read a matching value of the key. */
-  private boolean followsRead(int write, IntPredicate isMatchingValue) {
+  /**
+   * Returns whether the transaction of {@code write} had read from that of {@code source}. A delete
+   * does nothing if it does not see the row, so it needs a read of that row, or a quiet period
+   * since {@code source}.
+   */
+  private boolean followsObservation(int source, int write) {
+    boolean needsSameKey =
+        history.getVerb(write) == Verb.DELETE && !hasQuietPeriodBetween(source, write);
     return IntStream.range(history.getAccessStart(history.getTransaction(write)), write)
-        .anyMatch(
+        .filter(
             access ->
-                history.getKey(access) == history.getKey(write)
-                    && history.getVerb(access).isRead()
-                    && isMatchingValue.test(history.getValue(access)));
+                history.getVerb(access).isRead()
+                    && (!needsSameKey || history.getKey(access) == history.getKey(write)))
+        .anyMatch(access -> observesTransaction(access, history.getTransaction(source)));
+  }
+
+  private boolean hasQuietPeriodBetween(int source, int write) {
+    Integer index = history.getFaults().getQuietPeriods().lowerKey(getStart(write));
+    return index != null
+        && getEnd(source) < index
+        && history.isCommitted(history.getTransaction(source))
+        && !history.getFaults().hasFaultDuring(index, getEnd(write));
+  }
+
+  private boolean observesTransaction(int witness, int writer) {
+    if (streamWrites(writer, history.getKey(witness), history.getAccessStart(writer))
+        .findAny()
+        .isEmpty()) {
+      return false;
+    }
+    ReadSources result = new ReadSources(history, keyAccesses, witness, 0);
+    return result
+        .sources
+        .intStream()
+        .anyMatch(
+            source -> history.getTransaction(source) == writer && result.isCertainSource(source));
   }
 
   private int getStart(int access) {

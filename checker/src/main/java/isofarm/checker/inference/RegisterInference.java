@@ -7,6 +7,7 @@ import isofarm.history.proof.EdgeType;
 import isofarm.history.step.Outcome;
 import isofarm.history.table.History;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.BitSet;
 
 /**
  * Infers edges on a key that is not a list of unique elements, from two rules: the initial state
@@ -19,6 +20,9 @@ final class RegisterInference {
   private final WriteSet successors;
   private final RegisterVersions versions;
 
+  /** The writes that may have had no effect; see {@link DeleteEffects}. */
+  private final BitSet uncertainWrites;
+
   /** The transaction that may have committed a delete; {@code NONE} or {@code AMBIGUOUS}. */
   private int deleter;
 
@@ -28,7 +32,8 @@ final class RegisterInference {
   private final IntArrayList overwrittenVersions = new IntArrayList();
   private boolean hasAmbiguousValue;
 
-  RegisterInference(KeyContext context, RegisterVersions versions) {
+  RegisterInference(KeyContext context, RegisterVersions versions, BitSet uncertainWrites) {
+    this.uncertainWrites = uncertainWrites;
     this.context = context;
     this.versions = versions;
     history = context.history;
@@ -94,7 +99,7 @@ final class RegisterInference {
     if (history.getValue(write) == NONE) {
       deleter = deleter == NONE || deleter == transaction ? transaction : AMBIGUOUS;
     }
-    if (history.isCommitted(transaction)) {
+    if (history.isCommitted(transaction) && !uncertainWrites.get(write)) {
       finalWrites.add(write);
       overwrittenVersions.add(context.findReadVersion(write));
     }
@@ -112,7 +117,8 @@ final class RegisterInference {
     }
     int update = NONE;
     if (nextWriteIndex < context.writes.size()
-        && context.isSameTransaction(context.writes.getInt(nextWriteIndex), read)) {
+        && context.isSameTransaction(context.writes.getInt(nextWriteIndex), read)
+        && !uncertainWrites.get(context.writes.getInt(nextWriteIndex))) {
       update = result == NONE ? findInsert(nextWriteIndex) : context.writes.getInt(nextWriteIndex);
     }
     context.addExternalRead(read, result, version, update);

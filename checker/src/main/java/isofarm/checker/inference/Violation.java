@@ -68,11 +68,15 @@ public enum Violation {
       case CHANGED_RESCAN -> rules.repeatsScans();
       case READ_AFTER_DELETE, READ_AFTER_PUT, APPEND_AFTER_DELETE, APPEND_AFTER_READ ->
           rules.includesAntiDependency(EdgeType.PREDICATE_RW);
+      case LOST_APPEND -> rules.includesProcessOrder();
       default -> true;
     };
   }
 
   public ConsistencyModel getWeakestViolatedModel() {
+    if (this == LOST_APPEND) {
+      return ConsistencyModel.STRONG_SESSION_SNAPSHOT_ISOLATION;
+    }
     return isForbiddenBy(ModelRules.forModel(ConsistencyModel.READ_COMMITTED))
         ? ConsistencyModel.READ_COMMITTED
         : ConsistencyModel.SNAPSHOT_ISOLATION;

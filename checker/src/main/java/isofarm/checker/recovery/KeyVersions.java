@@ -2,124 +2,116 @@ package isofarm.checker.recovery;
 
 import static isofarm.history.table.History.NONE;
 
+import isofarm.checker.inference.DeleteTimeline;
+import isofarm.checker.inference.KeyAccesses;
 import isofarm.history.step.Outcome;
 import isofarm.history.table.History;
 import isofarm.history.table.KeyType;
 import isofarm.history.table.ListTrie;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
-import java.util.Arrays;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
 
-/** The writes to one key that may have committed, and the reads of other transactions' versions. */
+/** The writes to one key, indexed so that the work for a read does not grow with their number. */
 final class KeyVersions {
+  /** The reads of other transactions' versions. */
   final IntArrayList externalReads = new IntArrayList();
 
-  /** The last write of each transaction whose writes all succeeded. */
-  final IntArrayList finalWrites = new IntArrayList();
+  /** By transaction with an unknown outcome whose writes all succeeded, its last write. */
+  final Map<Integer, Integer> unknownWrites = new LinkedHashMap<>();
 
   private final History history;
   private final boolean isList;
 
-  /** The writes of each value, aborted ones too. Deletes have the value {@code NONE}. */
-  private final Map<Integer, IntArrayList> writesByValue = new HashMap<>();
+  /** The write of each value, aborted ones too. */
+  private final Int2IntOpenHashMap writeOfValue = new Int2IntOpenHashMap();
 
-  private int lastWriter = NONE;
+  private final IntSet deleters = new IntOpenHashSet();
+  private final DeleteTimeline deletes;
   private boolean hasRepeatedValue;
+  private boolean hasWeakerWriter;
 
-  KeyVersions(History history, int key) {
+  KeyVersions(History history, KeyAccesses keys, int key) {
     this.history = history;
     isList = history.getKeyType(key) == KeyType.LIST;
-  }
-
-  /** Adds the key's next access, in the order of the history. */
-  void addAccess(int access) {
-    int transaction = history.getTransaction(access);
-    if (history.getVerb(access).isRead()) {
-      if (transaction != lastWriter) {
+    writeOfValue.defaultReturnValue(NONE);
+    IntArrayList possibleDeletes = new IntArrayList();
+    int lastWriter = NONE;
+    for (int rank = keys.getStart(key); rank < keys.getEnd(key); rank++) {
+      int access = keys.getAccess(rank);
+      if (history.getVerb(access).isWrite()) {
+        lastWriter = history.getTransaction(access);
+        addWrite(access, possibleDeletes);
+      } else if (history.getTransaction(access) != lastWriter) {
         externalReads.add(access);
       }
-      return;
     }
-    IntArrayList equalWrites =
-        writesByValue.computeIfAbsent(history.getValue(access), unused -> new IntArrayList(1));
-    hasRepeatedValue |= history.getValue(access) != NONE && !equalWrites.isEmpty();
-    equalWrites.add(access);
-    if (history.getOutcome(transaction) != Outcome.ABORTED && !history.isPartial(transaction)) {
-      if (transaction == lastWriter) {
-        finalWrites.popInt();
-      }
-      finalWrites.add(access);
+    deletes = new DeleteTimeline(history, possibleDeletes);
+  }
+
+  private void addWrite(int write, IntArrayList possibleDeletes) {
+    int writer = history.getTransaction(write);
+    boolean isAborted = history.getOutcome(writer) == Outcome.ABORTED;
+    hasWeakerWriter |= !isAborted && history.getOwnModel(writer) != null;
+    if (history.getValue(write) != NONE) {
+      hasRepeatedValue |= writeOfValue.put(history.getValue(write), write) != NONE;
+    } else if (!isAborted) {
+      deleters.add(writer);
+      possibleDeletes.add(write);
     }
-    lastWriter = transaction;
+    if (history.getOutcome(writer) == Outcome.UNKNOWN && !history.isPartial(writer)) {
+      unknownWrites.put(writer, write);
+    }
   }
 
   boolean hasUniqueValues() {
     return !hasRepeatedValue;
   }
 
-  /** Returns the writes whose value {@code read} returned. */
+  /** Returns the writes with an unknown outcome whose value {@code read} returned. */
   IntSet findObservedWrites(int read) {
-    IntSet writes = new IntOpenHashSet();
+    IntSet writes = IntSet.of();
     ListTrie lists = history.getLists();
     for (int value = history.getValue(read);
         value != NONE;
         value = isList ? lists.getPrefix(value) : NONE) {
-      writes.addAll(listWrites(isList ? lists.getLastElement(value) : value));
+      int write = writeOfValue.get(isList ? lists.getLastElement(value) : value);
+      if (write != NONE && history.getOutcome(history.getTransaction(write)) == Outcome.UNKNOWN) {
+        writes = writes.isEmpty() ? new IntOpenHashSet() : writes;
+        writes.add(write);
+      }
     }
     return writes;
-  }
-
-  private IntList listWrites(int value) {
-    return writesByValue.getOrDefault(value, IntArrayList.of());
   }
 
   /**
    * Returns whether {@code read}, which does not observe {@code write}, returned a version that
    * precedes it.
    *
-   * @param ordersByTime whether a write follows those that were acknowledged before its transaction
+   * @param isRealTime whether a write follows those that were acknowledged before its transaction
    *     began, and a read precedes the writes that began after its transaction ended
    */
-  boolean precedesWrite(int read, int write, boolean ordersByTime) {
+  boolean precedesWrite(int read, int write, boolean isRealTime) {
     if (isList) {
       return true;
     }
     int value = history.getValue(read);
     int start = history.getStartPosition(history.getTransaction(write));
-    int end = history.getEndPosition(history.getTransaction(read));
-    int[] sources =
-        listWrites(value)
-            .intStream()
-            .map(history::getTransaction)
-            .filter(
-                source ->
-                    source != history.getTransaction(read)
-                        && history.getOutcome(source) != Outcome.ABORTED)
-            .toArray();
-    return value != history.getValue(write)
-        && (value == NONE || sources.length > 0)
-        && Arrays.stream(sources)
-            .allMatch(
-                source ->
-                    ordersByTime
-                        && ((history.isCommitted(source) && history.getEndPosition(source) < start)
-                            || history.getStartPosition(source) > end));
-  }
-
-  /**
-   * Returns whether {@code write} is a delete whose transaction is not known to have read a value.
-   */
-  boolean isBlindDelete(int write) {
-    return history.getValue(write) == NONE
-        && externalReads
-            .intStream()
-            .noneMatch(
-                read ->
-                    history.getTransaction(read) == history.getTransaction(write)
-                        && history.getValue(read) != NONE);
+    int reader = history.getTransaction(read);
+    boolean ordersByTime = isRealTime && !hasWeakerWriter;
+    if (value == NONE) {
+      return history.getValue(write) != NONE
+          && (deleters.size() == (deleters.contains(reader) ? 1 : 0)
+              || (ordersByTime && deletes.findLatestDeleteEnd(read) < start));
+    }
+    int source = writeOfValue.get(value);
+    return ordersByTime
+        && source != NONE
+        && history.getTransaction(source) != reader
+        && history.isCommitted(history.getTransaction(source))
+        && history.getEndPosition(history.getTransaction(source)) < start;
   }
 }

@@ -12,9 +12,11 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 
@@ -33,7 +35,18 @@ import java.util.function.Predicate;
  * T1's outcome is unknown, T3's read of another write of T1 replaces the acknowledgement.
  */
 public final class LostWrites {
+  /**
+   * The weakest models without an order of transactions, with session order, and with real-time
+   * order.
+   */
+  private static final List<ConsistencyModel> ORDER_MODELS =
+      List.of(
+          ConsistencyModel.READ_COMMITTED,
+          ConsistencyModel.STRONG_SESSION_SNAPSHOT_ISOLATION,
+          ConsistencyModel.STRONG_SNAPSHOT_ISOLATION);
+
   private final History history;
+  private final ConsistencyModel model;
   private final KeyAccesses keyAccesses;
   private final Predicate<String> isSelectedKey;
 
@@ -43,14 +56,20 @@ public final class LostWrites {
   /** For each writer with an unknown outcome, one of its writes and a read that returned it. */
   private final Map<Integer, IntList> observedByWriter = new HashMap<>();
 
-  private LostWrites(History history, KeyAccesses keyAccesses, Predicate<String> isSelectedKey) {
+  private LostWrites(
+      History history,
+      KeyAccesses keyAccesses,
+      ConsistencyModel model,
+      Predicate<String> isSelectedKey) {
+    this.model = model;
     this.isSelectedKey = isSelectedKey;
     this.history = history;
     this.keyAccesses = keyAccesses;
   }
 
   /** Returns at most one anomaly for each writer and {@code quiesce} step of {@code history}. */
-  public static List<Anomaly> findAnomalies(History history, KeyAccesses keyAccesses) {
+  public static List<Anomaly> findAnomalies(
+      History history, KeyAccesses keyAccesses, ConsistencyModel model) {
     List<Anomaly> anomalies = new ArrayList<>();
     history
         .getFaults()
@@ -60,9 +79,16 @@ public final class LostWrites {
               // No transaction starts at the index, so the search returns the insertion point.
               int reader = ~history.findTransaction(index);
               if (reader < history.getTransactionCount()) {
-                anomalies.addAll(
-                    new LostWrites(history, keyAccesses, key -> true)
-                        .checkReader(reader, index, period));
+                Set<Long> writers = new HashSet<>();
+                ORDER_MODELS.stream()
+                    .filter(model::implies)
+                    .flatMap(
+                        weakest ->
+                            new LostWrites(history, keyAccesses, weakest, key -> true)
+                                .checkReader(reader, index, period).stream())
+                    .filter(
+                        anomaly -> writers.add(anomaly.proof().observations().get(0).transaction()))
+                    .forEachOrdered(anomalies::add);
               }
             });
     return anomalies;
@@ -75,7 +101,9 @@ public final class LostWrites {
    */
   public static List<MissingWrite> findMissingWrites(
       History history, Predicate<String> isSelectedKey) {
-    LostWrites finder = new LostWrites(history, new KeyAccesses(history), isSelectedKey);
+    LostWrites finder =
+        new LostWrites(
+            history, new KeyAccesses(history), ConsistencyModel.READ_COMMITTED, isSelectedKey);
     for (int key = 0; key < history.getSymbols().getKeyCount(); key++) {
       finder.addLastRead(key);
     }
@@ -119,7 +147,7 @@ public final class LostWrites {
   /** Returns the sources of {@code read}. */
   private IntList addRead(int read, int position) {
     ReadSources result = new ReadSources(history, keyAccesses, read, position);
-    for (int write : result.listMissingWrites()) {
+    for (int write : result.listMissingWrites(model)) {
       IntList missed = IntList.of(write, read);
       if (isSelectedKey.test(formatKey(missed))) {
         missedByWriter.merge(
@@ -190,7 +218,7 @@ public final class LostWrites {
             RecoveryAnomalies.createAnomaly(
                 history,
                 history.isCommitted(writer) ? "lost-commit" : "partial-commit",
-                ConsistencyModel.READ_COMMITTED,
+                model,
                 evidence.toIntArray()));
       }
     }

@@ -1,29 +1,31 @@
 package isofarm.checker.recovery;
 
-import static isofarm.history.table.History.NONE;
 import static java.util.Objects.requireNonNull;
 
 import isofarm.checker.graph.ModelRules;
+import isofarm.checker.inference.KeyAccesses;
 import isofarm.config.ConsistencyModel;
 import isofarm.history.proof.Anomaly;
 import isofarm.history.proof.EdgeType;
 import isofarm.history.proof.Proof;
 import isofarm.history.step.Outcome;
-import isofarm.history.step.Verb;
 import isofarm.history.table.History;
 import isofarm.history.table.KeyType;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntSet;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.NavigableSet;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * Finds reads that miss a write of an interrupted commit which another read has shown. No proof
@@ -38,7 +40,9 @@ public final class RecoveryAnomalies {
   private final ConsistencyModel model;
   private final ModelRules rules;
   private final Map<Integer, KeyVersions> versionsByKey = new TreeMap<>();
-  private final Map<Integer, List<ObservedWrite>> observedWritesByReader = new HashMap<>();
+
+  /** By reader, and then by writer with an unknown outcome. */
+  private final Map<Integer, Map<Integer, ObservedWrite>> observedWritesByReader = new HashMap<>();
 
   /** For each transaction with an unknown outcome, the read of it whose transaction ended first. */
   private final Map<Integer, ObservedWrite> firstObservedByWriter = new HashMap<>();
@@ -51,13 +55,12 @@ public final class RecoveryAnomalies {
     rules = ModelRules.forModel(model);
   }
 
-  /** Returns at most one anomaly for each writer; none if {@code history} has no fault. */
-  public static List<Anomaly> findAnomalies(History history, ConsistencyModel model) {
-    if (history.getFaults().getFaultCount() == 0) {
-      return List.of();
-    }
+  /** Returns at most one anomaly for each writer with an unknown outcome. */
+  public static List<Anomaly> findAnomalies(
+      History history, KeyAccesses keys, ConsistencyModel model) {
+
     RecoveryAnomalies finder = new RecoveryAnomalies(history, model);
-    finder.indexKeys();
+    finder.indexKeys(keys);
     finder.versionsByKey.values().forEach(finder::indexObservedWrites);
     finder.versionsByKey.values().forEach(finder::checkKey);
     return List.copyOf(finder.anomaliesByWriter.values());
@@ -81,20 +84,18 @@ public final class RecoveryAnomalies {
         .toList();
   }
 
-  private void indexKeys() {
-    BitSet mixedLevelKeys = new BitSet();
-    for (int access = 0; access < history.getAccessCount(); access++) {
-      if (history.getOwnModel(history.getTransaction(access)) != null) {
-        mixedLevelKeys.set(history.getKey(access));
+  private void indexKeys(KeyAccesses keys) {
+    // A transaction that did not commit has only writes.
+    for (int access = 0; rules.rwMask() != 0 && access < history.getAccessCount(); access++) {
+      if (history.getOutcome(history.getTransaction(access)) != Outcome.UNKNOWN) {
+        continue;
       }
       KeyType type = history.getKeyType(history.getKey(access));
       if (type == KeyType.LIST || type == KeyType.REGISTER) {
-        versionsByKey
-            .computeIfAbsent(history.getKey(access), key -> new KeyVersions(history, key))
-            .addAccess(access);
+        versionsByKey.computeIfAbsent(
+            history.getKey(access), key -> new KeyVersions(history, keys, key));
       }
     }
-    versionsByKey.keySet().removeIf(mixedLevelKeys::get);
     versionsByKey.values().removeIf(versions -> !versions.hasUniqueValues());
   }
 
@@ -103,64 +104,72 @@ public final class RecoveryAnomalies {
       for (int write : versions.findObservedWrites(read)) {
         ObservedWrite observed = new ObservedWrite(write, read);
         observedWritesByReader
-            .computeIfAbsent(history.getTransaction(read), unused -> new ArrayList<>())
-            .add(observed);
-        if (history.getOutcome(history.getTransaction(write)) == Outcome.UNKNOWN) {
-          firstObservedByWriter.merge(
-              history.getTransaction(write),
-              observed,
-              (first, second) -> getEnd(second.read()) < getEnd(first.read()) ? second : first);
-        }
+            .computeIfAbsent(history.getTransaction(read), unused -> new HashMap<>())
+            .putIfAbsent(history.getTransaction(write), observed);
+        firstObservedByWriter.merge(
+            history.getTransaction(write),
+            observed,
+            (first, second) -> getEnd(second.read()) < getEnd(first.read()) ? second : first);
       }
     }
   }
 
   private void checkKey(KeyVersions versions) {
+    versions.unknownWrites.keySet().retainAll(firstObservedByWriter.keySet());
+    if (versions.unknownWrites.isEmpty()) {
+      return;
+    }
     for (int read : versions.externalReads) {
-      IntSet observedWrites = versions.findObservedWrites(read);
-      for (int write : versions.finalWrites) {
-        int writer = history.getTransaction(write);
-        if (observedWrites.contains(write) || anomaliesByWriter.containsKey(writer)) {
-          continue;
-        }
-        if (firstObservedByWriter.containsKey(writer)
-            && missesWrite(versions, read, write, rules.includesRealTimeOrder())) {
-          provePartialCommit(write, read)
-              .or(() -> proveVanishedWrite(write, read))
-              .ifPresent(anomaly -> anomaliesByWriter.put(writer, anomaly));
-        }
+      provePartialCommits(versions, read);
+    }
+    if (rules.includesRealTimeOrder()) {
+      proveVanishedWrites(versions);
+    }
+  }
+
+  private boolean needsRealTimeOrder(int write, int read) {
+    return !requireNonNull(versionsByKey.get(history.getKey(read)))
+        .precedesWrite(read, write, false);
+  }
+
+  private void provePartialCommits(KeyVersions versions, int read) {
+    Map<Integer, ObservedWrite> observedByWriter =
+        observedWritesByReader.get(history.getTransaction(read));
+    if (observedByWriter == null) {
+      return;
+    }
+    ConsistencyModel own = history.getOwnModel(history.getTransaction(read));
+    ModelRules promised = own == null ? rules : ModelRules.forModel(model.findCommonModel(own));
+    if (!promised.includesAntiDependency(
+            promised.isPredicateRead(history, read) ? EdgeType.PREDICATE_RW : EdgeType.RW)
+        || (own != null && !own.implies(ConsistencyModel.SNAPSHOT_ISOLATION))) {
+      return;
+    }
+    IntSet observedWrites = versions.findObservedWrites(read);
+    Set<Integer> writers =
+        observedByWriter.size() < versions.unknownWrites.size()
+            ? observedByWriter.keySet()
+            : versions.unknownWrites.keySet();
+    for (int writer : writers) {
+      Integer write = versions.unknownWrites.get(writer);
+      ObservedWrite other = observedByWriter.get(writer);
+      // Two reads of one key are a changed-reread.
+      if (write != null
+          && other != null
+          && history.getKey(other.read()) != history.getKey(read)
+          && !observedWrites.contains(write.intValue())
+          && versions.precedesWrite(read, write, promised.includesRealTimeOrder())) {
+        addAnomaly("partial-commit", findWeakestModel(write, read), write, read, other);
       }
     }
   }
 
-  private boolean missesWrite(KeyVersions versions, int read, int write, boolean isRealTime) {
-    return versions.precedesWrite(read, write, isRealTime)
-        && (isRealTime || !versions.isBlindDelete(write));
-  }
-
-  private boolean needsRealTimeOrder(int write, int read) {
-    return !missesWrite(
-        requireNonNull(versionsByKey.get(history.getKey(read))), read, write, false);
-  }
-
-  private Optional<Anomaly> provePartialCommit(int write, int read) {
-    boolean isPredicate = history.getVerb(read) == Verb.SCAN && history.getValue(read) == NONE;
-    boolean isAtomic =
-        rules.includesAntiDependency(isPredicate ? EdgeType.PREDICATE_RW : EdgeType.RW);
-    return streamObservedWrites(read)
-        .filter(other -> history.getTransaction(other.write()) == history.getTransaction(write))
-        .filter(other -> isAtomic)
-        .findFirst()
-        .map(
-            other ->
-                createAnomaly(
-                    history,
-                    "partial-commit",
-                    findWeakestModel(write, read),
-                    write,
-                    read,
-                    other.write(),
-                    other.read()));
+  private void addAnomaly(
+      String name, ConsistencyModel weakest, int write, int read, ObservedWrite witness) {
+    anomaliesByWriter.computeIfAbsent(
+        history.getTransaction(write),
+        unused ->
+            createAnomaly(history, name, weakest, write, read, witness.write(), witness.read()));
   }
 
   private ConsistencyModel findWeakestModel(int write, int read) {
@@ -172,23 +181,52 @@ public final class RecoveryAnomalies {
         : model;
   }
 
-  private Optional<Anomaly> proveVanishedWrite(int write, int read) {
-    return Optional.ofNullable(firstObservedByWriter.get(history.getTransaction(write)))
-        .filter(earlier -> rules.includesRealTimeOrder() && getEnd(earlier.read()) < getStart(read))
-        .map(
-            earlier ->
-                createAnomaly(
-                    history,
-                    "vanished-write",
-                    ConsistencyModel.STRONG_SNAPSHOT_ISOLATION,
-                    write,
-                    read,
-                    earlier.write(),
-                    earlier.read()));
+  /** Visits the reads by their start, each with the writes that had been observed by then. */
+  private void proveVanishedWrites(KeyVersions versions) {
+    Queue<Integer> pendingWrites =
+        new PriorityQueue<>(
+            Comparator.comparingInt(write -> getEnd(getFirstObservation(write).read())));
+    pendingWrites.addAll(versions.unknownWrites.values());
+    // Of a register's writes, the one that began last follows the most versions.
+    NavigableSet<Integer> visibleValues =
+        new TreeSet<>(
+            Comparator.comparingInt(this::getStart)
+                .thenComparing(Comparator.naturalOrder())
+                .reversed());
+    NavigableSet<Integer> visibleDeletes = new TreeSet<>(visibleValues.comparator());
+    IntArrayList reads = new IntArrayList(versions.externalReads);
+    reads.removeIf(read -> !history.isOrdered(history.getTransaction(read)));
+    reads.sort((int first, int second) -> Integer.compare(getStart(first), getStart(second)));
+    for (int read : reads) {
+      while (!pendingWrites.isEmpty()
+          && getEnd(getFirstObservation(pendingWrites.element()).read()) < getStart(read)) {
+        int write = pendingWrites.remove();
+        (history.getValue(write) == History.NONE ? visibleDeletes : visibleValues).add(write);
+      }
+      IntSet observedWrites = versions.findObservedWrites(read);
+      for (Set<Integer> writes : List.of(visibleValues, visibleDeletes)) {
+        for (Iterator<Integer> remaining = writes.iterator(); remaining.hasNext(); ) {
+          int write = remaining.next();
+          if (observedWrites.contains(write)) {
+            continue;
+          }
+          if (!versions.precedesWrite(read, write, true)) {
+            break;
+          }
+          addAnomaly(
+              "vanished-write",
+              ConsistencyModel.STRONG_SNAPSHOT_ISOLATION,
+              write,
+              read,
+              getFirstObservation(write));
+          remaining.remove();
+        }
+      }
+    }
   }
 
-  private Stream<ObservedWrite> streamObservedWrites(int read) {
-    return observedWritesByReader.getOrDefault(history.getTransaction(read), List.of()).stream();
+  private ObservedWrite getFirstObservation(int write) {
+    return requireNonNull(firstObservedByWriter.get(history.getTransaction(write)));
   }
 
   private int getStart(int access) {

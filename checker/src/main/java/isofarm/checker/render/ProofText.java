@@ -204,7 +204,7 @@ public final class ProofText {
           case "lost-commit" ->
               "The commit of "
                   + first
-                  + " was acknowledged and not superseded, yet its write is still missing after a later commit and a quiet period";
+                  + " was acknowledged and not superseded, yet its write is still missing after a later commit and a quiet period, by whose end every write is assumed to be visible";
           case "partial-commit" ->
               "One transaction saw a write of "
                   + first

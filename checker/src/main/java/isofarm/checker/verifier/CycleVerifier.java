@@ -44,12 +44,12 @@ final class CycleVerifier {
     require(
         cycle.size() >= 2 && cycle.stream().map(Edge::from).distinct().count() == cycle.size(),
         "a cycle needs at least 2 transactions, each of them once");
+    boolean isRealTime = types.contains(EdgeType.REALTIME);
     for (int index = 0; index < cycle.size(); index++) {
       require(
           cycle.get(index).to() == cycle.get((index + 1) % cycle.size()).from(),
           "edge " + index + " does not end where the next one starts");
-      EdgeVerifier.verifyEdge(
-          keys, cycle.get(index), anomaly.proof().derivations(), types.contains(EdgeType.REALTIME));
+      EdgeVerifier.verifyEdge(keys, cycle.get(index), anomaly.proof().derivations(), isRealTime);
       EdgeVerifier.verifyConflictCitation(
           keys.getHistory(), cycle.get(index), rwCount > 1 && !isSingleKey);
     }

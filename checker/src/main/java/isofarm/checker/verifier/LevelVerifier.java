@@ -7,6 +7,7 @@ import isofarm.history.proof.Edge;
 import isofarm.history.proof.Observation;
 import isofarm.history.step.Outcome;
 import java.util.List;
+import java.util.Objects;
 
 /** Verifies that a proof asks of each transaction only what its own isolation level promises. */
 final class LevelVerifier {
@@ -58,6 +59,42 @@ final class LevelVerifier {
                                 source.start() != other.start() && source.start() <= other.end()));
   }
 
+  /**
+   * Returns whether {@code read} found no row, at a level and under a model that lock only rows.
+   */
+  static boolean allowsPhantom(RecordedHistory history, Observation read, ConsistencyModel model) {
+    return model == ConsistencyModel.REPEATABLE_READ
+        && read.value() == null
+        && history.isAtRepeatableRead(read.transaction());
+  }
+
+  /**
+   * Returns whether the transaction of {@code write} ends with a delete of the key, and its level
+   * allows another transaction to have removed the row since it was read.
+   */
+  static boolean mayMissDeletedRow(
+      RecordedHistory history, Observation write, ConsistencyModel model) {
+    ConsistencyModel level =
+        Objects.requireNonNullElse(history.getTransaction(write.transaction()).ownModel(), model);
+    if (level.implies(ConsistencyModel.REPEATABLE_READ)
+        || level.implies(ConsistencyModel.SNAPSHOT_ISOLATION)) {
+      return false;
+    }
+    List<Observation> ownWrites =
+        history.listAccesses(write.transaction(), write.key()).stream()
+            .filter(access -> access.verb().isWrite())
+            .toList();
+    return ownWrites.get(ownWrites.size() - 1).value() == null
+        && !history.isRowDelete(ownWrites.get(0))
+        && history.listWrites(write.key()).stream()
+            .anyMatch(
+                other ->
+                    other.value() == null
+                        && other.transaction() != write.transaction()
+                        && history.getTransaction(other.transaction()).outcome()
+                            != Outcome.ABORTED);
+  }
+
   /** Verifies the edges of a cycle that {@code model} forbids among transactions of one level. */
   static void verifyEdges(
       RecordedHistory history, List<Edge> edges, ConsistencyModel model, boolean isG2) {
@@ -80,6 +117,9 @@ final class LevelVerifier {
       long writer,
       ConsistencyModel model,
       boolean isG2) {
+    require(
+        !allowsPhantom(history, read, model),
+        model + " allows a row to appear after transaction " + read.transaction() + " found none");
     boolean isWeaker = history.getTransaction(read.transaction()).ownModel() != null;
     require(
         !isWeaker
@@ -88,9 +128,7 @@ final class LevelVerifier {
                     .implies(ConsistencyModel.SNAPSHOT_ISOLATION)),
         "the level of transaction " + read.transaction() + " allows its anti-dependency");
     require(
-        !isG2
-            || model == ConsistencyModel.REPEATABLE_READ
-            || !hasWeakerVersionBetween(history, read, writer),
+        !isG2 || !hasWeakerVersionBetween(history, read, writer),
         "a writer at a weaker level may hide the anti-dependency on key " + read.key());
   }
 }

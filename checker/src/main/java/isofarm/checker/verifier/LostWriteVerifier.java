@@ -3,6 +3,7 @@ package isofarm.checker.verifier;
 import static isofarm.checker.verifier.Rejection.require;
 
 import isofarm.checker.verifier.RecordedHistory.Summary;
+import isofarm.config.ConsistencyModel;
 import isofarm.history.proof.Anomaly;
 import isofarm.history.proof.Observation;
 import isofarm.history.step.Action;
@@ -48,7 +49,7 @@ final class LostWriteVerifier {
             && anomaly.proof().observations().size() > 4);
   }
 
-  void verifyAnomaly() {
+  void verifyAnomaly(ConsistencyModel model) {
     require(anomaly.signature().equals(anomaly.anomaly()), "the signature does not match the name");
     require(anomaly.adyaClass().equals("recovery"), "the class is not recovery");
     List<Observation> cited = anomaly.proof().observations();
@@ -56,14 +57,9 @@ final class LostWriteVerifier {
     if (anomaly.anomaly().equals("partial-commit")) {
       require(cited.get(2).transaction() == write.transaction(), "the commit is not observed");
       verifyObservation(cited.subList(2, 4));
-      Observation observed = cited.get(2);
-      boolean isList = writes.isAppendOnly(observed.key());
-      for (Observation source : writes.listSources(cited.get(3))) {
-        require(
-            source.equals(observed)
-                || (isList && !Objects.equals(source.value(), observed.value())),
-            "the observed write is ambiguous");
-      }
+      require(
+          isOnlySource(cited.get(2), writes.listSources(cited.get(3))),
+          "the observed write is ambiguous");
       laterIndex = 4;
     } else {
       require(getSummary(write).outcome() == Outcome.COMMITTED, "the write is not acknowledged");
@@ -77,7 +73,7 @@ final class LostWriteVerifier {
       require(history.findTransaction(id) == null, "the reader is not first after the period");
     }
     verifyLaterWrite(cited.subList(laterIndex, cited.size()), period.getKey(), period.getValue());
-    verifyAbsence(period.getKey());
+    verifyAbsence(period.getKey(), model);
   }
 
   private Summary getSummary(Observation observation) {
@@ -126,22 +122,14 @@ final class LostWriteVerifier {
                     "the fault at step " + start + " may have delayed the write"));
   }
 
-  private void verifyAbsence(int quietIndex) {
+  private void verifyAbsence(int quietIndex, ConsistencyModel model) {
     Summary writer = getSummary(write);
     require(!writer.hasFailedWrite(), "the write may have had no effect");
     require(
         writes.listEarlierWrites(read).stream()
             .allMatch(each -> getSummary(each).end() < quietIndex),
         "a writer of the key was open after the quiet period began");
-    List<String> valuesBeforeWrite =
-        history.listAccesses(write.transaction(), write.key()).stream()
-            .filter(each -> each.verb().isRead() && KeyEvidence.precedes(each, write))
-            .map(Observation::value)
-            .filter(Objects::nonNull)
-            .toList();
-    require(
-        write.verb() != Verb.DELETE || !valuesBeforeWrite.isEmpty(),
-        "the delete may have found no row");
+
     List<Observation> sources = writes.listSources(read);
     require(!sources.contains(write), "the read shows the write");
     require(read.value() == null || !sources.isEmpty(), "no write explains the read");
@@ -151,13 +139,59 @@ final class LostWriteVerifier {
       boolean isHarmless =
           isList
               ? other.end() <= writer.end() || other.start() > writer.end()
-              : (sources.size() == 1
-                      && read.value() != null
-                      && valuesBeforeWrite.contains(read.value()))
-                  || (other.outcome() == Outcome.COMMITTED
-                      && other.end() < writer.start()
-                      && sharesWriterNode(other));
+              : other.precedesUnder(model, writer) || wasReadByWriter(source);
       require(isHarmless, "transaction " + source.transaction() + " may have superseded the write");
     }
+  }
+
+  private boolean isOnlySource(Observation observed, List<Observation> sources) {
+    boolean isList = writes.isAppendOnly(observed.key());
+    return sources.stream()
+        .allMatch(
+            source ->
+                source.equals(observed)
+                    || (isList && !Objects.equals(source.value(), observed.value())));
+  }
+
+  /**
+   * Returns whether the writer read from the transaction of {@code source} before its last write.
+   */
+  private boolean wasReadByWriter(Observation source) {
+    Observation last =
+        history.listAccesses(write.transaction(), write.key()).stream()
+            .filter(access -> access.verb().isWrite())
+            .reduce(write, (first, second) -> second);
+    // A delete does nothing unless it sees the row.
+    List<String> witnessKeys =
+        last.verb() != Verb.DELETE || isVisibleToWriter(getSummary(source))
+            ? history.listWrittenKeys(source.transaction())
+            : List.of(write.key());
+    return source.transaction() != write.transaction()
+        && witnessKeys.stream()
+            .flatMap(key -> history.listAccesses(write.transaction(), key).stream())
+            .filter(
+                each ->
+                    each.verb().isRead()
+                        && each.value() != null
+                        && KeyEvidence.precedes(each, last))
+            .map(writes::listSources)
+            .anyMatch(
+                sources ->
+                    sources.stream()
+                        .anyMatch(
+                            each ->
+                                each.transaction() == source.transaction()
+                                    && isOnlySource(each, sources)));
+  }
+
+  private boolean isVisibleToWriter(Summary other) {
+    Summary writer = getSummary(write);
+    return other.outcome() == Outcome.COMMITTED
+        && history.getFaults().getQuietPeriods().keySet().stream()
+            .anyMatch(
+                index ->
+                    other.end() < index
+                        && index < writer.start()
+                        && !history.getFaults().hasFaultDuring(index, writer.end()));
   }
 }

@@ -144,7 +144,7 @@ final class OrderVerifier {
     }
     int oldest = 0;
     for (long other : operations.keySet()) {
-      if (mustPrecede(history.getTransaction(other), history.getTransaction(transaction))) {
+      if (history.getTransaction(other).precedesUnder(model, history.getTransaction(transaction))) {
         oldest = Math.max(oldest, findCommit(other) < 0 ? commits.size() : findCommit(other));
       }
     }
@@ -158,15 +158,6 @@ final class OrderVerifier {
       commitFromSnapshot(transaction, snapshot).ifPresent(possible::add);
     }
     return possible;
-  }
-
-  private boolean mustPrecede(RecordedHistory.Summary first, RecordedHistory.Summary second) {
-    return first.ownModel() == null
-        && second.ownModel() == null
-        && ((model.implies(ConsistencyModel.STRONG_SESSION_SNAPSHOT_ISOLATION)
-                && first.precedesInSession(second))
-            || (model.implies(ConsistencyModel.STRONG_SNAPSHOT_ISOLATION)
-                && first.end() < second.start()));
   }
 
   private List<Observation> getOperations(long transaction) {
@@ -239,7 +230,9 @@ final class OrderVerifier {
 
   private boolean isExplainedBySomeState(Observation read, List<Observation> ownWrites) {
     boolean holdsRow =
-        read.value() != null && isPromised(read.transaction(), ConsistencyModel.REPEATABLE_READ);
+        read.value() != null
+            && !hasMixedLevels
+            && isPromised(read.transaction(), ConsistencyModel.REPEATABLE_READ);
     for (Commit commit : commits.subList(holdsRow ? commits.size() - 1 : 0, commits.size())) {
       Map<String, String> view = new HashMap<>(commit.rows);
       ownWrites.forEach(write -> applyWrite(view, write));

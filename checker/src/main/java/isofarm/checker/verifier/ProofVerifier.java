@@ -1,8 +1,12 @@
 package isofarm.checker.verifier;
 
+import static isofarm.checker.verifier.Rejection.require;
+
 import isofarm.config.ConsistencyModel;
 import isofarm.history.proof.Anomaly;
+import isofarm.history.proof.Observation;
 import isofarm.history.step.Step;
+import isofarm.history.step.Verb;
 import isofarm.history.table.History;
 import java.util.List;
 import java.util.Optional;
@@ -39,7 +43,7 @@ public final class ProofVerifier {
       } else if (anomaly.adyaClass().equals("malformed-scan")) {
         ScanVerifier.verifyScan(keys.getHistory(), anomaly);
       } else if (LostWriteVerifier.isApplicable(anomaly)) {
-        new LostWriteVerifier(keys, anomaly).verifyAnomaly();
+        new LostWriteVerifier(keys, anomaly).verifyAnomaly(model);
       } else if (anomaly.adyaClass().equals("recovery")) {
         new RecoveryVerifier(keys, anomaly).verifyAnomaly(model);
       } else if (anomaly.anomaly().equals(OrderVerifier.NAME)) {
@@ -47,9 +51,23 @@ public final class ProofVerifier {
       } else {
         new WitnessVerifier(keys, anomaly).verifyWitness(model);
       }
+      verifyEffects(model, anomaly);
       return Optional.empty();
     } catch (Rejection rejection) {
       return Optional.ofNullable(rejection.getMessage());
+    }
+  }
+
+  /** Verifies that no edge or derived order of a verified proof rests on a write without effect. */
+  private void verifyEffects(ConsistencyModel model, Anomaly anomaly) {
+    if (anomaly.proof().cycle().isEmpty()) {
+      return;
+    }
+    for (Observation cited : anomaly.proof().listEvidence()) {
+      require(
+          cited.verb() != Verb.DELETE
+              || !LevelVerifier.mayMissDeletedRow(keys.getHistory(), cited, model),
+          "a delete of transaction " + cited.transaction() + " may have found no row");
     }
   }
 }

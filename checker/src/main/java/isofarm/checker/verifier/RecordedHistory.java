@@ -29,6 +29,18 @@ interface RecordedHistory {
       return (outcome == Outcome.COMMITTED && end < intervalStart) || start > intervalEnd;
     }
 
+    /**
+     * Returns whether the session or real-time order of {@code model} puts this transaction first.
+     */
+    boolean precedesUnder(ConsistencyModel model, Summary other) {
+      return outcome == Outcome.COMMITTED
+          && ownModel == null
+          && other.ownModel == null
+          && ((model.implies(ConsistencyModel.STRONG_SESSION_SNAPSHOT_ISOLATION)
+                  && precedesInSession(other))
+              || (model.implies(ConsistencyModel.STRONG_SNAPSHOT_ISOLATION) && end < other.start));
+    }
+
     boolean precedesInSession(Summary other) {
       return session >= 0
           && session == other.session
@@ -48,6 +60,12 @@ interface RecordedHistory {
   /** Returns whether an existing read operation is a write that affected no row. */
   boolean isUnchangedWrite(long id, int operation);
 
+  /** Returns whether an existing write is a delete that replied {@code +OK 1 row}. */
+  boolean isRowDelete(Observation write);
+
+  /** Returns whether an existing transaction requested the level repeatable read. */
+  boolean isAtRepeatableRead(long id);
+
   @Nullable Summary findTransaction(long id);
 
   FaultLog getFaults();
@@ -66,4 +84,7 @@ interface RecordedHistory {
 
   /** Returns the writes of all transactions to {@code key}, in order within each. */
   List<Observation> listWrites(String key);
+
+  /** Returns the keys that an existing transaction writes. */
+  List<String> listWrittenKeys(long id);
 }

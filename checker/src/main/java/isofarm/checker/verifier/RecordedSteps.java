@@ -10,6 +10,7 @@ import isofarm.history.step.Request;
 import isofarm.history.step.Statement;
 import isofarm.history.step.Step;
 import isofarm.history.step.Transaction;
+import isofarm.history.step.TransactionMode;
 import isofarm.history.step.Transactions;
 import isofarm.history.step.Verb;
 import java.util.ArrayList;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Answers the verifier's questions from requests and replies. */
 final class RecordedSteps implements RecordedHistory {
+  private final List<Step> steps;
   private final OwnModels ownModels;
   private final Transactions transactions;
 
@@ -28,6 +30,7 @@ final class RecordedSteps implements RecordedHistory {
   private final Map<String, List<Transaction>> writersOfKey = new HashMap<>();
 
   RecordedSteps(List<Step> steps) {
+    this.steps = steps;
     transactions = Transactions.splitSteps(steps);
     ownModels = new OwnModels(steps, transactions.listTransactions());
     for (Transaction transaction : transactions.listTransactions()) {
@@ -138,5 +141,26 @@ final class RecordedSteps implements RecordedHistory {
   @Override
   public boolean isUnchangedWrite(long id, int operation) {
     return transactions.getTransaction(id).operations().get(operation).isUnchangedWrite();
+  }
+
+  @Override
+  public boolean isRowDelete(Observation write) {
+    return write.verb() == Verb.DELETE
+        && transactions.getStatement(write).reply().equals(Reply.ROW_DELETED);
+  }
+
+  @Override
+  public boolean isAtRepeatableRead(long id) {
+    return TransactionMode.requestsRepeatableRead(steps.get((int) id));
+  }
+
+  @Override
+  public List<String> listWrittenKeys(long id) {
+    return transactions.getTransaction(id).operations().stream()
+        .map(operation -> operation.toEffect().request())
+        .filter(request -> request.verb().isWrite())
+        .map(Request::first)
+        .distinct()
+        .toList();
   }
 }

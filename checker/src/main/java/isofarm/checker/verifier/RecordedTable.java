@@ -1,5 +1,7 @@
 package isofarm.checker.verifier;
 
+import isofarm.checker.verifier.RecordedHistory.Scan;
+import isofarm.checker.verifier.RecordedHistory.Summary;
 import isofarm.history.proof.Observation;
 import isofarm.history.step.FaultLog;
 import isofarm.history.table.History;
@@ -88,5 +90,30 @@ final class RecordedTable implements RecordedHistory {
   @Override
   public boolean isUnchangedWrite(long id, int operation) {
     return history.isUnchangedWrite(transactionOfId.get(id), operation);
+  }
+
+  @Override
+  public boolean isRowDelete(Observation write) {
+    int transaction = transactionOfId.get(write.transaction());
+    return IntStream.range(history.getAccessStart(transaction), history.getAccessEnd(transaction))
+        .anyMatch(
+            access ->
+                history.getOperation(access) == write.operation() && history.isRowDelete(access));
+  }
+
+  @Override
+  public boolean isAtRepeatableRead(long id) {
+    return history.isAtRepeatableRead(transactionOfId.get(id));
+  }
+
+  @Override
+  public List<String> listWrittenKeys(long id) {
+    int transaction = transactionOfId.get(id);
+    return IntStream.range(history.getAccessStart(transaction), history.getAccessEnd(transaction))
+        .filter(access -> history.getVerb(access).isWrite())
+        .map(history::getKey)
+        .distinct()
+        .mapToObj(history.getSymbols()::formatKey)
+        .toList();
   }
 }

@@ -65,7 +65,11 @@ final class RecoveryVerifier {
   }
 
   private boolean showsPartialCommit(ConsistencyModel model) {
-    EdgeType type = missed.isAbsentFromScan(cited.get(1)) ? EdgeType.PREDICATE_RW : EdgeType.RW;
+    EdgeType type =
+        missed.isAbsentFromScan(cited.get(1))
+                || LevelVerifier.allowsPhantom(keys.getHistory(), cited.get(1), model)
+            ? EdgeType.PREDICATE_RW
+            : EdgeType.RW;
     return cited.get(3).transaction() == cited.get(1).transaction()
         && (forbidsEdge(model, type)
             || new VisibilityVerifier(keys.getHistory(), model)
@@ -81,7 +85,9 @@ final class RecoveryVerifier {
     } else if (missed.isList()) {
       return !version.contains(write.value());
     }
-    boolean isRealTime = forbidsEdge(model, EdgeType.REALTIME);
+    boolean isRealTime =
+        forbidsEdge(model, EdgeType.REALTIME)
+            && !LevelVerifier.hasWeakerWriter(keys.getHistory(), write.key());
     List<Observation> laterAccesses =
         keys.getHistory().listAccesses(write.transaction(), write.key()).stream()
             .filter(access -> KeyEvidence.precedes(write, access))
@@ -89,6 +95,7 @@ final class RecoveryVerifier {
     Set<Long> sources = missed.getWrites().findSources(read);
     return laterAccesses.stream().allMatch(access -> access.verb().isRead())
         && (isRealTime || !EdgeVerifier.isBlindDelete(keys.getHistory(), write))
+        && !LevelVerifier.mayMissDeletedRow(keys.getHistory(), write, model)
         && (version.isEmpty() || !sources.isEmpty())
         && sources.stream()
             .map(keys.getHistory()::getTransaction)

@@ -11,6 +11,7 @@ import isofarm.history.step.Verb;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 
 /** Verifies a violation that has no cycle. */
 final class WitnessVerifier {
@@ -52,7 +53,10 @@ final class WitnessVerifier {
           case "garbage-read" -> hasForm("garbage-read", "r") && showsGarbage();
           case "incompatible-order" -> hasForm("incompatible-order", "rr") && showsFork();
           case "reordered-appends" -> hasForm("incompatible-order", "wwr") && showsReordering();
-          case "lost-append" -> hasForm("lost-append", "wwr") && showsLostAppend();
+          case "lost-append" ->
+              hasForm("lost-append", "wwr")
+                  && showsLostAppend(model)
+                  && showsLostAppend(anomaly.weakestViolatedModel());
           default -> false;
         };
     require(isShown, "the cited operations do not show " + anomaly.anomaly());
@@ -129,7 +133,11 @@ final class WitnessVerifier {
 
   private boolean showsChangedReread(ConsistencyModel model) {
     boolean isPhantom =
-        evidence.isAbsentFromScan(getCited(0)) || evidence.isAbsentFromScan(getCited(1));
+        Stream.of(getCited(0), getCited(1))
+            .anyMatch(
+                read ->
+                    evidence.isAbsentFromScan(read)
+                        || LevelVerifier.allowsPhantom(history, read, model));
     return precedes(getCited(0), getCited(1))
         && !evidence
             .listExternalValues(getCited(0))
@@ -168,7 +176,13 @@ final class WitnessVerifier {
         && (findPosition(0) < 0 || findPosition(0) > findPosition(1));
   }
 
-  private boolean showsLostAppend() {
+  private boolean showsLostAppend(ConsistencyModel model) {
+    require(
+        LevelVerifier.findPromisedModel(history, getCited(1).transaction(), model)
+            .implies(ConsistencyModel.STRONG_SESSION_SNAPSHOT_ISOLATION),
+        "lost-append needs session order, which "
+            + model
+            + " does not promise for these transactions");
     return evidence.isList()
         && getOutcome(0) == Outcome.COMMITTED
         && evidence

@@ -35,6 +35,13 @@ public record TransactionMode(
     return hasOptions(step) ? fromRequest(step.request()).ownModel : null;
   }
 
+  /** Returns whether {@code step} begins a transaction of a run at the level repeatable read. */
+  public static boolean requestsRepeatableRead(Step step) {
+    return step.hasVerb(Verb.BEGIN)
+        && step.request().first().equalsIgnoreCase("repeatable-read")
+        && findOwnModel(step) == null;
+  }
+
   /** Returns whether {@code step} begins a transaction that is read-only or at a weaker level. */
   public static boolean hasOptions(Step step) {
     return step.hasVerb(Verb.BEGIN) && !step.request().second().isEmpty();

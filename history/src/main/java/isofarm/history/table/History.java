@@ -6,11 +6,13 @@ import isofarm.history.step.FaultLog;
 import isofarm.history.step.Outcome;
 import isofarm.history.step.Verb;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,7 +44,12 @@ public final class History {
   private int transactionCount;
   private int committedCount;
   private final BitSet partialTransactions = new BitSet();
+  private final BitSet repeatableReadTransactions = new BitSet();
+  private final BitSet rowDeletes = new BitSet();
   private final Int2ObjectOpenHashMap<ConsistencyModel> ownModels = new Int2ObjectOpenHashMap<>();
+
+  /** Empty if the identifiers ascend. Those of Jepsen's unfinished invocations do not. */
+  private final Long2IntOpenHashMap transactionOfId = new Long2IntOpenHashMap();
 
   /** Holds the transaction in the high half and the operation in the low half. */
   private final LongOpenHashSet unchangedWrites = new LongOpenHashSet();
@@ -137,6 +144,30 @@ public final class History {
   /** Records that a read of the transaction that is being added is a write of no row. */
   void markUnchangedWrite(int operation) {
     unchangedWrites.add((long) transactionCount << Integer.SIZE | operation);
+  }
+
+  /** Records that the next access is a delete that reported a removed row. */
+  void markRowDelete() {
+    rowDeletes.set(accessCount);
+  }
+
+  /** Returns whether {@code access} is a delete that replied {@code +OK 1 row}. */
+  public boolean isRowDelete(int access) {
+    return rowDeletes.get(access);
+  }
+
+  /** Records that the transaction that is being added requested the level repeatable read. */
+  void markRepeatableRead() {
+    repeatableReadTransactions.set(transactionCount);
+  }
+
+  /** Returns whether {@code transaction} ran at repeatable read, which locks no absent row. */
+  public boolean isAtRepeatableRead(int transaction) {
+    return repeatableReadTransactions.get(transaction);
+  }
+
+  public boolean hasRepeatableReadTransaction() {
+    return !repeatableReadTransactions.isEmpty();
   }
 
   /** Records that the transaction that is being added runs below the level of the others. */
@@ -241,6 +272,12 @@ public final class History {
   /** Ends the additions. */
   public void finishAdding() {
     symbols.releaseIndexes();
+    if (IntStream.range(1, transactionCount)
+        .anyMatch(index -> transactionIds[index - 1] > transactionIds[index])) {
+      for (int transaction = 0; transaction < transactionCount; transaction++) {
+        transactionOfId.put(transactionIds[transaction], transaction);
+      }
+    }
     BitSet inconsistentKeys = (BitSet) listKeys.clone();
     inconsistentKeys.and(registerKeys);
     inconsistentKeys.andNot(textKeys);
@@ -284,9 +321,14 @@ public final class History {
     return transactionIds[transaction];
   }
 
-  /** Returns the transaction with {@code id}, in a history of steps, whose identifiers ascend. */
+  /**
+   * Returns the transaction with {@code id}. If there is none, a history of steps, whose
+   * identifiers ascend, returns the complement of the next one.
+   */
   public int findTransaction(long id) {
-    return Arrays.binarySearch(transactionIds, 0, transactionCount, id);
+    return transactionOfId.isEmpty()
+        ? Arrays.binarySearch(transactionIds, 0, transactionCount, id)
+        : transactionOfId.getOrDefault(id, NONE);
   }
 
   public int getSession(int transaction) {

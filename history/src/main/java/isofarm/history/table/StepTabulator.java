@@ -11,6 +11,7 @@ import isofarm.history.step.Request;
 import isofarm.history.step.Statement;
 import isofarm.history.step.Step;
 import isofarm.history.step.Transaction;
+import isofarm.history.step.TransactionMode;
 import isofarm.history.step.Transactions;
 import isofarm.history.step.Verb;
 import java.util.ArrayList;
@@ -50,7 +51,7 @@ public final class StepTabulator {
 
   private final List<KeyState> keysInOrderOfUse = new ArrayList<>();
 
-  /** The keys that a committed transaction writes and none may have deleted, sorted on demand. */
+  /** The keys that a transaction may have written and none may have deleted, sorted on demand. */
   private KeyState @Nullable [] sortedPermanentKeys;
 
   /** The keys that a transaction may have deleted. */
@@ -62,7 +63,7 @@ public final class StepTabulator {
     boolean hasElementAppend;
     boolean hasOtherWrite;
     boolean mayBeDeleted;
-    int firstCommittedWriteStep = Integer.MAX_VALUE;
+    int firstWriteStep = Integer.MAX_VALUE;
     int lastScanStep = NONE;
 
     /** The latest list read; most reads extend it, so only their new elements are parsed. */
@@ -97,6 +98,9 @@ public final class StepTabulator {
       if (ownModel != null) {
         tabulator.history.setOwnModel(ownModel);
       }
+      if (TransactionMode.requestsRepeatableRead(steps.get(transaction.id()))) {
+        tabulator.history.markRepeatableRead();
+      }
       tabulator.addTransaction(transaction);
     }
     tabulator.history.finishAdding();
@@ -129,9 +133,8 @@ public final class StepTabulator {
         state.mayBeDeleted = true;
         deletableKeys.put(state.name, state);
       }
-      if (verb.isWrite() && transaction.isCommitted()) {
-        state.firstCommittedWriteStep =
-            Math.min(state.firstCommittedWriteStep, operation.stepIndex());
+      if (verb.isWrite() && transaction.outcome() != Outcome.ABORTED) {
+        state.firstWriteStep = Math.min(state.firstWriteStep, operation.stepIndex());
       }
     }
   }
@@ -221,6 +224,9 @@ public final class StepTabulator {
       history.markPartial();
     }
     if (request.verb() == Verb.DELETE) {
+      if (operation.reply().equals(Reply.ROW_DELETED)) {
+        history.markRowDelete();
+      }
       history.addNilAccess(index, Verb.DELETE, key);
       return;
     }
@@ -317,7 +323,7 @@ public final class StepTabulator {
     for (int rank = startRank; rank < endRank; rank++) {
       KeyState state = sorted[rank];
       if (state.lastScanStep != scan.stepIndex()
-          && (state.firstCommittedWriteStep <= transactionEnd
+          && (state.firstWriteStep <= transactionEnd
               || futureKeyCount++ < MAXIMUM_FUTURE_KEYS_PER_SCAN)) {
         addRead(index, Verb.SCAN, state, null);
       }
@@ -335,7 +341,7 @@ public final class StepTabulator {
       // Keys that are used together share a prefix, so the merge sort compares cached neighbors.
       sortedPermanentKeys =
           keysInOrderOfUse.stream()
-              .filter(key -> key.firstCommittedWriteStep != Integer.MAX_VALUE && !key.mayBeDeleted)
+              .filter(key -> key.firstWriteStep != Integer.MAX_VALUE && !key.mayBeDeleted)
               .sorted(BY_NAME)
               .toArray(KeyState[]::new);
     }

@@ -1,40 +1,39 @@
 package isofarm.search.audit;
 
 import isofarm.checker.recovery.MissingWrite;
-import isofarm.history.step.Action;
 import isofarm.history.step.Request;
 import isofarm.history.step.Verb;
-import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.EnumMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
  * Adds the steps from which the checker proves that missing writes are lost: later writes to new
  * <em>marker</em> keys, a quiet period, and a read of one marker and of the missing writes.
  *
- * <p>While any marker is invisible, some shard or replica may lag. The proof is then postponed, for
- * {@code statement_timeout} in all, and it is abandoned once the writes appear.
+ * <p>A correct target may hide a write for {@code statement_timeout}. The proof is postponed for
+ * that time, and omits the writes that appear.
  */
 final class LossConfirmation {
   /** This many hashed keys miss a given one of eight shards with probability 0.0002. */
   private static final int MARKER_COUNT = 64;
 
-  /** A case keeps one period, 2 s by default, which each of its fresh replays has to wait. */
-  private static final int PERIODS_PER_STATEMENT_TIMEOUT = 5;
-
   private final AuditScript script;
   private final int writerNode;
   private final int readerNode;
-  private final List<String> proofKeys;
+
   private final boolean usesAppends;
-  private final int timeoutMillis;
-  private final BooleanSupplier isStillMissing;
+  private final VisibilityWait wait;
+  private final Function<List<String>, List<MissingWrite>> findMissingWrites;
   private final List<String> markerKeys = new ArrayList<>();
   private final Set<String> visibleMarkerKeys = new LinkedHashSet<>();
+  private List<MissingWrite> missingWrites;
 
   /**
    * Creates the confirmation of {@code missingWrites}, which have equal nodes.
@@ -47,20 +46,20 @@ final class LossConfirmation {
       List<MissingWrite> missingWrites,
       int number,
       boolean usesAppends,
-      Duration statementTimeout,
-      BooleanSupplier isStillMissing) {
+      VisibilityWait wait,
+      Function<List<String>, List<MissingWrite>> findMissingWrites) {
     this.script = script;
     this.usesAppends = usesAppends;
-    this.isStillMissing = isStillMissing;
-    timeoutMillis = (int) Math.min(Integer.MAX_VALUE, statementTimeout.toMillis());
+    this.wait = wait;
+    this.findMissingWrites = findMissingWrites;
+    this.missingWrites = missingWrites;
     writerNode = missingWrites.get(0).writerNode();
     readerNode = missingWrites.get(0).readerNode();
-    proofKeys = missingWrites.stream().flatMap(each -> each.proofKeys().stream()).toList();
+
     for (int index = 0; index < MARKER_COUNT; index++) {
-      // A common prefix puts the marker into the same range shard.
+
       String key = missingWrites.get(index % missingWrites.size()).getKey();
-      String prefix = key.replaceFirst("(?s)(\\p{Graph}{0,16}).*", "$1");
-      markerKeys.add(prefix + "~audit" + number + "." + index);
+      markerKeys.add(WriteAudit.createKeyPrefix(key, number) + index);
     }
   }
 
@@ -76,8 +75,9 @@ final class LossConfirmation {
       script.addTransaction(
           readerNode, WriteAudit.createReads(keys), visibleMarkerKeys::addAll, () -> {});
     }
-    script.addTransaction(
-        readerNode, WriteAudit.createReads(proofKeys), presentKeys -> {}, () -> {});
+    for (List<String> keys : WriteAudit.partitionKeys(listProofKeys(missingWrites))) {
+      script.addTransaction(readerNode, WriteAudit.createReads(keys), presentKeys -> {}, () -> {});
+    }
     script.addInstruction(() -> finishAttempt(attempt));
   }
 
@@ -88,22 +88,25 @@ final class LossConfirmation {
   }
 
   private void finishAttempt(int attempt) {
-    if (!isStillMissing.getAsBoolean()) {
+    missingWrites =
+        findMissingWrites.apply(missingWrites.stream().map(MissingWrite::getKey).toList()).stream()
+            .filter(each -> each.writerNode() == writerNode && each.readerNode() == readerNode)
+            .toList();
+    if (missingWrites.isEmpty()) {
       return;
-    } else if (attempt < PERIODS_PER_STATEMENT_TIMEOUT && visibleMarkerKeys.size() < MARKER_COUNT) {
-      script.addAction(0, new Action.Quiesce(timeoutMillis / PERIODS_PER_STATEMENT_TIMEOUT));
+    } else if (wait.awaitInterval()) {
       addAttempt(attempt + 1);
     } else {
       addProof(WriteAudit.RETRY_COUNT);
     }
   }
 
+  /** Adds the proof for the latest missing write of each verb. */
   private void addProof(int retryCount) {
-    int millis =
-        visibleMarkerKeys.isEmpty()
-            ? Math.max(timeoutMillis, Action.Quiesce.MAXIMUM_LAG_MILLIS)
-            : timeoutMillis / PERIODS_PER_STATEMENT_TIMEOUT;
-    script.addAction(0, new Action.Quiesce(millis));
+    Map<Verb, MissingWrite> writesByVerb = new EnumMap<>(Verb.class);
+    missingWrites.forEach(each -> writesByVerb.put(each.verb(), each));
+    List<String> proofKeys = listProofKeys(writesByVerb.values());
+    script.addAction(0, wait.createQuietPeriod(!visibleMarkerKeys.isEmpty()));
     script.addTransaction(
         readerNode,
         WriteAudit.createReads(
@@ -114,5 +117,9 @@ final class LossConfirmation {
             addProof(retryCount - 1);
           }
         });
+  }
+
+  private static List<String> listProofKeys(Collection<MissingWrite> writes) {
+    return writes.stream().map(MissingWrite::proofKeys).distinct().flatMap(List::stream).toList();
   }
 }

@@ -2,6 +2,7 @@ package isofarm.search.audit;
 
 import isofarm.checker.recovery.LostWrites;
 import isofarm.checker.recovery.MissingWrite;
+import isofarm.checker.recovery.SuspectedWrite;
 import isofarm.config.ConsistencyModel;
 import isofarm.history.step.Action;
 import isofarm.history.step.Request;
@@ -12,13 +13,13 @@ import isofarm.history.table.StepTabulator;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.EnumMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntSupplier;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -32,7 +33,7 @@ public final class WriteAudit {
   static final int RETRY_COUNT = 2;
 
   /** Small transactions stay within a target's limits, and chance seldom aborts them. */
-  private static final int KEYS_PER_TRANSACTION = 8;
+  static final int KEYS_PER_TRANSACTION = 8;
 
   /** A recovery most often loses the latest writes. Older ones get one transaction's keys. */
   private static final int RECENT_KEYS_PER_VERB = 2 * KEYS_PER_TRANSACTION;
@@ -49,13 +50,21 @@ public final class WriteAudit {
   private final ConsistencyModel model;
   private final Duration statementTimeout;
   private final Supplier<List<Step>> history;
+  private final LongConsumer sleeper;
   private int recoveryCount;
   private int lastConfirmedRecovery;
   private int confirmationCount;
 
-  /** {@code history} supplies the run's steps so far. */
+  /**
+   * {@code history} supplies the run's steps so far, and {@code sleeper} waits for a number of
+   * milliseconds.
+   */
   public WriteAudit(
-      ConsistencyModel model, Duration statementTimeout, Supplier<List<Step>> history) {
+      ConsistencyModel model,
+      Duration statementTimeout,
+      Supplier<List<Step>> history,
+      LongConsumer sleeper) {
+    this.sleeper = sleeper;
     this.model = model;
     this.statementTimeout = statementTimeout;
     this.history = history;
@@ -98,11 +107,14 @@ public final class WriteAudit {
   }
 
   /**
-   * Returns the audit that ends a run whose own reads show {@code missingWrites}. It first
-   * disconnects {@code activeSessions}, whose locks could block it.
+   * Returns the audit that ends a run whose own reads show {@code missingWrites} or {@code
+   * suspectedWrites}. It first disconnects {@code activeSessions}, whose locks could block it.
    */
   public AuditScript auditRun(
-      List<MissingWrite> missingWrites, List<Integer> activeSessions, IntSupplier newSessions) {
+      List<MissingWrite> missingWrites,
+      List<SuspectedWrite> suspectedWrites,
+      List<Integer> activeSessions,
+      IntSupplier newSessions) {
     AuditScript script = createScript(history.get(), newSessions);
     activeSessions.forEach(session -> script.addAction(session, new Action.Disconnect()));
     List<MissingWrite> sample = sampleEvenly(missingWrites, FINAL_SAMPLE_SIZE);
@@ -115,7 +127,28 @@ public final class WriteAudit {
             partitionKeys(keys).forEach(batch -> addRetriedReads(script, node, batch, 0)));
     script.addInstruction(
         () -> addConfirmation(script, sample.stream().map(MissingWrite::getKey).toList()));
+    suspectedWrites.forEach(write -> script.addInstruction(() -> addRepetition(script, write)));
     return script;
+  }
+
+  private void addRepetition(AuditScript script, SuspectedWrite write) {
+    // Only a proof has a quiet period, and each further proof costs another statement_timeout.
+    if (history.get().stream().noneMatch(step -> step.action() instanceof Action.Quiesce)) {
+      new OrderedRepetition(
+              script,
+              new VisibilityWait(statementTimeout, sleeper),
+              write,
+              ++confirmationCount,
+              keys -> addConfirmation(script, keys))
+          .addInstructions();
+    }
+  }
+
+  /**
+   * Returns the prefix of the new keys of audit {@code number}, in the range shard of {@code key}.
+   */
+  static String createKeyPrefix(String key, int number) {
+    return key.replaceFirst("(?s)(\\p{Graph}{0,16}).*", "$1") + "~audit" + number + ".";
   }
 
   private static AuditScript createScript(List<Step> steps, IntSupplier newSessions) {
@@ -172,7 +205,7 @@ public final class WriteAudit {
         });
   }
 
-  /** Confirms the latest missing write of each verb, among those with the latest one's nodes. */
+  /** Confirms the missing writes of {@code keys} that have the latest one's nodes. */
   private void addConfirmation(AuditScript script, List<String> keys) {
     List<Step> steps = history.get();
     List<MissingWrite> missingWrites = findMissingWrites(steps, keys);
@@ -180,23 +213,17 @@ public final class WriteAudit {
       return;
     }
     MissingWrite latest = missingWrites.get(missingWrites.size() - 1);
-    Map<Verb, MissingWrite> writesByVerb = new EnumMap<>(Verb.class);
-    for (MissingWrite each : missingWrites) {
-      if (each.writerNode() == latest.writerNode() && each.readerNode() == latest.readerNode()) {
-        writesByVerb.put(each.verb(), each);
-      }
-    }
-    List<String> chosenKeys = writesByVerb.values().stream().map(MissingWrite::getKey).toList();
+    missingWrites.removeIf(
+        each ->
+            each.writerNode() != latest.writerNode() || each.readerNode() != latest.readerNode());
     lastConfirmedRecovery = recoveryCount;
     new LossConfirmation(
             script,
-            new ArrayList<>(writesByVerb.values()),
+            missingWrites,
             ++confirmationCount,
             steps.stream().anyMatch(step -> step.hasVerb(Verb.APPEND)),
-            statementTimeout,
-            () ->
-                findMissingWrites(history.get(), chosenKeys).stream()
-                    .anyMatch(each -> each.readerNode() == latest.readerNode()))
+            new VisibilityWait(statementTimeout, sleeper),
+            missingKeys -> findMissingWrites(history.get(), missingKeys))
         .addAttempt(1);
   }
 

@@ -1,0 +1,10 @@
+# Lost blind deletes and overwrites passed
+
+- **Found by:** a review of the journal
+- **Symptom:** A target that dropped every blind delete got exit code 0.
+- **Cause:** Without real-time order, the delete may precede the insert.
+- **Fix:** `OrderedRepetition` repeats a blind write that appears lost on new keys, through the same nodes. A read of the key
+  itself would hide a defect of blind writes, so the transaction reads another key of the earlier writer. Cost: about five
+  transactions for each kind of write at the end of such a run, and two statement timeouts before a lost blind delete is proved. A
+  loss that needs a recovery, or a transaction without any read, is not repeated.
+- **Test:** `WriteAuditTest`, `LostWriteTest`

@@ -1,0 +1,151 @@
+package isofarm.search.audit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import isofarm.checker.Checker;
+import isofarm.checker.recovery.LostWrites;
+import isofarm.checker.recovery.SuspectedWrite;
+import isofarm.checker.verifier.ProofVerifier;
+import isofarm.config.ConsistencyModel;
+import isofarm.execution.Release;
+import isofarm.history.proof.Anomaly;
+import isofarm.history.step.Action;
+import isofarm.history.step.Reply;
+import isofarm.history.step.Request;
+import isofarm.history.step.Step;
+import isofarm.history.step.Verb;
+import isofarm.history.table.History;
+import isofarm.history.table.StepTabulator;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Audits a serial store with a simulated clock, at read committed. */
+class WriteAuditTest {
+  private static final Duration STATEMENT_TIMEOUT = Duration.ofSeconds(10);
+  private static final ConsistencyModel MODEL = ConsistencyModel.READ_COMMITTED;
+
+  enum Behavior {
+    HIDES_CHANGES_UNTIL_THE_TIMEOUT(false),
+    ORDERS_WRITE_ONLY_TRANSACTIONS_FIRST(false),
+    DROPS_BLIND_OVERWRITES(true),
+    DROPS_PUTS_AFTER_A_DELETE(true),
+    DROPS_BLIND_DELETES(true),
+    DELETES_NO_ROW(true);
+
+    final boolean losesWrites;
+
+    Behavior(boolean losesWrites) {
+      this.losesWrites = losesWrites;
+    }
+  }
+
+  private record Version(@Nullable String value, long visibleMillis) {}
+
+  private final List<Step> steps = new ArrayList<>();
+  private final Map<String, List<Version>> versionsByKey = new HashMap<>();
+  private final Set<String> readKeys = new HashSet<>();
+  private Behavior behavior = Behavior.DELETES_NO_ROW;
+  private long nowMillis;
+  private int lastSession;
+
+  @ParameterizedTest
+  @EnumSource(Behavior.class)
+  void provesExactlyTheLostWrites(Behavior storeBehavior) {
+    behavior = storeBehavior;
+    runTransaction("PUT a 1", "PUT b 1", "PUT c 1", "PUT d 1");
+    runTransaction("PUT a 2", "DELETE b");
+    runTransaction("GET c", "PUT c 2", "GET d", "DELETE d");
+    runTransaction("PUT d 3");
+    runTransaction("GET a", "GET b", "GET c", "GET d");
+
+    runAudit();
+
+    List<Anomaly> anomalies = Checker.checkSteps(steps, MODEL).anomalies();
+    assertThat(anomalies.stream().map(Anomaly::anomaly).distinct())
+        .isEqualTo(behavior.losesWrites ? List.of("lost-commit") : List.of());
+    anomalies.forEach(
+        anomaly -> assertThat(ProofVerifier.verifyProof(steps, MODEL, anomaly)).isEmpty());
+    assertThat(nowMillis == 0).isEqualTo(behavior == Behavior.ORDERS_WRITE_ONLY_TRANSACTIONS_FIRST);
+  }
+
+  private void runAudit() {
+    History history = StepTabulator.tabulateSteps(List.copyOf(steps));
+    AuditScript script =
+        new WriteAudit(
+                MODEL, STATEMENT_TIMEOUT, () -> List.copyOf(steps), millis -> nowMillis += millis)
+            .auditRun(
+                LostWrites.findMissingWrites(history, key -> true),
+                SuspectedWrite.findSuspectedWrites(history, key -> true),
+                List.of(),
+                () -> ++lastSession);
+    for (Release release = script.chooseRelease();
+        release != null;
+        release = script.chooseRelease()) {
+      if (release.isRequest()) {
+        script.acceptReply(release.session(), runRequest(release.session(), release.request()));
+      } else {
+        nowMillis += release.action() instanceof Action.Delay delay ? delay.millis() : 0;
+        steps.add(new Step(release.session(), release.action(), Reply.OK, 0));
+      }
+    }
+  }
+
+  private void runTransaction(String... operations) {
+    runRequest(++lastSession, new Request(Verb.BEGIN, "read-committed", ""));
+    for (String operation : operations) {
+      runRequest(lastSession, Request.parseWords(List.of(operation.split(" ", -1)), 0));
+    }
+    runRequest(lastSession, Request.COMMIT);
+  }
+
+  private Reply runRequest(int session, Request request) {
+    Reply reply = Reply.OK;
+    if (request.verb() == Verb.GET) {
+      readKeys.add(request.first());
+      reply =
+          versionsByKey.getOrDefault(request.first(), List.of()).stream()
+              .filter(version -> version.visibleMillis <= nowMillis)
+              .reduce((first, second) -> second)
+              .map(Version::value)
+              .<Reply>map(Reply.Value::new)
+              .orElse(Reply.NIL);
+    } else if (request.verb() == Verb.DELETE && behavior == Behavior.DELETES_NO_ROW) {
+      reply = Reply.UNCHANGED;
+    } else if (request.verb().isWrite()) {
+      applyWrite(request);
+    } else {
+      readKeys.clear();
+    }
+    steps.add(new Step(session, request, reply, 0));
+    return reply;
+  }
+
+  private void applyWrite(Request write) {
+    List<Version> versions = versionsByKey.computeIfAbsent(write.first(), key -> new ArrayList<>());
+    boolean isDelete = write.verb() == Verb.DELETE;
+    boolean isDropped =
+        !versions.isEmpty()
+            && switch (behavior) {
+              case ORDERS_WRITE_ONLY_TRANSACTIONS_FIRST -> readKeys.isEmpty();
+              case DROPS_BLIND_OVERWRITES -> !isDelete && !readKeys.contains(write.first());
+              case DROPS_BLIND_DELETES -> isDelete && !readKeys.contains(write.first());
+              case DROPS_PUTS_AFTER_A_DELETE -> versions.get(versions.size() - 1).value == null;
+              default -> false;
+            };
+    boolean isHidden = !versions.isEmpty() && behavior == Behavior.HIDES_CHANGES_UNTIL_THE_TIMEOUT;
+    if (!isDropped) {
+      versions.add(
+          new Version(
+              isDelete ? null : write.second(),
+              nowMillis + (isHidden ? STATEMENT_TIMEOUT.toMillis() : 0)));
+    }
+  }
+}
