@@ -1,5 +1,6 @@
 # With innodb_snapshot_isolation ON, MariaDB's repeatable read is checked as snapshot isolation.
-# Version 10.11.19 violates that through secondary indexes; with `disabled_features: [access-paths]`, expect nothing.
+# Version 10.11.19 violates that through secondary indexes and table rebuilds.
+# With `disabled_features: [access-paths, maintain]`, expect nothing.
 name: mariadb
 target:
   protocol: mariadb

@@ -100,5 +100,7 @@ if __name__ == "__main__":
     # This connection stays open: closing the last one would checkpoint under an exclusive lock.
     with closing(open_database()) as first_connection:
         first_connection.execute("PRAGMA journal_mode = WAL")
-        first_connection.execute("CREATE TABLE kv (key BLOB PRIMARY KEY, value BLOB) WITHOUT ROWID")
+        first_connection.execute(
+            "CREATE TABLE IF NOT EXISTS kv (key BLOB PRIMARY KEY, value BLOB) WITHOUT ROWID"
+        )
         Server(("127.0.0.1", int(sys.argv[1])), Session).serve_forever()

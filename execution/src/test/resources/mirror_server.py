@@ -20,6 +20,18 @@ log_path = data_directory + "/log"
 is_restart = os.path.exists(log_path)
 if is_restart and "exit-at-restart" in options:
     os._exit(7)
+if "port-warning" in options:
+    print("metrics: Address already in use", flush=True)
+    if is_restart:
+        os._exit(7)
+if "unpack" in options:
+    resource_path = os.environ["TMPDIR"] + "/resources/schema"
+    if not os.path.isdir(os.path.dirname(resource_path)):
+        os.mkdir(os.path.dirname(resource_path))
+        open(resource_path, "w").close()
+    open(resource_path).close()
+if "silent" in options:
+    sys.excepthook = lambda *_: os._exit(1)
 log = open(log_path, "w+" if "volatile" in options else "a+")
 log.seek(0)
 data: dict[str, str] = {}
@@ -69,6 +81,14 @@ class ClientHandler(socketserver.StreamRequestHandler):
     def execute_request(self, verb: str, key: str = "", value: str = "") -> str:
         if verb == "BEGIN":
             self.writes = {}
+        elif verb == "PUT" and "two-writes" in options and len(self.writes) == 2:
+            return "-ERR too many writes"
+        elif verb == "FEATURES" and "refuse-sessions" in options:
+            return "*1\r\n$5\r\nwaits"
+        elif verb == "WAITS":
+            return "*0"
+        elif verb == "SESSION":
+            return "-ERR no quorum"
         elif verb == "PUT":
             self.writes[key] = value
         elif verb == "GET" and is_restart and "corrupt" in options and key == "x":

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -95,6 +96,19 @@ public record TargetSpec(
   /** Returns the number of a worker's slots that one instance occupies. */
   public int getCoreCount() {
     return requireNonNullElse(cores, 1);
+  }
+
+  /**
+   * Returns {@code faults}, and {@code kill} if {@code rejoin: restart} ends one of them by that.
+   */
+  public List<FaultType> listInjectedFaults() {
+    boolean restartsNodes =
+        faultTolerance.restartsSplitNodes()
+            && !Collections.disjoint(
+                faults, List.of(FaultType.PAUSE, FaultType.PARTITION, FaultType.SLOW_DISK));
+    return restartsNodes
+        ? Stream.concat(Stream.of(FaultType.KILL), faults.stream()).distinct().toList()
+        : faults;
   }
 
   /** Returns how many nodes may have a fault between two recoveries. */

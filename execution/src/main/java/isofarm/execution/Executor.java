@@ -368,7 +368,7 @@ public final class Executor {
       Thread.sleep(release.raced() ? 0 : delay.millis());
     } else if (action instanceof Action.Clear) {
       if (driver.getInfo().features().contains(Feature.RESET) && !sessions.hasActiveSession()) {
-        var unused = driver.resetData();
+        var unused = instance.resetData();
       }
     } else if (action instanceof Action.Disconnect) {
       sessions.closeSession(sessions.getSession(session));

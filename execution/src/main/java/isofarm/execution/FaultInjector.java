@@ -55,6 +55,7 @@ final class FaultInjector implements FaultState {
     deployment = driver.getDeployment();
 
     staleConnectionCounts = new int[deployment.getNodeCount() + 1];
+    driver.setDisruptionCheck(this::isDisrupted);
   }
 
   /**

@@ -4,6 +4,7 @@ import isofarm.history.step.Action;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -16,7 +17,13 @@ final class SplitNodes {
   /** A node, or the two ends of a stalled link. */
   private final Set<List<Integer>> subjects = new LinkedHashSet<>();
 
+  /** The nodes that count toward {@code max_faulty_nodes} whichever end of a link is restarted. */
+  private final Set<Integer> faultyNodes = new HashSet<>();
+
   void recordFault(Action action) {
+    if (action instanceof Action.NodeAction fault && fault.startsFault()) {
+      faultyNodes.add(fault.node());
+    }
     if (action instanceof Action.Pause
         || action instanceof Action.Stall
         || action instanceof Action.DiskHold) {
@@ -24,16 +31,27 @@ final class SplitNodes {
     }
   }
 
-  /** Returns few nodes that together take part in every recorded fault, and forgets the faults. */
+  /**
+   * Returns few nodes that together take part in every recorded fault, and forgets the faults. A
+   * partition stalls a link to every peer, so its node is an end of at least as many links as a
+   * healthy node is.
+   */
   List<Integer> takeNodes() {
+    List<Integer> allEnds = listEnds();
+    Comparator<Integer> preference =
+        Comparator.comparingInt((Integer end) -> Collections.frequency(allEnds, end))
+            .thenComparing(faultyNodes::contains);
     List<Integer> nodes = new ArrayList<>();
     while (!subjects.isEmpty()) {
-      List<Integer> ends = subjects.stream().flatMap(List::stream).toList();
-      int node =
-          Collections.max(ends, Comparator.comparingInt(end -> Collections.frequency(ends, end)));
+      int node = Collections.max(listEnds(), preference);
       subjects.removeIf(subject -> subject.contains(node));
       nodes.add(node);
     }
+    faultyNodes.clear();
     return nodes;
+  }
+
+  private List<Integer> listEnds() {
+    return subjects.stream().flatMap(List::stream).toList();
   }
 }

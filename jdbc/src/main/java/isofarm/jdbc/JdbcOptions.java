@@ -3,6 +3,7 @@ package isofarm.jdbc;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -78,5 +79,22 @@ public record JdbcOptions(
     Properties connectionProperties = new Properties();
     connectionProperties.putAll(properties);
     return DriverManager.getConnection(url, connectionProperties);
+  }
+
+  void executeScript(Connection connection, String name) throws SQLException {
+    for (String sql : getStatement(name).split(";", -1)) {
+      try (Statement statement = connection.createStatement()) {
+        if (!sql.isBlank()) {
+          statement.execute(sql);
+        }
+      } catch (SQLException e) {
+        throw describeStatementError(name, e);
+      }
+    }
+  }
+
+  static SQLException describeStatementError(String name, SQLException cause) {
+    return new SQLException(
+        "target.statements." + name + ": " + cause.getMessage(), cause.getSQLState(), cause);
   }
 }

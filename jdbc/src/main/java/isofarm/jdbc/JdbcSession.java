@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 
 import isofarm.shim.AbortedException;
+import isofarm.shim.ConnectionLostException;
 import isofarm.shim.Transaction;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -17,7 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,19 +37,17 @@ final class JdbcSession implements Transaction {
 
   private final Connection connection;
   private final JdbcOptions options;
-  private final Consumer<JdbcSession> idleListener;
+
   private final Map<String, NamedStatement> statements = new HashMap<>();
   private String level = "";
   private volatile boolean isCommitting;
   private volatile boolean isVictim;
   private volatile @Nullable PreparedStatement latestStatement;
 
-  /** {@code idleListener} receives this session after each transaction that leaves it usable. */
-  JdbcSession(Connection connection, JdbcOptions options, Consumer<JdbcSession> idleListener)
-      throws SQLException {
+  JdbcSession(Connection connection, JdbcOptions options) throws SQLException {
     this.connection = connection;
     this.options = options;
-    this.idleListener = idleListener;
+
     connection.setAutoCommit(false);
   }
 
@@ -57,7 +55,12 @@ final class JdbcSession implements Transaction {
     isCommitting = false;
     isVictim = false;
     if (!newLevel.equals(level)) {
-      connection.setTransactionIsolation(requireNonNull(LEVELS.get(newLevel)));
+      try {
+        connection.setTransactionIsolation(requireNonNull(LEVELS.get(newLevel)));
+      } catch (SQLException e) {
+        checkConnection(e);
+        throw e;
+      }
       level = newLevel;
     }
   }
@@ -116,7 +119,6 @@ final class JdbcSession implements Transaction {
     } catch (SQLException e) {
       throw translateError(e);
     }
-    idleListener.accept(this);
   }
 
   /** After a failed rollback the driver's state is unknown, and it may commit by itself. */
@@ -124,7 +126,7 @@ final class JdbcSession implements Transaction {
   public void rollBackTransaction() {
     try {
       connection.rollback();
-      idleListener.accept(this);
+
     } catch (SQLException e) {
       closeConnection();
     }
@@ -155,6 +157,23 @@ final class JdbcSession implements Transaction {
     } catch (SQLException e) {
       System.err.println("cannot cancel a statement: " + e.getMessage());
     }
+  }
+
+  /** Runs the statements of {@code name} outside a transaction. */
+  void executeScript(String name) throws SQLException {
+    try {
+      connection.setAutoCommit(true);
+      options.executeScript(connection, name);
+      connection.setAutoCommit(false);
+    } catch (SQLException e) {
+      checkConnection(e);
+      closeConnection();
+      throw e;
+    }
+  }
+
+  boolean isClosed() throws SQLException {
+    return connection.isClosed();
   }
 
   void closeConnection() {
@@ -202,12 +221,25 @@ final class JdbcSession implements Transaction {
     return bound;
   }
 
-  /** Throws {@link AbortedException} for a conflict, and returns any other {@code error}. */
-  private SQLException translateError(SQLException error) {
+  /**
+   * Throws {@link AbortedException} for a conflict and {@link ConnectionLostException} for a lost
+   * connection, and returns any other {@code error}.
+   */
+  private SQLException translateError(SQLException error) throws SQLException {
     String reason = isVictim && !isCommitting ? "deadlock victim" : options.findAbortReason(error);
     if (reason != null) {
       throw new AbortedException(reason);
     }
+    checkConnection(error);
     return error;
+  }
+
+  /**
+   * A server may close a connection, as at an idle timeout. An embedded engine has no reason to.
+   */
+  private void checkConnection(SQLException error) throws SQLException {
+    if (!options.isEmbedded() && !connection.isValid(0)) {
+      throw new ConnectionLostException(error);
+    }
   }
 }

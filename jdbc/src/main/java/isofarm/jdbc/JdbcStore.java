@@ -7,24 +7,13 @@ import isofarm.shim.TransactionOptions;
 import java.sql.Connection;
 import java.sql.DatabaseMetaData;
 import java.sql.SQLException;
-import java.sql.Statement;
-import java.util.Deque;
 import java.util.HashSet;
-import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ConcurrentLinkedDeque;
-import org.jspecify.annotations.Nullable;
 
 /** One table of a JDBC database. A session keeps its connection between transactions. */
 final class JdbcStore implements Store {
-  /**
-   * A store does not learn that an idle session has ended, so the oldest connections are closed.
-   */
-  private static final int IDLE_CONNECTION_LIMIT = 64;
-
   private static final Map<Feature, String> STATEMENTS_BY_FEATURE =
       Map.of(
           Feature.APPEND,
@@ -41,15 +30,12 @@ final class JdbcStore implements Store {
           "maintain");
 
   private final JdbcOptions options;
-  private final Connection control;
+  private Connection control;
   private final String build;
   private final Set<String> levels = new HashSet<>();
-  private final Map<Integer, JdbcSession> idleSessions = new LinkedHashMap<>();
 
-  /**
-   * Opening a connection takes longer than most tasks, so a race would seldom fall inside the task.
-   */
-  private final Deque<Connection> taskConnections = new ConcurrentLinkedDeque<>();
+  /** Each session has its own thread. */
+  private static final ThreadLocal<JdbcSession> SESSION = new ThreadLocal<>();
 
   JdbcStore(JdbcOptions options) throws SQLException {
     this.options = options;
@@ -62,7 +48,7 @@ final class JdbcStore implements Store {
       }
     }
     if (!hasTable()) {
-      executeScript(control, "create");
+      options.executeScript(control, "create");
     }
     for (String name : JdbcSession.STATEMENT_NAMES) {
       checkStatement(name);
@@ -84,25 +70,8 @@ final class JdbcStore implements Store {
         new NamedStatement(control, options.getStatement(name)).close();
       }
     } catch (SQLException e) {
-      throw describeStatementError(name, e);
+      throw JdbcOptions.describeStatementError(name, e);
     }
-  }
-
-  private void executeScript(Connection connection, String name) throws SQLException {
-    for (String sql : options.getStatement(name).split(";", -1)) {
-      try (Statement statement = connection.createStatement()) {
-        if (!sql.isBlank()) {
-          statement.execute(sql);
-        }
-      } catch (SQLException e) {
-        throw describeStatementError(name, e);
-      }
-    }
-  }
-
-  private static SQLException describeStatementError(String name, SQLException cause) {
-    return new SQLException(
-        "target.statements." + name + ": " + cause.getMessage(), cause.getSQLState(), cause);
   }
 
   @Override
@@ -138,34 +107,43 @@ final class JdbcStore implements Store {
 
   @Override
   public Transaction beginTransaction(TransactionOptions transaction) throws SQLException {
-    JdbcSession session = takeIdleSession(transaction.sessionId());
-    if (session == null) {
-      Connection connection = options.openConnection();
-      executeScript(connection, "connect");
-      session =
-          new JdbcSession(
-              connection, options, idle -> addIdleSession(transaction.sessionId(), idle));
-    }
+    JdbcSession session = findOrOpenSession();
     session.beginTransaction(transaction.level());
     return session;
   }
 
-  private synchronized @Nullable JdbcSession takeIdleSession(int sessionId) {
-    return idleSessions.remove(sessionId);
+  private JdbcSession findOrOpenSession() throws SQLException {
+    JdbcSession session = SESSION.get();
+    if (session == null || session.isClosed()) {
+      Connection connection = options.openConnection();
+      try {
+        options.executeScript(connection, "connect");
+        session = new JdbcSession(connection, options);
+      } catch (SQLException e) {
+        connection.close();
+        throw e;
+      }
+      SESSION.set(session);
+    }
+    return session;
   }
 
-  private synchronized void addIdleSession(int sessionId, JdbcSession session) {
-    idleSessions.put(sessionId, session);
-    if (idleSessions.size() > IDLE_CONNECTION_LIMIT) {
-      Iterator<JdbcSession> oldest = idleSessions.values().iterator();
-      oldest.next().closeConnection();
-      oldest.remove();
+  @Override
+  public void closeSession(int sessionId) {
+    JdbcSession session = SESSION.get();
+    if (session != null) {
+      SESSION.remove();
+      session.closeConnection();
     }
   }
 
   @Override
-  public void removeAllKeys() throws SQLException {
-    executeScript(control, "reset");
+  public synchronized void removeAllKeys() throws SQLException {
+    if (!options.isEmbedded() && !control.isValid(0)) {
+      control.close();
+      control = options.openConnection();
+    }
+    options.executeScript(control, "reset");
   }
 
   @Override
@@ -176,15 +154,9 @@ final class JdbcStore implements Store {
   /** A task that conflicts with an open transaction is skipped. */
   @Override
   public void runTask(String taskName) throws SQLException {
-    Connection connection = taskConnections.poll();
     try {
-      connection = connection == null ? options.openConnection() : connection;
-      executeScript(connection, taskName);
-      taskConnections.push(connection);
+      findOrOpenSession().executeScript(taskName);
     } catch (SQLException e) {
-      if (connection != null) {
-        connection.close();
-      }
       if (options.findAbortReason(e) == null) {
         throw e;
       }

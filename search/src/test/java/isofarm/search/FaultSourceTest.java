@@ -38,6 +38,7 @@ class FaultSourceTest {
     final List<Release> releases = new ArrayList<>();
     final Set<String> activeFaults = new HashSet<>();
     int killAtPausePointCount;
+    int waitBesideIdleTransactionCount;
     int peakFaultyNodeCount;
     int peakConnectionCount;
     int peakRacedCommitCount;
@@ -79,6 +80,13 @@ class FaultSourceTest {
           answerRacingSessions();
         } else if (release == null) {
           assertThat(activeFaults).as("faults during a wait without a timeout").isEmpty();
+          if (openSessions.entrySet().stream()
+              .anyMatch(
+                  each ->
+                      each.getValue().isInTransaction()
+                          && !blockedSessions.contains(each.getKey()))) {
+            waitBesideIdleTransactionCount++;
+          }
           sendReply(blockedSessions.iterator().next(), Reply.OK);
         } else {
           releases.add(release);
@@ -305,5 +313,31 @@ class FaultSourceTest {
     assertThat(new ProtocolMonitor(3, List.of(), 1).listActions())
         .noneMatch(Action::startsFault)
         .contains(new Action.Connect(1), new Action.Connect(2), new Action.Connect(3));
+  }
+
+  /** The idle transaction could hold the lock, so the wait would end as a hang. */
+  @Test
+  void neverWaitsForReplyWhileOwnTransactionIsIdle() {
+    assertThat(
+            IntStream.range(0, 20)
+                .map(
+                    seed ->
+                        new ProtocolMonitor(1, List.of(FaultType.PAUSE), seed)
+                            .waitBesideIdleTransactionCount))
+        .containsOnly(0);
+  }
+
+  @Test
+  void discardedDrawDoesNotCountTowardMaxFaultyNodes() {
+    for (int seed = 0; seed < 40; seed++) {
+      ProtocolMonitor run =
+          new ProtocolMonitor(
+              3,
+              List.of(FaultType.PARTITION, FaultType.PAUSE),
+              seed,
+              new FaultTolerance(2, false),
+              "batch");
+      assertThat(run.peakFaultyNodeCount).isLessThanOrEqualTo(2);
+    }
   }
 }

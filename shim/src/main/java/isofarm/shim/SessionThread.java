@@ -1,8 +1,8 @@
 package isofarm.shim;
 
+import isofarm.shim.server.Connection;
 import isofarm.shim.server.Encodable;
 import isofarm.shim.server.Line;
-import isofarm.shim.server.ReplySink;
 import isofarm.shim.server.RequestHandler;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -20,7 +20,7 @@ final class SessionThread extends Thread implements RequestHandler {
 
   private final StoreService service;
   private final int sessionId;
-  private final ReplySink replySink;
+  private final Connection replySink;
   private final StatementExecutor executor;
 
   /** Keeps {@link #callee} open while another thread inspects or cancels it. */
@@ -35,7 +35,7 @@ final class SessionThread extends Thread implements RequestHandler {
   private volatile boolean isClosed;
   private @Nullable KernelThreadState kernelState;
 
-  SessionThread(StoreService service, int sessionId, ReplySink replySink) {
+  SessionThread(StoreService service, int sessionId, Connection replySink) {
     super("session-" + sessionId);
     setDaemon(true);
     this.service = service;
@@ -98,10 +98,16 @@ final class SessionThread extends Thread implements RequestHandler {
           LockSupport.park();
         } else {
           nextStatement = null;
-          replySink.sendReply(executor.executeStatement(statement.command(), statement.request()));
+          Encodable reply = executor.executeStatement(statement.command(), statement.request());
+          if (reply == null) {
+            replySink.scheduleClose();
+          } else {
+            replySink.sendReply(reply);
+          }
         }
       }
       executor.executeStatement(Command.ROLLBACK, List.of());
+      service.store.closeSession(sessionId);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     } finally {

@@ -17,6 +17,12 @@ final class StatementExecutor {
   /** The delays double, and so add up to 1.3 s, which spans a usual failover. */
   private static final long FIRST_RETRY_DELAY_MILLIS = 10;
 
+  /**
+   * A task may wait for open transactions. A shorter wait is usually for a background thread, and
+   * listing that as a lock wait would make schedules depend on timing.
+   */
+  private static final long TASK_WAIT_DELAY_NANOS = 100_000_000;
+
   private final Store store;
   private final int sessionId;
 
@@ -39,9 +45,12 @@ final class StatementExecutor {
     return transaction != null;
   }
 
-  Encodable executeStatement(Command command, List<String> request) {
+  /** Returns the reply, or null after a {@link ConnectionLostException}. */
+  @Nullable Encodable executeStatement(Command command, List<String> request) {
     try {
       return dispatchStatement(command, request);
+    } catch (ConnectionLostException e) {
+      return null;
     } catch (Exception | Error failure) { // The client needs a reply to a failed assertion too.
       return new Line("-ERR " + failure);
     }
@@ -61,7 +70,7 @@ final class StatementExecutor {
         isReadOnly = Command.declaresReadOnly(request);
         beginTransaction(new TransactionOptions(sessionId, request.get(1), isReadOnly));
       } else if (command == Command.MAINTAIN) {
-        store.runTask(request.get(1));
+        runTask(request.get(1));
       } else {
         store.removeAllKeys();
       }
@@ -75,6 +84,23 @@ final class StatementExecutor {
     callListener.accept(store);
     try {
       transaction = store.beginTransaction(options);
+    } finally {
+      callListener.accept(null);
+    }
+  }
+
+  private void runTask(String taskName) throws Exception {
+    long startNanos = System.nanoTime();
+    callListener.accept(
+        new LockWaiter() {
+          @Override
+          public boolean isWaitingForLock(Thread thread) {
+            return System.nanoTime() - startNanos > TASK_WAIT_DELAY_NANOS
+                && store.isWaitingForLock(thread);
+          }
+        });
+    try {
+      store.runTask(taskName);
     } finally {
       callListener.accept(null);
     }
@@ -105,7 +131,7 @@ final class StatementExecutor {
               + (exception instanceof AbortedException
                   ? exception.getMessage()
                   : exception.getClass().getSimpleName()));
-    } else if (command != Command.COMMIT) {
+    } else if (command != Command.COMMIT || exception instanceof ConnectionLostException) {
       throw exception;
     }
     // The rollback only frees resources, so its result does not matter.

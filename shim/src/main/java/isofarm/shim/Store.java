@@ -42,6 +42,12 @@ public interface Store extends LockWaiter {
     return true;
   }
 
+  /**
+   * Called once a client has disconnected and its transaction has ended, on the thread that
+   * executed all statements of {@code sessionId}.
+   */
+  default void closeSession(int sessionId) {}
+
   /** Called only while no transaction is open. */
   default void removeAllKeys() throws Exception {
     throw new UnsupportedOperationException("removeAllKeys");

@@ -10,6 +10,7 @@ import isofarm.shim.server.Line;
 import isofarm.shim.server.RequestHandler;
 import isofarm.shim.server.Service;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.List;
@@ -93,13 +94,13 @@ final class StoreService implements Service {
       waiters.subList(0, waiters.size() - 1).removeIf(session -> !session.isBlocked());
     }
     // A waiter in BEGIN holds no lock, so it is in no deadlock.
-    if (waiters.stream().filter(SessionThread::isInTransaction).count() > 1
+    // This is a copy, because a lock timeout can end each of these transactions at any time.
+    List<SessionThread> candidates =
+        waiters.stream().filter(SessionThread::isInTransaction).toList();
+    if (candidates.size() > 1
         && sessions.stream()
             .allMatch(session -> !session.isInTransaction() || waiters.contains(session))) {
-      waiters.stream()
-          .filter(SessionThread::isInTransaction)
-          .max(Comparator.comparingLong(SessionThread::getStatementNumber))
-          .orElseThrow()
+      Collections.max(candidates, Comparator.comparingLong(SessionThread::getStatementNumber))
           .resolveDeadlock();
       waiters.removeIf(session -> !session.isBlocked());
     }

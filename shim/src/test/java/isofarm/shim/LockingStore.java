@@ -41,7 +41,18 @@ final class LockingStore implements Store {
 
   @Override
   public Set<Feature> listFeatures() {
-    return Set.of(Feature.WAITS, Feature.BATCH, Feature.YIELD);
+    return Set.of(Feature.WAITS, Feature.BATCH, Feature.YIELD, Feature.MAINTAIN);
+  }
+
+  @Override
+  public List<String> listTasks() {
+    return List.of("checkpoint");
+  }
+
+  @Override
+  public void runTask(String taskName) {
+    beginLock.acquireUninterruptibly();
+    beginLock.release();
   }
 
   @Override

@@ -16,6 +16,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import redis.clients.jedis.Protocol;
 import redis.clients.jedis.exceptions.JedisDataException;
 import redis.clients.jedis.util.RedisInputStream;
@@ -114,11 +116,12 @@ class ShimTest {
     }
   }
 
-  @Test
-  void listsWaiterInBegin() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {BEGIN, "MAINTAIN checkpoint"})
+  void listsWaiterOutsideTransaction(String command) throws IOException {
     store.beginLock.acquireUninterruptibly();
     try {
-      first.sendCommand(BEGIN);
+      first.sendCommand(command);
       waitUntilListed(first);
     } finally {
       store.beginLock.release();

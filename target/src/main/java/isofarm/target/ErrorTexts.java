@@ -33,7 +33,7 @@ public final class ErrorTexts {
 
   private static final Pattern LIMIT =
       Pattern.compile(
-          "(?i)too[ _-]?(large|long|big|many|old)|transaction.{0,20}expired"
+          "(?i)too[ _-]?(large|long|big|many|old)|transaction.{0,20}(expired|timed[ _-]?out)"
               + "|(exceed|reach|than).{0,40}(limit|max|quota)|(limit|max|quota).{0,40}(exceed|reach)");
 
   private static final Pattern REPEATED_MASK = Pattern.compile("\\?[?\\s]*\\?");

@@ -3,6 +3,7 @@ package isofarm.target;
 import static java.util.Objects.requireNonNull;
 
 import isofarm.base.InconclusiveException;
+import isofarm.base.InvalidInputException;
 import isofarm.config.Limit;
 import isofarm.target.process.Deployment;
 import isofarm.target.process.ServerConnector;
@@ -25,6 +26,7 @@ public final class Instance implements AutoCloseable {
 
   private final Driver driver;
   private final @Nullable Deployment deployment;
+  private boolean isResetForbidden;
 
   /** Creates an instance of a database whose processes isofarm does not control. */
   public Instance(Driver driver) {
@@ -58,8 +60,22 @@ public final class Instance implements AutoCloseable {
     return driver.getInfo();
   }
 
+  /** Protects the keys of an attached server from {@link #resetData}. */
+  public void forbidReset() {
+    isResetForbidden = true;
+  }
+
+  /** Throws {@link InvalidInputException} after {@link #forbidReset}. */
+  public void checkResetAllowed() {
+    if (isResetForbidden) {
+      throw new InvalidInputException(
+          "the step 'clear' removes all of the server's keys, so with --attach it requires --reset");
+    }
+  }
+
   /** See {@link Driver#resetData}. */
   public boolean resetData() throws InterruptedException {
+    checkResetAllowed();
     return driver.resetData();
   }
 

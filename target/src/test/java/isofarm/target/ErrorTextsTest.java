@@ -38,6 +38,8 @@ class ErrorTextsTest {
     "ERR max number of clients reached, true",
     "ERR Transaction exceeds byte limit, true",
     "ERR TXN_TOO_OLD, true",
+    "UNKNOWN Transaction is timed-out!, true",
+    "ERR the read timed out, false",
     "ERR offset 5000 exceeds the page, false",
     "ERR newPosition > limit, false"
   })

@@ -242,14 +242,22 @@ class SqlAdapterIT {
     callRequest(1, new Request(Verb.APPEND, "y", "1,"));
     instance.getDriver().sendRequest(1, Request.COMMIT);
     instance.getDriver().closeSession(1);
-    callRequest(2, BEGIN);
-    callRequest(2, new Request(Verb.APPEND, "x", "2,"));
-    callRequest(2, new Request(Verb.APPEND, "y", "2,"));
+    try {
+      Request append = new Request(Verb.APPEND, "x", "2,");
+      callRequest(2, BEGIN);
+      // H2's MERGE fails on the duplicate key if the commit is still under way, and waits for it.
+      if (Reply.isAborted(callRequest(2, append)) && example == SqlExample.H2) {
+        callRequest(2, BEGIN);
+        callRequest(2, append);
+      }
+      callRequest(2, new Request(Verb.APPEND, "y", "2,"));
 
-    assertThat(readKey(2, "x")).isInstanceOf(Reply.Value.class).isEqualTo(readKey(2, "y"));
-    assertThat(instance.getDriver().resetData()).as("the commit's outcome is unknown").isFalse();
-    instance.close();
-    instance = target.startInstance();
+      assertThat(readKey(2, "x")).isInstanceOf(Reply.Value.class).isEqualTo(readKey(2, "y"));
+      assertThat(instance.getDriver().resetData()).as("the commit's outcome is unknown").isFalse();
+    } finally {
+      instance.close();
+      instance = target.startInstance();
+    }
   }
 
   @Test

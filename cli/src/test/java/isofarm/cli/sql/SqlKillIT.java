@@ -4,6 +4,8 @@ import static isofarm.cli.IsofarmProcess.runIsofarm;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import isofarm.cli.IsofarmProcess;
+import isofarm.config.CampaignFile;
+import isofarm.config.FaultTolerance;
 import isofarm.config.FaultType;
 import isofarm.config.TargetSpec;
 import isofarm.execution.replay.ReplayObserver;
@@ -19,8 +21,8 @@ import isofarm.target.Targets;
 import isofarm.target.routing.RoutingDriver;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -74,16 +76,22 @@ class SqlKillIT {
   })
   void listingFaultMakesCommitsSurviveIt(SqlExample example, FaultType fault) throws Exception {
     TargetSpec spec = example.requireCampaign().target().withNodesAndFaults(1, List.of(fault));
-    Request begin = new Request(Verb.BEGIN, "read-committed", "");
+    assertCommitSurvives(
+        spec,
+        "read-committed",
+        new Action.Kill(1, fault == FaultType.POWER_LOSS),
+        new Action.Start(1));
+  }
+
+  private static void assertCommitSurvives(TargetSpec spec, String level, Action... faults)
+      throws Exception {
+    Request begin = new Request(Verb.BEGIN, level, "");
+    List<Action> actions =
+        new ArrayList<>(List.of(begin, new Request(Verb.PUT, "x", "1"), Request.COMMIT));
+    actions.addAll(List.of(faults));
+    actions.addAll(List.of(begin, new Request(Verb.GET, "x", "")));
     List<Step> steps =
-        Stream.of(
-                begin,
-                new Request(Verb.PUT, "x", "1"),
-                Request.COMMIT,
-                new Action.Kill(1, fault == FaultType.POWER_LOSS),
-                new Action.Start(1),
-                begin,
-                new Request(Verb.GET, "x", ""))
+        actions.stream()
             .map(action -> new Step(action.hasSession() ? 1 : 0, action, Reply.OK, 0))
             .toList();
 
@@ -94,5 +102,30 @@ class SqlKillIT {
           .extracting(Step::reply)
           .isEqualTo(new Reply.Value("1"));
     }
+  }
+
+  @Test
+  void restartAfterPauseKeepsCommits() throws Exception {
+    TargetSpec spec =
+        SqlExample.MARIADB
+            .requireCampaign()
+            .target()
+            .withNodesAndFaults(1, List.of(FaultType.PAUSE), new FaultTolerance(null, true));
+    // The ROLLBACK finds its connection closed, so the replay reconnects.
+    assertCommitSurvives(
+        spec,
+        "read-committed",
+        new Action.Pause(1),
+        new Action.Resume(1),
+        new Action.AwaitRecovery(1, 60_000),
+        Request.ROLLBACK);
+  }
+
+  @Test
+  void sqliteExampleRestarts() throws Exception {
+    Path file = SqlExample.H2.requireFile().resolveSibling("sqlite.yaml");
+    TargetSpec spec =
+        CampaignFile.readCampaign(file).target().withNodesAndFaults(1, List.of(FaultType.KILL));
+    assertCommitSurvives(spec, "serializable", new Action.Kill(1), new Action.Start(1));
   }
 }

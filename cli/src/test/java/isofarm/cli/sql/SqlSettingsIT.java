@@ -23,6 +23,7 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -157,6 +158,60 @@ class SqlSettingsIT {
       IsofarmProcess.Result result = fuzz.waitForExit();
       assertThat(result.stdout() + result.stderr())
           .doesNotContain("internal error", "Exception", "crash", "error-reply");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "POSTGRESQL, standard_conforming_strings: \"off\"",
+    "MARIADB, completion_type: CHAIN",
+    "MYSQL, completion_type: RELEASE"
+  })
+  void settingDoesNotChangeTheMeaningOfStatements(SqlExample example, String settings)
+      throws Exception {
+    TargetSpec spec = CampaignFile.readCampaign(writeCampaign(example, settings)).target();
+    try (Target target = Targets.openTarget(spec, directory);
+        Instance instance = target.startInstance()) {
+      assertThat(
+              Schedules.runSchedule(
+                  instance,
+                  "1 BEGIN serializable\n1 PUT a\0 1\n1 PUT b 2\n1 COMMIT\n1 BEGIN serializable\n1 SCAN a z"))
+          .extracting(Step::reply)
+          .containsOnly(Reply.OK, new Reply.Rows(List.of("a\0", "1", "b", "2")));
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"POSTGRESQL", "MARIADB"})
+  void resetOfAttachedServerRemovesOnlyRowsAndIndexesOfSteps(SqlExample example) throws Exception {
+    TargetSpec spec = example.requireCampaign().target();
+    try (RunningServer server = new RunningServer(spec, directory);
+        Connection connection = server.openConnection()) {
+      AttachedSqlServer attached =
+          new AttachedSqlServer(spec.protocol(), server.endpoint, Duration.ofMinutes(1), true);
+      try (Instance instance = attached.startInstance()) {
+        assertThat(
+                Schedules.runSchedule(
+                    instance,
+                    "1 MAINTAIN secondary-index\n1 BEGIN serializable\n1 PUT x 1\n1 COMMIT"))
+            .extracting(Step::reply)
+            .containsOnly(Reply.OK);
+      }
+      connection
+          .createStatement()
+          .execute(
+              "CREATE INDEX user_index ON isofarm_kv (k); CREATE VIEW user_view AS SELECT k FROM isofarm_kv");
+
+      attached.startInstance().close();
+
+      assertThat(connection.createStatement().executeQuery("SELECT k FROM user_view").next())
+          .isFalse();
+      List<String> indexNames = new ArrayList<>();
+      ResultSet rows = connection.getMetaData().getIndexInfo(null, null, "isofarm_kv", false, true);
+      while (rows.next()) {
+        indexNames.add(rows.getString("INDEX_NAME"));
+      }
+      assertThat(indexNames).hasSize(2).contains("user_index");
     }
   }
 }

@@ -31,11 +31,16 @@ public record SqlSchema(String createTable, List<String> sessionSetup) {
       case POSTGRESQL ->
           new SqlSchema(
               create + " (k bytea PRIMARY KEY, v bytea NOT NULL)",
-              List.of("SET bytea_output = 'escape'", "SET deadlock_timeout = '1d'"));
+              List.of(
+                  "SET bytea_output = 'escape'",
+                  "SET standard_conforming_strings = on",
+                  "SET deadlock_timeout = '1d'"));
       case MYSQL, MARIADB ->
           new SqlSchema(
               create + " (k VARBINARY(256) PRIMARY KEY, v MEDIUMBLOB NOT NULL) ENGINE = InnoDB",
-              List.of("SET innodb_lock_wait_timeout = IF(@@innodb_deadlock_detect, 86400, 1)"));
+              List.of(
+                  "SET innodb_lock_wait_timeout = IF(@@innodb_deadlock_detect, 86400, 1)",
+                  "SET completion_type = NO_CHAIN, sql_safe_updates = OFF, sql_select_limit = 18446744073709551615"));
       // Only on an integer primary key does H2 wait for a concurrent insert of the same key. On any
       // other unique index it retries in a busy loop, which no probe can tell from progress.
       // H2 detects a write conflict by comparing rows, so write_id makes equal values differ.

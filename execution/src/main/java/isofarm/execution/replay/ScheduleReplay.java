@@ -35,6 +35,9 @@ public final class ScheduleReplay {
   public static Replay replaySchedule(
       Instance instance, List<Step> schedule, ReplayObserver observer, AdaptiveTimeout timeout)
       throws InterruptedException {
+    if (schedule.stream().anyMatch(step -> step.action() instanceof Action.Clear)) {
+      instance.checkResetAllowed();
+    }
     Optional<RaceBlock> block = RaceBlock.fromSchedule(schedule);
     if (block.isPresent()) {
       return BlockRunner.replayBlock(instance, block.get(), observer);

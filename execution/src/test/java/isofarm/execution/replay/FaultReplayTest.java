@@ -3,7 +3,9 @@ package isofarm.execution.replay;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import isofarm.base.InconclusiveException;
 import isofarm.base.InvalidInputException;
+import isofarm.config.CampaignFile;
 import isofarm.config.FaultTolerance;
 import isofarm.config.FaultType;
 import isofarm.config.TargetSpec;
@@ -16,6 +18,10 @@ import isofarm.history.step.Verb;
 import isofarm.target.Instance;
 import isofarm.target.Target;
 import isofarm.target.Targets;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -242,5 +248,75 @@ class FaultReplayTest {
           .allMatch(
               pid -> ProcessHandle.of(pid).flatMap(handle -> handle.info().command()).isEmpty());
     }
+  }
+
+  @Test
+  void crashBesideHarmlessPortWarningIsCrash() throws Exception {
+    assertThat(
+            replaySteps(createSpec(1, "port-warning"), parseSteps("0 kill 1; 0 start 1"))
+                .failures())
+        .containsExactly(new TargetFailure.Crash("the target exited with code 7"));
+  }
+
+  @Test
+  void restartOnTakenPortIsInconclusiveWithoutLogMessage() throws Exception {
+    try (Target target = Targets.openTarget(createSpec(1, "silent"), directory);
+        Instance instance = target.startInstance()) {
+      ScheduleReplay.replaySchedule(instance, parseSteps("0 kill 1"), ReplayObserver.NONE);
+      String address = Files.readString(instance.getDataDirectory().resolve("../../addresses"));
+      int port = Integer.parseInt(address.strip().split(":", -1)[1]);
+      try (ServerSocket listener = new ServerSocket()) {
+        listener.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), port));
+
+        assertThatThrownBy(
+                () ->
+                    ScheduleReplay.replaySchedule(
+                        instance, parseSteps("0 start 1"), ReplayObserver.NONE))
+            .isInstanceOf(InconclusiveException.class)
+            .hasMessageContaining("one of its ports is in use");
+      }
+    }
+  }
+
+  @Test
+  void killRemovesTemporaryDirectoriesWithTheirFiles() throws Exception {
+    assertSameReplies(createSpec(1, "unpack"), WRITE + RESTART);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "0 pause 1; 0 resume 1; 1 connect 1, 0",
+    "0 pause 1; 1 connect 1; 1 BEGIN -> -CLOSED ~1; 0 resume 1, 0",
+    "1 connect 1, 1"
+  })
+  void refusedSessionIsFailureOnlyOutsideDisruption(String steps, int failureCount)
+      throws Exception {
+    assertThat(replaySteps(createSpec(1, "refuse-sessions"), parseSteps(steps)).failures())
+        .hasSize(failureCount);
+  }
+
+  /** A volatile node loses its keys if it restarts. The last node has no fault of its own. */
+  @ParameterizedTest
+  @CsvSource({
+    "2, 0 stall 2 1; 0 stall 1 2; 0 kill 1; 0 start 1; 0 heal 2 1; 0 heal 1 2",
+    "3, 0 pause 2; 0 stall 2 1; 0 stall 3 1; 0 resume 2; 0 heal 2 1; 0 heal 3 1"
+  })
+  void recoveryDoesNotRestartTheHealthyNode(int nodeCount, String faults) throws Exception {
+    TargetSpec spec = createSpec(nodeCount, "volatile");
+    assertSameReplies(
+        spec.withNodesAndFaults(nodeCount, spec.faults(), new FaultTolerance(nodeCount - 1, true)),
+        "%s; %s; 0 await 1; 0 await %3$d; 2 connect %3$d; 2 BEGIN; 2 GET x -> 1"
+            .formatted(WRITE, faults, nodeCount));
+  }
+
+  @Test
+  void recoveryProbeKeepsDeclaredLimits() throws Exception {
+    String campaign =
+        "target: {nodes: 2, start_timeout: 30s, limits: {transaction_writes: 2}, command: ['%s']}\nisolation: serializable"
+            .formatted(String.join("', '", createSpec(2, "two-writes").command()));
+    assertSameReplies(
+        CampaignFile.readCampaign(Files.writeString(directory.resolve("c.yaml"), campaign))
+            .target(),
+        WRITE);
   }
 }

@@ -125,9 +125,7 @@ public final class FaultSource implements StatementSource {
             script.emitRelease(release);
           } else if (reads.isFinished()) {
             return false;
-          } else if (!(load.main.hasConnection(
-                  each -> each.state.isInTransaction() || each.state.isPaused())
-              && load.advanceStream(load.main, false))) {
+          } else if (!load.advanceOpenMainTransactions()) {
             // No transaction of the main stream can release what the audit waits for.
             script.awaitReplies();
           }

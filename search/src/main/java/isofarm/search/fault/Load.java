@@ -198,15 +198,31 @@ final class Load {
   }
 
   /**
-   * Releases one step of the main stream, or waits for its replies. Returns false once it is
-   * exhausted.
+   * Releases one step of the main stream or else of a side stream that it may wait for, or waits
+   * for replies. Returns false once it is exhausted.
    */
   boolean advanceMain() {
-    if (!advanceStream(main, false) && !isMainFinished && !awaitReplies()) {
+    if (!advanceStream(main, false)
+        && !isMainFinished
+        && !advanceSideStreams()
+        && !awaitReplies()) {
       // Its own open transactions hold all connections.
       main.closeConnections();
     }
     return !isMainFinished;
+  }
+
+  /**
+   * Releases one step of the main stream if it may hold a lock that another stream waits for, and
+   * returns whether it did.
+   */
+  boolean advanceOpenMainTransactions() {
+    return main.hasConnection(each -> each.state.isInTransaction() || each.state.isPaused())
+        && advanceStream(main, false);
+  }
+
+  private boolean advanceSideStreams() {
+    return listSideStreams().stream().anyMatch(stream -> advanceStream(stream, false));
   }
 
   /** Waits for a reply, and returns false if no statement is outstanding. */
@@ -243,8 +259,9 @@ final class Load {
     addMainSettling();
     script.addLoop(
         () ->
-            listSideStreams().stream().anyMatch(stream -> advanceStream(stream, false))
-                || (listSideStreams().stream().anyMatch(RoundStream::isBlocked) && awaitReplies()));
+            advanceSideStreams()
+                || (listSideStreams().stream().anyMatch(RoundStream::isBlocked)
+                    && (advanceOpenMainTransactions() || awaitReplies())));
     // The remaining streams wait for each other's connections.
     script.addInstruction(() -> listSideStreams().forEach(this::closeStream));
   }

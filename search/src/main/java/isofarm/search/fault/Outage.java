@@ -301,11 +301,12 @@ final class Outage {
     List<Integer> peers = new ArrayList<>(load.nodes);
     peers.remove(Integer.valueOf(node));
     random.shuffleElements(peers);
-    faultyNodes.add(node);
+    // The caller may discard this draw, so the node is not yet faulty.
+    int faultyCount = faultyNodes.size() + (faultyNodes.contains(node) ? 0 : 1);
     List<Integer> sparePeers =
         peers.stream()
             .filter(load.listNodesBelow(Fault.Effect.SUSPENDED)::contains)
-            .limit(run.maxFaultyNodeCount - faultyNodes.size())
+            .limit(run.maxFaultyNodeCount - faultyCount)
             .toList();
     FaultKind kind =
         run.kinds.get(

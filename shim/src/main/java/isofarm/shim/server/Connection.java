@@ -156,6 +156,11 @@ public final class Connection implements ReplySink {
     }
   }
 
+  /** Closes the connection instead of a reply. Any thread may call this. */
+  public void scheduleClose() {
+    eventLoop.postTask(this::closeConnection);
+  }
+
   /** Closes the socket and the session. Must run on the event loop's thread. */
   public void closeConnection() {
     RequestHandler closedHandler = handler;

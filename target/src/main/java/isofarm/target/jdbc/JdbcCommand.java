@@ -21,7 +21,7 @@ public final class JdbcCommand {
 
   public static List<String> buildCommand(TargetSpec target) {
     JdbcSpec jdbc = requireNonNull(target.jdbc());
-    JdbcDialect dialect = JdbcDialect.forSpec(jdbc, target.faults());
+    JdbcDialect dialect = JdbcDialect.forSpec(jdbc, target.listInjectedFaults());
     List<Path> classPath =
         new ArrayList<>(
             List.of(JavaCommand.findJar(JdbcShim.class), JavaCommand.findJar(Shim.class)));

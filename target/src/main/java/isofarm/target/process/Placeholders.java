@@ -31,6 +31,10 @@ final class Placeholders implements AutoCloseable {
     values.put(name, value);
   }
 
+  List<PortReservation> getReservations() {
+    return reservations;
+  }
+
   boolean isDefined(String name) {
     return values.containsKey(name);
   }

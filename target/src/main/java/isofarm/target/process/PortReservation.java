@@ -1,10 +1,12 @@
 package isofarm.target.process;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.BindException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.StandardProtocolFamily;
+import java.net.StandardSocketOptions;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
 
@@ -48,6 +50,23 @@ record PortReservation(int port, MachineLock lock) implements AutoCloseable {
           throw e;
         }
       }
+    }
+  }
+
+  /**
+   * Returns whether a server could bind the port now. Does not listen, so no client can connect.
+   */
+  boolean isBindable() {
+    try (SocketChannel socket = SocketChannel.open(StandardProtocolFamily.INET)) {
+      // The closed connections of a server that sets either option do not occupy its port.
+      socket.setOption(StandardSocketOptions.SO_REUSEADDR, true);
+      socket.setOption(StandardSocketOptions.SO_REUSEPORT, true);
+      socket.bind(new InetSocketAddress(LOOPBACK, port));
+      return true;
+    } catch (BindException e) {
+      return false;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

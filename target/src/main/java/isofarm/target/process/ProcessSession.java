@@ -70,9 +70,13 @@ final class ProcessSession {
         .anyMatch(status -> status.pid() == id && status.startTicks() != leaderStartTicks)) {
       releaseIdentifier();
     }
+    // A leader that has just started may not have called setsid(2) yet, and until its execve(2) has
+    // returned, /proc shows no marker in its environment either.
     return isReleased
         ? List.of()
-        : candidates.stream().filter(status -> status.sessionId() == id).toList();
+        : candidates.stream()
+            .filter(status -> status.sessionId() == id || status.pid() == id)
+            .toList();
   }
 
   synchronized void releaseIdentifier() {

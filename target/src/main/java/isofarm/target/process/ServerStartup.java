@@ -56,8 +56,12 @@ final class ServerStartup {
       throws InterruptedException {
     do {
       try {
-        return connector.connectToServer(
-            process, Duration.ofNanos(Math.max(MAX_POLL_NANOS, deadlineNanos - System.nanoTime())));
+        T connection =
+            connector.connectToServer(
+                process,
+                Duration.ofNanos(Math.max(MAX_POLL_NANOS, deadlineNanos - System.nanoTime())));
+        process.finishStart();
+        return connection;
       } catch (IOException e) {
         latestError = String.valueOf(e.getMessage());
       }

@@ -15,13 +15,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
 import org.jspecify.annotations.Nullable;
@@ -46,8 +44,6 @@ public final class TargetProcess implements AutoCloseable {
 
   private static final int SIGNAL_EXIT_BASE = 128;
   private static final int MESSAGE_LOG_LINES = 15;
-  private static final Pattern LOST_PORT =
-      Pattern.compile("(address|port).{0,40}already in use|addrinuse");
   private static final String RESTART_NOTE = "[restarted by isofarm]";
 
   /** A dying process closes its sockets shortly before its exit code is available. */
@@ -69,6 +65,11 @@ public final class TargetProcess implements AutoCloseable {
   private List<String> command = List.of();
   private int port;
   private boolean usesPort;
+
+  /** Whether the latest start has neither become ready nor been killed. Guarded by this. */
+  private boolean isStarting;
+
+  private boolean hadTakenPort;
   private @Nullable Process process;
   private volatile @Nullable ProcessTree tree;
   private volatile NodeState state = NodeState.RUNNING;
@@ -125,7 +126,9 @@ public final class TargetProcess implements AutoCloseable {
     spawnProcess();
   }
 
-  private void spawnProcess() throws IOException {
+  private synchronized void spawnProcess() throws IOException {
+    isStarting = true;
+    hadTakenPort = hasTakenPort();
     PidWindow pidWindow = PidWindow.openWindow();
     process = supervisor.startProcess(builder.directory(launcher.getWorkingDirectory().toFile()));
     ProcessSession session =
@@ -134,6 +137,8 @@ public final class TargetProcess implements AutoCloseable {
     log.followStream(process.getInputStream());
     session.writePidFile();
     state = NodeState.RUNNING;
+    // The port may be free again by the time that a step notices the exit.
+    var unused = process.onExit().thenRun(this::hasLostPort);
   }
 
   /**
@@ -171,6 +176,7 @@ public final class TargetProcess implements AutoCloseable {
 
   /** Sends SIGKILL to every process and waits for their exits. */
   void killProcesses() throws IOException, InterruptedException {
+    finishStart();
     sharedMemory.recordFiles(this::getKnownProcesses);
     if (!getTree().killProcesses(knownProcesses, launcher.getSpec().startTimeout())) {
       throw new IOException("SIGKILL had no effect within start_timeout");
@@ -219,14 +225,24 @@ public final class TargetProcess implements AutoCloseable {
     return knownProcesses;
   }
 
-  /** Returns whether the latest start ended because one of its ports was taken. */
-  boolean hasLostPort() {
-    if (process == null || isRunning()) {
+  /** No later exit of the latest start is attributed to a taken port. */
+  synchronized void finishStart() {
+    isStarting = false;
+  }
+
+  /** Returns whether the latest start ended before it was ready, with one of its ports taken. */
+  synchronized boolean hasLostPort() {
+    if (!isStarting || process == null || isRunning()) {
       return false;
     }
-    String text = readLog();
-    String latest = text.substring(text.lastIndexOf(RESTART_NOTE) + 1).toLowerCase(Locale.ROOT);
-    return LOST_PORT.matcher(latest).find();
+    hadTakenPort = hadTakenPort || hasTakenPort();
+    return hadTakenPort;
+  }
+
+  private boolean hasTakenPort() {
+    // A child can outlive a crashed parent with its socket, and exit between two of these tests.
+    return placeholders.getReservations().stream()
+        .anyMatch(each -> !each.isBindable() && !ownsListener(each.port()) && !each.isBindable());
   }
 
   /** Returns the loopback address for which {@code {port}} stands. */
@@ -301,10 +317,15 @@ public final class TargetProcess implements AutoCloseable {
   boolean ownsListener() {
     // After a crash it is too late to see what the server created during its start.
     recordSharedMemory();
-    Set<String> sockets = SocketTable.findListeners(port);
-    return SocketTable.isOpenIn(getProcess().pid(), sockets)
-        || getTree().listProcesses().stream()
-            .anyMatch(member -> SocketTable.isOpenIn(member.pid(), sockets));
+    return ownsListener(port);
+  }
+
+  private boolean ownsListener(int listenerPort) {
+    Set<String> sockets = SocketTable.findListeners(listenerPort);
+    return tree != null
+        && (SocketTable.isOpenIn(getProcess().pid(), sockets)
+            || getTree().listProcesses().stream()
+                .anyMatch(member -> SocketTable.isOpenIn(member.pid(), sockets)));
   }
 
   private void recordSharedMemory() {
@@ -328,6 +349,7 @@ public final class TargetProcess implements AutoCloseable {
     if (isClosed.getAndSet(true)) {
       return;
     }
+    finishStart();
     if (tree != null) {
       recordSharedMemory();
       // A process cannot act on SIGTERM while it is paused or its calls are held.

@@ -32,6 +32,7 @@ record TemporaryDirectory(Path path) {
   }
 
   void removeFiles() throws IOException {
-    PathUtils.cleanDirectory(path);
+    PathUtils.deleteDirectory(path);
+    createDirectory();
   }
 }

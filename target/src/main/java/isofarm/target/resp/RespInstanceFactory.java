@@ -45,7 +45,9 @@ public final class RespInstanceFactory implements InstanceFactory {
     try {
       Instance instance =
           new Instance(connectDriver(address, null, statementTimeout, statementTimeout));
-      if (resetsData && !instance.resetData()) {
+      if (!resetsData) {
+        instance.forbidReset();
+      } else if (!instance.resetData()) {
         instance.close();
         throw new InconclusiveException(
             "cannot reset the server at "

@@ -7,6 +7,7 @@ import isofarm.history.step.Request;
 import isofarm.target.Driver;
 import isofarm.target.NodeState;
 import isofarm.target.ReplyConsumer;
+import isofarm.target.TargetFailureException;
 import isofarm.target.WaitGraph;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -29,6 +30,13 @@ final class NodeClient {
     void callDriver(Driver driver) throws InterruptedException;
   }
 
+  /** Decides about a call for {@code session} that threw {@code failure}. */
+  @FunctionalInterface
+  interface FailureHandler {
+    /** Throws unless the failure only loses the session. */
+    void handleFailure(int session, TargetFailureException failure) throws InterruptedException;
+  }
+
   /** Each driver numbers its own sessions densely. Index 0 is {@link WaitGraph#UNKNOWN_SESSION}. */
   private final List<Integer> sessionsByLocalNumber =
       new ArrayList<>(List.of(WaitGraph.UNKNOWN_SESSION));
@@ -36,15 +44,21 @@ final class NodeClient {
   private final Map<Integer, Integer> localNumbers = new HashMap<>();
   private final Set<Integer> outstandingSessions = new LinkedHashSet<>();
   private final Set<Integer> lostSessions = new HashSet<>();
+
+  /** The lost sessions whose deferred calls are skipped. */
+  private final Set<Integer> failedSessions = new HashSet<>();
+
   private final List<DriverCall> deferredCalls = new ArrayList<>();
   private final int node;
+  private final FailureHandler failureHandler;
 
   /** Null until the process is ready, and after it is killed. */
   private @Nullable Driver driver;
 
   private NodeState state = NodeState.RUNNING;
 
-  NodeClient(int node) {
+  NodeClient(int node, FailureHandler failureHandler) {
+    this.failureHandler = failureHandler;
     this.node = node;
   }
 
@@ -86,7 +100,7 @@ final class NodeClient {
     if (driver != null && localNumbers.containsKey(session) && isConnected(session)) {
       // On a paused node, a request in the socket competes with the timers that expire at the
       // resume.
-      driver.sendRequest(getLocalNumber(session), request);
+      executeCall(driver, session, target -> target.sendRequest(getLocalNumber(session), request));
     } else {
       submitCall(session, target -> target.sendRequest(getLocalNumber(session), request));
     }
@@ -96,15 +110,11 @@ final class NodeClient {
     return driver != null && !lostSessions.contains(session);
   }
 
-  void markSessionLost(int session) {
-    lostSessions.add(session);
-  }
-
   void closeSession(int session) throws InterruptedException {
     outstandingSessions.remove(session);
     int localNumber = getLocalNumber(session);
     submitCall(session, target -> target.closeSession(localNumber));
-    markSessionLost(session);
+    lostSessions.add(session);
   }
 
   /** Closes every session, after which its number stands for a new connection. */
@@ -114,15 +124,35 @@ final class NodeClient {
     }
     localNumbers.clear();
     lostSessions.clear();
+    failedSessions.clear();
   }
 
   private void submitCall(int session, DriverCall call) throws InterruptedException {
     if (driver == null || lostSessions.contains(session)) {
       lostSessions.add(session);
     } else if (state == NodeState.PAUSED) {
-      deferredCalls.add(call);
+      deferredCalls.add(target -> executeCall(target, session, call));
     } else {
-      call.callDriver(driver);
+      executeCall(driver, session, call);
+    }
+  }
+
+  private void executeCall(Driver target, int session, DriverCall call)
+      throws InterruptedException {
+    if (failedSessions.contains(session)) {
+      return;
+    }
+    try {
+      call.callDriver(target);
+    } catch (TargetFailureException e) {
+      failureHandler.handleFailure(session, e);
+      failedSessions.add(session);
+      lostSessions.add(session);
+      try {
+        target.closeSession(getLocalNumber(session));
+      } catch (TargetFailureException closeFailure) {
+        failureHandler.handleFailure(session, closeFailure);
+      }
     }
   }
 
@@ -182,6 +212,7 @@ final class NodeClient {
     sessionsByLocalNumber.subList(1, sessionsByLocalNumber.size()).clear();
     localNumbers.clear();
     lostSessions.clear();
+    failedSessions.clear();
   }
 
   void closeDriver() {

@@ -1,11 +1,16 @@
 package isofarm.target.routing;
 
 import isofarm.config.IsolationLevel;
+import isofarm.config.Limit;
+import isofarm.config.TargetSpec;
+import isofarm.history.step.KeyPrefix;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
 import isofarm.history.step.Verb;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -73,13 +78,33 @@ final class RecoveryProbe {
 
   private static List<Request> listOwnOperations(RoutingDriver driver, int keyNumber) {
     String keyPrefix = KEY_PREFIX + keyNumber + ":";
-    List<Request> operations = new ArrayList<>(List.of(new Request(Verb.GET, keyPrefix + 0, "")));
-    for (int index = 0;
-        driver.getDeployment().getNodeCount() > 1 && index < WRITTEN_KEY_COUNT;
-        index++) {
+    TargetSpec spec = driver.getDeployment().getSpec();
+    long writeCount = spec.nodes() == 1 ? 0 : countAllowedWrites(spec.limits(), keyPrefix + 0);
+    List<Request> operations = new ArrayList<>();
+    if (writeCount < spec.limits().getOrDefault(Limit.TRANSACTION_OPERATIONS, Long.MAX_VALUE)) {
+      operations.add(new Request(Verb.GET, keyPrefix + 0, ""));
+    }
+    for (int index = 0; index < writeCount; index++) {
       operations.add(new Request(Verb.PUT, keyPrefix + index, "1"));
     }
     return operations;
+  }
+
+  /**
+   * Returns how many writes of a one-byte value, to keys as long as {@code key}, fit {@code
+   * limits}.
+   */
+  private static long countAllowedWrites(Map<Limit, Long> limits, String key) {
+    int bytesPerWrite =
+        KeyPrefix.forReset(KeyPrefix.MAX_RESET_COUNT).text().length() + key.length() + 1;
+    return Math.max(
+        1,
+        Collections.min(
+            List.of(
+                (long) WRITTEN_KEY_COUNT,
+                limits.getOrDefault(Limit.TRANSACTION_WRITES, Long.MAX_VALUE),
+                limits.getOrDefault(Limit.TRANSACTION_OPERATIONS, Long.MAX_VALUE) - 1,
+                limits.getOrDefault(Limit.TRANSACTION_BYTES, Long.MAX_VALUE) / bytesPerWrite)));
   }
 
   /** Returns OK, or the first error, or null if a statement timed out. */

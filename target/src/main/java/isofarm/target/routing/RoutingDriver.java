@@ -29,6 +29,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -46,7 +47,7 @@ public final class RoutingDriver implements Driver {
 
   private final Deployment deployment;
   private final ServerConnector<Driver> connector;
-  private final List<NodeClient> clients;
+  private final List<NodeClient> clients = new ArrayList<>();
   private final Driver firstDriver;
   private final Duration firstStartTime;
   private final RecoveryProbe probe = new RecoveryProbe();
@@ -56,6 +57,7 @@ public final class RoutingDriver implements Driver {
 
   private final Map<Integer, Reply> undeliveredReplies = new LinkedHashMap<>();
   private final Set<NodeClient> busyClients = new LinkedHashSet<>();
+  private BooleanSupplier disruptionCheck;
   private boolean hasHadFault;
   private boolean hasLackedLeader;
   private boolean hasFoundLeader;
@@ -66,26 +68,30 @@ public final class RoutingDriver implements Driver {
   private int resetCount;
 
   private RoutingDriver(
-      Deployment deployment, ServerConnector<Driver> connector, List<NodeClient> clients) {
+      Deployment deployment, ServerConnector<Driver> connector, List<Driver> drivers) {
     this.deployment = deployment;
     this.connector = connector;
-    this.clients = clients;
-    firstDriver = requireNonNull(clients.get(0).findReadyDriver());
+    for (Driver driver : drivers) {
+      NodeClient client = createClient(clients.size() + 1);
+      client.setDriver(driver);
+      clients.add(client);
+    }
+    disruptionCheck = deployment::hasActiveFault;
+    firstDriver = drivers.get(0);
     firstStartTime = deployment.getUptime(1);
   }
 
   /** Returns once every node is ready and, if there are several, commits transactions. */
   public static RoutingDriver connectNodes(Deployment deployment, ServerConnector<Driver> connector)
       throws InterruptedException {
-    List<NodeClient> clients = new ArrayList<>();
+    List<Driver> drivers = new ArrayList<>();
     try {
       for (int node = 1; node <= deployment.getNodeCount(); node++) {
-        clients.add(new NodeClient(node));
-        clients.get(node - 1).setDriver(deployment.connectNode(node, connector));
+        drivers.add(deployment.connectNode(node, connector));
       }
-      RoutingDriver driver = new RoutingDriver(deployment, connector, clients);
+      RoutingDriver driver = new RoutingDriver(deployment, connector, drivers);
       Duration timeout = deployment.getSpec().startTimeout();
-      for (int node = 1; clients.size() > 1 && node <= clients.size(); node++) {
+      for (int node = 1; drivers.size() > 1 && node <= drivers.size(); node++) {
         if (!driver.awaitService(node, timeout)) {
           throw new InconclusiveException(
               "the target did not start: node %d committed no transaction within %s (start_timeout): %s%s"
@@ -100,9 +106,27 @@ public final class RoutingDriver implements Driver {
       deployment.finishStart();
       return driver;
     } catch (InterruptedException | RuntimeException e) {
-      clients.forEach(NodeClient::closeDriver);
+      drivers.forEach(Driver::close);
       throw e;
     }
+  }
+
+  private NodeClient createClient(int node) {
+    return new NodeClient(node, this::handleSessionFailure);
+  }
+
+  /** A live node may refuse clients, or leave them unanswered, until it has recovered. */
+  private void handleSessionFailure(int session, TargetFailureException failure)
+      throws InterruptedException {
+    deployment.checkProcesses();
+    if (session > 0 && !disruptionCheck.getAsBoolean()) {
+      throw failure;
+    }
+  }
+
+  /** {@code check} returns whether a fault is active, or a node has yet to recover from one. */
+  public void setDisruptionCheck(BooleanSupplier check) {
+    disruptionCheck = check;
   }
 
   /** See {@link LeaderProbe#findLeader}. */
@@ -141,7 +165,7 @@ public final class RoutingDriver implements Driver {
       client.pollReplies(0, this::storeReply);
     }
     if (isRestart) {
-      clients.set(node - 1, new NodeClient(node));
+      clients.set(node - 1, createClient(node));
     } else {
       client.changeState(state);
     }
@@ -213,16 +237,7 @@ public final class RoutingDriver implements Driver {
       requireReadiness(node);
     }
     routes.put(session, new Route(client, new SessionState()));
-    try {
-      client.openSession(session);
-    } catch (TargetFailureException e) {
-      deployment.checkProcesses();
-      if (session > 0 && !deployment.hasActiveFault()) {
-        throw e;
-      }
-      // A live node without a quorum may refuse clients.
-      client.markSessionLost(session);
-    }
+    client.openSession(session);
   }
 
   @Override
@@ -407,7 +422,7 @@ public final class RoutingDriver implements Driver {
       return false; // The nodes may commit although they are still split.
     }
     clients.forEach(NodeClient::closeDriver);
-    clients.replaceAll(client -> new NodeClient(client.getNode()));
+    clients.replaceAll(client -> createClient(client.getNode()));
     busyClients.clear();
     deployment.endFaults();
     for (int node = 1; node <= clients.size(); node++) {

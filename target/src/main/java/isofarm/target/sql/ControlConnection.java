@@ -11,10 +11,13 @@ import isofarm.target.sql.dialect.Endpoint;
 import isofarm.target.sql.dialect.LockWait;
 import java.sql.Connection;
 import java.sql.DatabaseMetaData;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -101,6 +104,28 @@ final class ControlConnection implements AutoCloseable {
 
   boolean hasRows() throws InterruptedException {
     return !queryColumn("SELECT 1 FROM " + SqlSchema.TABLE + " LIMIT 1").isEmpty();
+  }
+
+  Set<String> listIndexNames() throws InterruptedException {
+    return callWithRetry(
+        "the list of indexes",
+        () -> {
+          Set<String> names = new TreeSet<>();
+          try (ResultSet rows =
+              connection
+                  .getMetaData()
+                  .getIndexInfo(
+                      connection.getCatalog(),
+                      connection.getSchema(),
+                      SqlSchema.TABLE,
+                      false,
+                      true)) {
+            while (rows.next()) {
+              names.add(rows.getString("INDEX_NAME"));
+            }
+          }
+          return names;
+        });
   }
 
   private List<String> queryColumn(String query) throws InterruptedException {

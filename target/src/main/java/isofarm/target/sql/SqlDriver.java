@@ -112,7 +112,9 @@ final class SqlDriver implements Driver {
     this.statementTimeout = statementTimeout;
     waitCache = new WaitCache(database.dialect().formatCancel(0) == null);
     DatabaseMetaData metadata = control.getMetadata();
-    formatter = new StatementFormatter(database.dialect(), metadata.getDatabaseMajorVersion());
+    formatter =
+        new StatementFormatter(
+            database.dialect(), metadata.getDatabaseMajorVersion(), process == null);
     Set<Feature> features =
         EnumSet.of(Feature.APPEND, Feature.DELETE, Feature.SCAN, Feature.LOCK, Feature.RESET);
     if (database.dialect().supportsReadOnly()) {
@@ -344,7 +346,10 @@ final class SqlDriver implements Driver {
       }
     }
     sessions.values().forEach(SqlSession::resetState);
-    if (hasCreatedIndex || process == null) {
+    if (process == null) {
+      dropStepIndexes();
+    }
+    if (hasCreatedIndex && process != null) {
       control.executeSql(
           "DROP TABLE",
           "DROP TABLE IF EXISTS " + SqlSchema.TABLE + "; " + database.getSchema().createTable());
@@ -354,6 +359,15 @@ final class SqlDriver implements Driver {
       control.executeSql("TRUNCATE", "TRUNCATE TABLE " + SqlSchema.TABLE);
     }
     return true;
+  }
+
+  /** The table of an attached server may have the user's indexes, triggers and views. */
+  private void dropStepIndexes() throws InterruptedException {
+    for (String name : control.listIndexNames()) {
+      if (StepIndexes.isCreatedByStep(name)) {
+        control.executeSql("DROP INDEX", database.dialect().formatDropIndex(name));
+      }
+    }
   }
 
   @Override

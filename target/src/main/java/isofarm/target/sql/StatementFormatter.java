@@ -34,7 +34,11 @@ final class StatementFormatter {
 
   private final Map<Request, String> beginStatements = new HashMap<>();
 
-  StatementFormatter(Dialect dialect, int majorVersion) {
+  private final boolean namesIndexes;
+
+  /** With {@code namesIndexes}, {@link StepIndexes} names each index, and otherwise the server. */
+  StatementFormatter(Dialect dialect, int majorVersion, boolean namesIndexes) {
+    this.namesIndexes = namesIndexes;
     this.dialect = dialect;
     catalog = dialect.createCatalog(majorVersion);
   }
@@ -105,7 +109,11 @@ final class StatementFormatter {
             .tasks()
             .getOrDefault(
                 name, catalog.indexes().getOrDefault(name, catalog.schemaChanges().get(name)));
-    return template == null ? null : template.replace("$table", SqlSchema.TABLE);
+    return template == null
+        ? null
+        : template
+            .replace("$table", SqlSchema.TABLE)
+            .replace("$index", namesIndexes ? " " + StepIndexes.createName() : "");
   }
 
   private String formatOperation(Request request) {

@@ -6,10 +6,12 @@ import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
@@ -68,6 +70,12 @@ public final class JdbcChannel implements SqlChannel {
   @Override
   public @Nullable SqlResult pollResult() {
     return result.getAndSet(null);
+  }
+
+  @Override
+  public void disconnect(Duration timeout) throws InterruptedException {
+    close();
+    var unused = thread.awaitTermination(timeout.toNanos(), TimeUnit.NANOSECONDS);
   }
 
   /** Closes the connection once its outstanding call has returned. Does not wait for that. */

@@ -72,6 +72,10 @@ public interface Dialect {
   /** Returns a statement that ends another session, even while that one is blocked. */
   String formatTerminate(long sessionId);
 
+  default String formatDropIndex(String indexName) {
+    return "DROP INDEX IF EXISTS " + indexName;
+  }
+
   /** Returns whether {@code error} is a refusal caused by a concurrent transaction. */
   boolean isConflict(SQLException error);
 }

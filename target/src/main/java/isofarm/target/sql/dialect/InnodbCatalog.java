@@ -26,8 +26,8 @@ final class InnodbCatalog {
               AccessPath.forExpression("unique-index", "k").withHint("IGNORE INDEX (PRIMARY)")),
           Map.of(),
           Map.of(
-              "secondary-index", "ALTER TABLE $table ADD INDEX (k, v(64))",
-              "unique-index", "ALTER TABLE $table ADD UNIQUE (k DESC)"),
+              "secondary-index", "ALTER TABLE $table ADD INDEX$index (k, v(64))",
+              "unique-index", "ALTER TABLE $table ADD UNIQUE$index (k DESC)"),
           Map.of("rebuild-table", "ALTER TABLE $table FORCE, ALGORITHM = INPLACE, LOCK = NONE"));
 
   private InnodbCatalog() {}

@@ -3,6 +3,7 @@ package isofarm.target.sql.dialect;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import isofarm.config.IsolationLevel;
+import isofarm.config.sql.SqlSchema;
 import isofarm.target.sql.channel.ChannelSocketFactory;
 import isofarm.target.sql.channel.MysqlCodec;
 import isofarm.target.sql.channel.SqlChannel;
@@ -104,6 +105,11 @@ public abstract class InnodbDialect implements Dialect {
   @Override
   public String formatTerminate(long sessionId) {
     return "KILL CONNECTION " + sessionId;
+  }
+
+  @Override
+  public String formatDropIndex(String indexName) {
+    return "DROP INDEX " + indexName + " ON " + SqlSchema.TABLE;
   }
 
   @Override

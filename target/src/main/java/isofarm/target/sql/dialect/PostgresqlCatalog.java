@@ -104,7 +104,7 @@ final class PostgresqlCatalog {
   }
 
   private static String formatIndex(String definition) {
-    return "CREATE INDEX ON $table " + definition;
+    return "CREATE INDEX$index ON $table " + definition;
   }
 
   private static List<AccessPath> listPaths(int majorVersion) {

@@ -15,7 +15,8 @@ import java.util.Map;
  * @param variants the equivalent statements of each data verb. A write either gives the key the
  *     requested state or fails
  * @param tasks the maintenance tasks that may run at any time, by name
- * @param indexes the statements that create the index of a path, by the path's name
+ * @param indexes the statements that create the index of a path, by the path's name. {@code $index}
+ *     is a space and the index's name, or empty
  * @param schemaChanges the tasks that rebuild the table or its indexes beside transactions, by name
  */
 public record SqlCatalog(

@@ -44,7 +44,8 @@ public final class SqlServerLauncher {
     this.spec = spec;
     this.commands = commands;
     this.launcher = launcher;
-    if (spec.faults().contains(FaultType.POWER_LOSS) || spec.faults().contains(FaultType.KILL)) {
+    if (spec.faults().contains(FaultType.POWER_LOSS)
+        || spec.listInjectedFaults().contains(FaultType.KILL)) {
       settings.putAll(commands.getDurableSettings());
     }
     if (spec.faults().stream().anyMatch(FaultType::isDiskFault)) {
