@@ -287,6 +287,13 @@ public final class CoordinatorClient implements WorkerApi, ReportSource {
         Call.withoutBody("POST", formatPath("campaigns", campaignId, "/cancel")), Identifier.class);
   }
 
+  /** Cancels a campaign whose verdict no client has received, even if it has finished. */
+  public void cancelUnreportedCampaign(String campaignId) throws InterruptedException {
+    send(
+        Call.withoutBody("POST", formatPath("campaigns", campaignId, "/cancel?unreported=true")),
+        Identifier.class);
+  }
+
   /** Returns the id of the resulting group. */
   public String editGroup(String groupId, GroupEdit edit) throws InterruptedException {
     return post(formatPath("groups", groupId, "/edits"), edit, Identifier.class).id();

@@ -5,7 +5,8 @@ import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a worker needs to run a campaign's tasks. It never changes, so workers cache it.
+ * What a worker needs to run a campaign's tasks. It never changes after the campaign's start, so
+ * workers cache it.
  *
  * @param baselineId the id of the definition of the build to compare with: that of an earlier
  *     campaign, or {@code id} with {@link #BASELINE_SUFFIX} if the campaign file names a baseline

@@ -86,6 +86,11 @@ public final class CampaignFollower {
   }
 
   /** Returns the exit code. */
+  /** Returns whether {@link #followCampaign} has received the report of the ended campaign. */
+  public boolean hasFinalReport() {
+    return lastReport != null && lastReport.summary().state().hasEnded();
+  }
+
   private int printResult(
       CampaignReport report, String cases, Path outputDirectory, List<FailOn> failOn) {
     ReportVerdict verdict = ReportVerdict.judgeReport(report, failOn);

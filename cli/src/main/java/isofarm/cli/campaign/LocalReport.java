@@ -60,6 +60,13 @@ public record LocalReport(Path directory) {
     }
   }
 
+  /**
+   * Returns the file that holds a campaign's id until {@code run} has printed its final verdict.
+   */
+  public Path getUnreportedFile() {
+    return getStateDirectory().resolve("unreported-campaign");
+  }
+
   private Path getOptionsFile() {
     return getStateDirectory().resolve("report-options.json");
   }

@@ -1,9 +1,12 @@
 package isofarm.cli.command;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import isofarm.api.CoordinatorClient;
 import isofarm.api.campaign.Submission;
 import isofarm.api.report.CampaignSummary;
 import isofarm.api.status.WorkerSummary;
+import isofarm.base.DurableFiles;
 import isofarm.cli.campaign.BundleUpload;
 import isofarm.cli.campaign.CampaignFollower;
 import isofarm.cli.campaign.Demonstration;
@@ -15,6 +18,7 @@ import isofarm.config.Secrets;
 import isofarm.config.TargetSpec;
 import isofarm.report.ReportWriter;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
@@ -95,8 +99,14 @@ public final class RunCommand implements Callable<Integer> {
       System.err.println("cluster: --config " + cluster.getConfigDirectory());
       Submission submission = follower.awaitReply(client -> prepareSubmission(client, campaign));
       String campaignId = follower.awaitReply(client -> client.submitCampaign(submission));
-      return follower.followCampaign(
-          campaignId, outputDirectory, report.createReplayCommand(file), failOn.getRules());
+      DurableFiles.writeAtomically(report.getUnreportedFile(), campaignId.getBytes(UTF_8));
+      int exitCode =
+          follower.followCampaign(
+              campaignId, outputDirectory, report.createReplayCommand(file), failOn.getRules());
+      if (follower.hasFinalReport()) {
+        Files.delete(report.getUnreportedFile());
+      }
+      return exitCode;
     }
   }
 
@@ -115,7 +125,13 @@ public final class RunCommand implements Callable<Integer> {
    */
   private Submission prepareSubmission(CoordinatorClient client, Campaign campaign)
       throws IOException, InterruptedException {
+    Path unreportedFile = new LocalReport(outputDirectory).getUnreportedFile();
+    String unreportedId = Files.exists(unreportedFile) ? Files.readString(unreportedFile) : "";
     for (CampaignSummary earlier : client.listCampaigns()) {
+      if (earlier.id().equals(unreportedId)) {
+        // Its deadline may have finished it since the replicas started.
+        client.cancelUnreportedCampaign(earlier.id());
+      }
       if (!earlier.state().hasEnded()) {
         client.cancelCampaign(earlier.id());
         // A killed run's workers would count toward the budgets until their leases expire. Live

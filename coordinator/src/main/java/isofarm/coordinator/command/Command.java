@@ -92,8 +92,13 @@ public sealed interface Command {
   /** Marks a worker as lost, and ends its leases as failed attempts. */
   record ExpireWorker(String workerId, String cause) implements Command {}
 
-  /** Starts the clock of a queued campaign. */
-  record StartCampaign(String campaignId, CampaignPlan plan) implements Command {}
+  /**
+   * Starts the clock of a queued campaign.
+   *
+   * @param previousCampaignId if not null, replaces {@link Submit#previousCampaignId}
+   */
+  record StartCampaign(String campaignId, CampaignPlan plan, @Nullable String previousCampaignId)
+      implements Command {}
 
   /** Adds retests to a campaign that has started. */
   record AddRetests(String campaignId, CampaignPlan plan) implements Command {}
@@ -177,8 +182,17 @@ public sealed interface Command {
   record Submit(Submission submission, boolean reopens, @Nullable String previousCampaignId)
       implements Command {}
 
-  /** Ends a campaign. */
-  record Cancel(String campaignId) implements Command {}
+  /**
+   * Ends a campaign.
+   *
+   * @param unreported whether no client has received its verdict, so that it is cancelled even if
+   *     it has finished
+   */
+  record Cancel(String campaignId, boolean unreported) implements Command {
+    public Cancel(String campaignId) {
+      this(campaignId, false);
+    }
+  }
 
   /** Applies an edit by an administrator or by the leader. */
   record EditGroup(String groupId, GroupEdit edit) implements Command {}

@@ -43,7 +43,9 @@ final class AdminRoutes {
     addRoute(
         POST,
         "/v1/campaigns/{id}/cancel",
-        context -> admin.cancelCampaign(context.pathParam("id")));
+        context ->
+            admin.cancelCampaign(
+                context.pathParam("id"), "true".equals(context.queryParam("unreported"))));
     addRoute(GET, "/v1/bundles/{hash}", this::findBundle);
     addRoute(
         PUT,

@@ -50,8 +50,8 @@ public final class Administration {
         .join();
   }
 
-  public Identifier cancelCampaign(String campaignId) {
-    return state.submitCommand(new Command.Cancel(campaignId), Identifier.class).join();
+  public Identifier cancelCampaign(String campaignId, boolean unreported) {
+    return state.submitCommand(new Command.Cancel(campaignId, unreported), Identifier.class).join();
   }
 
   public Identifier saveBundle(String expectedHash, InputStream content) throws IOException {

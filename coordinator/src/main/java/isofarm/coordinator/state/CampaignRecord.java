@@ -28,6 +28,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
@@ -53,6 +54,9 @@ final class CampaignRecord {
   long fuzzEndMillis;
   long drainEndMillis;
   long endMillis;
+
+  /** Null unless a late upload or a resumption has reopened the campaign. */
+  @Nullable End firstEnd;
 
   /** The id of the latest lease, or 0. */
   long lastTaskId;
@@ -108,6 +112,9 @@ final class CampaignRecord {
 
   /** By worker id, for the workers whose last task could not be set up. */
   final NavigableMap<String, SetupFailure> setupFailures = new TreeMap<>();
+
+  /** How and when a campaign ended. */
+  record End(CampaignState state, Instant time, long millis, TaskResult.@Nullable Failed failure) {}
 
   /** The immutable part. */
   record Header(int index, Submission submission, Instant submittedAt) {}
@@ -172,6 +179,31 @@ final class CampaignRecord {
   boolean hasSameBuild(CampaignRecord other) {
     return Objects.equals(header.submission().bundleHash(), other.header.submission().bundleHash())
         && getBuild().id().equals(other.getBuild().id());
+  }
+
+  Optional<End> findFirstEnd() {
+    return Optional.ofNullable(firstEnd)
+        .or(
+            () ->
+                Optional.ofNullable(endedAt).map(time -> new End(state, time, endMillis, failure)));
+  }
+
+  /** Returns the end at which the campaign delivered its verdict. No client awaits a second end. */
+  Optional<End> findDelivery() {
+    return findFirstEnd().filter(end -> end.state() == CampaignState.FINISHED);
+  }
+
+  /**
+   * Returns whether this campaign had delivered its verdict when {@code later} ended, or by now.
+   */
+  boolean wasDeliveredBefore(CampaignRecord later) {
+    long limitMillis = later.findFirstEnd().map(End::millis).orElse(Long.MAX_VALUE);
+    return findDelivery().filter(end -> end.millis() <= limitMillis).isPresent();
+  }
+
+  /** Returns whether the delivered verdict covered {@code finding}, which is of this campaign. */
+  boolean hasReported(FindingRecord finding) {
+    return findDelivery().filter(end -> !finding.acknowledgedAt.isAfter(end.time())).isPresent();
   }
 
   double getElapsedSeconds(long now) {

@@ -43,10 +43,14 @@ final class CampaignRules {
     return campaign.getId();
   }
 
-  static String cancelCampaign(FarmState state, String campaignId) {
-    CampaignRecord campaign = state.getCampaign(campaignId);
+  static String cancelCampaign(FarmState state, Command.Cancel cancel) {
+    CampaignRecord campaign = state.getCampaign(cancel.campaignId());
     if (!campaign.state.hasEnded()) {
       endCampaign(state, campaign, CampaignState.CANCELLED);
+    }
+    if (cancel.unreported() && campaign.findDelivery().isPresent()) {
+      campaign.state = CampaignState.CANCELLED;
+      campaign.firstEnd = null;
     }
     return campaign.getId();
   }
@@ -56,6 +60,9 @@ final class CampaignRules {
     if (campaign.state == CampaignState.QUEUED) {
       campaign.startedAt = state.clock.getWallTime();
       campaign.startMillis = state.getNow();
+      if (start.previousCampaignId() != null && campaign.getCampaign().baseline() == null) {
+        campaign.baselineId = start.previousCampaignId();
+      }
       activateCampaign(state, campaign, CampaignState.FUZZING);
       RetestRules.applyPlan(state, campaign, start.plan());
     }
@@ -69,7 +76,12 @@ final class CampaignRules {
       return;
     }
     campaign.failure = change.failure();
-    if (change.to().hasEnded()) {
+    CampaignRecord.End firstEnd = campaign.firstEnd;
+    if (change.to() == CampaignState.FINISHED && firstEnd != null) {
+      // A further drain does not replace the fuzzing that a cancellation or a failure prevented.
+      campaign.failure = firstEnd.failure();
+      endCampaign(state, campaign, firstEnd.state());
+    } else if (change.to().hasEnded()) {
       endCampaign(state, campaign, change.to());
     } else {
       activateCampaign(state, campaign, change.to());
@@ -130,6 +142,9 @@ final class CampaignRules {
       campaign.fuzzEndMillis = Math.min(campaign.fuzzEndMillis, state.getNow());
       campaign.drainEndMillis =
           campaign.fuzzEndMillis + campaign.getCampaign().drainTimeout().toMillis();
+    }
+    if (!state.isEntryBeforeFormat4()) {
+      campaign.firstEnd = campaign.findFirstEnd().orElse(null);
     }
     campaign.state = phase;
     campaign.endedAt = null;

@@ -3,7 +3,6 @@ package isofarm.coordinator.state;
 import static isofarm.api.campaign.CampaignDefinition.BASELINE_SUFFIX;
 
 import isofarm.api.campaign.CampaignDefinition;
-import isofarm.api.campaign.CampaignState;
 import isofarm.api.campaign.Submission;
 import isofarm.config.TargetSpec;
 import java.util.List;
@@ -31,13 +30,10 @@ final class Definitions {
   }
 
   /**
-   * Returns the id of the latest campaign of this name, if its bundle is retained. A cancelled or
-   * failed campaign reported nothing, so as a baseline it would hide the bugs that its build added.
+   * Returns the id of the campaign that {@link BaselinePolicy} chooses, if its bundle is retained.
    */
   static Optional<String> findPreviousBuild(FarmState state, String campaignName) {
-    return state.listCampaigns(campaignName).stream()
-        .filter(each -> each.state != CampaignState.CANCELLED && each.state != CampaignState.FAILED)
-        .reduce((earlier, later) -> later)
+    return BaselinePolicy.chooseBaseline(state, campaignName)
         .filter(
             previous -> {
               String bundleHash = previous.header.submission().bundleHash();

@@ -2,9 +2,11 @@ package isofarm.coordinator.state;
 
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import isofarm.api.ApiException;
 import isofarm.api.ErrorCode;
+import isofarm.coordinator.command.LogEntry;
 import java.net.URI;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -25,6 +27,9 @@ final class FarmState {
   long nextTaskId = 1;
   int liveSlotCount;
   int groupCount;
+
+  /** The format of the log entry that is being applied. An old entry keeps its old effect. */
+  @JsonIgnore int entryFormat = LogEntry.FORMAT;
 
   /** In order of submission; campaign {@code cN} is at index N - 1. */
   final List<CampaignRecord> campaigns = new ArrayList<>();
@@ -57,6 +62,11 @@ final class FarmState {
 
   byte[] restoreContent = new byte[0];
   final NavigableSet<String> restoreBlobs = new TreeSet<>();
+
+  /** Returns whether the entry that is being applied has format 3 or lower. */
+  boolean isEntryBeforeFormat4() {
+    return entryFormat < LogEntry.FORMAT;
+  }
 
   long getNow() {
     return clock.getMillis();

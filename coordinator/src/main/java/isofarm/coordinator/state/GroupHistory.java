@@ -1,11 +1,9 @@
 package isofarm.coordinator.state;
 
-import isofarm.api.campaign.CampaignState;
 import isofarm.api.report.BuildSummary;
 import isofarm.api.report.GroupStatus;
 import isofarm.api.work.TaskResult;
 import isofarm.api.work.Verdict;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -47,19 +45,10 @@ final class GroupHistory {
       return !members.isEmpty() || hasReproduction();
     }
 
-    /**
-     * Returns false if the only evidence arrived after the campaign's final report. A cancelled
-     * campaign, such as a killed {@code run}, may have had no such report.
-     */
+    /** Returns whether the campaign delivered a verdict in which the group failed. */
     boolean wasReportedFailing() {
-      if (campaign.state == CampaignState.CANCELLED) {
-        return false;
-      }
-      Instant endedAt = campaign.endedAt;
-      return hasReproduction()
-          || members.stream()
-              .anyMatch(
-                  member -> endedAt == null || !member.finding().acknowledgedAt.isAfter(endedAt));
+      return (campaign.findDelivery().isPresent() && hasReproduction())
+          || members.stream().map(GroupMember::finding).anyMatch(campaign::hasReported);
     }
 
     /** Returns the campaign's own cases, and the earlier ones that its retests reproduced. */
@@ -146,7 +135,12 @@ final class GroupHistory {
       case REPRODUCED ->
           listColumnsBackFrom(campaign).stream()
               .skip(1)
-              .filter(column -> column.wasReportedFailing() || isGood(column) || isLapsed(column))
+              .filter(
+                  column ->
+                      (column.wasReportedFailing()
+                              && column.campaign().wasDeliveredBefore(campaign))
+                          || isGood(column)
+                          || isLapsed(column))
               .findFirst()
               .map(
                   previous ->

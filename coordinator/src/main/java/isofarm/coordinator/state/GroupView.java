@@ -1,6 +1,5 @@
 package isofarm.coordinator.state;
 
-import isofarm.api.campaign.CampaignState;
 import isofarm.api.report.CaseSummary;
 import isofarm.api.report.GroupStatus;
 import isofarm.api.report.GroupSummary;
@@ -139,7 +138,7 @@ final class GroupView {
             .skip(1)
             .anyMatch(
                 earlier ->
-                    earlier.state != CampaignState.CANCELLED
+                    earlier.wasDeliveredBefore(campaign)
                         && group.computeStatus(earlier) == GroupStatus.FIXED),
         Math.round(sightingCounts.getOrDefault(group.id, 0.0)),
         cases.stream().filter(member -> !member.masked()).map(GroupMember::getId).toList(),
@@ -155,9 +154,10 @@ final class GroupView {
         .filter(
             earlier ->
                 earlier.header.index() < campaign.header.index()
-                    && earlier.state == CampaignState.FINISHED
+                    && earlier.wasDeliveredBefore(campaign)
                     && earlier.hasSameBuild(campaign))
-        .flatMap(earlier -> state.listFindings(earlier.findingIds).stream())
+        .flatMap(
+            earlier -> state.listFindings(earlier.findingIds).stream().filter(earlier::hasReported))
         .anyMatch(finding -> finding.upload.anomaly().equals(anomaly));
   }
 

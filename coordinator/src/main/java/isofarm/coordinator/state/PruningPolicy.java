@@ -1,6 +1,5 @@
 package isofarm.coordinator.state;
 
-import isofarm.api.campaign.CampaignState;
 import isofarm.coordinator.command.Pruning;
 import java.util.Collection;
 import java.util.HashMap;
@@ -143,7 +142,7 @@ final class PruningPolicy {
         archivedIds.contains(column.campaign().getId()),
         group.computeStatus(column.campaign()),
         group.computeVerdict(column.campaign()),
-        column.campaign().state == CampaignState.CANCELLED,
+        column.campaign().findDelivery().isPresent(),
         column.members().isEmpty(),
         column.isFailing(),
         column.wasReportedFailing());

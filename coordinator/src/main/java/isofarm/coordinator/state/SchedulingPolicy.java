@@ -73,7 +73,10 @@ public final class SchedulingPolicy {
         .<Command>map(
             campaign ->
                 new Command.StartCampaign(
-                    campaign.getId(), RetestPolicy.planCampaign(state, campaign)))
+                    campaign.getId(),
+                    RetestPolicy.planCampaign(state, campaign),
+                    Definitions.findPreviousBuild(state, campaign.getCampaign().name())
+                        .orElse(null)))
         .toList();
   }
 

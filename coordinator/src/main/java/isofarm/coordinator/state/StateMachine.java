@@ -67,6 +67,7 @@ public final class StateMachine implements Application {
   public synchronized CommandResult<Object> applyEntry(LogEntry entry) {
     migrateState();
     state.clock.advanceClock(entry);
+    state.entryFormat = entry.format();
     CampaignCounters.sampleProgress(state, entry);
     try {
       return new CommandResult<>(dispatchCommand(entry.command()), null);
@@ -136,7 +137,7 @@ public final class StateMachine implements Application {
     if (command instanceof Command.Submit submit) {
       return new Identifier(CampaignRules.submitCampaign(state, submit));
     } else if (command instanceof Command.Cancel cancel) {
-      return new Identifier(CampaignRules.cancelCampaign(state, cancel.campaignId()));
+      return new Identifier(CampaignRules.cancelCampaign(state, cancel));
     } else if (command instanceof Command.ArchiveCampaign archive) {
       return ArchiveRules.archiveCampaign(state, archive);
     } else if (command instanceof Command.EditGroup edit) {

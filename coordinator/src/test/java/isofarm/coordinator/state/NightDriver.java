@@ -9,6 +9,7 @@ import isofarm.api.work.ResultStatus;
 import isofarm.api.work.Task;
 import isofarm.api.work.TaskResult;
 import isofarm.api.work.Verdict;
+import isofarm.config.Campaign;
 import isofarm.coordinator.Samples;
 import isofarm.coordinator.command.Command;
 import isofarm.coordinator.command.Outcome;
@@ -31,6 +32,7 @@ final class NightDriver {
   final FarmDriver farm;
   String campaignId;
   String webhook;
+  Campaign campaign = Samples.createCampaign(Duration.ofHours(8));
 
   NightDriver() {
     this(new FarmDriver());
@@ -43,12 +45,16 @@ final class NightDriver {
   /** Ends the current campaign and starts the next. {@code bundleHash} may be null. */
   void startNight(String bundleHash) {
     if (campaignId != null) {
+      recordSeed(0, Map.of());
       endCampaign();
     }
+    startCampaign(bundleHash);
+  }
+
+  /** Starts a campaign without ending the current one. */
+  void startCampaign(String bundleHash) {
     farm.advanceSeconds(1);
-    campaignId =
-        farm.submitCampaign(
-            Samples.createCampaign(Duration.ofHours(8)).withWebhook(webhook), bundleHash, false);
+    campaignId = farm.submitCampaign(campaign.withWebhook(webhook), bundleHash, false);
     farm.machine
         .readState(view -> view.getScheduling(Timeouts.DEFAULT).planStarts())
         .forEach(start -> farm.apply(start, Boolean.class));
@@ -56,6 +62,13 @@ final class NightDriver {
 
   /** Records a seed with enough evidence for exit code 0, and finishes the campaign. */
   void finishNight() {
+    recordSeed(0, Map.of());
+    farm.advanceSeconds(1);
+    endCampaign();
+  }
+
+  /** Records a seed of 9,000 commits, at most once for each {@code sequenceNumber}. */
+  void recordSeed(int sequenceNumber, Map<String, Integer> sightingCounts) {
     Map<Verb, Long> counts = Map.of(Verb.GET, 20_000L, Verb.PUT, 20_000L);
     RunStatistics statistics =
         new RunStatistics(
@@ -71,14 +84,16 @@ final class NightDriver {
             new RunEvidence(counts, List.of(), Map.of()));
     farm.apply(
         new Command.RecordOffline(
-            campaignId, "worker", 0, 1, new Outcome.Seed("build-1", statistics, Map.of(), false)),
+            campaignId,
+            "worker",
+            sequenceNumber,
+            1,
+            new Outcome.Seed("build-1", statistics, sightingCounts, false)),
         ResultStatus.class);
-    farm.advanceSeconds(1);
-    endCampaign();
   }
 
   /** Has no effect on a campaign that has already ended. */
-  private void endCampaign() {
+  void endCampaign() {
     farm.apply(
         new Command.ChangePhase(
             campaignId, CampaignState.FUZZING, CampaignState.FINISHED, null, null),
@@ -146,5 +161,17 @@ final class NightDriver {
                 campaignId,
                 task.baselineId() == null ? null : new BaselineResult("", verdict, "", null))));
     farm.advanceSeconds(3);
+  }
+
+  void reportAllRetests(Verdict verdict) {
+    listRetests().forEach(task -> reportVerdict(task, verdict, null));
+  }
+
+  void reportAllComparisons(Verdict verdict) {
+    listBackdateTasks().forEach(task -> reportBaselineVerdict(task, verdict));
+  }
+
+  List<String> listStatuses() {
+    return getReport().groups().stream().map(group -> group.id() + " " + group.status()).toList();
   }
 }

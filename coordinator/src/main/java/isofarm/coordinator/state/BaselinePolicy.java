@@ -1,0 +1,57 @@
+package isofarm.coordinator.state;
+
+import isofarm.history.run.EvidenceRules;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Chooses the campaign with whose build the next one is compared. No bug of that build can be
+ * introduced again, so the campaign must have reported which bugs its build added.
+ */
+final class BaselinePolicy {
+  private BaselinePolicy() {}
+
+  static Optional<CampaignRecord> chooseBaseline(FarmState state, String campaignName) {
+    List<CampaignRecord> campaigns = state.listCampaigns(campaignName);
+    for (int index = campaigns.size() - 1; index >= 0; index--) {
+      CampaignRecord candidate = campaigns.get(index);
+      if (candidate.findDelivery().isPresent()
+          && candidate.counters.seedCount > 0
+          && (candidate.baselineId == null
+              || findEarlierDecision(candidate, campaigns.subList(index + 1, campaigns.size()))
+                  .orElseGet(() -> hasCompleteComparison(state, candidate)))) {
+        return Optional.of(candidate);
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** An archived campaign's results are pruned, so the choice that was made with them stands. */
+  private static Optional<Boolean> findEarlierDecision(
+      CampaignRecord candidate, List<CampaignRecord> laterCampaigns) {
+    return laterCampaigns.stream()
+        .filter(later -> candidate.archive != null && later.getCampaign().baseline() == null)
+        .filter(later -> later.startedAt != null && later.startMillis >= candidate.endMillis)
+        .findFirst()
+        .map(later -> candidate.getId().equals(later.baselineId));
+  }
+
+  private static boolean hasCompleteComparison(FarmState state, CampaignRecord campaign) {
+    Backdating backdating = new Backdating(state, campaign);
+    boolean hasIntroducedGroup = false;
+    for (GroupHistory group :
+        new VerdictMatrix(state, campaign.getCampaign().name()).listGroups()) {
+      if (group.hasColumn(campaign) && group.computeStatus(campaign).isFailing()) {
+        GroupHistory.Column column = group.getColumn(campaign);
+        Boolean isIntroduced = backdating.decideIntroduced(column.listFailingCases(state));
+        if (isIntroduced == null || (isIntroduced && !column.wasReportedFailing())) {
+          return false;
+        }
+        hasIntroducedGroup |= isIntroduced;
+      }
+    }
+    // An introduced crash can itself be the cause of a deficit.
+    return hasIntroducedGroup
+        || EvidenceRules.findCampaignDeficit(campaign.counters.statistics).isEmpty();
+  }
+}

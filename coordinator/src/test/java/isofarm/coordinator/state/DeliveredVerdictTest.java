@@ -1,0 +1,134 @@
+package isofarm.coordinator.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import isofarm.api.campaign.CampaignState;
+import isofarm.api.campaign.Identifier;
+import isofarm.api.campaign.Submission;
+import isofarm.api.work.Verdict;
+import isofarm.coordinator.command.Command;
+import isofarm.coordinator.command.Outcome;
+import isofarm.history.run.RunStatistics;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Only a campaign that finished and delivered its verdict is a baseline or a report. */
+class DeliveredVerdictTest {
+  private final NightDriver nights = new NightDriver();
+  private final FarmDriver farm = nights.farm;
+
+  @BeforeEach
+  void startSecondNight() {
+    nights.startNight(farm.createHash());
+    nights.startNight(farm.createHash());
+  }
+
+  @Test
+  void runningCampaignIsNoBaseline() {
+    nights.recordSeed(0, Map.of());
+    nights.startCampaign(farm.createHash());
+    assertThat(getBaselineId("c3")).isEqualTo("c1");
+  }
+
+  @Test
+  void campaignWithoutSeedIsNoBaseline() {
+    nights.endCampaign();
+    nights.startCampaign(farm.createHash());
+    assertThat(getBaselineId("c3")).isEqualTo("c1");
+  }
+
+  @Test
+  void campaignWithTooLittleEvidenceIsNoBaseline() {
+    farm.reportOutcome(
+        "a", farm.leaseTask("a"), new Outcome.Seed("build-1", RunStatistics.ZERO, Map.of(), false));
+    nights.endCampaign();
+    nights.startCampaign(farm.createHash());
+    assertThat(getBaselineId("c3")).isEqualTo("c1");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"UNUSABLE,c1", "ABSENT,c2", "REPRODUCED,c2"})
+  void campaignIsBaselineOnlyIfItsComparisonsDecided(Verdict verdict, String expectedId) {
+    farm.publishCase("c2", "x", "key");
+    nights.reportAllComparisons(verdict);
+    nights.startNight(farm.createHash());
+    assertThat(getBaselineId("c3")).isEqualTo(expectedId);
+  }
+
+  @Test
+  void queuedCampaignGetsItsBaselineWhenItStarts() {
+    farm.submitCampaign(nights.campaign, farm.createHash(), true);
+    nights.finishNight();
+    farm.leaseTask("a");
+    assertThat(getBaselineId("c3")).isEqualTo("c2");
+  }
+
+  @Test
+  void findingThatReopensItsCampaignIsNewInTheNext() {
+    nights.finishNight();
+    farm.advanceSeconds(1);
+    changePhase(CampaignState.FINISHED, CampaignState.DRAINING);
+    farm.publishCase("c2", "x", "key");
+    nights.reportAllComparisons(Verdict.ABSENT);
+    changePhase(CampaignState.DRAINING, CampaignState.FINISHED);
+    assertThirdNightReportsNewGroup();
+  }
+
+  @Test
+  void runningCampaignIsNoReportEvenAfterItHasFinished() {
+    farm.publishCase("c2", "x", "key");
+    nights.startCampaign(farm.createHash());
+    nights.reportAllRetests(Verdict.REPRODUCED);
+    nights.finishNight();
+    assertThat(nights.listStatuses()).containsExactly("g1 new");
+    farm.advanceSeconds(1);
+    changePhase(CampaignState.FUZZING, CampaignState.FINISHED);
+    assertThat(nights.listStatuses()).containsExactly("g1 new");
+  }
+
+  @Test
+  void finishedCampaignOfAKilledRunIsNoReport() {
+    farm.publishCase("c2", "x", "key");
+    nights.reportAllComparisons(Verdict.ABSENT);
+    nights.finishNight();
+    farm.apply(new Command.Cancel("c2", true), Identifier.class);
+    assertThirdNightReportsNewGroup();
+  }
+
+  @Test
+  void resumedCancellationEndsAsCancelled() {
+    farm.addFinding("c2", "x");
+    farm.cancelCampaign("c2");
+    Submission first =
+        farm.machine.readState(view -> view.state.getCampaign("c2").header.submission());
+    farm.coordinator.submitCampaign(
+        new Submission(
+            first.idempotencyKey(),
+            first.campaign(),
+            first.baseSeed(),
+            first.bundleHash(),
+            false,
+            true));
+    assertThat(farm.getSummary("c2").state()).isEqualTo(CampaignState.DRAINING);
+    changePhase(CampaignState.DRAINING, CampaignState.FINISHED);
+    assertThat(farm.getSummary("c2").state()).isEqualTo(CampaignState.CANCELLED);
+  }
+
+  private void assertThirdNightReportsNewGroup() {
+    nights.startNight(farm.createHash());
+    nights.reportAllRetests(Verdict.REPRODUCED);
+    assertThat(nights.listStatuses()).containsExactly("g1 new");
+    assertThat(getBaselineId("c3")).isEqualTo("c1");
+  }
+
+  private void changePhase(CampaignState from, CampaignState to) {
+    farm.apply(new Command.ChangePhase("c2", from, to, null, null), Boolean.class);
+  }
+
+  private String getBaselineId(String campaignId) {
+    return farm.machine.readState(view -> view.getDefinition(campaignId).baselineId());
+  }
+}
