@@ -316,7 +316,7 @@ public final class CoordinatorClient implements WorkerApi, ReportSource {
 
   /** Writes a consistent archive of the state and of every history and bundle to {@code file}. */
   public void downloadBackup(Path file) throws InterruptedException {
-    Call call = Call.withoutBody("GET", "/v1/backup");
+    Call call = Call.withoutBody("GET", "/v1/backup?allow_missing_blobs=true");
     transport.sendToLeader(call, BodyReader.forFile(file), retryTimeout, trafficLog);
   }
 

@@ -1,6 +1,7 @@
 package isofarm.replication;
 
 import java.util.List;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +22,9 @@ public record ReplicaStatus(
     int missingBlobCount,
     DiskUsage disk) {
 
+  /** The error that {@link #waitingFor} gives for a peer that replies without a report. */
+  public static final String LOG_NOT_LOADED = "its log is not loaded";
+
   /** The Raft role. */
   public enum Role {
     LEADER,
@@ -36,6 +40,17 @@ public record ReplicaStatus(
    */
   public record DiskUsage(
       long logBytes, long blobBytes, long blobCount, long freeBytes, long growthBytesPerHour) {}
+
+  /**
+   * Returns whether the errors at the end of {@code waitingFor} include a failed request to the
+   * peer.
+   */
+  public static boolean namesUnreachablePeer(@Nullable String waitingFor, String peerId) {
+    return waitingFor != null
+        && Pattern.compile("[{ ]" + Pattern.quote(peerId) + "=(?!" + LOG_NOT_LOADED + ")")
+            .matcher(waitingFor)
+            .find();
+  }
 
   /** Returns whether the recovery gate is open. A closed replica must not answer clients. */
   public boolean isOpen() {

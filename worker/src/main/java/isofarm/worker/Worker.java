@@ -55,6 +55,7 @@ public final class Worker implements AutoCloseable {
                 + config.directory()
                 + "; give each worker its own --data directory");
     context = WorkerContext.openContext(config, environment);
+    context.builds().deleteStaleInstances();
     state = context.state();
     coreAllocator =
         new CoreAllocator(

@@ -9,13 +9,16 @@ import isofarm.base.DurableFiles;
 import isofarm.base.InconclusiveException;
 import isofarm.base.InvalidInputException;
 import isofarm.cli.ExitCodes;
+import isofarm.coordinator.leader.BackupContents;
 import isofarm.coordinator.setup.Role;
+import isofarm.replication.ReplicaStatus;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.zip.ZipException;
-import java.util.zip.ZipFile;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -24,6 +27,9 @@ import picocli.CommandLine.Parameters;
 /** {@code isofarm admin}. */
 @Command(description = "Back up, restore and repair a cluster, or delete findings.")
 public final class AdminCommand {
+  private static final Duration PEER_CONNECTION_TIMEOUT = Duration.ofSeconds(15);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
+
   @Command(
       name = "backup",
       description = "Write a consistent archive of the cluster's state, histories and bundles.")
@@ -33,12 +39,24 @@ public final class AdminCommand {
       throws IOException, InterruptedException {
     Path directory = Files.createDirectories(requireNonNull(file.toAbsolutePath().getParent()));
     Path temporary = Files.createTempFile(directory, ".backup", ".tmp");
+    temporary.toFile().deleteOnExit();
     try {
       cluster.openClient(Role.ADMIN).downloadBackup(temporary);
-      int blobCount = countEntries(temporary) - 1;
+      BackupContents contents = verifyBackup(temporary);
       DurableFiles.syncPath(temporary);
+      if (!contents.missingHashes().isEmpty()) {
+        Path incomplete = file.resolveSibling(file.getFileName() + ".incomplete");
+        DurableFiles.renameFile(temporary, incomplete);
+        throw new InconclusiveException(
+            "%s was not written, and %s has the state and %d blobs; no reachable replica has an intact copy of the blobs %s"
+                .formatted(
+                    file,
+                    incomplete,
+                    contents.blobCount(),
+                    String.join(", ", contents.missingHashes())));
+      }
       DurableFiles.renameFile(temporary, file);
-      System.out.println("Wrote " + file + ": the state and " + blobCount + " blobs.");
+      System.out.println("Wrote " + file + ": the state and " + contents.blobCount() + " blobs.");
       return ExitCodes.NO_ANOMALY;
     } finally {
       Files.deleteIfExists(temporary);
@@ -93,13 +111,15 @@ public final class AdminCommand {
       @Option(names = "--accept-data-loss", description = "Confirm that you accept the risk.")
           boolean acceptsRisk,
       @Mixin ClusterOptions cluster)
-      throws IOException {
+      throws IOException, InterruptedException {
     if (!acceptsRisk) {
       throw new InvalidInputException(
           "a forced cold start loses acknowledged findings and results if a running replica has an old or"
               + " empty disk and only a missing replica has the newer data; pass --accept-data-loss to proceed");
     }
-    List<ReplicaSummary> replicas = cluster.openClient(Role.ADMIN).forceColdStart();
+    CoordinatorClient client = cluster.openClient(Role.ADMIN);
+    requireConnectedReplicas(client);
+    List<ReplicaSummary> replicas = client.forceColdStart();
     int reachedCount = 0;
     for (ReplicaSummary replica : replicas) {
       boolean isReached = replica.state() != ReplicaSummary.State.UNREACHABLE;
@@ -118,12 +138,42 @@ public final class AdminCommand {
     return ExitCodes.NO_ANOMALY;
   }
 
-  private static int countEntries(Path archive) throws IOException {
-    try (ZipFile zip = new ZipFile(archive.toFile())) {
-      return zip.size();
+  private static BackupContents verifyBackup(Path archive) throws IOException {
+    try {
+      return BackupContents.verifyArchive(archive);
     } catch (ZipException e) {
-      throw new InconclusiveException(
-          "the backup is incomplete; the leader's log has the cause", e);
+      throw new InconclusiveException("the downloaded backup is incomplete: " + e.getMessage(), e);
     }
+  }
+
+  /** A forced replica skips the peers that it cannot reach, even one that has the only log. */
+  private static void requireConnectedReplicas(CoordinatorClient client)
+      throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + PEER_CONNECTION_TIMEOUT.toNanos();
+    for (Optional<String> failure;
+        (failure = findFailedConnection(client.probeReplicas())).isPresent(); ) {
+      if (System.nanoTime() - deadlineNanos > 0) {
+        throw new InconclusiveException(failure.get());
+      }
+      Thread.sleep(POLL_INTERVAL.toMillis());
+    }
+  }
+
+  private static Optional<String> findFailedConnection(List<ReplicaSummary> replicas) {
+    List<ReplicaSummary> running =
+        replicas.stream()
+            .filter(replica -> replica.state() != ReplicaSummary.State.UNREACHABLE)
+            .toList();
+    for (ReplicaSummary replica : running) {
+      for (ReplicaSummary peer : running) {
+        if (ReplicaStatus.namesUnreachablePeer(replica.waitingFor(), peer.id())) {
+          return Optional.of(
+              ("replica %s is running, but %s cannot reach its peer port and would ignore its data;"
+                      + " repair the connection or stop %1$s (%s)")
+                  .formatted(peer.id(), replica.id(), replica.waitingFor()));
+        }
+      }
+    }
+    return Optional.empty();
   }
 }

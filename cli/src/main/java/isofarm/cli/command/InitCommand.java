@@ -73,7 +73,7 @@ public final class InitCommand implements Callable<Integer> {
     List<Member> members =
         hosts.isEmpty()
             ? ClusterInitializer.allocateLoopbackMembers(replicaCount)
-            : parseHosts(directory, previous);
+            : parseHosts(directory, directory.readIssuedMembers());
     boolean usesTls = forceTls || (directory.isInitialized() && directory.readConfig().tls());
     ClusterConfig config = ClusterConfig.forMembers(members, usesTls);
     ClusterInitializer.initializeDirectory(output, config);

@@ -82,7 +82,10 @@ final class AdminRoutes {
   private Object writeBackup(Context context) throws IOException {
     services.state().awaitReadBarrier();
     context.contentType("application/zip");
-    BackupArchive.writeBackup(services.state(), context.res().getOutputStream());
+    BackupArchive.writeBackup(
+        services.state(),
+        context.res().getOutputStream(),
+        "true".equals(context.queryParam("allow_missing_blobs")));
     return Router.Written.ALREADY;
   }
 

@@ -84,6 +84,10 @@ public final class ApiServer implements AutoCloseable {
     QueuedThreadPool threads = new QueuedThreadPool(MAX_THREAD_COUNT);
     threads.setName("http");
     config.jetty.threadPool = threads;
+    config.jetty.modifyServer(server -> server.setHandler(new SmallBodyHandler()));
+    config.jetty.modifyServer(server -> server.setErrorHandler(new JsonErrorHandler()));
+    config.jetty.modifyServletContextHandler(
+        handler -> handler.setErrorHandler(new JsonErrorHandler()));
     RequestMetrics requests = new RequestMetrics();
     config.requestLogger.http(requests::recordReply);
     Router router = new Router(config.routes, services, authenticator, threads, isStopping);

@@ -14,7 +14,7 @@ import org.eclipse.jetty.util.UrlEncoded;
 /** The fields that a dashboard page posted. */
 record DashboardForm(Fields fields) {
   /** Holds the longest note with every character percent-encoded. */
-  private static final int MAX_BYTE_COUNT = 256 << 10;
+  static final int MAX_BYTE_COUNT = 256 << 10;
 
   static DashboardForm readForm(Context context) throws IOException {
     String body = new String(RequestBodies.openBody(context, MAX_BYTE_COUNT).readAllBytes(), UTF_8);

@@ -7,6 +7,7 @@ import io.javalin.http.Context;
 import io.javalin.http.Handler;
 import io.javalin.http.HttpStatus;
 import isofarm.api.ApiException;
+import isofarm.api.ApiLimits;
 import isofarm.api.CoordinatorClient;
 import isofarm.api.CoordinatorUnavailableException;
 import isofarm.api.ErrorCode;
@@ -33,6 +34,7 @@ final class DashboardRoutes {
   private static final String COOKIE_NAME = "isofarm_session";
 
   private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(3);
+  private static final Pattern PAGE_PATH = Pattern.compile("|.*(/|\\.html)");
   private static final Pattern GROUP_PAGE = Pattern.compile(".*/groups/(\\w+)\\.html");
 
   private final Authenticator authenticator;
@@ -40,6 +42,9 @@ final class DashboardRoutes {
   private final Dashboard dashboard;
   private final AdmissionLimit requests = new AdmissionLimit("page requests", 48, Long.MAX_VALUE);
   private final Semaphore renderPermits = new Semaphore(8, /* fair= */ true);
+
+  /** A download can decode a whole history, outside the budget of the API. */
+  private final Semaphore downloadPermits = new Semaphore(1, /* fair= */ true);
 
   DashboardRoutes(Authenticator authenticator, CoordinatorClient client) {
     this.authenticator = authenticator;
@@ -50,9 +55,11 @@ final class DashboardRoutes {
   void addRoutes(RoutesConfig routes) {
     routes.get("/", context -> context.redirect(Dashboard.MOUNT));
     for (String path : List.of(Dashboard.MOUNT, Dashboard.MOUNT + "<path>")) {
-      routes.get(path, context -> handleRequest(context, this::servePage, PageMode.READ_ONLY));
+      Handler pageHandler = context -> handleRequest(context, this::servePage, PageMode.READ_ONLY);
+      routes.get(path, pageHandler);
+      routes.head(path, pageHandler);
       // The page of a refused edit must not update itself, which would remove the message.
-      routes.post(path, context -> handleRequest(context, this::acceptForm, PageMode.STATIC));
+      routes.post(path, context -> handleRequest(context, this::admitForm, PageMode.STATIC));
     }
   }
 
@@ -97,13 +104,31 @@ final class DashboardRoutes {
   private Dashboard.Response renderPage(Context context) throws IOException, InterruptedException {
     // The route's path parameter would drop a trailing slash.
     String path = context.path().substring(Dashboard.MOUNT.length());
-    renderPermits.acquire();
+    Semaphore permits = PAGE_PATH.matcher(path).matches() ? renderPermits : downloadPermits;
+    permits.acquire();
     try {
       return dashboard.renderPath(
           path, new Pages(mayEditGroups(context) ? PageMode.EDITABLE : PageMode.READ_ONLY));
     } finally {
-      renderPermits.release();
+      permits.release();
     }
+  }
+
+  /** A thread waits for a large body, so only a session that can edit a note may send one. */
+  private void admitForm(Context context) throws Exception {
+    long byteCount = RequestBodies.getLength(context);
+    ApiLimits.requireWithinLimit(byteCount, DashboardForm.MAX_BYTE_COUNT);
+    if (byteCount > SmallBodyHandler.MAX_BYTE_COUNT && !mayEditGroups(context)) {
+      throw new ApiException(
+          ErrorCode.FORBIDDEN,
+          "a form of " + byteCount + " bytes needs a login with the triage token");
+    }
+    requests.runAdmitted(
+        0,
+        () -> {
+          acceptForm(context);
+          return Router.Written.ALREADY;
+        });
   }
 
   private void acceptForm(Context context) throws IOException, InterruptedException {

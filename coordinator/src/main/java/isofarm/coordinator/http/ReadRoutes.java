@@ -158,7 +158,14 @@ final class ReadRoutes {
   }
 
   private <T> void addScheduleRoute(String path, Router.Action<T> action) {
-    addReadRoute(path, EVERYONE, scheduleReads, action);
+    addReadRoute(
+        path,
+        EVERYONE,
+        scheduleReads,
+        context -> {
+          Object reply = action.handleRequest(context);
+          return reply == Router.Written.ALREADY ? reply : Router.streamJson(context, reply);
+        });
   }
 
   private <T> void addReadRoute(

@@ -7,6 +7,7 @@ import isofarm.api.ApiException;
 import isofarm.api.ApiLimits;
 import isofarm.api.ErrorCode;
 import isofarm.base.Json;
+import isofarm.coordinator.leader.DecodeBudget;
 import isofarm.history.step.Step;
 import java.io.IOException;
 import java.io.InputStream;
@@ -73,7 +74,7 @@ final class RequestBodies {
 
   private static <T> T readJson(Context context, Class<T> type, long maxByteCount)
       throws IOException {
-    try (InputStream body = openBody(context, maxByteCount)) {
+    try (InputStream body = DecodeBudget.meterJson(openBody(context, maxByteCount))) {
       T value =
           Json.MAPPER
               .readerFor(type)

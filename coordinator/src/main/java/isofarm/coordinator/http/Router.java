@@ -2,9 +2,11 @@ package isofarm.coordinator.http;
 
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
+import io.javalin.http.Handler;
 import io.javalin.http.HandlerType;
 import isofarm.api.ApiError;
 import isofarm.api.ApiException;
@@ -13,6 +15,7 @@ import isofarm.api.ErrorCode;
 import isofarm.base.InvalidInputException;
 import isofarm.base.Json;
 import isofarm.coordinator.leader.ClockConsensus;
+import isofarm.coordinator.leader.DecodeBudget;
 import isofarm.coordinator.leader.ReplicatedState;
 import isofarm.coordinator.leader.Services;
 import isofarm.coordinator.setup.Role;
@@ -30,6 +33,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
+import org.eclipse.jetty.ee10.servlet.ServletContextRequest;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,6 +47,7 @@ final class Router {
   private final RoutesConfig routes;
   private final ReplicatedState state;
   private final ClockConsensus clocks;
+  private final DecodeBudget decodeBudget;
   private final Authenticator authenticator;
   private final Executor executor;
   private final BooleanSupplier isStopping;
@@ -67,6 +72,7 @@ final class Router {
     this.routes = routes;
     this.state = services.state();
     this.clocks = services.clocks();
+    this.decodeBudget = services.decodeBudget();
     this.authenticator = authenticator;
     this.executor = executor;
     routes.exception(Exception.class, (failure, context) -> writeFailure(context, failure));
@@ -107,12 +113,10 @@ final class Router {
   /** Adds a route that every replica answers, and that needs no token. */
   <T> void addPublicRoute(HandlerType method, String path, Action<T> action) {
     String route = method + " " + path;
-    routes.addHttpHandler(
-        method,
-        path,
+    Handler handler =
         context -> {
           RequestMetrics.labelRequest(context, route);
-          Object reply = action.handleRequest(context);
+          Object reply = decodeBudget.runRequest(() -> action.handleRequest(context));
           if (reply instanceof CompletableFuture<?> future) {
             context.future(
                 () ->
@@ -121,7 +125,12 @@ final class Router {
           } else if (reply != Written.ALREADY) {
             writeJson(context, reply);
           }
-        });
+        };
+    routes.addHttpHandler(method, path, handler);
+    if (method.equals(HandlerType.GET)) {
+      // Without a handler, Javalin answers HEAD with 200.
+      routes.head(path, handler);
+    }
   }
 
   /** Passes the caller's time, if the request has one, to the {@link ClockConsensus}. */
@@ -148,6 +157,15 @@ final class Router {
     try (content) {
       content.transferTo(context.contentType("application/octet-stream").res().getOutputStream());
     }
+    return Written.ALREADY;
+  }
+
+  /** Sends {@code value} like {@link #writeFile}, without a copy of its JSON in memory. */
+  static Written streamJson(Context context, Object value) throws IOException {
+    Json.MAPPER
+        .writer()
+        .without(JsonGenerator.Feature.AUTO_CLOSE_TARGET)
+        .writeValue(context.contentType("application/json").res().getOutputStream(), value);
     return Written.ALREADY;
   }
 
@@ -186,7 +204,19 @@ final class Router {
     if (code == ErrorCode.OVERLOADED || code == ErrorCode.NOT_LEADER) {
       RequestBodies.discardSmallBody(context);
     }
-    if (!context.res().isCommitted()) {
+    if (context.res().isCommitted()) {
+      // A body that ended normally would look complete.
+      LOG.warn(
+          "{} {} failed during its reply: {}",
+          context.method(),
+          context.path(),
+          failure.toString());
+      ServletContextRequest.getServletContextRequest(context.req())
+          .getServletChannel()
+          .abort(failure);
+    } else {
+      context.res().resetBuffer();
+      context.res().setContentLengthLong(-1);
       String message = Objects.requireNonNullElse(failure.getMessage(), failure.toString());
       context.status(code.getHttpStatus());
       writeJson(

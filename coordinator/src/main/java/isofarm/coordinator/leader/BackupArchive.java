@@ -1,16 +1,21 @@
 package isofarm.coordinator.leader;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import isofarm.api.ApiException;
 import isofarm.api.ErrorCode;
 import isofarm.coordinator.command.Command;
 import isofarm.replication.BlobHash;
+import isofarm.replication.ReplicationException;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.ByteArrayOutputStream;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -21,30 +26,76 @@ import java.util.zip.ZipException;
 import java.util.zip.ZipInputStream;
 import java.util.zip.ZipOutputStream;
 
-/** A ZIP archive of one snapshot, {@code state.json}, and of {@code blobs/HASH} for its blobs. */
+/**
+ * A ZIP archive of one snapshot, {@code state.json}, and of {@code blobs/HASH} for its blobs. An
+ * incomplete archive lists the hashes that it lacks in {@code missing-blobs.txt}.
+ */
 public final class BackupArchive {
-  private static final String STATE_ENTRY = "state.json";
-  private static final String BLOB_PREFIX = "blobs/";
+  static final String STATE_ENTRY = "state.json";
+  static final String BLOB_PREFIX = "blobs/";
+  static final String MISSING_BLOBS_ENTRY = "missing-blobs.txt";
   private static final int MAX_STATE_BYTES = 1 << 30;
+  private static final int MAX_MISSING_LIST_BYTES = 64 << 20;
   private static final int PART_BYTES = 2 << 20;
   private static final int BLOBS_PER_PART = 32;
 
   private BackupArchive() {}
 
-  /** After a failure the archive lacks its central directory, so that readers refuse it. */
-  public static void writeBackup(ReplicatedState state, OutputStream output) throws IOException {
+  /**
+   * After a failure the archive lacks its central directory, so that {@link BackupContents} refuses
+   * it.
+   *
+   * @param allowsMissingBlobs whether a blob that no reachable replica has is listed instead of
+   *     failing the backup
+   */
+  public static void writeBackup(
+      ReplicatedState state, OutputStream output, boolean allowsMissingBlobs) throws IOException {
     ByteArrayOutputStream snapshot = new ByteArrayOutputStream();
     Set<BlobHash> blobs = state.getMachine().writeBackup(snapshot);
-    ZipOutputStream archive = new ZipOutputStream(new BufferedOutputStream(output));
-    archive.putNextEntry(new ZipEntry(STATE_ENTRY));
-    snapshot.writeTo(archive);
-    archive.closeEntry();
-    archive.setLevel(Deflater.NO_COMPRESSION);
-    for (BlobHash blob : blobs) {
-      archive.putNextEntry(new ZipEntry(BLOB_PREFIX + blob.hex()));
-      Files.copy(state.getReplica().fetchBlob(blob), archive);
+    Closeable retention = state.getReplica().retainBlobs(blobs);
+    try (retention) {
+      ZipOutputStream archive = new ZipOutputStream(new BufferedOutputStream(output));
+      archive.putNextEntry(new ZipEntry(STATE_ENTRY));
+      snapshot.writeTo(archive);
+      archive.closeEntry();
+      archive.setLevel(Deflater.NO_COMPRESSION);
+      writeBlobs(state, blobs, archive, allowsMissingBlobs);
+      archive.close();
     }
-    archive.close();
+  }
+
+  private static void writeBlobs(
+      ReplicatedState state,
+      Set<BlobHash> blobs,
+      ZipOutputStream archive,
+      boolean allowsMissingBlobs)
+      throws IOException {
+    StringBuilder missingHashes = new StringBuilder();
+    for (BlobHash blob : blobs) {
+      try {
+        Path file = state.getReplica().fetchBlob(blob);
+        archive.putNextEntry(new ZipEntry(BLOB_PREFIX + blob.hex()));
+        Files.copy(file, archive);
+      } catch (ReplicationException.BlobNotFound e) {
+        if (!allowsMissingBlobs) {
+          throw e;
+        }
+        missingHashes.append(blob.hex()).append('\n');
+      }
+    }
+    if (!missingHashes.isEmpty()) {
+      archive.putNextEntry(new ZipEntry(MISSING_BLOBS_ENTRY));
+      archive.write(missingHashes.toString().getBytes(UTF_8));
+    }
+  }
+
+  static List<String> readMissingHashes(InputStream entry) throws IOException {
+    List<String> hashes =
+        new String(entry.readNBytes(MAX_MISSING_LIST_BYTES), UTF_8).lines().toList();
+    if (!hashes.stream().allMatch(BlobHash::isValidHex)) {
+      throw new ZipException(MISSING_BLOBS_ENTRY + " has a line that is no SHA-256 hash");
+    }
+    return hashes;
   }
 
   public static void restoreBackup(ReplicatedState state, InputStream input) throws IOException {
@@ -72,14 +123,27 @@ public final class BackupArchive {
     List<String> hashes = new ArrayList<>();
     boolean hasEntry = true;
     while (hasEntry) {
-      hasEntry = archive.getNextEntry() != null;
-      if (hasEntry) {
+      ZipEntry entry = archive.getNextEntry();
+      hasEntry = entry != null;
+      if (entry != null && entry.getName().equals(MISSING_BLOBS_ENTRY)) {
+        restoreMissingBlobs(state, readMissingHashes(archive));
+      } else if (hasEntry) {
         hashes.add(state.getReplica().stageBlob(archive).hex());
       }
       if (!hasEntry || hashes.size() == BLOBS_PER_PART) {
         submitPart(state, new Command.RestorePart(0, new byte[0], List.copyOf(hashes), false));
         hashes.clear();
       }
+    }
+  }
+
+  /** The restored state references these blobs without having them, as the source did. */
+  private static void restoreMissingBlobs(ReplicatedState state, List<String> hashes) {
+    for (int start = 0; start < hashes.size(); start += BLOBS_PER_PART) {
+      List<String> part = hashes.subList(start, Math.min(hashes.size(), start + BLOBS_PER_PART));
+      state
+          .submitCommand(new Command.RestorePart(0, new byte[0], part, false), Boolean.class)
+          .join();
     }
   }
 

@@ -5,17 +5,22 @@ import isofarm.api.ApiException;
 import isofarm.api.ErrorCode;
 import isofarm.history.finding.Finding;
 import isofarm.history.format.FindingFormat;
+import isofarm.history.format.JsonHeapMeter;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Bounds the heap that decoded findings occupy. A finding of 5 MB decodes to 200 MB, so the size of
- * the request says little, and an upload that exhausted the heap would end every leader in turn.
+ * Bounds the heap that decoded findings, schedules and request bodies occupy. A finding of 5 MB
+ * decodes to 200 MB, so the size of the request says little, and an upload that exhausted the heap
+ * would end every leader in turn.
  */
-final class DecodeBudget {
+public final class DecodeBudget {
   /** Recorded runs need 2 to 3 times their decompressed size, verification included. */
   private static final int HEAP_BYTES_PER_CONTENT_BYTE = 4;
 
@@ -23,24 +28,65 @@ final class DecodeBudget {
   private static final int MAX_CONCURRENT_COUNT =
       Math.min(4, Runtime.getRuntime().availableProcessors());
 
-  private static final int MEBIBYTE = 1 << 20;
+  private static final int MEBIBYTE = HeapReservation.MEBIBYTE;
+  private static final ThreadLocal<@Nullable HeapReservation> REQUEST_RESERVATION =
+      new ThreadLocal<>();
 
   private final int budgetMebibytes;
   private final Semaphore freeMebibytes;
+  private final Semaphore decodePermits = new Semaphore(MAX_CONCURRENT_COUNT, true);
 
   DecodeBudget(long budgetBytes) {
     budgetMebibytes = (int) Math.min(Integer.MAX_VALUE, budgetBytes / MEBIBYTE);
-    freeMebibytes = new Semaphore(budgetMebibytes, true);
+    // Unfair, so that an upload does not wait behind the downloads of a large finding.
+    freeMebibytes = new Semaphore(budgetMebibytes);
+  }
+
+  /**
+   * Runs the handler of a request. What it decodes on this thread stays charged until it returns,
+   * or until the future that it returns completes.
+   */
+  public <T> T runRequest(Callable<T> handler) throws Exception {
+    HeapReservation reservation = new HeapReservation(freeMebibytes, budgetMebibytes);
+    CompletableFuture<?> completion = CompletableFuture.completedFuture(null);
+    REQUEST_RESERVATION.set(reservation);
+    try {
+      T reply = handler.call();
+      if (reply instanceof CompletableFuture<?> future) {
+        completion = future;
+      }
+      return reply;
+    } catch (IOException | RuntimeException e) {
+      reservation.checkRefusal();
+      throw e;
+    } finally {
+      REQUEST_RESERVATION.remove();
+      var unused = completion.whenComplete((value, failure) -> reservation.releaseAllBytes());
+    }
+  }
+
+  /** Charges the parsed form of {@code json} to the request that this thread handles, if any. */
+  public static InputStream meterJson(InputStream json) {
+    HeapReservation reservation = REQUEST_RESERVATION.get();
+    return reservation == null ? json : new JsonHeapMeter(json, reservation::chargeBytes);
   }
 
   /** Waits for heap space, and applies {@code reader} to the decoded finding. */
   <T> T readFinding(byte[] encoded, Function<Finding, T> reader) {
-    int mebibytes = Math.max(estimateMebibytes(encoded), budgetMebibytes / MAX_CONCURRENT_COUNT);
-    freeMebibytes.acquireUninterruptibly(mebibytes);
+    HeapReservation request = REQUEST_RESERVATION.get();
+    HeapReservation reservation =
+        request != null ? request : new HeapReservation(freeMebibytes, budgetMebibytes);
+    reservation.reserveBytes((long) estimateMebibytes(encoded) * MEBIBYTE);
+    decodePermits.acquireUninterruptibly();
     try {
-      return reader.apply(FindingFormat.decodeFinding(encoded));
+      return reader.apply(FindingFormat.decodeFinding(encoded, reservation::chargeBytes));
     } finally {
-      freeMebibytes.release(mebibytes);
+      decodePermits.release();
+      if (request == null) {
+        reservation.releaseAllBytes();
+      } else {
+        reservation.releaseUnchargedBytes();
+      }
     }
   }
 

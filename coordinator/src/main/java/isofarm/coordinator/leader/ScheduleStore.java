@@ -160,7 +160,7 @@ public final class ScheduleStore {
   private StoredSchedule readSchedule(String findingId, ScheduleRef reference) throws IOException {
     try (InputStream input =
         new GZIPInputStream(archives.openFindingBlob(findingId, reference.hash()))) {
-      return Json.MAPPER.readValue(input, StoredSchedule.class);
+      return Json.MAPPER.readValue(DecodeBudget.meterJson(input), StoredSchedule.class);
     }
   }
 }

@@ -6,6 +6,7 @@ import isofarm.coordinator.setup.ClusterConfig;
 /** The services of one replica. */
 public record Services(
     ReplicatedState state,
+    DecodeBudget decodeBudget,
     ArchiveStore archives,
     ScheduleStore schedules,
     FindingIntake findings,
@@ -37,6 +38,7 @@ public record Services(
     Heartbeats heartbeats = new Heartbeats(state);
     return new Services(
         state,
+        decodeBudget,
         archives,
         schedules,
         findings,

@@ -51,15 +51,16 @@ final class WebhookRequest {
    * Yields the status of a call to {@code url}. A Teams connector reports errors in a 200 reply.
    */
   static HttpResponse.BodyHandler<Integer> createStatusHandler(URI url) {
+    boolean isTeams = TEAMS_PATH.matcher(requireNonNullElse(url.getPath(), "")).find();
     return reply ->
-        !TEAMS_PATH.matcher(requireNonNullElse(url.getPath(), "")).find()
-            ? HttpResponse.BodySubscribers.replacing(reply.statusCode())
-            : HttpResponse.BodySubscribers.mapping(
-                HttpResponse.BodySubscribers.ofString(UTF_8),
-                body -> {
-                  Matcher error = TEAMS_ERROR.matcher(body);
-                  return error.find() ? Integer.parseInt(error.group(1)) : reply.statusCode();
-                });
+        HttpResponse.BodySubscribers.mapping(
+            new BodyPrefix(),
+            body -> {
+              Matcher error = TEAMS_ERROR.matcher(body);
+              return isTeams && error.find()
+                  ? Integer.parseInt(error.group(1))
+                  : reply.statusCode();
+            });
   }
 
   private static ObjectNode formatBody(String path, Notification.Payload payload, URI link) {

@@ -3,6 +3,8 @@ package isofarm.coordinator.setup;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import isofarm.api.CoordinatorClient;
+import isofarm.api.status.Member;
+import isofarm.base.DurableFiles;
 import isofarm.base.InputFiles;
 import isofarm.base.InvalidInputException;
 import isofarm.base.Json;
@@ -10,6 +12,9 @@ import isofarm.replication.tls.TlsFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.regex.Pattern;
 
 /**
@@ -50,6 +55,30 @@ public record ClusterDirectory(Path path) {
       int line = e.getLocation() == null ? 1 : e.getLocation().getLineNr();
       throw new InvalidInputException(file + ":" + line + ": " + cause, e);
     }
+  }
+
+  /**
+   * Returns the configured members, and then those of earlier configurations. The subdirectory of a
+   * replica keeps the last configuration that included it.
+   */
+  public List<Member> readIssuedMembers() throws IOException {
+    if (!isInitialized()) {
+      return List.of();
+    }
+    Map<String, Member> membersById = new LinkedHashMap<>();
+    readConfig().members().forEach(member -> membersById.put(member.id(), member));
+    for (Path subdirectory : DurableFiles.listDirectory(path)) {
+      String id = subdirectory.getFileName().toString();
+      ClusterDirectory host = new ClusterDirectory(subdirectory);
+      if (!membersById.containsKey(id)
+          && host.isInitialized()
+          && Files.exists(getTlsFiles(id).certificate())) {
+        host.readConfig().members().stream()
+            .filter(member -> member.id().equals(id))
+            .forEach(member -> membersById.put(id, member));
+      }
+    }
+    return List.copyOf(membersById.values());
   }
 
   public Path getAuthorityFile() {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import isofarm.api.status.Member;
 import isofarm.base.DurableFiles;
+import isofarm.base.InvalidInputException;
 import isofarm.base.Json;
 import isofarm.base.LoopbackPorts;
 import isofarm.replication.tls.CertificateAuthority;
@@ -17,6 +18,8 @@ import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Generates configuration directories. Existing tokens and certificates are never replaced. */
@@ -25,6 +28,13 @@ public final class ClusterInitializer {
   public static final int DEFAULT_PEER_PORT = 7401;
 
   private static final int TOKEN_BYTES = 32;
+
+  /** An id names a subdirectory, a certificate and a key, which must not be anything else. */
+  private static final Pattern RESERVED_ID =
+      Pattern.compile(
+          "(?i)ca|\\.+|.*\\.(json|token|pem|key)|"
+              + Stream.of(Role.values()).map(Role::toString).collect(Collectors.joining("|")));
+
   private static final SecureRandom RANDOM = new SecureRandom();
 
   private ClusterInitializer() {}
@@ -46,6 +56,14 @@ public final class ClusterInitializer {
    */
   public static ClusterDirectory initializeDirectory(Path path, ClusterConfig config)
       throws IOException {
+    for (Member member : config.members()) {
+      if (RESERVED_ID.matcher(member.id()).matches()) {
+        throw new InvalidInputException(
+            "replica id '"
+                + member.id()
+                + "' is reserved for another file of the configuration; choose another id");
+      }
+    }
     ClusterDirectory directory = new ClusterDirectory(createPrivateDirectory(path));
     CertificateAuthority authority = CertificateAuthority.openAuthority(path);
     for (Member member : config.members()) {

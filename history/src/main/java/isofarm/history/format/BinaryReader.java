@@ -10,13 +10,18 @@ import java.io.ByteArrayInputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.function.LongConsumer;
 
 /** Reads a frame of {@link BinaryWriter}, with a limit on its decompressed size. */
 final class BinaryReader {
   private static final long MAXIMUM_FRAME_BYTES = 1L << 30;
   private static final int MAXIMUM_STRING_BYTES = 64 << 20;
 
+  /** The headers of a string and its array, and a reference in a growing list. */
+  private static final int STRING_HEAP_BYTES = 52;
+
   private final InputStream input;
+  private final LongConsumer heapCharge;
   private long remainingBytes = MAXIMUM_FRAME_BYTES;
 
   @FunctionalInterface
@@ -24,15 +29,16 @@ final class BinaryReader {
     T readFrom(BinaryReader reader) throws IOException;
   }
 
-  private BinaryReader(InputStream input) {
+  private BinaryReader(InputStream input, LongConsumer heapCharge) {
+    this.heapCharge = heapCharge;
     this.input = input;
   }
 
   /** Decodes a frame of {@code kind}, or throws {@link InvalidInputException}. */
-  static <T> T readFrame(String kind, byte[] frame, Content<T> content) {
+  static <T> T readFrame(String kind, byte[] frame, LongConsumer heapCharge, Content<T> content) {
     try (InputStream input =
         new FastBufferedInputStream(new ZstdInputStream(new ByteArrayInputStream(frame)))) {
-      BinaryReader reader = new BinaryReader(input);
+      BinaryReader reader = new BinaryReader(input, heapCharge);
       if (!reader.readString().equals(kind)) {
         throw new IOException("the header names other content");
       }
@@ -73,17 +79,36 @@ final class BinaryReader {
     return value;
   }
 
+  /** Reports an allocation to the caller of {@link #readFrame}, which may refuse it. */
+  void chargeHeap(long byteCount) {
+    heapCharge.accept(byteCount);
+  }
+
   String readString() throws IOException {
-    int length = readCount("string length", MAXIMUM_STRING_BYTES);
-    if (length == 0) {
+    byte[] bytes = readBytes();
+    if (bytes.length == 0) {
       return "";
     }
+    String text = new String(bytes, UTF_8);
+    // Only a text of ASCII characters certainly takes one byte for each.
+    boolean isAscii = text.length() == bytes.length && text.indexOf('\ufffd') < 0;
+    chargeHeap(STRING_HEAP_BYTES + (isAscii ? 1L : 2L) * text.length());
+    return text;
+  }
+
+  /** Reads a string that the caller parses as JSON. */
+  InputStream readJson() throws IOException {
+    return new JsonHeapMeter(new ByteArrayInputStream(readBytes()), heapCharge);
+  }
+
+  private byte[] readBytes() throws IOException {
+    int length = readCount("string length", MAXIMUM_STRING_BYTES);
     consumeBytes(length);
     byte[] bytes = input.readNBytes(length);
     if (bytes.length < length) {
       throw new EOFException();
     }
-    return new String(bytes, UTF_8);
+    return bytes;
   }
 
   private void consumeBytes(int count) throws IOException {

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.function.LongConsumer;
 
 /** The compressed binary form of a finding. Equal findings have equal bytes. */
 public final class FindingFormat {
@@ -33,12 +34,21 @@ public final class FindingFormat {
 
   /** Decodes {@code bytes}, or throws {@link isofarm.base.InvalidInputException}. */
   public static Finding decodeFinding(byte[] bytes) {
+    return decodeFinding(bytes, byteCount -> {});
+  }
+
+  /**
+   * Also passes the size of each allocation to {@code heapCharge}, which may throw to end the
+   * decoding.
+   */
+  public static Finding decodeFinding(byte[] bytes, LongConsumer heapCharge) {
     return BinaryReader.readFrame(
         KIND,
         bytes,
+        heapCharge,
         reader -> {
-          RunOrigin origin = Json.MAPPER.readValue(reader.readString(), RunOrigin.class);
-          Failure failure = Json.MAPPER.readValue(reader.readString(), Failure.class);
+          RunOrigin origin = Json.MAPPER.readValue(reader.readJson(), RunOrigin.class);
+          Failure failure = Json.MAPPER.readValue(reader.readJson(), Failure.class);
           return new Finding(origin, new Counterexample(StepCodec.readSteps(reader), failure));
         });
   }

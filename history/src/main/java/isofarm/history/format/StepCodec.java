@@ -36,6 +36,9 @@ public final class StepCodec {
   /** Replaces the verb code of a step that is not a request. The step follows as JSON. */
   private static final int ACTION_CODE = 127;
 
+  /** A step without its strings, and its share of the indexes that verify a proof. */
+  private static final int STEP_HEAP_BYTES = 256;
+
   private static final int RACED_FLAG = 1;
   private static final int SQL_FLAG = 2;
 
@@ -55,7 +58,7 @@ public final class StepCodec {
 
   /** Decodes {@code bytes}, or throws {@link isofarm.base.InvalidInputException}. */
   public static List<Step> decodeSteps(byte[] bytes) {
-    return BinaryReader.readFrame(KIND, bytes, StepCodec::readSteps);
+    return BinaryReader.readFrame(KIND, bytes, byteCount -> {}, StepCodec::readSteps);
   }
 
   static void writeSteps(BinaryWriter writer, List<Step> steps) throws IOException {
@@ -110,9 +113,10 @@ public final class StepCodec {
     List<Step> steps = new ArrayList<>();
     Map<Request, Request> sharedRequests = new HashMap<>();
     for (int index = 0; index < stepCount; index++) {
+      reader.chargeHeap(STEP_HEAP_BYTES);
       int code = reader.readCount("verb code", ACTION_CODE);
       if (code == ACTION_CODE) {
-        steps.add(StepParser.parseStep(Json.MAPPER.readTree(reader.readString())));
+        steps.add(StepParser.parseStep(Json.MAPPER.readTree(reader.readJson())));
         continue;
       } else if (code >= VERBS.size()) {
         throw new IOException("unknown verb code " + code);

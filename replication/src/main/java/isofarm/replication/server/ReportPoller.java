@@ -2,6 +2,7 @@ package isofarm.replication.server;
 
 import isofarm.replication.Peer;
 import isofarm.replication.ReplicaConfig;
+import isofarm.replication.ReplicaStatus;
 import isofarm.replication.concurrent.PeriodicTask;
 import isofarm.replication.gate.LogPosition;
 import isofarm.replication.gate.RecoveryGate;
@@ -85,7 +86,7 @@ final class ReportPoller implements AutoCloseable {
   }
 
   private synchronized void recordLoading(String id) {
-    errorsById.put(id, "its log is not loaded");
+    errorsById.put(id, ReplicaStatus.LOG_NOT_LOADED);
     gate.recordLoading(id);
   }
 

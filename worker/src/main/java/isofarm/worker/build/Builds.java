@@ -14,6 +14,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BiFunction;
 import java.util.stream.Collectors;
+import org.apache.commons.io.FileUtils;
 
 /**
  * The builds that the slots of one worker use. A build is open while a slot holds it. Thread-safe.
@@ -105,5 +106,13 @@ public final class Builds implements AutoCloseable {
   @Override
   public void close() {
     builds.values().forEach(build -> build.getTarget().close());
+  }
+
+  /**
+   * Deletes the instances of an earlier worker that died together with its watchdog. The caller
+   * holds the lock of the worker's directory. A surviving watchdog may be deleting the same files.
+   */
+  public void deleteStaleInstances() {
+    FileUtils.deleteQuietly(instanceDirectory.toFile());
   }
 }

@@ -1,0 +1,88 @@
+package isofarm.coordinator.http;
+
+import java.nio.ByteBuffer;
+import java.util.concurrent.CompletableFuture;
+import org.eclipse.jetty.http.HttpStatus;
+import org.eclipse.jetty.io.Content;
+import org.eclipse.jetty.io.EofException;
+import org.eclipse.jetty.server.Handler;
+import org.eclipse.jetty.server.Request;
+import org.eclipse.jetty.server.Response;
+import org.eclipse.jetty.util.BufferUtil;
+import org.eclipse.jetty.util.Callback;
+import org.eclipse.jetty.util.Promise;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Transfers the small bodies of requests and replies without a thread, so that a client which stops
+ * sending or reading holds none. Only a client with a token can cause a larger transfer.
+ */
+final class SmallBodyHandler extends Handler.Wrapper {
+  static final int MAX_BYTE_COUNT = 32 << 10;
+
+  @Override
+  public boolean handle(Request request, Response response, Callback callback) {
+    if (request.getLength() <= 0 || request.getLength() > MAX_BYTE_COUNT) {
+      forwardRequest(request, response, callback);
+    } else {
+      Content.Source.asByteBuffer(
+          request,
+          Promise.from(
+              body -> forwardRequest(new BufferedRequest(request, body), response, callback),
+              failure -> {
+                request.getConnectionMetaData().getConnection().getEndPoint().close(failure);
+                callback.failed(new EofException(failure));
+              }));
+    }
+    return true;
+  }
+
+  private void forwardRequest(Request request, Response response, Callback callback) {
+    BufferedResponse buffered = new BufferedResponse(request, response);
+    try {
+      if (!super.handle(
+          request,
+          buffered,
+          Callback.from(() -> callback.completeWith(buffered.lastWrite), callback::failed))) {
+        Response.writeError(request, response, callback, HttpStatus.NOT_FOUND_404);
+      }
+    } catch (Exception e) {
+      callback.failed(e);
+    }
+  }
+
+  private static final class BufferedRequest extends Request.Wrapper {
+    private final Content.Source body;
+
+    BufferedRequest(Request request, ByteBuffer body) {
+      super(request);
+      this.body = Content.Source.from(body);
+    }
+
+    @Override
+    public Content.Chunk read() {
+      return body.read();
+    }
+  }
+
+  /** Completes a small last write at once, and sends a copy of its content. */
+  private static final class BufferedResponse extends Response.Wrapper {
+    private volatile CompletableFuture<?> lastWrite = CompletableFuture.completedFuture(null);
+
+    BufferedResponse(Request request, Response response) {
+      super(request, response);
+    }
+
+    @Override
+    public void write(boolean isLast, @Nullable ByteBuffer content, Callback callback) {
+      if (!isLast || isCommitted() || BufferUtil.length(content) > MAX_BYTE_COUNT) {
+        super.write(isLast, content, callback);
+        return;
+      }
+      Callback.Completable completion = new Callback.Completable();
+      lastWrite = completion;
+      super.write(true, content == null ? null : BufferUtil.copy(content), completion);
+      callback.succeeded();
+    }
+  }
+}
