@@ -215,7 +215,8 @@ final class KeyContext {
   }
 
   void reportViolation(Violation violation, int... evidence) {
-    if (mixingRule.allowsViolation(violation, evidence[0])) {
+    if (mixingRule.allowsViolation(violation, evidence[0])
+        || (violation == Violation.GARBAGE_READ && history.hasSkippedWrites())) {
       return;
     }
     violations.add(violation);

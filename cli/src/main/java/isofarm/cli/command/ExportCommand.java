@@ -135,7 +135,10 @@ public final class ExportCommand implements Callable<Integer> {
       throw new InvalidInputException("the history has no steps");
     }
     StringBuilder text = new StringBuilder();
-    JepsenWriter.writeEdn(steps, text);
+    for (String loss : JepsenWriter.writeEdn(steps, text)) {
+      System.err.println(
+          "warning: the export may hide an anomaly, because Jepsen's format cannot hold " + loss);
+    }
     return text.toString();
   }
 }

@@ -6,6 +6,9 @@ import isofarm.base.InputFiles;
 import isofarm.base.InvalidInputException;
 import isofarm.history.jepsen.JepsenReader;
 import isofarm.history.jepsen.TextColumns;
+import isofarm.history.step.Action;
+import isofarm.history.step.Step;
+import isofarm.history.step.StepParser;
 import isofarm.history.table.History;
 import isofarm.history.table.StepTabulator;
 import java.io.BufferedInputStream;
@@ -13,6 +16,9 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.regex.Pattern;
 import java.util.zip.GZIPInputStream;
 
@@ -25,6 +31,7 @@ public final class HistoryFiles {
   private static final String BYTE_ORDER_MARK = "\u00ef\u00bb\u00bf";
   private static final Pattern JSON_START = Pattern.compile("[\\s\\[]*\\{\\s*\"[^\"]*\"\\s*:");
   private static final Pattern STEP_FIELD = Pattern.compile("\"(format|request|anomaly)\"\\s*:");
+  private static final Pattern FORMAT_FIELD = Pattern.compile("\"format\"\\s*:");
   private static final Pattern JEPSEN_FIELD =
       Pattern.compile("\"type\"\\s*:\\s*\":?(invoke|ok|fail|info)\"");
 
@@ -66,9 +73,37 @@ public final class HistoryFiles {
     } else if (!JSON_START.matcher(prefix).lookingAt()) {
       return JepsenReader.readEdn(input);
     } else if (STEP_FIELD.matcher(prefix).find() && !JEPSEN_FIELD.matcher(prefix).find()) {
-      return StepTabulator.tabulateSteps(ScheduleFormat.readHistory(input));
+      List<Step> steps = ScheduleFormat.readHistory(input);
+      validateClearSteps(steps);
+      // Only isofarm's own files, which state a format, record when each raced reply arrived.
+      return StepTabulator.tabulateSteps(
+          FORMAT_FIELD.matcher(prefix).find() ? steps : StepParser.delayRacedSteps(steps));
     }
     return JepsenReader.readJson(input);
+  }
+
+  /**
+   * A clear step may or may not have emptied the store, so no later step may read an earlier key.
+   */
+  private static void validateClearSteps(List<Step> steps) {
+    NavigableSet<String> clearedKeys = new TreeSet<>();
+    int clearIndex = 0;
+    for (int index = 0; index < steps.size(); index++) {
+      Step step = steps.get(index);
+      if (step.action() instanceof Action.Clear) {
+        steps.subList(clearIndex, index).stream()
+            .filter(each -> each.isOperation() && each.request().verb().isWrite())
+            .forEach(write -> clearedKeys.add(write.request().first()));
+        clearIndex = index;
+      } else if (step.isOperation()) {
+        String key = clearedKeys.ceiling(step.request().first());
+        if (key != null && step.request().coversKey(key)) {
+          throw new InvalidInputException(
+              "steps[%d] uses key '%s', which was written before the clear at steps[%d]; check the two parts as separate files"
+                  .formatted(index, key, clearIndex));
+        }
+      }
+    }
   }
 
   private static String peekPrefix(InputStream input) throws IOException {

@@ -5,9 +5,12 @@ import static isofarm.history.table.History.NONE;
 import isofarm.base.InvalidInputException;
 import isofarm.history.step.Outcome;
 import isofarm.history.table.History;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
@@ -41,6 +44,10 @@ public final class JepsenReader {
   private int unpairedLineNumber;
 
   private boolean hasInvocation;
+  private boolean hasUnpairedCommit;
+
+  /** The scalars in the values of the ignored operations that may have written. */
+  private final IntSet ignoredTokens = new IntOpenHashSet();
 
   private static final class Session {
     final int number;
@@ -65,6 +72,7 @@ public final class JepsenReader {
     int session = NONE;
     @Nullable String type;
     String function = "txn";
+    boolean isRepeatableRead;
   }
 
   private JepsenReader(TokenPipeline tokens) {
@@ -115,6 +123,18 @@ public final class JepsenReader {
     } else if (ignoredCount > 0) {
       history.addWarning(ignored);
     }
+    if (!ignoredTokens.isEmpty()) {
+      BitSet keys = new BitSet();
+      ignoredTokens
+          .intStream()
+          .map(history.getSymbols()::findKey)
+          .filter(key -> key != NONE)
+          .forEach(keys::set);
+      history.markSkippedWrites(keys);
+    }
+    if (hasUnpairedCommit) {
+      history.markRealTimeOrderIncomplete();
+    }
     if (hasInvocation && unpairedLineNumber > 0) {
       history.addWarning(
           "line "
@@ -156,6 +176,8 @@ public final class JepsenReader {
         case "type" -> operation.type = readName(value);
         case "f" -> operation.function = value == Token.NIL ? "txn" : readName(value);
         case "process" -> operation.process = value >= 0 ? value : readProcessName(value);
+        case "isofarm/level" ->
+            operation.isRepeatableRead = readName(value).equals("repeatable-read");
         case "index" -> readIndex(operation, value);
         default -> skipForm(value);
       }
@@ -210,6 +232,9 @@ public final class JepsenReader {
     if (defect != null && !operation.function.equals("txn")) {
       ignoredCount++;
       hasIgnoredData |= operation.value.hasData() || operation.function.equals("read");
+      if (!operation.function.equals("read")) {
+        ignoredTokens.addAll(operation.value.getUnparsedTokens());
+      }
       return;
     }
     Session session = findSession(operation.process);
@@ -234,6 +259,7 @@ public final class JepsenReader {
               + session.abandonedLineNumber);
     } else if (outcome != null) {
       unpairedLineNumber = invocation == null ? operation.lineNumber : unpairedLineNumber;
+      hasUnpairedCommit |= invocation == null && outcome == Outcome.COMMITTED;
       addTransaction(invocation, operation, outcome);
     }
   }
@@ -276,6 +302,9 @@ public final class JepsenReader {
             ? invocation.value
             : completion.value;
     value.addAccesses(isCommitted);
+    if (completion.isRepeatableRead) {
+      history.markRepeatableRead();
+    }
     history.addTransaction(
         completion.index,
         completion.session,

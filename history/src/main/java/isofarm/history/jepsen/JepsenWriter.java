@@ -7,6 +7,7 @@ import isofarm.history.step.Request;
 import isofarm.history.step.Statement;
 import isofarm.history.step.Step;
 import isofarm.history.step.Transaction;
+import isofarm.history.step.TransactionMode;
 import isofarm.history.step.Transactions;
 import isofarm.history.step.Verb;
 import java.io.IOException;
@@ -29,6 +30,7 @@ public final class JepsenWriter {
   private static final Pattern INTEGER = Pattern.compile("0|[1-9][0-9]{0,17}");
 
   private final Set<String> listKeys = new HashSet<>();
+  private final JepsenSubset subset;
 
   private record Event(Transaction transaction, boolean isCompletion) {
     int getPosition() {
@@ -36,7 +38,8 @@ public final class JepsenWriter {
     }
   }
 
-  private JepsenWriter(List<Step> steps) {
+  private JepsenWriter(List<Step> steps, List<Transaction> transactions) {
+    subset = new JepsenSubset(steps, transactions);
     for (Step step : steps) {
       if (step.hasVerb(Verb.APPEND)) {
         listKeys.add(step.request().first());
@@ -44,11 +47,16 @@ public final class JepsenWriter {
     }
   }
 
-  /** Writes one operation per line. {@code :time} is the index of the step. */
-  public static void writeEdn(List<Step> steps, Appendable output) throws IOException {
-    JepsenWriter writer = new JepsenWriter(steps);
+  /**
+   * Writes one operation per line. {@code :time} is the index of the step.
+   *
+   * @return the parts of {@code steps} that the format cannot hold, and that are omitted
+   */
+  public static List<String> writeEdn(List<Step> steps, Appendable output) throws IOException {
+    List<Transaction> transactions = Transactions.splitSteps(steps).listTransactions();
+    JepsenWriter writer = new JepsenWriter(steps, transactions);
     List<Event> events = new ArrayList<>();
-    for (Transaction transaction : Transactions.splitSteps(steps).listTransactions()) {
+    for (Transaction transaction : transactions) {
       events.add(new Event(transaction, false));
       events.add(new Event(transaction, true));
     }
@@ -58,24 +66,33 @@ public final class JepsenWriter {
     for (int index = 0; index < events.size(); index++) {
       Event event = events.get(index);
       int session = event.transaction().session();
+      Outcome outcome = writer.subset.selectOutcome(event.transaction());
+      boolean isRepeatableRead =
+          TransactionMode.requestsRepeatableRead(steps.get(event.transaction().id()));
       if (!processOfSession.containsKey(session)) {
         processOfSession.put(session, processCount++);
       }
       output
           .append("{:index " + index + ", :time " + event.getPosition())
-          .append(", :type " + formatType(event) + ", :process " + processOfSession.get(session))
+          .append(
+              ", :type "
+                  + formatType(event, outcome)
+                  + ", :process "
+                  + processOfSession.get(session))
+          .append(isRepeatableRead ? ", :isofarm/level :repeatable-read" : "")
           .append(", :f :txn, :value " + writer.formatOperations(event) + "}\n");
-      if (event.isCompletion() && event.transaction().outcome() == Outcome.UNKNOWN) {
+      if (event.isCompletion() && outcome == Outcome.UNKNOWN) {
         processOfSession.remove(session); // A Jepsen process ends with its :info operation.
       }
     }
+    return writer.subset.listLosses();
   }
 
-  private static String formatType(Event event) {
+  private static String formatType(Event event, Outcome outcome) {
     if (!event.isCompletion()) {
       return ":invoke";
     }
-    return switch (event.transaction().outcome()) {
+    return switch (outcome) {
       case COMMITTED -> ":ok";
       case ABORTED -> ":fail";
       case UNKNOWN -> ":info";
@@ -83,10 +100,10 @@ public final class JepsenWriter {
   }
 
   private String formatOperations(Event event) {
-    boolean hasResults = event.isCompletion() && event.transaction().isCommitted();
+    boolean hasResults =
+        event.isCompletion() && subset.selectOutcome(event.transaction()) == Outcome.COMMITTED;
     StringJoiner operations = new StringJoiner(" ", "[", "]");
-    for (Statement statement : event.transaction().operations()) {
-      Statement operation = statement.toEffect();
+    for (Statement operation : subset.selectOperations(event.transaction())) {
       Request request = operation.request();
       String key = formatAtom(request.first());
       if (request.verb() == Verb.APPEND) {
@@ -94,12 +111,7 @@ public final class JepsenWriter {
       } else if (request.verb().isWrite()) {
         String value = request.verb() == Verb.PUT ? formatAtom(request.second()) : "nil";
         operations.add("[:w " + key + " " + value + "]");
-      } else if (operation.reply() instanceof Reply.Rows rows) {
-        List<String> cells = rows.keysAndValues();
-        for (int index = 0; index + 1 < cells.size(); index += 2) {
-          operations.add(formatRead(cells.get(index), hasResults ? cells.get(index + 1) : null));
-        }
-      } else if (request.verb() != Verb.SCAN) {
+      } else {
         String text = operation.reply() instanceof Reply.Value value ? value.text() : null;
         operations.add(formatRead(request.first(), hasResults ? text : null));
       }

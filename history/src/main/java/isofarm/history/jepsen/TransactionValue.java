@@ -7,9 +7,15 @@ import isofarm.history.step.Verb;
 import isofarm.history.table.History;
 import isofarm.history.table.ListTrie;
 import isofarm.history.table.Symbols;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.io.IOException;
+import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Set;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +28,12 @@ final class TransactionValue {
   private static final Pattern AMBIGUOUS_STRING = Pattern.compile("-?[0-9.]+|:.*|true|false|nil");
 
   private static final Set<String> READ_FUNCTIONS = Set.of("r", ":r", "read");
+
+  private static final Set<String> WRITE_FUNCTIONS =
+      Set.of("w", ":w", "write", "append", ":append");
+
+  private static final Pattern NUMBER =
+      Pattern.compile("([+-]?[0-9]{1,400}(\\.[0-9]{0,400})?([eE][+-]?[0-9]{1,3})?)[NM]?");
 
   private static final int WRITE = 0;
   private static final int APPEND = 1;
@@ -44,6 +56,7 @@ final class TransactionValue {
   private int depth;
   private boolean hasData;
   private boolean hasReadWithoutResult;
+  private @Nullable IntList unparsedTokens;
 
   TransactionValue(TokenPipeline tokens, History history) {
     this.tokens = tokens;
@@ -75,7 +88,24 @@ final class TransactionValue {
     operationCount = 0;
     defect = readMicroOperations();
     while (depth > 0) {
-      readToken();
+      addUnparsedToken(readToken());
+    }
+    for (int operation = 0; defect != null && operation < operationCount; operation++) {
+      getUnparsedTokens().add(symbols.getKeyToken(fields[operation * FIELD_COUNT + 1]));
+    }
+  }
+
+  /** Returns the scalars and keys of a value with a defect, any of which may name a written key. */
+  IntList getUnparsedTokens() {
+    if (unparsedTokens == null) {
+      unparsedTokens = new IntArrayList();
+    }
+    return unparsedTokens;
+  }
+
+  private void addUnparsedToken(long token) throws IOException {
+    if (token >= 0 || Token.hasText(token)) {
+      getUnparsedTokens().add(internForm(token, false));
     }
   }
 
@@ -93,10 +123,12 @@ final class TransactionValue {
     long first = readToken();
     hasData = first != Token.NIL;
     if (first != Token.SEQUENCE_START) {
+      addUnparsedToken(first);
       return "expected a vector of micro-operations as :value";
     }
     for (long token = readToken(); token != Token.END; token = readToken()) {
       if (token != Token.SEQUENCE_START || !readMicroOperation()) {
+        addUnparsedToken(token);
         return "expected each micro-operation to be [:r key value], [:w key value] or"
             + " [:append key element], and no value to be a set";
       }
@@ -107,7 +139,10 @@ final class TransactionValue {
   private boolean readMicroOperation() throws IOException {
     long token = readToken();
     String function = Token.hasText(token) ? tokens.getText() : "";
-    if (function.isEmpty() || (token = readToken()) == Token.END) {
+    if (!READ_FUNCTIONS.contains(function) && !WRITE_FUNCTIONS.contains(function)) {
+      addUnparsedToken(token);
+      return false;
+    } else if ((token = readToken()) == Token.END) {
       return false;
     }
     int key = symbols.internKey(internForm(token, false));
@@ -117,18 +152,14 @@ final class TransactionValue {
       addFields(NIL_READ, key, NONE);
       return true;
     } else if (token == Token.END || token == Token.SET_START) {
+      getUnparsedTokens().add(symbols.getKeyToken(key));
       return false;
     }
     switch (function) {
       case "append", ":append" -> addFields(APPEND, key, internForm(token, true));
       case "w", ":w", "write" ->
           addFields(token == Token.NIL ? DELETE : WRITE, key, internForm(token, false));
-      default -> {
-        if (!READ_FUNCTIONS.contains(function)) {
-          return false;
-        }
-        readResult(key, token);
-      }
+      default -> readResult(key, token);
     }
     return readToken() == Token.END;
   }
@@ -163,14 +194,45 @@ final class TransactionValue {
   }
 
   private int internText(long first, boolean isElement) throws IOException {
-    int outerDepth = Token.isStart(first) ? depth - 1 : depth;
-    StringBuilder text = new StringBuilder(formatToken(first));
-    while (depth > outerDepth) {
-      text.append(' ').append(formatToken(readToken()));
-    }
+    String text = readForm(first);
     String terminator = String.valueOf(Request.ELEMENT_TERMINATOR);
-    return symbols.internText(
-        isElement ? text.toString().replace(terminator, "\\x2c") + terminator : text.toString());
+    return symbols.internText(isElement ? text.replace(terminator, "\\x2c") + terminator : text);
+  }
+
+  /**
+   * Returns a text that is equal for equal forms, whatever the order of map entries and set
+   * members.
+   */
+  private String readForm(long first) throws IOException {
+    if (!Token.isStart(first)) {
+      return formatToken(first);
+    }
+    List<String> members = new ArrayList<>();
+    boolean isMapValue = false;
+    for (long token = readToken(); token != Token.END; token = readToken()) {
+      String text = readForm(token);
+      members.add(isMapValue ? members.remove(members.size() - 1) + " " + text : text);
+      isMapValue = first == Token.MAP_START && !isMapValue;
+    }
+    if (first != Token.SEQUENCE_START) {
+      members.sort(null);
+    }
+    members.add(0, formatToken(first));
+    members.add(formatToken(Token.END));
+    return String.join(" ", members);
+  }
+
+  /**
+   * Returns one spelling for each integer and each decimal, and any other {@code text} unchanged.
+   */
+  private static String normalizeNumber(String text) {
+    Matcher number = NUMBER.matcher(text);
+    if (!number.matches()) {
+      return text;
+    }
+    BigDecimal value = new BigDecimal(number.group(1)).stripTrailingZeros();
+    boolean isInteger = number.group(2) == null && number.group(3) == null;
+    return value.setScale(Math.max(value.scale(), isInteger ? 0 : 1)).toPlainString();
   }
 
   private String formatToken(long token) {
@@ -187,7 +249,7 @@ final class TransactionValue {
           AMBIGUOUS_STRING.matcher(tokens.getText()).matches()
               ? '"' + tokens.getText() + '"'
               : tokens.getText();
-      case Token.OTHER -> tokens.getText();
+      case Token.OTHER -> normalizeNumber(tokens.getText());
       default -> "]";
     };
   }

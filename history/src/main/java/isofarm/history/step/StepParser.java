@@ -149,6 +149,24 @@ public final class StepParser {
     return new Request(Verb.BEGIN, request.first(), mode.toRequest().second(), request.form());
   }
 
+  /** Treats each raced step without a delay as a blocked one with no stated delay. */
+  public static List<Step> delayRacedSteps(List<Step> steps) {
+    return resolveDelays(
+        steps.stream()
+            .map(
+                step ->
+                    step.raced() && !step.isBlocked()
+                        ? new Step(
+                            step.session(),
+                            step.action(),
+                            step.reply(),
+                            UNKNOWN_DELAY,
+                            true,
+                            step.sql())
+                        : step)
+            .toList());
+  }
+
   /** Gives each blocked step with no stated delay the latest reply position that is possible. */
   public static List<Step> resolveDelays(List<Step> steps) {
     if (steps.stream().noneMatch(step -> step.delay() == UNKNOWN_DELAY)) {

@@ -63,6 +63,8 @@ public final class History {
   private long operationCount;
   private boolean hasRealTimeOrder = true;
   private boolean requiresSessionOrder;
+  private boolean hasSkippedWrites;
+  private final BitSet skippedKeys = new BitSet();
   private FaultLog faults = new FaultLog();
   private final List<String> warnings = new ArrayList<>();
   private final List<String> omissions = new ArrayList<>();
@@ -157,7 +159,7 @@ public final class History {
   }
 
   /** Records that the transaction that is being added requested the level repeatable read. */
-  void markRepeatableRead() {
+  public void markRepeatableRead() {
     repeatableReadTransactions.set(transactionCount);
   }
 
@@ -230,6 +232,22 @@ public final class History {
     hasRealTimeOrder = false;
   }
 
+  /** Records that the start of some committed transaction is unknown. */
+  public void markRealTimeOrderIncomplete() {
+    hasRealTimeOrder = false;
+  }
+
+  /** Records that the input has writes that this history lacks, which may concern {@code keys}. */
+  public void markSkippedWrites(BitSet keys) {
+    hasSkippedWrites = true;
+    skippedKeys.or(keys);
+  }
+
+  /** Returns whether a value that no access writes may still have been written. */
+  public boolean hasSkippedWrites() {
+    return hasSkippedWrites;
+  }
+
   /** Declares that the tools of the file's format include session order in every model. */
   public void requireSessionOrder() {
     requiresSessionOrder = true;
@@ -297,7 +315,9 @@ public final class History {
   }
 
   public KeyType getKeyType(int key) {
-    if (!listKeys.get(key)) {
+    if (skippedKeys.get(key)) {
+      return KeyType.INCONSISTENT;
+    } else if (!listKeys.get(key)) {
       return KeyType.REGISTER;
     } else if (textKeys.get(key)) {
       return KeyType.TEXT;

@@ -46,6 +46,15 @@ public final class Symbols {
     return key;
   }
 
+  /** Returns the key that {@link #internKey} has given {@code token}, or {@code NONE}. */
+  public int findKey(int token) {
+    return keyOfToken.get(token);
+  }
+
+  public int getKeyToken(int key) {
+    return keyTokens.getInt(key);
+  }
+
   /** Adds a key without a lookup, for a reader that keeps its own index of distinct names. */
   int addKey(String name) {
     keyTokens.add(~texts.size());

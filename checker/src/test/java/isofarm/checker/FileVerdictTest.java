@@ -1,0 +1,149 @@
+package isofarm.checker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import isofarm.base.InvalidInputException;
+import isofarm.config.ConsistencyModel;
+import isofarm.history.format.HistoryFiles;
+import isofarm.history.jepsen.JepsenWriter;
+import isofarm.history.step.Step;
+import isofarm.history.table.StepTabulator;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class FileVerdictTest {
+  private static CheckResult checkText(String text, ConsistencyModel model) throws IOException {
+    return Checker.checkHistory(
+        HistoryFiles.readHistory(new ByteArrayInputStream(text.getBytes(StandardCharsets.UTF_8))),
+        model,
+        1);
+  }
+
+  private static CheckResult checkLines(String... lines) throws IOException {
+    return checkText(String.join("\n", lines), ConsistencyModel.STRICT_SERIALIZABLE);
+  }
+
+  private static String formatOperation(String function, String value) {
+    return Stream.of("invoke", "ok")
+        .map(type -> "{:process 0 :type :%s :f :%s :value %s}".formatted(type, function, value))
+        .collect(Collectors.joining("\n"));
+  }
+
+  private static String formatTransaction(int session, String operation, String commitFields) {
+    return Stream.of(
+            "'request':['BEGIN','serializable'],'reply':'+OK'",
+            operation,
+            "'request':['COMMIT'],'reply':'+OK'" + commitFields)
+        .map(fields -> ("{'session':" + session + "," + fields + "}").replace('\'', '"'))
+        .collect(Collectors.joining("\n"));
+  }
+
+  @Test
+  void completionsAloneHaveNoRealTimeOrder() throws IOException {
+    String text =
+        "{:process 0 :type :ok :value [[:append :x 1]]} {:process 1 :type :ok :value [[:r :x []]]}";
+
+    assertThat(checkLines(text).isConclusive()).isFalse();
+    assertThat(checkText(text, ConsistencyModel.SERIALIZABLE).isConclusive()).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"[:x 1], 1", "1, 1", "[:x nil], nil", "[[:cas :x 0 nil]], nil", "{:x nil}, nil"})
+  void skippedWriteMayExplainARead(String skippedValue, String result) throws IOException {
+    CheckResult verdict =
+        checkLines(
+            formatOperation("txn", "[[:w :x 0]]"),
+            formatOperation("write", skippedValue),
+            formatOperation("txn", "[[:r :x " + result + "]]"));
+
+    assertThat(verdict.anomalies()).isEmpty();
+    assertThat(verdict.isConclusive()).isFalse();
+  }
+
+  @Test
+  void skippedWriteExcusesNoOtherKey() throws IOException {
+    assertThat(
+            checkLines(
+                    formatOperation("txn", "[[:w :y 0]]"),
+                    formatOperation("write", "[:x 1]"),
+                    formatOperation("txn", "[[:r :y nil]]"))
+                .anomalies())
+        .isNotEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "{:a 1 :b #{2 3}}, {:b #{3 2} :a 1}, true",
+    "1.50, 1.5, true",
+    "-5, -5N, true",
+    "{:a 1 :b 2}, {:a 2 :b 1}, false",
+    "{:a [1 2]}, {:a [2 1]}, false"
+  })
+  void comparesValuesAndNotTheirSpellings(String written, String read, boolean isEqual)
+      throws IOException {
+    CheckResult verdict =
+        checkLines(
+            formatOperation("txn", "[[:w :x " + written + "]]"),
+            formatOperation("txn", "[[:r :x " + read + "]]"));
+
+    assertThat(verdict.anomalies().isEmpty()).isEqualTo(isEqual);
+  }
+
+  @Test
+  void racedCommitEndsLateAndAClearedKeyIsRefused() throws IOException {
+    String write = "'request':['PUT','x','1'],'reply':'+OK'";
+    String reader = formatTransaction(2, "'request':['GET','x'],'reply':null", "");
+
+    assertThat(checkLines(formatTransaction(1, write, ",'raced':true"), reader).anomalies())
+        .isEmpty();
+    assertThat(
+            checkLines(
+                    "{\"format\":2,\"content\":\"history\"}",
+                    formatTransaction(1, write, ",'raced':true"),
+                    reader)
+                .anomalies())
+        .isNotEmpty();
+    assertThatThrownBy(
+            () -> checkLines(formatTransaction(1, write, ""), "{\"action\":\"clear\"}", reader))
+        .isInstanceOf(InvalidInputException.class)
+        .hasMessageContaining("before the clear");
+  }
+
+  @ParameterizedTest
+  @EnumSource(SimulatedRun.Workload.class)
+  void exportAddsNoAnomalyAndNamesWhatItOmits(SimulatedRun.Workload workload) throws IOException {
+    for (int seed = 0; seed < 3000; seed++) {
+      List<Step> steps = new SimulatedRun(seed, workload).steps;
+      ConsistencyModel model = ConsistencyModel.values()[seed % ConsistencyModel.values().length];
+      CheckResult original = Checker.checkHistory(StepTabulator.tabulateSteps(steps), model, 1);
+      StringBuilder text = new StringBuilder();
+      boolean isComplete = JepsenWriter.writeEdn(steps, text).isEmpty();
+
+      if (original.anomalies().isEmpty() ? original.omissions().isEmpty() : isComplete) {
+        assertThat(checkText(text.toString(), model).anomalies().isEmpty())
+            .as("seed %d under %s:%n%s", seed, model, text)
+            .isEqualTo(original.anomalies().isEmpty());
+      }
+    }
+  }
+
+  @Test
+  void exportKeepsTheLevelThatAllowsAPhantom() throws IOException {
+    StringBuilder text = new StringBuilder();
+
+    assertThat(
+            JepsenWriter.writeEdn(
+                Notation.parseSteps("1:level:repeatable-read 1:r:x 2:w:x:1 2:c 1:r:x:1 1:c"), text))
+        .isEmpty();
+    assertThat(checkText(text.toString(), ConsistencyModel.REPEATABLE_READ).anomalies()).isEmpty();
+  }
+}
