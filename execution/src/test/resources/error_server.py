@@ -20,9 +20,10 @@ REPLIES = {
     "SESSION": ":1",
     "WAITS": "*0",
 }
-if MODE == "slow-commit-with-waits":
+if MODE.endswith("-with-waits"):
     REPLIES["FEATURES"] = "*1\r\n$5\r\nwaits"
 commit_numbers = itertools.count(1)
+delete_numbers = itertools.count()
 mutex = threading.Lock()
 
 
@@ -31,6 +32,14 @@ def answer_request(verb, write_count):
     commit_number = next(commit_numbers) if verb == "COMMIT" else 0
     if MODE == "close-at-delete" and verb == "DELETE":
         return None
+    if MODE.startswith("close-every-") and verb == "DELETE":
+        return None if next(delete_numbers) % int(MODE.split("-")[2]) == 0 else "+OK"
+    if MODE == "crash-after-unknown" and commit_number:
+        return "-UNKNOWN" if commit_number < 3 else os._exit(5)
+    if MODE == "idle-timeout-with-waits" and verb == "GET":
+        time.sleep(0.6)
+    if MODE == "garbage" and verb == "GET":
+        return "$1000000\r\n" + "g" * 1000000
     if MODE == "full-disk" and verb == "COMMIT":
         print("cannot write the log: No space left on device", flush=True)
         os._exit(1)
@@ -48,7 +57,7 @@ def answer_request(verb, write_count):
 
 
 class Session(socketserver.StreamRequestHandler):
-    timeout = 0.3 if MODE == "idle-timeout" else None
+    timeout = 0.3 if MODE.startswith("idle-timeout") else None
 
     def handle(self):
         write_count = 0

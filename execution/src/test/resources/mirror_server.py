@@ -3,8 +3,10 @@
 Arguments: port, data directory, peer port, peer addresses, then options that name a defect, or sync.
 It has no optional feature but SCAN, and it serves in a child of the started process.
 """
+import ctypes
 import json
 import os
+import signal
 import socket
 import socketserver
 import sys
@@ -30,6 +32,9 @@ if "unpack" in options:
         os.mkdir(os.path.dirname(resource_path))
         open(resource_path, "w").close()
     open(resource_path).close()
+if "timer" in options:
+    signal.signal(signal.SIGALRM, lambda *_: None)
+    signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGALRM])
 if "silent" in options:
     sys.excepthook = lambda *_: os._exit(1)
 log = open(log_path, "w+" if "volatile" in options else "a+")
@@ -85,6 +90,16 @@ class ClientHandler(socketserver.StreamRequestHandler):
             return "-ERR too many writes"
         elif verb == "FEATURES" and "refuse-sessions" in options:
             return "*1\r\n$5\r\nwaits"
+        elif verb == "GET" and "timer" in options:
+            signal.siginterrupt(signal.SIGALRM, key != "restarted")
+            signal.setitimer(signal.ITIMER_REAL, 0.0001, 0.0001)
+            signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGALRM])
+            for _ in range(2000 if key == "restarted" else 10**9):
+                if ctypes.CDLL(None).pwrite(log.fileno(), b" ", 1, 0) < 0:
+                    break
+            signal.setitimer(signal.ITIMER_REAL, 0)
+            print("fatal error", flush=True)
+            os._exit(8)
         elif verb == "WAITS":
             return "*0"
         elif verb == "SESSION":

@@ -7,6 +7,7 @@ import isofarm.history.step.Reply;
 import isofarm.history.step.Verb;
 import isofarm.target.ErrorTexts;
 import isofarm.target.Instance;
+import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -22,6 +23,8 @@ final class ErrorReplyLog {
   /** Bounds the failures of a run whose error texts vary in a way that masking does not remove. */
   private static final int MAX_FAILURE_COUNT = 16;
 
+  private static final long MIN_IDLE_TIMEOUT_NANOS = 100_000_000;
+
   private final Map<TargetFailure, Integer> stepCountsByFailure = new LinkedHashMap<>();
 
   /** A target may refuse an isolation level, unless it has accepted that level before. */
@@ -29,6 +32,7 @@ final class ErrorReplyLog {
 
   private final Map<TargetFailure, UnknownOutcome> unknownOutcomes = new LinkedHashMap<>();
   private final Map<String, Long> countsByText = new TreeMap<>();
+  private final Map<Verb, Long> closedCountsByVerb = new EnumMap<>(Verb.class);
   private final Instance instance;
   private final LimitCheck limits;
 
@@ -63,6 +67,13 @@ final class ErrorReplyLog {
         || countsByText.containsKey(text)) {
       countsByText.merge(text, 1L, Long::sum);
     }
+    boolean followsIdleTime =
+        isClosed
+            && session.idleStartNanos != 0
+            && session.releaseNanos - session.idleStartNanos >= MIN_IDLE_TIMEOUT_NANOS;
+    if (isClosed && !followsIdleTime) {
+      closedCountsByVerb.merge(verb, 1L, Long::sum);
+    }
     TargetFailure failure =
         new TargetFailure.ErrorReply(
             isClosed
@@ -78,8 +89,10 @@ final class ErrorReplyLog {
     }
     instance.checkDiskSpace(error.text());
     if (isUnknown) {
-      unknownOutcomes.put(failure, new UnknownOutcome(failure, session.stepIndex, stepCount));
+      unknownOutcomes.put(
+          failure, new UnknownOutcome(failure, session.stepIndex, stepCount, followsIdleTime));
     } else {
+      instance.checkInterruptions();
       addFailure(failure, stepCount);
     }
   }
@@ -90,6 +103,10 @@ final class ErrorReplyLog {
 
   List<UnknownOutcome> listUnknownOutcomes() {
     return List.copyOf(unknownOutcomes.values());
+  }
+
+  long countClosedConnections(Verb verb) {
+    return closedCountsByVerb.getOrDefault(verb, 0L);
   }
 
   Map<String, Long> copyCountsByText() {

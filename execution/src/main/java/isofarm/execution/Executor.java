@@ -56,6 +56,7 @@ public final class Executor {
   private final ReplyInterner interner = new ReplyInterner();
 
   private final SuspensionMonitor suspensions = SuspensionMonitor.INSTANCE;
+  private final ReplySizeCheck replySizes = new ReplySizeCheck();
   private final StepLog steps = new StepLog();
   private final ErrorReplyLog errorReplies;
 
@@ -119,6 +120,7 @@ public final class Executor {
       }
     }
     instance.checkDiskSpace(exception.getFailure().cause());
+    instance.checkInterruptions();
     terminalFailure = exception.getFailure();
     isFinished = true;
   }
@@ -253,6 +255,14 @@ public final class Executor {
   /** Returns how often valid statements got each error, other than an abort, outside a fault. */
   public Map<String, Long> getErrorCounts() {
     return errorReplies.copyCountsByText();
+  }
+
+  /**
+   * Returns at how many valid statements of {@code verb} the target closed the connection outside a
+   * fault.
+   */
+  public long countClosedConnections(Verb verb) {
+    return errorReplies.countClosedConnections(verb);
   }
 
   /** Returns whether a fault is active, or a node has yet to recover from one. */
@@ -442,7 +452,7 @@ public final class Executor {
   }
 
   private void recordReply(Session session, Reply reply) {
-    if (ReplySizeCheck.isOversized(session.statement, reply, this::getSteps)) {
+    if (replySizes.isOversized(session.statement, reply, this::getSteps)) {
       session.reply = Reply.CLOSED;
       throw new TargetFailureException(ReplySizeCheck.FAILURE);
     }

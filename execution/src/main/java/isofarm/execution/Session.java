@@ -43,6 +43,9 @@ final class Session {
   boolean isRaced;
   long releaseNanos;
 
+  /** When the latest reply arrived that the database itself must have sent; 0 before the first. */
+  long idleStartNanos;
+
   /** The reply to the latest step, from its arrival until it is recorded at quiescence. */
   @Nullable Reply reply;
 

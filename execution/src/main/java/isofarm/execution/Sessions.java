@@ -137,6 +137,10 @@ final class Sessions implements ReplyConsumer {
     session.isOutstanding = false;
     session.state.acceptReply(reply);
     Verb verb = session.state.getStatementVerb();
+    // A driver may answer BEGIN without its server.
+    if (verb != Verb.BEGIN || session.idleStartNanos == 0) {
+      session.idleStartNanos = System.nanoTime();
+    }
     session.needsRollback =
         reply instanceof Reply.Failure error
             ? !ErrorReplyLog.isTransactionOutcome(verb, error)

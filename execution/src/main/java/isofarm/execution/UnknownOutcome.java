@@ -8,5 +8,7 @@ import isofarm.history.proof.TargetFailure;
  *
  * @param failure what the outcome is reported as, if it replays
  * @param stepCount the number of steps released when step {@code stepIndex} got its reply
+ * @param followsIdleTime whether an idle timeout can have closed the connection
  */
-public record UnknownOutcome(TargetFailure failure, int stepIndex, int stepCount) {}
+public record UnknownOutcome(
+    TargetFailure failure, int stepIndex, int stepCount, boolean followsIdleTime) {}

@@ -113,6 +113,15 @@ public final class Instance implements AutoCloseable {
     }
   }
 
+  /**
+   * Throws {@link InconclusiveException} if the interception of system calls can explain a failure.
+   */
+  public void checkInterruptions() {
+    if (deployment != null) {
+      deployment.checkInterruptions();
+    }
+  }
+
   /** Returns the live processes of all nodes; none for an attached server. */
   public List<Long> listProcessIds() {
     return deployment == null ? List.of() : deployment.listProcessIds();

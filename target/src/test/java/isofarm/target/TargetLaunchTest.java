@@ -27,6 +27,7 @@ import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(120)
 class TargetLaunchTest {
@@ -281,5 +282,49 @@ class TargetLaunchTest {
 
     assertThat(dataDirectory.resolve("table")).exists();
     assertThat(dataDirectory.resolveSibling("target.log")).content().contains("started");
+  }
+
+  /** Runs {@code statements} in the ready target, which then crashes, and returns their output. */
+  private String runBeforeCrash(String statements) throws Exception {
+    Files.writeString(
+        scriptDirectory.resolve("crash.py"),
+        """
+        import ctypes, mmap, os, subprocess, sys, time
+        subprocess.Popen(sys.argv[1:])
+        while not os.path.exists("ready"):
+            time.sleep(0.01)
+        %s
+        os._exit(1)
+        """
+            .formatted(statements));
+    try (Target target = openWrapper("echo $$ > pids; exec python3 -u crash.py \"$@\" > output");
+        Instance instance = target.startInstance()) {
+      instance.getDriver().checkHealth();
+      Files.createFile(scriptDirectory.resolve("ready"));
+      await().atMost(Duration.ofSeconds(60)).until(() -> !hasRunningProcess());
+    }
+    return Files.readString(scriptDirectory.resolve("output")).strip();
+  }
+
+  @Test
+  void crashLeavesNoSegmentThatWasCreatedAfterTheStart() throws Exception {
+    String id = runBeforeCrash("print(ctypes.CDLL(None).shmget(0, 1, 0o600))");
+
+    assertThat(id).matches("\\d+");
+    assertThat(Files.readAllLines(Path.of("/proc/sysvipc/shm")))
+        .noneMatch(Pattern.compile("^ +0 +" + id + " ").asPredicate());
+  }
+
+  @Test
+  @ExpectedToFail(
+      "known-27: a crash leaves the files in /dev/shm that were created after the start")
+  void crashLeavesNoSharedFileThatWasCreatedAfterTheStart() throws Exception {
+    Path file = Path.of("/dev/shm/isofarm-test-" + UUID.randomUUID());
+
+    runBeforeCrash(
+        "file = os.open('%s', os.O_RDWR | os.O_CREAT); os.ftruncate(file, 1); mapping = mmap.mmap(file, 1)"
+            .formatted(file));
+
+    assertThat(Files.deleteIfExists(file)).isFalse();
   }
 }

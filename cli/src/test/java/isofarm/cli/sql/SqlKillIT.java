@@ -128,4 +128,19 @@ class SqlKillIT {
         CampaignFile.readCampaign(file).target().withNodesAndFaults(1, List.of(FaultType.KILL));
     assertCommitSurvives(spec, "serializable", new Action.Kill(1), new Action.Start(1));
   }
+
+  @Test
+  void clockStepsOfPostgresqlAreSafeInItsSignalHandler() throws Exception {
+    Path campaign =
+        Files.writeString(
+            directory.resolve("c.yaml"),
+            "target: {protocol: postgresql, bin_dir: %s, settings: {client_connection_check_interval: 1ms}}\nisolation: read-committed\nfaults: [clock]"
+                .formatted(SqlExample.POSTGRESQL.requireCampaign().target().binDir()));
+
+    IsofarmProcess.Result result =
+        runIsofarm(directory, "fuzz", campaign, "--seed=1", "--operations=5000", "--out=out");
+
+    assertThat(result.exitCode()).as(result.toString()).isZero();
+    assertThat(directory.resolve("out/history.jsonl")).content().contains("shift-clock");
+  }
 }

@@ -76,11 +76,14 @@ final class FeatureRules {
     client.commitWrites(new Request(Verb.APPEND, key, "1,"));
     client.commitWrites(new Request(Verb.APPEND, key, "2,"), new Request(Verb.APPEND, key, "3,"));
     client.expectRead(createGet(key), new Reply.Value("1,2,3,"));
+    client.expectOwnRead(
+        List.of(new Request(Verb.APPEND, key, "4,")), createGet(key), new Reply.Value("1,2,3,4,"));
   }
 
   private static void checkDelete(ScriptClient client) throws RuleViolation, InterruptedException {
     String key = client.createKey("k");
     client.commitWrites(createPut(key, "1"));
+    client.expectOwnRead(List.of(new Request(Verb.DELETE, key, "")), createGet(key), Reply.NIL);
     client.commitWrites(
         new Request(Verb.DELETE, key, ""),
         new Request(Verb.DELETE, client.createKey("absent"), ""));
@@ -101,6 +104,16 @@ final class FeatureRules {
     client.expectRead(
         new Request(Verb.SCAN, client.createKey("x"), client.createKey("y")),
         new Reply.Rows(List.of()));
+    String newKey = client.createKey("aa");
+    Request scan = new Request(Verb.SCAN, keys.get(4), keys.get(5));
+    client.expectOwnRead(
+        List.of(createPut(newKey, "1"), createPut(keys.get(4), "2")),
+        scan,
+        new Reply.Rows(List.of(keys.get(4), "2", newKey, "1")));
+    if (client.getInstance().getInfo().features().contains(Feature.DELETE)) {
+      client.expectOwnRead(
+          List.of(new Request(Verb.DELETE, keys.get(4), "")), scan, new Reply.Rows(List.of()));
+    }
   }
 
   private static void checkLockingRead(ScriptClient client)
@@ -109,6 +122,10 @@ final class FeatureRules {
     client.expectRead(
         new Request(Verb.GETFORUPDATE, client.createKey("k"), ""), new Reply.Value("1"));
     client.expectRead(new Request(Verb.GETFORUPDATE, client.createKey("absent"), ""), Reply.NIL);
+    client.expectOwnRead(
+        List.of(createPut(client.createKey("k"), "2")),
+        new Request(Verb.GETFORUPDATE, client.createKey("k"), ""),
+        new Reply.Value("2"));
   }
 
   private static void checkReadOnly(ScriptClient client)

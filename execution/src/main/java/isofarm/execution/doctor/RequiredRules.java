@@ -60,6 +60,7 @@ final class RequiredRules {
             client ->
                 client.expectError(
                     client.openSession(), new Request(Verb.BEGIN, "no-such-level", ""))),
+        new Rule("an unknown command returns -ERR", RequiredRules::checkUnknownCommand),
         new Rule("command names are case-insensitive", RequiredRules::checkLetterCase),
         new Rule(
             "keys and values are byte strings",
@@ -124,6 +125,17 @@ final class RequiredRules {
     if (!reply.equals(new Reply.Status("PONG"))) {
       throw new RuleViolation(
           "pInG returned " + ScriptClient.describeReply(reply) + "; expected +PONG", false);
+    }
+  }
+
+  private static void checkUnknownCommand(ScriptClient client)
+      throws RuleViolation, InterruptedException {
+    Reply reply =
+        ((RawCommandSupport) client.getInstance().getDriver())
+            .callRawCommand(List.of("NOSUCHCOMMAND"));
+    if (!(reply instanceof Reply.Failure failure && failure.text().startsWith("ERR"))) {
+      throw new RuleViolation(
+          "NOSUCHCOMMAND returned " + ScriptClient.describeReply(reply) + "; expected -ERR", false);
     }
   }
 

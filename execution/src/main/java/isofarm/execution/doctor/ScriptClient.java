@@ -98,6 +98,23 @@ final class ScriptClient {
     expectReply(session, Request.COMMIT, Reply.OK);
   }
 
+  /** Runs {@code writes} and then {@code read} in a transaction of their own, which rolls back. */
+  void expectOwnRead(List<Request> writes, Request read, Reply expected)
+      throws RuleViolation, InterruptedException {
+    int session = beginTransaction();
+    for (Request write : writes) {
+      expectReply(session, write, Reply.OK);
+    }
+    Reply reply = callStatement(session, read);
+    if (!reply.equals(expected)) {
+      throw createViolation(
+          read,
+          describeReply(expected) + " after the transaction's own " + writes.get(0).verb(),
+          reply);
+    }
+    expectReply(session, Request.ROLLBACK, Reply.OK);
+  }
+
   void expectReply(int session, Request request, Reply expected)
       throws RuleViolation, InterruptedException {
     Reply reply = callStatement(session, request);

@@ -2,6 +2,7 @@ package isofarm.execution.replay;
 
 import isofarm.execution.Executor;
 import isofarm.execution.UnknownOutcome;
+import isofarm.history.proof.TargetFailure;
 import isofarm.history.step.Action;
 import isofarm.history.step.KeyPrefix;
 import isofarm.history.step.Reply;
@@ -21,13 +22,27 @@ import java.util.Map;
  * test tells a defect from chance (journal/target-failures.md).
  *
  * <p>A repetition is a hit if the same step is the first to have the outcome. An outage that fails
- * every statement therefore gives misses, and so does an idle timeout, since sleeps are left out.
+ * every statement therefore gives misses, and so does a connection that was idle before it closed.
  */
 public final class UnknownOutcomeCheck {
   /** The hit rate of a defect, which is P3's, and the highest that counts as chance. */
   private static final double DEFECT_RATE = 0.9;
 
   private static final double CHANCE_RATE = 0.5;
+
+  /**
+   * The shares of one verb's statements at which a defect and chance close the connection. The test
+   * separates them at 13%.
+   */
+  private static final double DEFECT_CLOSE_RATE = 0.25;
+
+  private static final double CHANCE_CLOSE_RATE = 0.05;
+
+  /** Bounds the evidence of one repetition, so that a brief outage cannot decide the test. */
+  private static final double MAX_REPETITION_RATIO = 3;
+
+  /** The likelihood ratio at which the test of a share rejects a defect. */
+  private static final double MIN_CLOSE_RATIO = 0.01;
 
   /** Two rounds of the generator, so that the steps include those that wrote the round's rows. */
   private static final int SLICE_STEP_COUNT = 200;
@@ -77,6 +92,10 @@ public final class UnknownOutcomeCheck {
     for (UnknownOutcome outcome : outcomes) {
       check.checkOutcome(outcome);
     }
+    if (!executor.hasTerminalFailure()
+        && check.latestExecutor.getFailure() instanceof TargetFailure.Crash crash) {
+      executor.addFailure(crash, executor.getStepCount());
+    }
   }
 
   /** Like {@link #checkRun}, for those outcomes of a replay that its recording has too. */
@@ -100,13 +119,59 @@ public final class UnknownOutcomeCheck {
     double ratio = 1;
     while (bounds.lower() <= ratio && ratio < bounds.upper()) {
       ratio *=
-          repeatSlice(slice).contains(outcome)
+          repeatSlice(slice).stream()
+                  .anyMatch(
+                      each ->
+                          each.failure().equals(outcome.failure())
+                              && each.stepIndex() == outcome.stepIndex()
+                              && !each.followsIdleTime())
               ? DEFECT_RATE / CHANCE_RATE
               : (1 - DEFECT_RATE) / (1 - CHANCE_RATE);
     }
-    if (ratio >= bounds.upper()) {
+    if (ratio >= bounds.upper()
+        || closesManyConnections(
+            slice, executor.getSteps().get(outcome.stepIndex()).request().verb())) {
       executor.addFailure(outcome.failure(), outcome.stepCount());
     }
+  }
+
+  /**
+   * Tests the share of {@code verb} at which the target closes the connection, at whichever step.
+   * That is no evidence for COMMIT, whose outcome may be unknown, or for BEGIN, which meets idle
+   * timeouts and outages.
+   */
+  private boolean closesManyConnections(Slice slice, Verb verb) throws InterruptedException {
+    if (!verb.isOperation()
+        || (!executor.hasUnansweredBatch()
+            && executor.countClosedConnections(verb)
+                < CHANCE_CLOSE_RATE * countStatements(executor, verb))) {
+      return false;
+    }
+    double ratio = 1;
+    while (MIN_CLOSE_RATIO <= ratio && ratio < bounds.upper()) {
+      var unused = repeatSlice(slice);
+      long statementCount = countStatements(latestExecutor, verb);
+      if (statementCount == 0 || !canRepeat()) {
+        return false;
+      }
+      long closedCount = latestExecutor.countClosedConnections(verb);
+      ratio *=
+          Math.min(
+              MAX_REPETITION_RATIO,
+              Math.exp(
+                  closedCount * Math.log(DEFECT_CLOSE_RATE / CHANCE_CLOSE_RATE)
+                      + (statementCount - closedCount)
+                          * Math.log((1 - DEFECT_CLOSE_RATE) / (1 - CHANCE_CLOSE_RATE))));
+    }
+    return ratio >= bounds.upper();
+  }
+
+  private static long countStatements(Executor run, Verb verb) {
+    return run.getSteps().stream().filter(step -> step.hasVerb(verb)).count();
+  }
+
+  private boolean canRepeat() {
+    return !latestExecutor.hasTerminalFailure() && !latestExecutor.isDisrupted();
   }
 
   /**
@@ -133,7 +198,7 @@ public final class UnknownOutcomeCheck {
 
   /** Returns the outcomes of one repetition, with the run's step indexes. */
   private List<UnknownOutcome> repeatSlice(Slice slice) throws InterruptedException {
-    if (latestExecutor.hasTerminalFailure() || latestExecutor.isDisrupted()) {
+    if (!canRepeat()) {
       return List.of();
     }
     int firstSession = latestExecutor.closeSessions() + 1;
@@ -163,7 +228,8 @@ public final class UnknownOutcomeCheck {
                 new UnknownOutcome(
                     outcome.failure(),
                     slice.runIndexes().get(sliceIndexes[outcome.stepIndex()]),
-                    slice.endIndex()))
+                    slice.endIndex(),
+                    outcome.followsIdleTime()))
         .toList();
   }
 }

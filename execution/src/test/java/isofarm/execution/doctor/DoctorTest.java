@@ -13,9 +13,12 @@ import isofarm.target.Target;
 import isofarm.target.Targets;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(180)
 class DoctorTest {
@@ -84,5 +87,24 @@ class DoctorTest {
     assertThat(diagnosis.checks().get(diagnosis.checks().size() - 1).problem())
         .containsPattern("session \\d+ +\\w+ k\\d+.* no reply")
         .endsWith("WAITS: no waiter");
+  }
+
+  /** The server answers every read with its committed data, and every other request with +OK. */
+  @ParameterizedTest
+  @CsvSource({
+    "SCAN returns, SCAN",
+    "DELETE removes, GET",
+    "APPEND concatenates, GET",
+    "an unknown command, NOSUCHCOMMAND"
+  })
+  void ignoredOwnWriteOrUnknownCommandIsReported(String checkText, String command)
+      throws Exception {
+    Path script = Path.of(getClass().getResource("/buffering_server.py").toURI());
+    TargetSpec spec =
+        TestTargets.createSpec(List.of("python3", script.toString(), "{port}"), LONG_TIMEOUT);
+
+    assertThat(examineTarget(spec, checkText).checks())
+        .singleElement()
+        .satisfies(check -> assertThat(check.problem()).startsWith(command + " "));
   }
 }

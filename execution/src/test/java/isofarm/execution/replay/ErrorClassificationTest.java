@@ -157,4 +157,41 @@ class ErrorClassificationTest {
         .mapToObj(index -> "1 " + write.formatted(index))
         .collect(Collectors.joining("\n", "1 BEGIN\n", "\n1 SCAN a z\n1 COMMIT"));
   }
+
+  @ParameterizedTest
+  @CsvSource({"close-every-3, 1", "close-every-20, 0"})
+  void connectionThatClosesAtManyOperationsIsFailure(String mode, int failureCount)
+      throws Exception {
+    startServer(mode, "");
+
+    assertThat(executeRun(TWO_COMMITS, Map.of()).listFailures()).hasSize(failureCount);
+  }
+
+  @Test
+  void crashInRepetitionIsFailure() throws Exception {
+    startServer("crash-after-unknown", "");
+
+    assertThat(executeRun(TWO_COMMITS, Map.of()).listFailures())
+        .containsExactly(new TargetFailure.Crash("the target exited with code 5"));
+  }
+
+  @Test
+  void repeatedLargeGarbageEndsTheRun() throws Exception {
+    startServer("garbage", "");
+
+    Executor executor = executeRun("1 BEGIN" + "\n1 GET x".repeat(20), Map.of());
+
+    assertThat(executor.getFailure()).isInstanceOf(TargetFailure.ErrorReply.class);
+    assertThat(executor.getStepCount()).isLessThan(10);
+  }
+
+  @Test
+  void idleTimeoutBesideSlowStatementIsNoFailure() throws Exception {
+    startServer("idle-timeout-with-waits", "");
+
+    Executor executor = executeRun("1 BEGIN\n2 BEGIN\n2 GET y\n2 COMMIT\n1 PUT x 1", Map.of());
+
+    assertThat(executor.getErrorCounts()).containsKey("CLOSED at PUT");
+    assertThat(executor.listFailures()).isEmpty();
+  }
 }

@@ -319,4 +319,15 @@ class FaultReplayTest {
             .target(),
         WRITE);
   }
+
+  @Test
+  void crashIsInconclusiveOnlyIfInterceptionCanHaveCausedEintr() throws Exception {
+    TargetSpec spec = createSpec(1, "timer").withNodesAndFaults(1, List.of(FaultType.SLOW_DISK));
+
+    assertThatThrownBy(() -> replaySteps(spec, parseSteps("1 BEGIN; 1 GET interrupted")))
+        .isInstanceOf(InconclusiveException.class)
+        .hasMessageContaining("SA_RESTART");
+    assertThat(replaySteps(spec, parseSteps("1 BEGIN; 1 GET restarted")).failure())
+        .isInstanceOf(TargetFailure.Crash.class);
+  }
 }

@@ -79,9 +79,10 @@ public final class Disk implements CallHandler {
           if (holdCall(call)) {
             return;
           }
+          countWrite(call);
           recordCall(call);
-        } else if (SYNC_CALLS.contains(call.getCall())) {
-          // The file may have another name in the directory.
+        } else if (SYNC_CALLS.contains(call.getCall()) || (canLosePower && isOnSameDevice(call))) {
+          // The file may have another name in the directory, or get one later.
           recordCall(call);
         }
       }
@@ -114,6 +115,19 @@ public final class Disk implements CallHandler {
     }
   }
 
+  private boolean isOnSameDevice(Notification call) throws IOException {
+    try {
+      return Files.getAttribute(getDescriptorPath(call), "unix:dev")
+          .equals(Files.getAttribute(directory, "unix:dev"));
+    } catch (NoSuchFileException e) {
+      return false;
+    }
+  }
+
+  private void countWrite(Notification call) {
+    writeCount += WRITE_CALLS.contains(call.getCall()) ? 1 : 0;
+  }
+
   private boolean holdCall(Notification call) {
     if (!callsToHold.contains(call.getCall()) || remainingHoldCount == 0) {
       return false;
@@ -127,7 +141,7 @@ public final class Disk implements CallHandler {
 
   private void recordCall(Notification call) throws IOException {
     boolean isWrite = WRITE_CALLS.contains(call.getCall());
-    writeCount += isWrite ? 1 : 0;
+
     try {
       if (canLosePower && isWrite) {
         undoLog.recordWrite(
@@ -159,6 +173,7 @@ public final class Disk implements CallHandler {
     for (Notification call = heldCalls.poll(); call != null; call = heldCalls.poll()) {
       try {
         if (call.isPending()) {
+          countWrite(call);
           recordCall(call);
         }
       } catch (IOException e) {
@@ -189,6 +204,12 @@ public final class Disk implements CallHandler {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** Closes the files of the undo log. Requires that the node has no process. */
+  public synchronized void closeFiles() {
+    markDurable();
+    undoLog.forgetWriteThroughFiles();
   }
 
   /** Reverts each file to its last sync. Requires that the node has no process. */

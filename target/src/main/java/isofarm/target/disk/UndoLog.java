@@ -6,11 +6,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -23,6 +21,7 @@ import java.util.stream.Stream;
  */
 final class UndoLog {
   private static final int PAGE_SIZE = 4096;
+  private static final int OWNER_READ_WRITE = 0600;
 
   /**
    * Each unsynced file takes a descriptor. Beyond this count, the oldest counts as written back.
@@ -41,7 +40,7 @@ final class UndoLog {
    * These files lose nothing. The end of a write-through call is not observed, so a page that is
    * saved for a later write could lack its data.
    */
-  private final Set<Object> writeThroughInodes = new HashSet<>();
+  private final InodeSet writeThroughInodes = new InodeSet();
 
   private int pageCount;
 
@@ -50,9 +49,10 @@ final class UndoLog {
     BasicFileAttributes attributes = Files.readAttributes(path, BasicFileAttributes.class);
     Object inode = attributes.fileKey();
     if (write.isWriteThrough()) {
-      writeThroughInodes.add(inode);
+      forgetFile(inode);
+      writeThroughInodes.addFile(path, inode);
     }
-    if (!attributes.isRegularFile() || writeThroughInodes.contains(inode)) {
+    if (!attributes.isRegularFile() || writeThroughInodes.containsInode(inode)) {
       forgetFile(inode);
       return;
     }
@@ -112,22 +112,30 @@ final class UndoLog {
             Integer.MAX_VALUE,
             (path, attributes) ->
                 attributes.isRegularFile() && filesByInode.containsKey(attributes.fileKey()))) {
-      paths = found.filter(Files::isWritable).toList();
+      paths = found.toList();
     }
     for (Path path : paths) {
       UnsyncedFile unsynced = filesByInode.get(readInode(path));
       if (unsynced != null && Files.size(path) >= unsynced.syncedSize()) {
+        int mode = (int) Files.getAttribute(path, "unix:mode");
+        Files.setAttribute(path, "unix:mode", mode | OWNER_READ_WRITE);
         try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
           for (Map.Entry<Long, byte[]> page : unsynced.pages().entrySet()) {
             file.seek(page.getKey());
             file.write(page.getValue());
           }
           file.setLength(unsynced.syncedSize());
+        } finally {
+          Files.setAttribute(path, "unix:mode", mode);
         }
       }
     }
     recordSyncOfAllFiles();
-    writeThroughInodes.clear();
+    forgetWriteThroughFiles();
+  }
+
+  void forgetWriteThroughFiles() {
+    writeThroughInodes.removeAllFiles();
   }
 
   private static Object readInode(Path path) throws IOException {

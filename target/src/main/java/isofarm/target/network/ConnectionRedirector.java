@@ -11,6 +11,7 @@ import java.net.InetSocketAddress;
 import java.net.NetworkInterface;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.file.Files;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ConnectionRedirector {
   private static final int ECONNREFUSED = 111;
+  private static final String UNNAMED_PORT = "a port without a placeholder";
 
   /** Supplies the proxies. */
   @FunctionalInterface
@@ -40,6 +42,7 @@ public final class ConnectionRedirector {
 
   private final ProxyFactory proxyFactory;
   private final Map<InetSocketAddress, Port> portsByAddress = new ConcurrentHashMap<>();
+  private final Map<InetSocketAddress, Port> udpPortsByAddress = new ConcurrentHashMap<>();
   private final Map<String, Integer> nodesByUnixPath = new ConcurrentHashMap<>();
   private final Map<InetSocketAddress, InetSocketAddress> destinationsByProxy =
       new ConcurrentHashMap<>();
@@ -86,7 +89,7 @@ public final class ConnectionRedirector {
       public void handleCall(Notification call) throws IOException {
         try (CallerSocket socket = new CallerSocket(call)) {
           switch (call.getCall()) {
-            case BIND -> handleBind(call, socket);
+            case BIND -> handleBind(node, call, socket);
             case LISTEN -> handleListen(node, socket);
             case CONNECT -> handleConnect(node, call, socket);
             default -> handleGetPeerName(call, socket);
@@ -96,29 +99,111 @@ public final class ConnectionRedirector {
     };
   }
 
-  private void handleBind(Notification call, CallerSocket socket) throws IOException {
-    InetSocketAddress address = RawAddress.parseInetAddress(readAddress(call));
-    Port port = findPort(address);
-    if (port != null && !socket.isStream()) {
+  /** Returns a handler that lists datagrams to other nodes as bypasses. It slows every send. */
+  public CallHandler createDatagramHandler(int node) {
+    return new CallHandler() {
+      @Override
+      public Set<SystemCall> getCalls() {
+        return Set.of(SystemCall.SENDTO, SystemCall.SENDMSG, SystemCall.SENDMMSG);
+      }
+
+      @Override
+      public void handleCall(Notification call) throws IOException {
+        byte[] rawAddress = readDestination(call);
+        checkUnixDestination(node, call, rawAddress);
+        checkUdpDestination(node, RawAddress.parseInetAddress(rawAddress));
+        call.continueCall();
+      }
+    };
+  }
+
+  private static byte[] readDestination(Notification call) throws IOException {
+    if (call.getCall() == SystemCall.SENDTO) {
+      return readAddress(call, call.getArgument(4), (int) call.getArgument(5));
+    }
+    // A msghdr, also the first of sendmmsg(2), starts with the address and its size.
+    ByteBuffer header =
+        ByteBuffer.wrap(call.readMemory(call.getArgument(1), Long.BYTES + Integer.BYTES))
+            .order(ByteOrder.nativeOrder());
+    return readAddress(call, header.getLong(), header.getInt());
+  }
+
+  private void checkUnixDestination(int node, Notification call, byte[] rawAddress)
+      throws IOException {
+    String path = resolveUnixPath(call, rawAddress);
+    if (nodesByUnixPath.getOrDefault(path, node) != node) {
+      bypasses.add("the Unix socket " + path);
+    }
+  }
+
+  private void checkUdpDestination(int node, @Nullable InetSocketAddress address)
+      throws IOException {
+    Port port = findPort(udpPortsByAddress, address);
+    if (address != null
+        && port != null
+        && port.node() != node
+        && (address.getAddress().isMulticastAddress() || isLocal(address.getAddress()))) {
       bypasses.add("UDP on " + port.name());
     }
-    socket.continueCall();
+  }
+
+  private static String resolveUnixPath(Notification call, byte[] rawAddress) throws IOException {
+    String path = RawAddress.parseUnixPath(rawAddress);
+    return path.isEmpty() || path.startsWith("@")
+        ? path
+        : Files.readSymbolicLink(call.getProcessFile("cwd")).resolve(path).normalize().toString();
+  }
+
+  private void handleBind(int node, Notification call, CallerSocket socket) throws IOException {
+    byte[] rawAddress = readAddress(call);
+    InetSocketAddress address = RawAddress.parseInetAddress(rawAddress);
+    String path = resolveUnixPath(call, rawAddress);
+    if (!path.isEmpty()) {
+      nodesByUnixPath.put(path, node);
+    }
+    if (address == null || socket.isStream()) {
+      socket.continueCall();
+    } else if (address.getPort() != 0) {
+      addUdpPort(node, address);
+      socket.continueCall();
+    } else {
+      // Only the result shows which port the kernel chooses.
+      int errno = socket.bindSocket(rawAddress);
+      InetSocketAddress bound = RawAddress.parseInetAddress(socket.getLocalAddress());
+      if (errno == 0 && bound != null) {
+        udpPortsByAddress.put(normalizeWildcard(bound), new Port(node, UNNAMED_PORT, true));
+      }
+      socket.completeCall(errno);
+    }
+  }
+
+  private void addUdpPort(int node, InetSocketAddress address) {
+    Port known = findPort(portsByAddress, address);
+    if (known != null) {
+      bypasses.add("UDP on " + known.name());
+    }
+    udpPortsByAddress.put(
+        normalizeWildcard(address),
+        new Port(node, known == null ? UNNAMED_PORT : known.name(), true));
+  }
+
+  private static InetSocketAddress normalizeWildcard(InetSocketAddress address) {
+    return address.getAddress().isAnyLocalAddress()
+        ? new InetSocketAddress(address.getPort())
+        : address;
   }
 
   private void handleListen(int node, CallerSocket socket) throws IOException {
     byte[] rawAddress = socket.getLocalAddress();
     InetSocketAddress address = RawAddress.parseInetAddress(rawAddress);
-    String path = RawAddress.parseUnixPath(rawAddress);
     if (address != null) {
       InetSocketAddress wildcard = new InetSocketAddress(address.getPort());
       Port declared = portsByAddress.get(wildcard);
       boolean isDeclared = declared != null && declared.node() == node;
       portsByAddress.merge(
           isDeclared || address.getAddress().isAnyLocalAddress() ? wildcard : address,
-          new Port(node, "a port without a placeholder", true),
+          new Port(node, UNNAMED_PORT, true),
           (known, added) -> known.node() == node ? new Port(node, known.name(), true) : added);
-    } else if (path.startsWith("/") || path.startsWith("@")) {
-      nodesByUnixPath.put(path, node);
     }
     socket.continueCall();
   }
@@ -126,10 +211,10 @@ public final class ConnectionRedirector {
   private void handleConnect(int node, Notification call, CallerSocket socket) throws IOException {
     byte[] rawAddress = readAddress(call);
     InetSocketAddress address = RawAddress.parseInetAddress(rawAddress);
-    Port port = findPort(address);
-    String path = RawAddress.parseUnixPath(rawAddress);
-    if (nodesByUnixPath.getOrDefault(path, node) != node) {
-      bypasses.add("the Unix socket " + path);
+    Port port = findPort(portsByAddress, address);
+    checkUnixDestination(node, call, rawAddress);
+    if (!socket.isStream()) {
+      checkUdpDestination(node, address);
     }
     if (address == null
         || port == null
@@ -169,7 +254,8 @@ public final class ConnectionRedirector {
   }
 
   /** Nodes may listen on the same port of different loopback addresses. */
-  private @Nullable Port findPort(@Nullable InetSocketAddress address) {
+  private static @Nullable Port findPort(
+      Map<InetSocketAddress, Port> portsByAddress, @Nullable InetSocketAddress address) {
     if (address == null) {
       return null;
     }
@@ -183,10 +269,13 @@ public final class ConnectionRedirector {
   }
 
   private static byte[] readAddress(Notification call) throws IOException {
-    int size = (int) call.getArgument(2);
-    return size <= 0 || size > CallerSocket.MAX_ADDRESS_SIZE
+    return readAddress(call, call.getArgument(1), (int) call.getArgument(2));
+  }
+
+  private static byte[] readAddress(Notification call, long pointer, int size) throws IOException {
+    return pointer == 0 || size <= 0 || size > CallerSocket.MAX_ADDRESS_SIZE
         ? new byte[0]
-        : call.readMemory(call.getArgument(1), size);
+        : call.readMemory(pointer, size);
   }
 
   private static boolean isLocal(InetAddress address) throws IOException {

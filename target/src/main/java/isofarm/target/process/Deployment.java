@@ -51,7 +51,7 @@ public final class Deployment implements AutoCloseable {
    * become ready.
    *
    * @param alwaysRedirects whether connections to real ports are redirected even if the command
-   *     names only proxies
+   *     names only proxies, and datagrams are observed
    */
   void startCommands(List<String> command, boolean alwaysRedirects)
       throws IOException, InterruptedException {
@@ -78,6 +78,11 @@ public final class Deployment implements AutoCloseable {
       }
       if (proxies != null && redirects) {
         getProcess(node).getSupervisor().addHandler(proxies.getRedirector().createHandler(node));
+        if (alwaysRedirects) {
+          getProcess(node)
+              .getSupervisor()
+              .addHandler(proxies.getRedirector().createDatagramHandler(node));
+        }
       }
       getProcess(node).startCommand(command, values, spec.faults());
       startups.add(new ServerStartup(getProcess(node)));
@@ -131,13 +136,23 @@ public final class Deployment implements AutoCloseable {
     checkInterception();
     // A script that installs a data directory does not sync it.
     markDisksDurable();
-    if (spec.faults().contains(FaultType.CLOCK)) {
-      Set<String> listeners = SocketTable.findAllListeners();
-      processes.stream()
-          .flatMap(process -> process.listProcesses().stream())
-          .filter(member -> SocketTable.isOpenIn(member.pid(), listeners))
-          .forEach(WallClock::checkEffect);
+    Set<String> listeners = SocketTable.findAllListeners();
+    for (TargetProcess process : processes) {
+      for (ProcessStatus member : process.listProcesses()) {
+        if (SocketTable.isOpenIn(member.pid(), listeners)) {
+          process.getSupervisor().getInterruptions().addServer(member.pid());
+          if (spec.faults().contains(FaultType.CLOCK)) {
+            WallClock.checkEffect(member);
+            process.getClock().checkSignalSafety(member);
+          }
+        }
+      }
     }
+  }
+
+  /** Throws {@link InconclusiveException} if the interception may have failed a call with EINTR. */
+  public void checkInterruptions() {
+    processes.forEach(process -> process.getSupervisor().getInterruptions().checkCalls());
   }
 
   /** See {@link Disk#markDurable}. */

@@ -24,6 +24,11 @@ record PidWindow(long firstForkCount) {
     return new PidWindow(readForkCount());
   }
 
+  /** Returns whether the kernel can have assigned an identifier twice since that moment. */
+  boolean mayHaveWrapped() {
+    return readForkCount() - firstForkCount > MAX_FORK_COUNT;
+  }
+
   /** Returns a test that holds for every process so far that is not older than {@code firstPid}. */
   LongPredicate createFilter(long firstPid) {
     String load = readFile("/proc/loadavg").strip();

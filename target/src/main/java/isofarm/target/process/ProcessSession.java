@@ -5,7 +5,10 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -26,12 +29,16 @@ final class ProcessSession {
   private final PidWindow window;
   private final Path pidFile;
   private volatile boolean isReleased;
+  private final Set<ProcessKey> knownMembers = new HashSet<>();
+
+  private record ProcessKey(long pid, long startTicks) {}
 
   ProcessSession(long id, long leaderStartTicks, PidWindow window, Path pidFile) {
     this.id = id;
     this.leaderStartTicks = leaderStartTicks;
     this.window = window;
     this.pidFile = pidFile;
+    knownMembers.add(new ProcessKey(id, leaderStartTicks));
   }
 
   /**
@@ -65,18 +72,27 @@ final class ProcessSession {
   }
 
   /** Returns the {@code candidates} in this session, or none if the identifier is released. */
-  List<ProcessStatus> selectMembers(List<ProcessStatus> candidates) {
+  synchronized List<ProcessStatus> selectMembers(List<ProcessStatus> candidates) {
     if (candidates.stream()
         .anyMatch(status -> status.pid() == id && status.startTicks() != leaderStartTicks)) {
       releaseIdentifier();
     }
     // A leader that has just started may not have called setsid(2) yet, and until its execve(2) has
     // returned, /proc shows no marker in its environment either.
-    return isReleased
-        ? List.of()
-        : candidates.stream()
+    List<ProcessStatus> members =
+        candidates.stream()
             .filter(status -> status.sessionId() == id || status.pid() == id)
             .toList();
+    List<ProcessKey> keys =
+        members.stream().map(status -> new ProcessKey(status.pid(), status.startTicks())).toList();
+    // Without a known member, this may be a later session whose leader has exited. The command's
+    // own processes still have their marker.
+    if (!keys.isEmpty() && Collections.disjoint(knownMembers, keys) && window.mayHaveWrapped()) {
+      releaseIdentifier();
+    }
+    knownMembers.removeIf(key -> key.pid() != id);
+    knownMembers.addAll(keys);
+    return isReleased ? List.of() : members;
   }
 
   synchronized void releaseIdentifier() {

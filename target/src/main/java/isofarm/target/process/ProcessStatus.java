@@ -13,6 +13,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,7 @@ record ProcessStatus(long pid, long parentPid, long sessionId, long startTicks) 
   private static final long JVM_START_TICKS =
       requireNonNull(readStatus(ProcessHandle.current().pid())).startTicks();
 
+  private static final Pattern HANDLED_SIGNALS_FIELD = Pattern.compile("SigCgt:\\s+(\\w+)");
   private static final Pattern MEMORY_FIELD = Pattern.compile("Rss(?:Anon|Shmem):\\s+(\\d+) kB");
 
   /** Returns the live processes that {@code window} admits from {@code firstPid}, oldest first. */
@@ -84,6 +86,12 @@ record ProcessStatus(long pid, long parentPid, long sessionId, long startTicks) 
         .results()
         .mapToLong(field -> Long.parseLong(field.group(1)) << 10)
         .sum();
+  }
+
+  /** Returns the mask of the signals that have a handler; bit 0 is signal 1. */
+  long readHandledSignals() {
+    Matcher field = HANDLED_SIGNALS_FIELD.matcher(readProcessFile(pid, "status"));
+    return field.find() ? Long.parseUnsignedLong(field.group(1), 16) : 0;
   }
 
   boolean isYoungerThanJvm() {

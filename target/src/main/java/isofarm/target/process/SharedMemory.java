@@ -42,6 +42,7 @@ final class SharedMemory {
       listSegments().stream().map(Segment::id).collect(Collectors.toSet());
   private final Set<Long> ownInodes = new HashSet<>();
   private final Set<String> ownSegmentIds = new HashSet<>();
+  private List<Long> latestPids = List.of();
   private long recordedModificationMillis = POSIX_DIRECTORY.lastModified();
 
   /**
@@ -55,7 +56,15 @@ final class SharedMemory {
     }
   }
 
-  /** Notes the segments that {@code processes}, which run or have just ended, created. */
+  /** Notes the processes that may have crashed by the next {@link #recordSegments}. */
+  void recordProcesses(List<ProcessStatus> processes) {
+    latestPids = processes.stream().map(ProcessStatus::pid).toList();
+  }
+
+  /**
+   * Notes the segments that {@code processes}, which run or have just ended, or the recorded ones
+   * created.
+   */
   void recordSegments(Supplier<List<ProcessStatus>> processes) {
     List<Segment> segments =
         listSegments().stream()
@@ -64,7 +73,9 @@ final class SharedMemory {
     if (!segments.isEmpty()) {
       List<Long> pids = processes.get().stream().map(ProcessStatus::pid).toList();
       segments.stream()
-          .filter(segment -> pids.contains(segment.creatorPid()))
+          .filter(
+              segment ->
+                  pids.contains(segment.creatorPid()) || latestPids.contains(segment.creatorPid()))
           .forEach(segment -> ownSegmentIds.add(segment.id()));
     }
   }

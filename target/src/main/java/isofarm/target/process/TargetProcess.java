@@ -3,6 +3,7 @@ package isofarm.target.process;
 import static java.util.Objects.requireNonNull;
 
 import isofarm.config.FaultType;
+import isofarm.config.Protocol;
 import isofarm.history.proof.TargetFailure;
 import isofarm.target.NodeState;
 import isofarm.target.TargetFailureException;
@@ -118,6 +119,12 @@ public final class TargetProcess implements AutoCloseable {
       supervisor.addHandler(disk);
     }
     if (faults.contains(FaultType.CLOCK)) {
+      // These servers handle timer signals.
+      if (launcher.getSpec().protocol().isSql()
+          && launcher.getSpec().protocol() != Protocol.H2
+          && launcher.getSpec().nodes() == 1) {
+        clock.enableSignalSafety();
+      }
       clock.addToEnvironment(builder.environment());
     }
     marker.markCommand(builder);
@@ -129,6 +136,8 @@ public final class TargetProcess implements AutoCloseable {
   private synchronized void spawnProcess() throws IOException {
     isStarting = true;
     hadTakenPort = hasTakenPort();
+    supervisor.getInterruptions().setSuspended(false);
+    clock.prepareStart();
     PidWindow pidWindow = PidWindow.openWindow();
     process = supervisor.startProcess(builder.directory(launcher.getWorkingDirectory().toFile()));
     ProcessSession session =
@@ -176,6 +185,7 @@ public final class TargetProcess implements AutoCloseable {
 
   /** Sends SIGKILL to every process and waits for their exits. */
   void killProcesses() throws IOException, InterruptedException {
+    supervisor.getInterruptions().setSuspended(true);
     finishStart();
     sharedMemory.recordFiles(this::getKnownProcesses);
     if (!getTree().killProcesses(knownProcesses, launcher.getSpec().startTimeout())) {
@@ -203,6 +213,7 @@ public final class TargetProcess implements AutoCloseable {
 
   /** Returns once no thread of the command runs. */
   void pauseProcesses() throws IOException, InterruptedException {
+    supervisor.getInterruptions().setSuspended(true);
     state = NodeState.PAUSED;
     if (!getTree().pauseProcesses(launcher.getSpec().startTimeout())) {
       throw new IOException("SIGSTOP had no effect within start_timeout");
@@ -210,6 +221,7 @@ public final class TargetProcess implements AutoCloseable {
   }
 
   void resumeProcesses() throws IOException, InterruptedException {
+    supervisor.getInterruptions().setSuspended(false);
     getTree().resumeProcesses();
     state = NodeState.RUNNING;
   }
@@ -316,6 +328,7 @@ public final class TargetProcess implements AutoCloseable {
   /** Returns whether the socket that listens on the port belongs to this process tree. */
   boolean ownsListener() {
     // After a crash it is too late to see what the server created during its start.
+    sharedMemory.recordProcesses(listProcesses());
     recordSharedMemory();
     return ownsListener(port);
   }
@@ -357,8 +370,7 @@ public final class TargetProcess implements AutoCloseable {
           state == NodeState.PAUSED || getDisk().hasHold()
               ? Duration.ZERO
               : launcher.getSpec().stopTimeout());
-      // This closes the files of the undo log.
-      getDisk().markDurable();
+      getDisk().closeFiles();
     }
     try {
       placeholders.close();

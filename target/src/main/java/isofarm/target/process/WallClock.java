@@ -12,45 +12,55 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.util.List;
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
 import java.util.Locale;
 import java.util.Map;
 
 /** The wall clock of one node, which libfaketime offsets by the amount in a file. */
 public final class WallClock {
-  private static final String LIBRARY = "libfaketimeMT.so.1";
-
-  /** Where Debian, Fedora, Arch Linux and {@code make install} put the library. */
-  private static final List<String> LIBRARY_DIRECTORIES =
-      List.of(
-          "/usr/lib/x86_64-linux-gnu/faketime",
-          "/usr/lib/aarch64-linux-gnu/faketime",
-          "/usr/lib64/faketime",
-          "/usr/lib/faketime",
-          "/usr/local/lib/faketime");
+  /** SIGALRM, SIGVTALRM and SIGPROF, as bits of a signal mask. */
+  private static final long TIMER_SIGNALS = (1L << 13) | (1L << 25) | (1L << 26);
 
   private final Path offsetFile;
   private int offsetMillis;
+  private boolean isSignalSafe;
+  private long startSeconds;
 
   WallClock(Path offsetFile) {
     this.offsetFile = offsetFile;
   }
 
+  /**
+   * Makes the clock readable in a signal handler: the library then takes the time at the process's
+   * start from stat(2), where it would allocate memory to read the offset. Offsets are truncated to
+   * whole seconds, and each start has an error of up to a second, so this suits only a single node.
+   */
+  void enableSignalSafety() {
+    isSignalSafe = true;
+  }
+
+  /** Called before each start of the command. */
+  void prepareStart() throws IOException {
+    if (isSignalSafe) {
+      startSeconds = Math.round(System.currentTimeMillis() / 1000.0);
+      writeOffset(offsetMillis);
+    }
+  }
+
   void addToEnvironment(Map<String, String> environment) throws IOException {
-    Path library =
-        LIBRARY_DIRECTORIES.stream()
-            .map(directory -> Path.of(directory, LIBRARY))
-            .filter(Files::exists)
-            .findFirst()
-            .orElseThrow(
-                () ->
-                    new InconclusiveException(
-                        "the fault clock needs the package libfaketime: %s is in none of %s"
-                            .formatted(LIBRARY, LIBRARY_DIRECTORIES)));
+    Path library = offsetFile.resolveSibling(FaketimeLibrary.FILE_NAME);
+    FaketimeLibrary.writeCopy(library);
     Files.writeString(offsetFile, "+0\n");
     environment.merge(
         "LD_PRELOAD", library.toString(), (existing, added) -> existing + ":" + added);
-    environment.put("FAKETIME_TIMESTAMP_FILE", offsetFile.toString());
+    if (isSignalSafe) {
+      environment.put("FAKETIME", "%");
+      environment.put("FAKETIME_FOLLOW_FILE", offsetFile.toString());
+      environment.put("FAKETIME_DONT_RESET", "1");
+    } else {
+      environment.put("FAKETIME_TIMESTAMP_FILE", offsetFile.toString());
+    }
     environment.put("FAKETIME_NO_CACHE", "1");
     environment.put("FAKETIME_DONT_FAKE_MONOTONIC", "1");
     // This workaround for old versions of glibc makes a JVM's timed waits return at once.
@@ -64,14 +74,22 @@ public final class WallClock {
     if (millis == offsetMillis) {
       return;
     }
-    Path newFile = offsetFile.resolveSibling(offsetFile.getFileName() + ".new");
     try {
-      Files.writeString(newFile, String.format(Locale.ROOT, "%+.3f\n", millis / 1000.0));
-      Files.move(newFile, offsetFile, StandardCopyOption.ATOMIC_MOVE);
+      writeOffset(millis);
     } catch (IOException e) {
       throw new InconclusiveException("cannot write " + offsetFile + ": " + e, e);
     }
     offsetMillis = millis;
+  }
+
+  private void writeOffset(int millis) throws IOException {
+    Path newFile = offsetFile.resolveSibling(offsetFile.getFileName() + ".new");
+    Files.writeString(newFile, String.format(Locale.ROOT, "%+.3f\n", millis / 1000.0));
+    if (isSignalSafe) {
+      Files.setLastModifiedTime(
+          newFile, FileTime.from(Instant.ofEpochSecond(startSeconds + millis / 1000)));
+    }
+    Files.move(newFile, offsetFile, StandardCopyOption.ATOMIC_MOVE);
   }
 
   /**
@@ -93,7 +111,8 @@ public final class WallClock {
   static void checkEffect(ProcessStatus server) {
     Path link = Path.of("/proc/" + server.pid() + "/exe");
     try {
-      boolean hasLibrary = ProcessStatus.readProcessFile(server.pid(), "maps").contains(LIBRARY);
+      boolean hasLibrary =
+          ProcessStatus.readProcessFile(server.pid(), "maps").contains(FaketimeLibrary.FILE_NAME);
       boolean isGoProgram = readSectionNames(link).contains(".go.buildinfo");
       if (!hasLibrary || isGoProgram) {
         throw new InvalidInputException(
@@ -108,6 +127,17 @@ public final class WallClock {
       // The process has exited.
     } catch (IOException e) {
       throw new InconclusiveException("cannot check that the fault clock has an effect: " + e, e);
+    }
+  }
+
+  /**
+   * Throws {@link InvalidInputException} if reading this clock can corrupt the heap of {@code
+   * server}.
+   */
+  void checkSignalSafety(ProcessStatus server) {
+    if (!isSignalSafe && (server.readHandledSignals() & TIMER_SIGNALS) != 0) {
+      throw new InvalidInputException(
+          "faults: clock can crash a server that handles SIGALRM, SIGVTALRM or SIGPROF, since libfaketime allocates memory if the handler reads the time");
     }
   }
 

@@ -67,6 +67,11 @@ public final class CallerSocket implements AutoCloseable {
     return Libc.connect(descriptor, address, address.length) == 0 ? 0 : Native.getLastError();
   }
 
+  /** Returns 0 or the errno of bind(2). */
+  public int bindSocket(byte[] address) {
+    return Libc.bind(descriptor, address, address.length) == 0 ? 0 : Native.getLastError();
+  }
+
   /** Closes the duplicate first, so that the socket ends as soon as the caller closes it. */
   public void continueCall() {
     close();

@@ -40,6 +40,8 @@ final class Libc {
 
   static native int waitpid(int pid, int[] status, int options);
 
+  static native int bind(int descriptor, byte[] address, int length);
+
   static native int connect(int descriptor, byte[] address, int length);
 
   static native int getsockname(int descriptor, byte[] address, int[] length);

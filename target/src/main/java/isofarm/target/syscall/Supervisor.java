@@ -26,12 +26,19 @@ public final class Supervisor {
 
   private final Map<Integer, Subscription> subscriptionsByNumber = new HashMap<>();
   private final AtomicReference<@Nullable Exception> firstFailure = new AtomicReference<>();
+  private final InterruptionMonitor interruptions = new InterruptionMonitor();
   private volatile boolean isHandlingCall;
+
+  public InterruptionMonitor getInterruptions() {
+    return interruptions;
+  }
 
   /** Must precede the first start. No two handlers may intercept the same call. */
   public void addHandler(CallHandler handler) {
-    for (SystemCall call : handler.getCalls()) {
-      subscriptionsByNumber.put(call.number, new Subscription(call, handler));
+    for (CallHandler each : List.of(handler, interruptions)) {
+      for (SystemCall call : each.getCalls()) {
+        subscriptionsByNumber.put(call.number, new Subscription(call, each));
+      }
     }
   }
 
@@ -82,6 +89,7 @@ public final class Supervisor {
           words != null;
           words = listener.receiveNotification()) {
         isHandlingCall = true;
+        interruptions.acceptNotification(words[0]);
         try {
           dispatchCall(listener, words);
         } catch (IOException | RuntimeException e) {

@@ -3,11 +3,14 @@ package isofarm.target.syscall;
 /** The calls that a handler can intercept, with their numbers in Linux's syscall_64.tbl. */
 public enum SystemCall {
   WRITE(1),
+  RT_SIGACTION(13),
   PWRITE64(18),
   WRITEV(20),
   MSYNC(26),
   SENDFILE(40),
   CONNECT(42),
+  SENDTO(44),
+  SENDMSG(46),
   BIND(49),
   LISTEN(50),
   GETPEERNAME(52),
@@ -20,6 +23,7 @@ public enum SystemCall {
   FALLOCATE(285),
   PWRITEV(296),
   SYNCFS(306),
+  SENDMMSG(307),
   COPY_FILE_RANGE(326),
   PWRITEV2(328),
   IO_URING_SETUP(425);

@@ -4,12 +4,15 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.jna.Function;
+import com.sun.jna.Platform;
 import isofarm.base.InvalidInputException;
 import isofarm.target.syscall.SupervisedScript;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -55,7 +58,10 @@ class DiskTest {
           new     # write(open('file', O_WRONLY | O_SYNC), b'new')
           new     # pwritev(f, [b'new'], 0, RWF_DSYNC)
           new     # mmap.mmap(f, 3).write(b'new'); fsync(f); write(f, b'x')
-          new     # g = open('../g', O_CREAT | O_RDWR); write(g, b'new'); rename('../g', 'file')
+          ""      # g = open('../g', O_CREAT | O_RDWR); write(g, b'new'); rename('../g', 'file')
+          new     # g = open('../g', O_CREAT | O_RDWR); write(g, b'new'); fsync(g); rename('../g', 'file')
+          new     # g = open('../g', O_CREAT | O_RDWR | O_DSYNC); write(g, b'new'); rename('../g', 'file')
+          ""      # [(write(g := open('g', O_CREAT | O_RDWR | O_DSYNC), b'x'), close(g), unlink('g')) for _ in range(9)]; write(open('g', O_CREAT | O_RDWR), b'new'); rename('g', 'file')
           """)
   void powerLossKeepsSyncedData(String expectedContent, String statements) throws Exception {
     startScript(statements).awaitSuccess();
@@ -122,5 +128,27 @@ class DiskTest {
         // The thread has exited.
       }
     }
+  }
+
+  /** Root passes every permission check, unless the thread has another file system user. */
+  @Test
+  void powerLossRevertsReadOnlyFile() throws Exception {
+    Path file = directory.resolve("file");
+    startScript(
+            "write(f, b'new'); fchmod(f, 0o444); chmod('..', 0o755); getuid() or fchown(f, 65534, -1)")
+        .awaitSuccess();
+    Function setFileSystemUser = Function.getFunction(Platform.C_LIBRARY_NAME, "setfsuid");
+
+    int previousUser =
+        setFileSystemUser.invokeInt(new Object[] {Files.getAttribute(file, "unix:uid")});
+    try {
+      disk.dropUnsyncedData();
+    } finally {
+      setFileSystemUser.invokeInt(new Object[] {previousUser});
+    }
+
+    assertThat(file).hasContent("old");
+    assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
+        .isEqualTo("r--r--r--");
   }
 }

@@ -13,6 +13,8 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ConnectionRedirectorTest {
   @TempDir private Path directory;
@@ -75,6 +77,46 @@ class ConnectionRedirectorTest {
       } finally {
         server.process.destroy();
       }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '#',
+      quoteCharacter = '"',
+      textBlock =
+          """
+      AF_INET # ('127.0.0.1', 0) # sendto(b'x', address)           # UDP on a port without a placeholder
+      AF_INET # ('127.0.0.1', 0) # sendmsg([b'x'], [], 0, address) # UDP on a port without a placeholder
+      AF_INET # ('127.0.0.1', 0) # connect(address)                # UDP on a port without a placeholder
+      AF_UNIX # 'socket'         # sendto(b'x', address)           # the Unix socket
+      """)
+  void listsDatagramsOnlyBetweenNodes(String family, String address, String call, String expected)
+      throws Exception {
+    ConnectionRedirector redirector =
+        new ConnectionRedirector((from, to, destination) -> destination);
+    String creation = "from socket import *; channel = socket(" + family + ", SOCK_DGRAM); ";
+    SupervisedScript server =
+        startNode(
+            redirector,
+            1,
+            creation
+                + "channel.bind("
+                + address
+                + "); print(repr(channel.getsockname())); input()");
+    try {
+      String source = creation + "address = " + server.readLine() + "; channel." + call;
+      for (int node = 1; node <= 2; node++) {
+        assertThat(redirector.listBypasses()).isEmpty();
+        new SupervisedScript(
+                List.of(redirector.createHandler(node), redirector.createDatagramHandler(node)),
+                directory,
+                source)
+            .awaitSuccess();
+      }
+      assertThat(redirector.listBypasses()).singleElement().asString().startsWith(expected);
+    } finally {
+      server.process.destroy();
     }
   }
 }

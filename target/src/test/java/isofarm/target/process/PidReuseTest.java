@@ -110,4 +110,20 @@ class PidReuseTest {
         new ProcessStatus(child.pid(), 1, leader.pid(), child.startTicks() + 1);
     assertThat(session.selectMembers(List.of(laterMember))).isEmpty();
   }
+
+  @Test
+  void stopSkipsUnknownMembersOnceIdentifiersMayHaveWrapped() throws Exception {
+    ProcessSession session =
+        new ProcessSession(
+            leader.pid(),
+            readStatus(leader.pid()).startTicks() - 1,
+            new PidWindow(window.firstForkCount() - 100_000),
+            pidFile);
+    leader.getOutputStream().close();
+    leader.waitFor();
+
+    new ProcessTree(session, marker).stopProcesses(STOP_TIMEOUT);
+
+    assertThat(child.isAlive()).isTrue();
+  }
 }

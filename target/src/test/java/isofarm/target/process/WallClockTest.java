@@ -9,6 +9,8 @@ import isofarm.base.InvalidInputException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class WallClockTest {
   private final ProcessBuilder builder =
@@ -50,6 +52,81 @@ class WallClockTest {
           .hasMessageContaining("clock has no effect on");
     } finally {
       process.destroy();
+    }
+  }
+
+  private Process startWithClock(WallClock clock, String source) throws Exception {
+    clock.addToEnvironment(builder.environment());
+    return builder.command("python3", "-uc", source).redirectErrorStream(true).start();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3_600_000, -3_600_000})
+  void absoluteMonotonicTimersAreUnchanged(int offsetMillis, @TempDir Path directory)
+      throws Exception {
+    WallClock clock = new WallClock(directory.resolve("clock"));
+    Process process =
+        startWithClock(
+            clock,
+            """
+        import ctypes, time
+        input()
+        time.sleep(0.001)
+        libc = ctypes.CDLL(None)
+        timer = libc.timerfd_create(time.CLOCK_MONOTONIC, 0)
+        times = (ctypes.c_long * 4)(0, 0, int(time.monotonic()) + 600, 0)
+        libc.timerfd_settime(timer, 1, times, None)
+        libc.timerfd_gettime(timer, times)
+        print(300 < times[2] <= 600)
+        """);
+    try {
+      clock.setOffset(offsetMillis);
+      process.outputWriter(UTF_8).append('\n').flush();
+
+      assertThat(process.inputReader(UTF_8).lines()).containsExactly("True");
+    } finally {
+      process.destroy();
+      clock.removeSharedMemory(process.pid());
+    }
+  }
+
+  @Test
+  void refusesProcessThatHandlesTimerSignal(@TempDir Path directory) throws Exception {
+    WallClock clock = new WallClock(directory.resolve("clock"));
+    Process process =
+        startWithClock(
+            clock, "import signal; signal.signal(signal.SIGALRM, print); print('ready'); input()");
+    try {
+      assertThat(process.inputReader(UTF_8).readLine()).isEqualTo("ready");
+      assertThatThrownBy(
+              () ->
+                  clock.checkSignalSafety(requireNonNull(ProcessStatus.readStatus(process.pid()))))
+          .isInstanceOf(InvalidInputException.class)
+          .hasMessageContaining("SIGALRM");
+    } finally {
+      process.destroy();
+      clock.removeSharedMemory(process.pid());
+    }
+  }
+
+  @Test
+  void signalSafeClockStepsByWholeSeconds(@TempDir Path directory) throws Exception {
+    WallClock clock = new WallClock(directory.resolve("clock"));
+    clock.enableSignalSafety();
+    clock.addToEnvironment(builder.environment());
+    clock.prepareStart();
+    Process process = builder.start();
+    try {
+      long startMillis = System.currentTimeMillis();
+      long firstMillis = readClockMillis(process);
+      for (int offsetMillis : new int[] {3_600_000, -3_600_000, 0}) {
+        clock.setOffset(offsetMillis);
+        assertThat(readClockMillis(process) - firstMillis - offsetMillis)
+            .isBetween(0L, System.currentTimeMillis() - startMillis + 1);
+      }
+    } finally {
+      process.destroy();
+      clock.removeSharedMemory(process.pid());
     }
   }
 }

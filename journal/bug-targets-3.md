@@ -1,0 +1,9 @@
+# `clock` broke absolute monotonic sleeps
+
+- **Found by:** An independent model tester of the connectors and fault injection.
+- **Symptom:** `clock_nanosleep` returned `EINVAL`, so Python 3.11 targets crashed. Monotonic timers followed the offset.
+- **Cause:** libfaketime 0.9.10 converts every absolute time as a wall time, and has no option against that.
+- **Fix:** Each node preloads a copy in which `clock_nanosleep`, `timer_settime` and `timerfd_settime` have other names, so the C library's apply. An
+  absolute wall-clock timer of those three is therefore early or late by the offset during a step. A library of our own would be C, and isofarm is
+  Java.
+- **Test:** `WallClockTest.absoluteMonotonicTimersAreUnchanged`.
