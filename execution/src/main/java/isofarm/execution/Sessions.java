@@ -138,7 +138,7 @@ final class Sessions implements ReplyConsumer {
     session.state.acceptReply(reply);
     Verb verb = session.state.getStatementVerb();
     // A driver may answer BEGIN without its server.
-    if (verb != Verb.BEGIN || session.idleStartNanos == 0) {
+    if (!session.state.isClosed() && (verb != Verb.BEGIN || session.idleStartNanos == 0)) {
       session.idleStartNanos = System.nanoTime();
     }
     session.needsRollback =
