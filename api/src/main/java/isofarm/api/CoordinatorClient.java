@@ -58,6 +58,9 @@ public final class CoordinatorClient implements WorkerApi, ReportSource {
   /** The caller's clock in epoch milliseconds, by which a leader corrects its own for deadlines. */
   public static final String TIME_HEADER = "Isofarm-Time";
 
+  /** The members' endpoints in a leader's reply, separated by commas. */
+  public static final String MEMBERS_HEADER = "Isofarm-Members";
+
   private static final Duration DEFAULT_RETRY_TIMEOUT = Duration.ofSeconds(30);
 
   private final LeaderTransport transport;

@@ -90,6 +90,16 @@ final class LeaderLocator {
     }
   }
 
+  /**
+   * Adds the {@code members} that {@code leader} has named. A client that reaches the leader at
+   * another address, as through a load balancer, may have no route to theirs.
+   */
+  synchronized void recordMembers(URI leader, List<URI> members) {
+    if (members.contains(leader)) {
+      members.forEach(this::addEndpoint);
+    }
+  }
+
   /** Moves on to {@code leaderHint}, or without one to the next endpoint. */
   synchronized void recordFailure(URI endpoint, @Nullable URI leaderHint) {
     addEndpoint(leaderHint);

@@ -23,6 +23,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLParameters;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +35,7 @@ final class LeaderTransport {
 
   private static final Duration REPLICA_TIMEOUT = Duration.ofSeconds(3);
   private static final long POLL_MILLIS = 100;
+  private static final Duration STALL_TIMEOUT = Duration.ofSeconds(30);
 
   /**
    * The default pool of {@link HttpClient} adds a thread whenever none is idle. On saturated cores
@@ -52,8 +54,19 @@ final class LeaderTransport {
   private final HttpClient http;
   private final LeaderLocator locator;
   private final String querySuffix;
+  private final Duration stallTimeout;
 
   LeaderTransport(List<URI> endpoints, String token, @Nullable SSLContext tls) {
+    this(endpoints, token, tls, STALL_TIMEOUT);
+  }
+
+  /**
+   * Creates a transport that abandons a reply whose body makes no progress for {@code
+   * stallTimeout}.
+   */
+  LeaderTransport(
+      List<URI> endpoints, String token, @Nullable SSLContext tls, Duration stallTimeout) {
+    this.stallTimeout = stallTimeout;
     this.querySuffix = "";
     this.authorization = "Bearer " + token;
     this.http =
@@ -72,6 +85,7 @@ final class LeaderTransport {
     this.querySuffix = "?stale=true";
     this.authorization = parent.authorization;
     this.http = parent.http;
+    this.stallTimeout = parent.stallTimeout;
     this.locator = new LeaderLocator(List.of(staleEndpoint), this::probeReplica, System::nanoTime);
   }
 
@@ -98,9 +112,10 @@ final class LeaderTransport {
       URI endpoint = locator.getPreferredEndpoint();
       ApiError error;
       try {
-        HttpResponse<byte[]> response = awaitResponse(endpoint, call, reader.getBodyHandler());
+        HttpResponse<byte[]> response = awaitResponse(endpoint, call, reader);
         if (response.statusCode() == 200) {
           locator.recordLeader(endpoint);
+          locator.recordMembers(endpoint, parseMembers(response));
           locator.maintainStandbyConnections(endpoint);
           T reply = reader.readBody(response.body());
           log.recordReply(callNumber, endpoint, reply);
@@ -115,14 +130,25 @@ final class LeaderTransport {
         throw new ApiException(error.code(), error.message());
       }
       failures.put(endpoint, endpoint + ": " + error.message());
-      if (error.code() != ErrorCode.OVERLOADED) {
+      if (error.code() != ErrorCode.OVERLOADED && error.code() != ErrorCode.DISK_FULL) {
         locator.recordFailure(endpoint, error.leader());
       }
       if (!backoff.awaitRetry(error.code() == ErrorCode.OVERLOADED)) {
         throw new CoordinatorUnavailableException(
-            "no coordinator leader answered (" + String.join("; ", failures.values()) + ")");
+            (error.code() == ErrorCode.DISK_FULL
+                    ? "the coordinator lacks disk space ("
+                    : "no coordinator leader answered (")
+                + String.join("; ", failures.values())
+                + ")");
       }
     }
+  }
+
+  private static List<URI> parseMembers(HttpResponse<?> response) {
+    return response.headers().firstValue(CoordinatorClient.MEMBERS_HEADER).stream()
+        .flatMap(members -> Stream.of(members.split(",")))
+        .map(URI::create)
+        .toList();
   }
 
   /** Sends a call to one replica, once. */
@@ -137,7 +163,13 @@ final class LeaderTransport {
   }
 
   private <T> CompletableFuture<T> sendOnce(HttpRequest request, Class<T> replyType) {
-    return http.sendAsync(request, HttpResponse.BodyHandlers.ofByteArray())
+    CompletableFuture<HttpResponse<byte[]>> exchange =
+        http.sendAsync(request, HttpResponse.BodyHandlers.ofByteArray());
+    // The request's timeout ends with the headers, so the short body gets the same time again.
+    return exchange
+        .copy()
+        .orTimeout(2 * request.timeout().orElseThrow().toMillis(), TimeUnit.MILLISECONDS)
+        .whenComplete((unusedResponse, unusedFailure) -> exchange.cancel(true))
         .thenApply(response -> parseReply(response, replyType));
   }
 
@@ -166,9 +198,9 @@ final class LeaderTransport {
    * Waits for the reply. A leader that lost power or is paused never closes the connection, so a
    * late reply triggers probes of the other replicas, and the wait ends if they have a new leader.
    */
-  private HttpResponse<byte[]> awaitResponse(
-      URI endpoint, Call call, HttpResponse.BodyHandler<byte[]> handler)
+  private HttpResponse<byte[]> awaitResponse(URI endpoint, Call call, BodyReader<?> reader)
       throws IOException, InterruptedException {
+    BodyProgress handler = new BodyProgress(reader.getBodyHandler());
     long startNanos = System.nanoTime();
     long probeStartNanos = startNanos + call.maxWait().plus(LeaderLocator.PROBE_INTERVAL).toNanos();
     CompletableFuture<HttpResponse<byte[]>> response =
@@ -178,6 +210,9 @@ final class LeaderTransport {
         try {
           return response.get(POLL_MILLIS, TimeUnit.MILLISECONDS);
         } catch (TimeoutException e) {
+          if (handler.hasStalled(stallTimeout)) {
+            throw new IOException("the reply stalled for " + stallTimeout.toSeconds() + " s", e);
+          }
           if (System.nanoTime() - probeStartNanos > 0) {
             locator.probeForLeader(endpoint);
           }
@@ -188,6 +223,7 @@ final class LeaderTransport {
       throw new IOException(describeFailure(requireNonNull(e.getCause())), e);
     } finally {
       response.cancel(true);
+      reader.finishAttempt();
     }
   }
 

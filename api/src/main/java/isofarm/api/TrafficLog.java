@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.JsonSerializer;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.SerializerProvider;
 import com.fasterxml.jackson.databind.module.SimpleModule;
+import isofarm.api.campaign.QualifiedIds;
 import isofarm.api.finding.ScheduleSize;
 import isofarm.base.InvalidInputException;
 import isofarm.base.Json;
@@ -124,14 +125,20 @@ public final class TrafficLog implements Closeable {
   public void recordSighting(
       String campaignId, long seed, String fingerprintKey, Instant sightedAt) {
     SightingBody body =
-        new SightingBody(campaignId, seed, fingerprintKey, convertToMicros(sightedAt));
+        new SightingBody(
+            QualifiedIds.removeUids(campaignId), seed, fingerprintKey, convertToMicros(sightedAt));
     writeLine("sighting", null, null, null, body);
   }
 
   /** Returns the number by which the call's later lines refer to it. */
   long recordRequest(Call call) {
     long number = callCount.incrementAndGet();
-    writeLine("request", number, call.method() + " " + call.path(), null, call.content());
+    writeLine(
+        "request",
+        number,
+        call.method() + " " + QualifiedIds.removeUids(call.path()),
+        null,
+        call.content());
     return number;
   }
 

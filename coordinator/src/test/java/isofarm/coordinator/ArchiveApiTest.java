@@ -6,10 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.JsonNode;
 import isofarm.api.CoordinatorClient;
 import isofarm.api.campaign.GroupEdit;
+import isofarm.api.finding.Checkpoint;
 import isofarm.api.finding.FindingUpload;
 import isofarm.api.report.CampaignReport;
 import isofarm.api.report.FindingSummary;
 import isofarm.api.report.GroupSummary;
+import isofarm.api.work.OfflineResult;
 import isofarm.base.Json;
 import isofarm.coordinator.leader.BackupArchive;
 import isofarm.replication.BlobHash;
@@ -59,6 +61,61 @@ class ArchiveApiTest {
     try (TestCluster cluster = new TestCluster(root.resolve("restored"), 1, false)) {
       cluster.admin.restoreBackup(backup);
       assertThat(readCampaign(cluster.admin)).isEqualTo(expected);
+    }
+  }
+
+  @Test
+  void archivedCampaignCountsAnOfflineResultOnce() throws Exception {
+    try (TestCluster cluster = new TestCluster(root, 1, false)) {
+      runNights(cluster);
+      cluster.archiveDueCampaigns();
+
+      for (int attempt = 0; attempt < 3; attempt++) {
+        cluster.admin.reportOfflineResult(
+            "c2", new OfflineResult("late", 0, 7, Samples.createSeedResult()));
+        assertThat(cluster.admin.getReport("c2").summary().totals().offlineSeedCount())
+            .isEqualTo(1);
+        cluster.archiveDueCampaigns();
+      }
+    }
+  }
+
+  @Test
+  void archivedCampaignAcceptsCheckpoints() throws Exception {
+    try (TestCluster cluster = new TestCluster(root, 1, false)) {
+      runNights(cluster);
+      for (int seed = 2; seed < 30; seed++) {
+        cluster.admin.uploadFinding(
+            "c2", Samples.createUpload("late", seed, Samples.createLostUpdate(9)));
+      }
+      cluster.archiveDueCampaigns();
+      Checkpoint checkpoint = new Checkpoint(0, Samples.createLostUpdate(0), null);
+
+      for (FindingSummary finding : cluster.admin.listFindings("c2")) {
+        assertThat(cluster.admin.saveCheckpoint(finding.id(), checkpoint).operationCount())
+            .isEqualTo(4);
+      }
+
+      cluster.stopReplica("r1");
+      cluster.startReplica("r1");
+      for (int archiveCount = 1; archiveCount <= 2; archiveCount++) {
+        for (FindingSummary finding : cluster.admin.listFindings("c2")) {
+          assertThat(cluster.admin.getBestSchedule(finding.id()).countOperations()).isEqualTo(4);
+        }
+        cluster.archiveDueCampaigns();
+      }
+    }
+  }
+
+  @Test
+  void deletionRefusesTheIdOfAMaskedCase() throws Exception {
+    try (TestCluster cluster = new TestCluster(root, 1, false)) {
+      runNights(cluster);
+      cluster.archiveDueCampaigns();
+      String id = cluster.admin.listFindings("c2").get(0).id();
+
+      assertThatThrownBy(() -> cluster.admin.deleteFinding(id + "-masked"))
+          .hasMessageContaining("unknown finding");
     }
   }
 

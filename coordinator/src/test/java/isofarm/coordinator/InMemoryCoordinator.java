@@ -173,7 +173,9 @@ public final class InMemoryCoordinator implements WorkerApi, TimeSource {
             heartbeat.tasks(),
             heartbeat.spooledFindingCount(),
             heartbeat.diskBytes(),
-            Duration.ZERO);
+            Duration.ZERO,
+            heartbeat.unsentCampaignIds(),
+            heartbeat.openSlotIndexes());
     return callService(() -> services.heartbeats().acceptHeartbeat(immediate).join());
   }
 

@@ -6,6 +6,7 @@ import isofarm.worker.task.HeldTask;
 import isofarm.worker.task.TaskRunner;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,6 +25,7 @@ final class OfflineFuzzer {
   private final SlotBuilds builds;
   private final TaskRunner runner;
   private Task.@Nullable Fuzz lastTask;
+  private Map<String, String> lastQualifiedIds = Map.of();
   private long lastLeaseNanos;
 
   OfflineFuzzer(WorkerContext context, SlotBuilds builds, TaskRunner runner) {
@@ -32,7 +34,8 @@ final class OfflineFuzzer {
     this.runner = runner;
   }
 
-  void rememberTask(Task.Fuzz task) {
+  void rememberTask(Task.Fuzz task, Map<String, String> qualifiedIds) {
+    lastQualifiedIds = qualifiedIds;
     lastTask = task;
     lastLeaseNanos = context.environment().clock().getNanos();
   }
@@ -44,6 +47,8 @@ final class OfflineFuzzer {
       return false;
     }
     String campaignId = template.campaignId();
+    builds.selectCampaigns(lastQualifiedIds);
+    HeldTask run = context.state().holdOfflineRun(campaignId);
     try {
       Duration duration = builds.getInstances(campaignId).getCampaign().duration();
       if (context.environment().clock().hasElapsed(lastLeaseNanos, duration)) {
@@ -52,12 +57,16 @@ final class OfflineFuzzer {
       long seed = context.environment().random().nextLong(SEED_BOUND);
       Task.Fuzz task =
           new Task.Fuzz(0, campaignId, seed, template.parameters(), template.timeLimit());
-      context.outbox().queueOfflineResult(campaignId, seed, runner.runSeed(task, new HeldTask(0)));
+      context
+          .outbox()
+          .queueOfflineResult(builds.qualifyId(campaignId), seed, runner.runSeed(task, run));
       return true;
     } catch (IOException | RuntimeException e) {
       LOGGER.warn("fuzzing pauses until the coordinator is available: {}", e.toString());
       lastTask = null;
       return false;
+    } finally {
+      context.state().forgetOfflineRun(run);
     }
   }
 }

@@ -18,6 +18,7 @@ import isofarm.worker.task.HeldTask;
 import isofarm.worker.task.TaskRunner;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -64,7 +65,8 @@ final class Slot implements AutoCloseable {
     if (index >= state.countUsableSlots() || context.outbox().isFull()) {
       return enterIdleState(POLL_INTERVAL);
     }
-    LeaseReply reply = requestLease().orElse(null);
+    String requestId = state.createRequestId();
+    LeaseReply reply = requestLease(requestId).orElse(null);
     if (reply == null) {
       queueUnreported();
       if (!offlineFuzzer.runOwnSeed()) {
@@ -73,14 +75,16 @@ final class Slot implements AutoCloseable {
       lastWorkNanos = clock.getNanos();
       return Duration.ZERO;
     }
-    return reply.task() == null ? enterIdleState(reply.retryAfter()) : completeTask(reply.task());
+    return reply.task() == null
+        ? enterIdleState(reply.retryAfter())
+        : completeTask(reply.task(), reply.qualifiedIds(), requestId);
   }
 
   /** Returns nothing during an outage. */
-  private Optional<LeaseReply> requestLease() throws InterruptedException {
+  private Optional<LeaseReply> requestLease(String requestId) throws InterruptedException {
     TaskReport previous = unreported;
     LeaseRequest request =
-        new LeaseRequest(state.getIdentity(), index, state.createRequestId(), previous, LEASE_WAIT);
+        new LeaseRequest(state.getIdentity(), index, requestId, previous, LEASE_WAIT);
     Optional<LeaseReply> reply;
     try {
       reply = context.link().tryCall(api -> api.leaseTask(request));
@@ -92,22 +96,26 @@ final class Slot implements AutoCloseable {
       unreported =
           previous.result() instanceof TaskResult.Failed
               ? null
-              : new TaskReport(previous.workerId(), previous.taskId(), describeFailure(e));
-      return requestLease();
+              : new TaskReport(
+                  previous.workerId(), previous.taskId(), describeFailure(e), previous.requestId());
+      return requestLease(requestId);
     }
     if (reply.isPresent() && previous != null) {
-      state.forgetTask(previous.taskId());
+      state.forgetTask(previous);
       unreported = null;
     }
     return reply;
   }
 
-  private Duration completeTask(Task task) throws InterruptedException {
+  private Duration completeTask(Task task, Map<String, String> qualifiedIds, String requestId)
+      throws InterruptedException {
+    builds.selectCampaigns(qualifiedIds);
+    state.markSlotOpen(index);
     long startNanos = clock.getNanos();
     if (task instanceof Task.Fuzz fuzz) {
-      offlineFuzzer.rememberTask(fuzz);
+      offlineFuzzer.rememberTask(fuzz, qualifiedIds);
     }
-    TaskResult result = runTask(task, state.holdTask(task));
+    TaskResult result = runTask(task, state.holdTask(task, requestId));
     lastWorkNanos = clock.getNanos();
     LOGGER.debug(
         "slot {}: {} ended as {} after {} ms",
@@ -115,11 +123,13 @@ final class Slot implements AutoCloseable {
         task.getJobId(),
         result.getClass().getSimpleName(),
         Duration.ofNanos(lastWorkNanos - startNanos).toMillis());
-    unreported = new TaskReport(state.getIdentity().id(), task.taskId(), result);
+    TaskReport report = new TaskReport(state.getIdentity().id(), task.taskId(), result, requestId);
+    unreported = report;
     if (result instanceof TaskResult.Fuzzed run && !run.sightingCounts().isEmpty()) {
       context
           .outbox()
-          .queueRunReport(task.campaignId(), unreported, () -> state.forgetTask(task.taskId()));
+          .queueRunReport(
+              builds.qualifyId(task.campaignId()), report, () -> state.forgetTask(report));
       unreported = null;
     } else if (result instanceof TaskResult.Failed) {
       return enterIdleState(FAILURE_BACKOFF);
@@ -156,7 +166,7 @@ final class Slot implements AutoCloseable {
   private void queueUnreported() {
     TaskReport report = unreported;
     if (report != null) {
-      context.outbox().queueReport(report, () -> state.forgetTask(report.taskId()));
+      context.outbox().queueReport(report, () -> state.forgetTask(report));
     }
     unreported = null;
   }
@@ -166,6 +176,7 @@ final class Slot implements AutoCloseable {
     queueUnreported();
     if (clock.hasElapsed(lastWorkNanos, IDLE_TIMEOUT)) {
       builds.close();
+      state.markSlotClosed(index);
     }
     return delay;
   }

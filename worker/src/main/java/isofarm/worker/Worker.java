@@ -180,6 +180,7 @@ public final class Worker implements AutoCloseable {
     try (directoryLock;
         builds) {
       threads.awaitTermination(STOP_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+      context.outbox().spoolSamples();
       context.link().tryCommand(api -> api.deregisterWorker(state.getIdentity().id()));
     } catch (IOException | ApiException e) {
       LOGGER.info(

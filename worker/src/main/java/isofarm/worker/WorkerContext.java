@@ -39,8 +39,9 @@ record WorkerContext(
 
   /** Sends one long poll, applies its instructions, and returns whether the leader answered. */
   boolean sendHeartbeat() throws InterruptedException {
-    Heartbeat heartbeat = state.buildHeartbeat(outbox.countUnsentSightings());
+    Heartbeat heartbeat = state.buildHeartbeat(outbox);
     Optional<HeartbeatReply> reply = link.probeWithCall(api -> api.sendHeartbeat(heartbeat));
+    reply.map(HeartbeatReply::cacheEpoch).ifPresent(outbox::setCacheEpoch);
     reply.ifPresent(state::applyReply);
     return reply.isPresent();
   }

@@ -1,17 +1,24 @@
 package isofarm.worker;
 
+import static java.util.Objects.requireNonNull;
+
 import isofarm.api.work.Heartbeat;
 import isofarm.api.work.HeartbeatReply;
 import isofarm.api.work.Task;
+import isofarm.api.work.TaskReport;
 import isofarm.api.work.WorkerIdentity;
+import isofarm.worker.outbox.Outbox;
 import isofarm.worker.task.HeldTask;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.Stream;
 
 /**
  * What a worker tells the leader in heartbeats, and the leader's latest instructions. Thread-safe.
@@ -19,10 +26,15 @@ import java.util.stream.Stream;
 final class WorkerState {
   private final String id;
   private final String host;
-  private final Map<Long, HeldTask> tasks = new ConcurrentSkipListMap<>();
+
+  /** By the id of the lease's request, because a restored cluster issues task ids again. */
+  private final Map<String, HeldTask> tasks = new ConcurrentSkipListMap<>();
+
+  private final Map<HeldTask, String> campaignIdsByOfflineRun = new ConcurrentHashMap<>();
+  private final Set<Integer> openSlotIndexes = new ConcurrentSkipListSet<>();
   private final AtomicLong requestCount = new AtomicLong();
   private volatile HeartbeatReply instructions =
-      new HeartbeatReply(List.of(), List.of(), List.of(), Integer.MAX_VALUE, Duration.ZERO);
+      new HeartbeatReply(List.of(), List.of(), List.of(), Integer.MAX_VALUE, Duration.ZERO, "");
   private volatile int slotCount;
   private volatile long diskBytes;
   private volatile boolean isStopping;
@@ -75,36 +87,66 @@ final class WorkerState {
     return instructions.interval();
   }
 
-  HeldTask holdTask(Task task) {
+  HeldTask holdTask(Task task, String requestId) {
     HeldTask held = new HeldTask(task.taskId());
-    tasks.put(task.taskId(), held);
+    tasks.put(requestId, held);
     // An instruction can overtake the lease reply.
     endTasks();
     return held;
   }
 
-  void forgetTask(long taskId) {
-    tasks.remove(taskId);
+  void forgetTask(TaskReport report) {
+    tasks.remove(requireNonNull(report.requestId()));
+  }
+
+  /** Registers a run without a lease. The next heartbeat reply ends it. */
+  HeldTask holdOfflineRun(String campaignId) {
+    HeldTask run = new HeldTask(0);
+    campaignIdsByOfflineRun.put(run, campaignId);
+    return run;
+  }
+
+  void forgetOfflineRun(HeldTask run) {
+    campaignIdsByOfflineRun.remove(run);
+  }
+
+  void markSlotOpen(int index) {
+    openSlotIndexes.add(index);
+  }
+
+  void markSlotClosed(int index) {
+    openSlotIndexes.remove(index);
   }
 
   List<Heartbeat.HeldTask> listProgress() {
     return tasks.values().stream().map(HeldTask::describeProgress).toList();
   }
 
-  Heartbeat buildHeartbeat(int unsentSightingCount) {
+  Heartbeat buildHeartbeat(Outbox outbox) {
+    // An offline run is read first, because it moves to the outbox when it ends.
+    Set<String> unsentIds = new TreeSet<>(campaignIdsByOfflineRun.values());
+    unsentIds.addAll(outbox.listUnsentCampaignIds());
     return new Heartbeat(
-        getIdentity(), listProgress(), unsentSightingCount, diskBytes, getHeartbeatInterval());
+        getIdentity(),
+        listProgress(),
+        outbox.countUnsentSightings(),
+        diskBytes,
+        getHeartbeatInterval(),
+        List.copyOf(unsentIds),
+        List.copyOf(openSlotIndexes));
   }
 
   void applyReply(HeartbeatReply reply) {
     instructions = reply;
+    campaignIdsByOfflineRun.keySet().forEach(HeldTask::requestEnd);
     endTasks();
   }
 
   private void endTasks() {
-    Stream.concat(instructions.droppedTaskIds().stream(), instructions.expiringTaskIds().stream())
-        .map(tasks::get)
-        .filter(Objects::nonNull)
+    Set<Long> endingIds = new HashSet<>(instructions.droppedTaskIds());
+    endingIds.addAll(instructions.expiringTaskIds());
+    tasks.values().stream()
+        .filter(task -> endingIds.contains(task.describeProgress().taskId()))
         .forEach(HeldTask::requestEnd);
   }
 }

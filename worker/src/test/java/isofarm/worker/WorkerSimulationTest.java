@@ -23,7 +23,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 @Timeout(300)
 class WorkerSimulationTest {
-  private static final Set<Bug> BUGS = EnumSet.of(Bug.LOST_UPDATE);
+  static final Set<Bug> BUGS = EnumSet.of(Bug.LOST_UPDATE);
   private static final Duration DURATION = Duration.ofMinutes(2);
 
   @TempDir Path directory;
@@ -133,7 +133,7 @@ class WorkerSimulationTest {
           .state()
           .applyReply(
               new HeartbeatReply(
-                  List.of(), List.of(first.taskId() + 1), List.of(), 2, Duration.ZERO));
+                  List.of(), List.of(first.taskId() + 1), List.of(), 2, Duration.ZERO, ""));
       worker.slots().get(0).runNextTask();
       worker.slots().get(0).runNextTask();
 

@@ -12,7 +12,7 @@ public record OfferReply(List<Decision> decisions) {
     UPLOAD,
     /**
      * The sighting is sampled out. Its fingerprint key has a durable finding, and so has its sample
-     * key or cause.
+     * key.
      */
     DUPLICATE,
     /**

@@ -2,22 +2,37 @@ package isofarm.api.work;
 
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A worker's liveness message. It is a long poll: the leader replies as soon as it has a new
  * instruction, and the worker sends the next heartbeat at once.
  *
  * @param tasks every leased task whose result has not been acknowledged
- * @param spooledFindingCount the sightings that await an offer or an upload; a drain waits for them
+ * @param spooledFindingCount the sightings that await an offer or an upload
  * @param diskBytes the size of the worker's spool, bundle cache and instance directories
  * @param maxWait the previous reply's {@code interval}, or zero for an immediate reply
+ * @param unsentCampaignIds the campaigns whose drains wait for this worker's sightings or offline
+ *     runs; null stands for all campaigns while {@code spooledFindingCount} is positive
+ * @param openSlotIndexes the slots that may have running instances; null stands for none
  */
 public record Heartbeat(
     WorkerIdentity worker,
     List<HeldTask> tasks,
     int spooledFindingCount,
     long diskBytes,
-    Duration maxWait) {
+    Duration maxWait,
+    @Nullable List<String> unsentCampaignIds,
+    @Nullable List<Integer> openSlotIndexes) {
+  public Heartbeat(
+      WorkerIdentity worker,
+      List<HeldTask> tasks,
+      int spooledFindingCount,
+      long diskBytes,
+      Duration maxWait) {
+    this(worker, tasks, spooledFindingCount, diskBytes, maxWait, null, null);
+  }
+
   /**
    * One held task.
    *

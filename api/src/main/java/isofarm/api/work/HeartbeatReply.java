@@ -12,10 +12,13 @@ import java.util.List;
  * @param fuzzingCampaignIds the campaigns that the worker may fuzz during a coordinator outage
  * @param slotLimit the number of a worker's slots that some active campaign can use
  * @param interval the longest time between two heartbeats
+ * @param cacheEpoch changes whenever earlier replies to offers and uploads may no longer hold:
+ *     after a deletion, a restore or a change of the leader
  */
 public record HeartbeatReply(
     List<Long> droppedTaskIds,
     List<Long> expiringTaskIds,
     List<String> fuzzingCampaignIds,
     int slotLimit,
-    Duration interval) {}
+    Duration interval,
+    String cacheEpoch) {}

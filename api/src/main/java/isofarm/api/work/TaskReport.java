@@ -1,4 +1,16 @@
 package isofarm.api.work;
 
-/** The result of one lease. */
-public record TaskReport(String workerId, long taskId, TaskResult result) {}
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The result of one lease.
+ *
+ * @param requestId that of the lease's request. It fences a result whose {@code taskId} was issued
+ *     again after a restore
+ */
+public record TaskReport(
+    String workerId, long taskId, TaskResult result, @Nullable String requestId) {
+  public TaskReport(String workerId, long taskId, TaskResult result) {
+    this(workerId, taskId, result, null);
+  }
+}

@@ -3,6 +3,8 @@ package isofarm.cli.campaign;
 import isofarm.api.ApiException;
 import isofarm.api.CoordinatorClient;
 import isofarm.api.CoordinatorUnavailableException;
+import isofarm.api.ErrorCode;
+import isofarm.api.campaign.QualifiedIds;
 import isofarm.api.report.CampaignReport;
 import isofarm.api.report.CampaignSummary;
 import isofarm.report.ReportWriter;
@@ -17,6 +19,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +31,9 @@ public final class CampaignFollower {
 
   /** Past the campaign's deadline, this still covers an election or a replica's restart. */
   private static final Duration MIN_OUTAGE_TIMEOUT = Duration.ofSeconds(30);
+
+  /** A file that successive reports list and that is never found is lost, not deleted. */
+  private static final int MAX_DOWNLOAD_ATTEMPTS = 40;
 
   /** Runs before each poll. */
   public interface Supervisor {
@@ -56,13 +62,35 @@ public final class CampaignFollower {
 
   /** Returns the exit code. */
   public int followCampaign(
-      String campaignId, Path outputDirectory, ReplayCommand replayCommand, List<FailOn> failOn)
+      String plainId, Path outputDirectory, ReplayCommand replayCommand, List<FailOn> failOn)
       throws IOException, InterruptedException {
+    String campaignId = awaitReply(leader -> leader.getDefinition(plainId)).formatQualifiedId();
     ReportWriter writer = new ReportWriter(client, outputDirectory, replayCommand, failOn);
     try {
-      CampaignReport report = awaitCampaignEnd(writer, campaignId);
-      String cases = awaitReply(source -> ReportText.renderCases(source, report, replayCommand));
-      return printResult(report, cases, outputDirectory, failOn);
+      for (int attemptCount = 1; ; attemptCount++) {
+        CampaignReport previous = lastReport;
+        try {
+          CampaignReport report = awaitCampaignEnd(writer, campaignId);
+          String cases =
+              awaitReply(source -> ReportText.renderCases(source, report, replayCommand));
+          return printResult(report, cases, outputDirectory, failOn);
+        } catch (ApiException e) {
+          // A finding was deleted between the report and the download of its files.
+          attemptCount = Objects.equals(previous, lastReport) ? attemptCount : 1;
+          if (e.getCode() != ErrorCode.NOT_FOUND || attemptCount == MAX_DOWNLOAD_ATTEMPTS) {
+            throw e;
+          }
+          Thread.sleep(POLL_INTERVAL.toMillis());
+        }
+      }
+    } catch (ApiException e) {
+      if (e.getCode() != ErrorCode.CONFLICT || lastReport == null) {
+        throw e;
+      }
+      display.eraseStatus();
+      System.err.println("isofarm: " + e.getMessage());
+      writer.markIncomplete(lastReport);
+      return printResult(lastReport.markIncomplete(), "", outputDirectory, failOn);
     } catch (CoordinatorUnavailableException outage) {
       display.eraseStatus();
       Optional<CoordinatorClient> survivor = client.findStaleReader();
@@ -122,13 +150,28 @@ public final class CampaignFollower {
               return campaignId;
             });
       }
-      CampaignReport report = awaitReply(unused -> writer.updateReport(campaignId));
+      CampaignReport report = awaitReply(unused -> updateReport(writer, campaignId));
       lastReport = report;
       if (report.summary().state().hasEnded()) {
         return report;
       }
       display.showReport(report);
       Thread.sleep(choosePollInterval(report.summary()).toMillis());
+    }
+  }
+
+  /** A cluster that lacks the campaign counts as an outage, because a restore can follow. */
+  private CampaignReport updateReport(ReportWriter writer, String campaignId)
+      throws IOException, InterruptedException {
+    try {
+      return writer.updateReport(campaignId);
+    } catch (ApiException e) {
+      String plainId = QualifiedIds.removeUids(campaignId);
+      if (e.getCode() == ErrorCode.NOT_FOUND
+          && client.listCampaigns().stream().noneMatch(campaign -> campaign.id().equals(plainId))) {
+        throw new CoordinatorUnavailableException("the cluster no longer has campaign " + plainId);
+      }
+      throw e;
     }
   }
 
@@ -163,7 +206,7 @@ public final class CampaignFollower {
         if (Instant.now().isAfter(deadline)) {
           throw e;
         }
-        display.showStatus("waiting for a coordinator leader");
+        display.showStatus("waiting: " + e.getMessage());
       }
     }
   }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import isofarm.api.CoordinatorClient;
+import isofarm.api.campaign.CampaignDefinition;
 import isofarm.api.campaign.Submission;
 import isofarm.api.report.CampaignSummary;
 import isofarm.base.InvalidInputException;
@@ -105,11 +106,21 @@ public final class SubmitCommand implements Callable<Integer> {
       throws IOException, InterruptedException {
     Path omittedDirectory = requireNonNullElse(outputDirectory, OutputDirectory.DEFAULT_PARENT);
     String bundleHash = BundleUpload.uploadBundle(client, campaign.target(), omittedDirectory);
-    if (idempotencyKey == null && !campaignOptions.hasSeed()) {
+    String baselineHash = BundleUpload.uploadBundle(client, campaign.baseline(), omittedDirectory);
+    // Only a bundle proves that equal settings start the same build.
+    boolean isBuildKnown =
+        bundleHash != null && (campaign.baseline() == null || baselineHash != null);
+    if (idempotencyKey == null && !campaignOptions.hasSeed() && isBuildKnown) {
       for (CampaignSummary running : client.listCampaigns()) {
         if (!running.state().hasEnded()
             && Objects.equals(running.bundleHash(), bundleHash)
-            && client.getDefinition(running.id()).campaign().hasSameSubject(campaign)) {
+            && running.duration().equals(campaign.duration())
+            && client.getDefinition(running.id()).campaign().hasSameSubject(campaign)
+            && (baselineHash == null
+                || baselineHash.equals(
+                    client
+                        .getDefinition(running.id() + CampaignDefinition.BASELINE_SUFFIX)
+                        .bundleHash()))) {
           System.err.println(
               "campaign "
                   + running.id()
@@ -127,7 +138,7 @@ public final class SubmitCommand implements Callable<Integer> {
             bundleHash,
             isQueued,
             false,
-            BundleUpload.uploadBundle(client, campaign.baseline(), omittedDirectory)));
+            baselineHash));
   }
 
   private int followCampaign(CoordinatorClient client, String campaignId)

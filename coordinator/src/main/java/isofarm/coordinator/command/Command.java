@@ -43,6 +43,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = Command.AddFinding.class, name = "add-finding"),
   @JsonSubTypes.Type(value = Command.SaveCheckpoint.class, name = "save-checkpoint"),
   @JsonSubTypes.Type(value = Command.DeleteFinding.class, name = "delete-finding"),
+  @JsonSubTypes.Type(value = Command.AmendCampaign.class, name = "amend-campaign"),
   @JsonSubTypes.Type(value = Command.AddBundle.class, name = "add-bundle"),
   @JsonSubTypes.Type(value = Command.Submit.class, name = "submit"),
   @JsonSubTypes.Type(value = Command.Cancel.class, name = "cancel"),
@@ -60,11 +61,13 @@ public sealed interface Command {
    *
    * @param offeredKeys by campaign id, the offered fingerprint keys that had no finding
    * @param patternCounts the leader's coverage count, by campaign id
+   * @param agreedTime the time on which the cluster's clocks agree, if the leader knows it
    */
   record Tick(
       List<Heartbeat> heartbeats,
       Map<String, List<String>> offeredKeys,
-      Map<String, Integer> patternCounts)
+      Map<String, Integer> patternCounts,
+      @Nullable Instant agreedTime)
       implements Command {}
 
   /**
@@ -166,8 +169,24 @@ public sealed interface Command {
       String findingId, long taskId, ScheduleRef schedule, @Nullable ReplayCounts confirmation)
       implements Command {}
 
-  /** Deletes a finding and its case. */
-  record DeleteFinding(String findingId) implements Command {}
+  /**
+   * Deletes a finding and its case.
+   *
+   * @param recordsDeletion whether the state remembers the deletion; false in entries up to format
+   *     3
+   */
+  record DeleteFinding(String findingId, boolean recordsDeletion) implements Command {
+    public DeleteFinding(String findingId) {
+      this(findingId, true);
+    }
+  }
+
+  /**
+   * Applies {@code change} to a campaign, whether that is in memory or archived.
+   *
+   * @param change a {@link RecordOffline} or a {@link SaveCheckpoint}, whose result is returned
+   */
+  record AmendCampaign(String campaignId, Command change) implements Command {}
 
   /** Registers the attached blob as a bundle. */
   record AddBundle(String hash) implements Command {}

@@ -92,8 +92,17 @@ final class Router {
         path,
         roles,
         context -> {
+          long term = state.requireOpen().term();
           state.requireLeader();
-          return action.handleRequest(context);
+          try {
+            return action.handleRequest(context);
+          } catch (ApiException e) {
+            // A deposed leader lacks what its successor has acknowledged.
+            if (e.getCode() == ErrorCode.NOT_FOUND) {
+              state.confirmTerm(term);
+            }
+            throw e;
+          }
         });
   }
 
@@ -106,6 +115,7 @@ final class Router {
           if (authenticator.requireRole(context, roles) == Role.ADMIN) {
             recordClock(context, "admin " + context.ip());
           }
+          context.header(CoordinatorClient.MEMBERS_HEADER, state.getMembersHeader());
           return action.handleRequest(context);
         });
   }

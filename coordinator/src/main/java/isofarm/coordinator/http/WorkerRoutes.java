@@ -64,7 +64,7 @@ final class WorkerRoutes {
         ROLES,
         context -> {
           Heartbeat heartbeat = readSmallJson(context, Heartbeat.class);
-          router.recordClock(context, "worker " + heartbeat.worker().id());
+          router.recordClock(context, "host " + heartbeat.worker().host());
           return services.heartbeats().acceptHeartbeat(heartbeat);
         });
     addMessageRoute(
@@ -154,7 +154,11 @@ final class WorkerRoutes {
               .withBaseline(baseline == null ? null : Secrets.hideSecrets(baseline));
     }
     return new CampaignDefinition(
-        definition.id(), campaign, definition.bundleHash(), definition.baselineId());
+        definition.id(),
+        definition.uid(),
+        campaign,
+        definition.bundleHash(),
+        definition.baselineId());
   }
 
   private Object downloadBundle(Context context) throws Exception {

@@ -1,8 +1,11 @@
 package isofarm.coordinator.leader;
 
+import isofarm.api.ApiException;
+import isofarm.api.ErrorCode;
 import isofarm.api.campaign.GroupEdit;
 import isofarm.api.campaign.Identifier;
 import isofarm.api.campaign.Submission;
+import isofarm.api.report.CaseSummary;
 import isofarm.api.status.Member;
 import isofarm.config.Campaign;
 import isofarm.config.TargetSpec;
@@ -40,14 +43,27 @@ public final class Administration {
   public Identifier submitCampaign(Submission submission) {
     Inputs.requireName("idempotency_key", submission.idempotencyKey(), 4 * Inputs.MAX_NAME_LENGTH);
     validateCampaign(submission.campaign());
+    requireSameSubmission(submission);
     boolean reopens =
         submission.resume()
             && state.readLocal(view -> view.hasUnfinishedWork(submission.idempotencyKey()));
     String previousId =
         state.readLocal(view -> view.findPreviousBuild(submission.campaign().name())).orElse(null);
-    return state
-        .submitCommand(new Command.Submit(submission, reopens, previousId), Identifier.class)
-        .join();
+    Identifier id =
+        state
+            .submitCommand(new Command.Submit(submission, reopens, previousId), Identifier.class)
+            .join();
+    // A concurrent submission can have taken the key.
+    requireSameSubmission(submission);
+    return id;
+  }
+
+  private void requireSameSubmission(Submission submission) {
+    state.readLocal(
+        view -> {
+          view.requireSameSubmission(submission);
+          return true;
+        });
   }
 
   public Identifier cancelCampaign(String campaignId, boolean unreported) {
@@ -71,8 +87,19 @@ public final class Administration {
   }
 
   public Identifier deleteFinding(String findingId) throws IOException {
-    // The state machine cannot tell whether an archive holds the finding.
-    StateView.StoredFinding unused = archives.getFinding(findingId);
+    String ownerId = CaseSummary.parseFindingId(findingId);
+    if (!ownerId.equals(findingId)) {
+      throw new ApiException(
+          ErrorCode.NOT_FOUND,
+          "unknown finding '"
+              + findingId
+              + "'; a masked case is deleted with its finding, "
+              + ownerId);
+    }
+    if (!state.readLocal(view -> view.isDeleted(findingId))) {
+      // The state machine cannot tell whether an archive holds the finding.
+      StateView.StoredFinding unused = archives.getFinding(findingId);
+    }
     state.submitCommand(new Command.DeleteFinding(findingId), Boolean.class).join();
     return new Identifier(findingId);
   }

@@ -62,7 +62,8 @@ public final class ClockConsensus {
   /** Starts to collect readings. {@code loggedTime} is that of the last applied entry. */
   void startTerm(Instant loggedTime) {
     termStartNanos = clock.getNanos();
-    agreedOffsetMillis = computeOffsetMillis(loggedTime);
+    agreedOffsetMillis =
+        computeOffsetMillis(loggedTime.equals(Instant.EPOCH) ? clock.getWallTime() : loggedTime);
   }
 
   /** Returns the median time, or nothing at the start of a term. */
@@ -78,11 +79,14 @@ public final class ClockConsensus {
         readingsByClockId.values().stream().mapToLong(Reading::offsetMillis).sorted().toArray();
     long lower = offsets[(offsets.length - 1) / 2];
     long upper = offsets[offsets.length / 2];
-    // Of two middle values, the one that continues the earlier time wins.
-    agreedOffsetMillis =
-        Math.abs(lower - agreedOffsetMillis) <= Math.abs(upper - agreedOffsetMillis)
-            ? lower
-            : upper;
+    // Without a second clock to confirm its own, the leader continues the earlier time.
+    if (offsets.length > 1) {
+      // Of two middle values, the one that continues the earlier time wins.
+      agreedOffsetMillis =
+          Math.abs(lower - agreedOffsetMillis) <= Math.abs(upper - agreedOffsetMillis)
+              ? lower
+              : upper;
+    }
     return Optional.of(
         Instant.ofEpochMilli(agreedOffsetMillis + TimeUnit.NANOSECONDS.toMillis(clock.getNanos())));
   }

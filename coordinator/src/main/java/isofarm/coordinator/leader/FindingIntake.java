@@ -13,6 +13,7 @@ import isofarm.config.ConsistencyModel;
 import isofarm.coordinator.command.Command;
 import isofarm.coordinator.command.Outcome;
 import isofarm.coordinator.command.ScheduleRef;
+import isofarm.coordinator.state.StateView;
 import isofarm.history.finding.Counterexample;
 import isofarm.history.finding.Finding;
 import isofarm.history.finding.Label;
@@ -22,7 +23,9 @@ import isofarm.history.proof.Anomaly;
 import isofarm.replication.BlobHash;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -33,17 +36,20 @@ public final class FindingIntake {
   private static final Logger LOG = LoggerFactory.getLogger(FindingIntake.class);
 
   private final ReplicatedState state;
+  private final ArchiveStore archives;
   private final ScheduleStore schedules;
   private final OfferAdmission offers;
   private final DecodeBudget decodeBudget;
 
   FindingIntake(
       ReplicatedState state,
+      ArchiveStore archives,
       ScheduleStore schedules,
       OfferAdmission offers,
       DecodeBudget decodeBudget) {
     this.decodeBudget = decodeBudget;
     this.state = state;
+    this.archives = archives;
     this.schedules = schedules;
     this.offers = offers;
   }
@@ -80,7 +86,8 @@ public final class FindingIntake {
 
   public ScheduleSize saveCheckpoint(String findingId, Checkpoint checkpoint) throws IOException {
     Counterexample counterexample = checkpoint.counterexample();
-    verifySchedule(findingId, counterexample);
+    StateView.StoredFinding finding = archives.getFinding(findingId);
+    verifyProof(counterexample, finding.upload().origin().model());
     // A reliable schedule without a cycle is witnessed, and serves only as a checkpoint.
     ReplayCounts confirmation =
         counterexample.failure().isConfirmable() ? checkpoint.confirmation() : null;
@@ -89,8 +96,16 @@ public final class FindingIntake {
     }
     ScheduleRef schedule = schedules.stageSchedule(counterexample, null, "");
     Command command =
-        new Command.SaveCheckpoint(findingId, checkpoint.taskId(), schedule, confirmation);
-    return state.submitCommand(command, List.of(schedule.hash()), ScheduleSize.class).join();
+        new Command.AmendCampaign(
+            finding.upload().campaignId(),
+            new Command.SaveCheckpoint(findingId, checkpoint.taskId(), schedule, confirmation));
+    ScheduleSize size =
+        state.submitCommand(command, List.of(schedule.hash()), ScheduleSize.class).join();
+    // The state machine does not know the best size of an archived finding.
+    return Collections.min(
+        List.of(
+            size,
+            Objects.requireNonNullElse(finding.checkpoint(), finding.upload().history()).size()));
   }
 
   /**

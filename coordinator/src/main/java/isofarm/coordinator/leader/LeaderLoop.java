@@ -92,11 +92,13 @@ public final class LeaderLoop {
     long nanos = state.getClock().getNanos();
     TimeoutPolicy policy = timeoutPolicy;
     lastTickNanos = nanos;
+    state.updateMembersHeader();
     Command.Tick tick =
         new Command.Tick(
             services.heartbeats().drainHeartbeats(),
             services.offers().drainOfferedKeys(),
-            services.steering().countPatterns());
+            services.steering().countPatterns(),
+            services.clocks().computeTime().orElse(null));
     lastTick =
         state
             .submitCommand(tick, Boolean.class)

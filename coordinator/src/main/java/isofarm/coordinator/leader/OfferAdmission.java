@@ -1,5 +1,6 @@
 package isofarm.coordinator.leader;
 
+import isofarm.api.campaign.QualifiedIds;
 import isofarm.api.finding.Offer;
 import isofarm.api.finding.OfferReply;
 import isofarm.coordinator.state.StateView;
@@ -35,10 +36,9 @@ public final class OfferAdmission {
   private static final int FLOOD_FINDING_COUNT = 3 * Offer.FINDINGS_PER_SAMPLE_KEY;
 
   /**
-   * A common bug has hundreds of variants, and each costs a case and a retest on every night. The
-   * findings of one cause may therefore grow only by this many when the campaign's time doubles.
-   * That leaves room for the rare variants, which come late: 66 in two minutes, and 218 in eight
-   * hours.
+   * A common bug has hundreds of variants, and each costs a case and a retest on every night. A
+   * variant therefore gets more than one finding only while its cause is below a limit, which grows
+   * by this many when the campaign's time doubles: 66 in two minutes, and 218 in eight hours.
    */
   private static final int CAUSE_SAMPLES_PER_DOUBLING = 20;
 
@@ -48,7 +48,7 @@ public final class OfferAdmission {
   private final SearchSteering steering;
   private final Map<String, CampaignOffers> campaigns = new HashMap<>();
 
-  private record Reservation(String sampleKey, long nanos) {}
+  private record Reservation(String fingerprintKey, String sampleKey, long nanos) {}
 
   private static final class CampaignOffers {
     final List<Reservation> reservations = new ArrayList<>();
@@ -84,7 +84,7 @@ public final class OfferAdmission {
     List<OfferReply.Decision> decisions = new ArrayList<>();
     for (int index = 0; index < sampleKeys.size(); index++) {
       Fingerprint fingerprint = offer.fingerprints().get(index);
-      steering.acceptSighting(campaignId, fingerprint);
+      steering.acceptSighting(QualifiedIds.removeUids(campaignId), fingerprint);
       decisions.add(decideOffer(offers, fingerprint.key(), sampleKeys.get(index)));
     }
     return new OfferReply(decisions);
@@ -143,12 +143,21 @@ public final class OfferAdmission {
         causePrefix.isEmpty()
             ? Integer.MAX_VALUE
             : computeCauseLimit(stored.elapsedSeconds()) - stored.countWithPrefix(causePrefix);
-    if (storedCount + countReservations(reservations, sampleKey::equals) < limit
-        && countReservations(reservations, key -> key.startsWith(causePrefix)) < freeCauseCount) {
-      reservations.add(new Reservation(sampleKey, nowNanos));
+    long sampleCount = storedCount + countReservations(reservations, sampleKey::equals);
+    // No limit applies to a sighting that no other finding would represent.
+    boolean isFirst =
+        sampleCount == 0
+            || (!hasFinding
+                && reservations.stream()
+                    .noneMatch(each -> each.fingerprintKey().equals(fingerprintKey)));
+    if (isFirst
+        || (sampleCount < limit
+            && countReservations(reservations, key -> key.startsWith(causePrefix))
+                < freeCauseCount)) {
+      reservations.add(new Reservation(fingerprintKey, sampleKey, nowNanos));
       return OfferReply.Decision.UPLOAD;
     }
-    return hasFinding && (storedCount > 0 || freeCauseCount <= 0)
+    return hasFinding && storedCount > 0
         ? OfferReply.Decision.DUPLICATE
         : OfferReply.Decision.ASK_AGAIN;
   }
@@ -165,16 +174,25 @@ public final class OfferAdmission {
   }
 
   private synchronized Optional<CampaignOffers> findOffers(String campaignId) {
-    return Optional.ofNullable(campaigns.get(campaignId));
+    return Optional.ofNullable(campaigns.get(QualifiedIds.removeUids(campaignId)))
+        .filter(offers -> isCurrent(offers.stored))
+        .filter(
+            offers ->
+                QualifiedIds.findUid(campaignId).stream().allMatch(offers.stored.uid()::equals));
+  }
+
+  private boolean isCurrent(StoredSamples stored) {
+    return stored.cacheEpoch().equals(state.getMachine().getCacheEpoch());
   }
 
   private CampaignOffers refreshOffers(String campaignId) {
     StoredSamples stored = state.readLocal(view -> view.copySamples(campaignId));
     synchronized (this) {
       CampaignOffers offers =
-          campaigns.computeIfAbsent(campaignId, unused -> new CampaignOffers(stored));
+          campaigns.computeIfAbsent(stored.campaignId(), unused -> new CampaignOffers(stored));
       // The copy of a concurrent upload can be newer.
-      if (stored.findingCount() >= offers.stored.findingCount()) {
+      if (!isCurrent(offers.stored)
+          || (isCurrent(stored) && stored.findingCount() >= offers.stored.findingCount())) {
         offers.stored = stored;
       }
       return offers;

@@ -32,6 +32,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Typed access to the state machine through its replica. */
@@ -50,6 +52,8 @@ public final class ReplicatedState {
   private final StateMachine machine;
   private final ClusterConfig config;
   private volatile Confirmation confirmation = new Confirmation(-1, 0);
+
+  private volatile String membersHeader = "";
 
   private record Confirmation(long term, long nanos) {}
 
@@ -191,6 +195,31 @@ public final class ReplicatedState {
       throw new ApiException(
           ErrorCode.NOT_LEADER, "replica " + status.id() + " is not the leader of a majority");
     }
+  }
+
+  /** Throws unless this replica has led without interruption since {@code term}. */
+  public void confirmTerm(long term) {
+    awaitReadBarrier();
+    ReplicaStatus status = requireOpen();
+    if (!status.isOpenLeader() || status.term() != term) {
+      throw new ApiException(
+          ErrorCode.NOT_LEADER, "replica " + status.id() + " no longer leads term " + term);
+    }
+  }
+
+  /** Returns the value of {@link isofarm.api.CoordinatorClient#MEMBERS_HEADER}, without a lock. */
+  public String getMembersHeader() {
+    return membersHeader;
+  }
+
+  void updateMembersHeader() {
+    ReplicaStatus status = replica.getStatus();
+    Map<String, URI> endpoints = listEndpoints(status);
+    membersHeader =
+        status.members().stream()
+            .flatMap(peer -> Stream.ofNullable(endpoints.get(peer.id())))
+            .map(URI::toString)
+            .collect(Collectors.joining(","));
   }
 
   /** Returns the endpoint of the leader that this replica knows. */

@@ -42,12 +42,14 @@ public final class ResultIntake {
         result.sequenceNumber() >= 0 && result.sequenceNumber() < Long.MAX_VALUE,
         "sequence_number must be non-negative and below 2^63 - 1");
     return state.submitCommand(
-        new Command.RecordOffline(
+        new Command.AmendCampaign(
             campaignId,
-            result.workerId(),
-            result.sequenceNumber(),
-            result.seed(),
-            convertSeed(result.result())),
+            new Command.RecordOffline(
+                campaignId,
+                result.workerId(),
+                result.sequenceNumber(),
+                result.seed(),
+                convertSeed(result.result()))),
         ResultStatus.class);
   }
 

@@ -32,7 +32,7 @@ public record Services(
     ScheduleStore schedules = new ScheduleStore(state, archives, decodeBudget);
     SearchSteering steering = new SearchSteering(state);
     OfferAdmission offers = new OfferAdmission(state, steering);
-    FindingIntake findings = new FindingIntake(state, schedules, offers, decodeBudget);
+    FindingIntake findings = new FindingIntake(state, archives, schedules, offers, decodeBudget);
     ResultIntake results = new ResultIntake(state, schedules, findings);
 
     Heartbeats heartbeats = new Heartbeats(state);

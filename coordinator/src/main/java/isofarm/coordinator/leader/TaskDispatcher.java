@@ -28,6 +28,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
@@ -132,6 +133,11 @@ public final class TaskDispatcher {
   }
 
   public CompletableFuture<ResultStatus> reportResult(TaskReport report) throws IOException {
+    String requestId = report.requestId();
+    if (requestId != null
+        && state.readLocal(view -> view.isLeasedToOtherRequest(report.taskId(), requestId))) {
+      return CompletableFuture.completedFuture(ResultStatus.FENCED);
+    }
     Task task =
         state
             .readLocal(view -> view.findLeasedTask(report.workerId(), report.taskId()))
@@ -367,8 +373,10 @@ public final class TaskDispatcher {
         task != null && delivered == null
             ? List.of(new Command.RevokeLease(task.taskId(), null))
             : List.of();
+    Map<String, String> qualifiedIds =
+        delivered == null ? Map.of() : state.readLocal(view -> view.listQualifiedIds(delivered));
     return state
         .submitCommands(revocations)
-        .thenApply(unused -> new LeaseReply(status, delivered, Duration.ZERO));
+        .thenApply(unused -> new LeaseReply(status, delivered, Duration.ZERO, qualifiedIds));
   }
 }

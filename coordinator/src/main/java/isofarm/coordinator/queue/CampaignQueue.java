@@ -11,7 +11,7 @@ import java.util.stream.Stream;
 public final class CampaignQueue {
   final String campaignId;
   final CoreBudget budget;
-  private final int coreCount;
+  final int coreCount;
   private final List<Sequence> sequences = new ArrayList<>();
 
   private record Sequence(JobClass jobClass, boolean hasFindingJobs, JobCursor cursor) {}
@@ -58,6 +58,18 @@ public final class CampaignQueue {
       }
     }
     return Optional.empty();
+  }
+
+  /** Returns whether {@link #takeJob} would return a job. */
+  boolean hasJob(Slot slot, Urgency minUrgency, Predicate<Assignment> filter) {
+    return sequences.stream()
+        .anyMatch(
+            sequence ->
+                findJob(
+                        sequence,
+                        minUrgency,
+                        job -> filter.test(new Assignment(slot, job, coreCount)))
+                    .isPresent());
   }
 
   private Optional<Job> findJob(Sequence sequence, Urgency minUrgency, Predicate<Job> filter) {

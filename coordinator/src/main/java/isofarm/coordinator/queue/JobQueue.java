@@ -45,16 +45,35 @@ public final class JobQueue {
   private Optional<Assignment> takeJob(Slot slot, Urgency minUrgency, Predicate<Job> filter) {
     List<CampaignQueue> ordered = new ArrayList<>(campaigns);
     ordered.sort(Comparator.comparingInt(campaign -> campaign.budget.countLeasedCores()));
+    Predicate<Assignment> isPermitted =
+        each -> filter.test(each.job()) && placement.isPermitted(each);
     for (CampaignQueue campaign : ordered) {
+      if (isReservedForLargerJob(slot, campaign, minUrgency, isPermitted)) {
+        continue;
+      }
       Optional<Assignment> assignment =
-          campaign.takeJob(
-              slot, minUrgency, each -> filter.test(each.job()) && placement.isPermitted(each));
+          campaign.takeJob(slot, minUrgency, isPermitted.and(placement::hasFreeCores));
       if (assignment.isPresent()) {
         placement.addAssignment(assignment.get());
         return assignment;
       }
     }
     return Optional.empty();
+  }
+
+  /**
+   * Returns whether {@code slot} stays idle for a campaign that holds fewer cores than {@code
+   * campaign}, and whose jobs need more. Slots become free one at a time, so that campaign would
+   * otherwise never get one.
+   */
+  private boolean isReservedForLargerJob(
+      Slot slot, CampaignQueue campaign, Urgency minUrgency, Predicate<Assignment> isPermitted) {
+    return campaigns.stream()
+        .anyMatch(
+            other ->
+                other.coreCount > campaign.coreCount
+                    && other.budget.countLeasedCores() < campaign.budget.countLeasedCores()
+                    && other.hasJob(slot, minUrgency, isPermitted));
   }
 
   public boolean hasStartableJob() {
@@ -95,6 +114,7 @@ public final class JobQueue {
     List<RunningJob> victims = new ArrayList<>();
     long minAgeMillis = computeMinVictimAgeMillis();
     Iterator<RunningJob> candidates = candidateSource.apply(minAgeMillis).iterator();
+    boolean isFreeingCores = false;
     while (minAgeMillis != Long.MAX_VALUE && candidates.hasNext()) {
       RunningJob candidate = candidates.next();
       if ((candidate.isEnding() || candidate.ageMillis() >= minAgeMillis)
@@ -110,6 +130,19 @@ public final class JobQueue {
         if (candidate.task() instanceof Task.FindingTask) {
           // The next revocation is decided once the budgets reflect this one.
           break;
+        }
+      } else if (!isFreeingCores
+          && isReservedForLargerJob(
+              candidate.slot(),
+              getQueue(candidate.task().campaignId()),
+              Urgency.REQUIRED,
+              each ->
+                  (candidate.isEnding() || mayPreempt(each.job(), candidate))
+                      && placement.isPermitted(each))) {
+        // The job needs further slots, which are freed one at a time.
+        isFreeingCores = true;
+        if (!candidate.isEnding()) {
+          victims.add(candidate);
         }
       }
     }
@@ -142,10 +175,13 @@ public final class JobQueue {
   }
 
   private CoreBudget getBudget(String campaignId) {
+    return getQueue(campaignId).budget;
+  }
+
+  private CampaignQueue getQueue(String campaignId) {
     return campaigns.stream()
         .filter(campaign -> campaign.campaignId.equals(campaignId))
         .findFirst()
-        .orElseThrow()
-        .budget;
+        .orElseThrow();
   }
 }

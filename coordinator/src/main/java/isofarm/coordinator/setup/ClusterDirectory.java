@@ -16,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * A configuration directory. It holds {@code cluster.json}, {@code ca.pem}, and the tokens and
@@ -89,11 +90,14 @@ public record ClusterDirectory(Path path) {
     return path.resolve(role + ".token");
   }
 
-  /** Returns the token file of {@code role}, or the admin's if the directory has only that one. */
+  /** Returns the token file of {@code role}, or else of the weakest role that includes it. */
   public Path findTokenFile(Role role) {
-    boolean needsAdmin =
-        !Files.exists(getTokenFile(role)) && Files.exists(getTokenFile(Role.ADMIN));
-    return getTokenFile(needsAdmin ? Role.ADMIN : role);
+    return Stream.of(role, Role.TRIAGE, Role.ADMIN)
+        .filter(held -> held.includesRole(role))
+        .map(this::getTokenFile)
+        .filter(Files::exists)
+        .findFirst()
+        .orElse(getTokenFile(role));
   }
 
   public TlsFiles getTlsFiles(String replicaId) {

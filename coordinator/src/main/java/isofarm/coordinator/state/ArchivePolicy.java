@@ -2,6 +2,7 @@ package isofarm.coordinator.state;
 
 import isofarm.api.report.CaseSummary;
 import isofarm.coordinator.command.ArchiveRef;
+import isofarm.coordinator.command.Command;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
@@ -27,7 +28,11 @@ public final class ArchivePolicy {
    * @param snapshot what that archive lacks, or else the whole content of the first archive
    */
   public record Extract(
-      String campaignId, String revision, @Nullable ArchiveRef archive, byte[] snapshot) {}
+      String campaignId,
+      String revision,
+      @Nullable ArchiveRef archive,
+      byte[] snapshot,
+      List<Command> deferredChanges) {}
 
   ArchivePolicy(FarmState state) {
     this.state = state;
@@ -85,7 +90,8 @@ public final class ArchivePolicy {
         campaign.getId(),
         ArchiveRules.computeRevision(state, campaign),
         campaign.archive,
-        StateMachine.encodeSnapshot(part));
+        StateMachine.encodeSnapshot(part),
+        List.copyOf(campaign.deferredChanges));
   }
 
   /** A report depends on the earlier campaigns of its name, and on the retests of the next few. */

@@ -11,6 +11,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 
 /** Moves ended campaigns out of memory. No finding leaves it unless an archive holds it (P1). */
 final class ArchiveRules {
@@ -24,6 +25,7 @@ final class ArchiveRules {
     }
     campaign.archive = command.archive();
     campaign.archiveOutdated = false;
+    campaign.deferredChanges.clear();
     state.listFindings(campaign.findingIds).forEach(finding -> finding.archived = true);
     applyPruning(state, command.pruning());
     return true;
@@ -44,6 +46,10 @@ final class ArchiveRules {
               finding.assignedGroupId,
               finding.assignedMaskedGroupId));
     }
+    // The revisions in logs up to format 3 have no such count.
+    if (campaign.amendmentCount > 0) {
+      text.append(" ").append(campaign.amendmentCount);
+    }
     return BlobHash.computeHash(text.toString().getBytes(StandardCharsets.UTF_8)).hex();
   }
 
@@ -55,17 +61,27 @@ final class ArchiveRules {
   }
 
   /** Deletes a finding that is in memory, or that the leader has found in an archive. */
-  static void deleteFinding(FarmState state, String id) {
+  static void deleteFinding(FarmState state, Command.DeleteFinding command) {
+    String id = command.findingId();
+    if (command.recordsDeletion() && state.deletedFindingIds.contains(id)) {
+      return;
+    }
     Optional<CampaignRecord> archived = findArchivedOwner(state, id);
     if (archived.isEmpty()
         || state.findings.containsKey(id)
         || state.deletedFindingIds.contains(id)) {
-      FindingRules.deleteFinding(state, id);
+      if (command.recordsDeletion()) {
+        FindingRules.deleteAndReleaseKey(state, id);
+      } else {
+        FindingRules.deleteFinding(state, id);
+      }
     }
-    if (state.campaigns.stream().anyMatch(campaign -> campaign.archive != null)) {
+    if (command.recordsDeletion()
+        || state.campaigns.stream().anyMatch(campaign -> campaign.archive != null)) {
       state.deletedFindingIds.add(id);
     }
     archived.ifPresent(campaign -> campaign.archiveOutdated = true);
+    state.cacheEpoch = UUID.randomUUID().toString();
   }
 
   /** Returns the campaign that {@code findingId} names, if that is archived. */

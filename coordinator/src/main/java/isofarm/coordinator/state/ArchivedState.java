@@ -31,7 +31,7 @@ public final class ArchivedState {
     state.groupIdsByKey.putAll(changes.groupIdsByKey);
     changes.deletedFindingIds.stream()
         .filter(state.findings::containsKey)
-        .forEach(id -> FindingRules.deleteFinding(state, id));
+        .forEach(id -> FindingRules.deleteAndReleaseKey(state, id));
     for (FindingRecord finding : changes.findings.values()) {
       FindingRecord stored = state.findings.putIfAbsent(finding.id, finding);
       if (stored == null) {
@@ -41,6 +41,7 @@ public final class ArchivedState {
         state.findings.put(finding.id, finding);
       }
     }
+    extract.deferredChanges().forEach(change -> AmendmentRules.applyDeferredChange(state, change));
     state.campaigns.forEach(each -> each.backlog = null);
   }
 

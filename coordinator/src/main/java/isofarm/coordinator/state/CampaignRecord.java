@@ -9,6 +9,7 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import isofarm.api.campaign.CampaignState;
+import isofarm.api.campaign.QualifiedIds;
 import isofarm.api.campaign.Submission;
 import isofarm.api.report.BuildSummary;
 import isofarm.api.report.TargetFailureSummary;
@@ -17,6 +18,7 @@ import isofarm.api.work.TaskResult;
 import isofarm.base.Json;
 import isofarm.config.Campaign;
 import isofarm.coordinator.command.ArchiveRef;
+import isofarm.coordinator.command.Command;
 import isofarm.coordinator.queue.CoreUsage;
 import isofarm.coordinator.queue.JobClass;
 import isofarm.replication.BlobHash;
@@ -101,6 +103,12 @@ final class CampaignRecord {
   /** Whether a finding was added, changed or deleted after {@link #archive} was written. */
   boolean archiveOutdated;
 
+  /** The offline results and checkpoints that {@link #archive} lacks. */
+  final List<Command> deferredChanges = new ArrayList<>();
+
+  /** The offline results and checkpoints that arrived after the campaign's end. */
+  long amendmentCount;
+
   /** The cache of {@link FarmState#getMembers}. */
   @JsonIgnore @Nullable GroupMembers members;
 
@@ -152,6 +160,17 @@ final class CampaignRecord {
 
   String getId() {
     return "c" + (header.index() + 1);
+  }
+
+  /** Returns the uid of {@link QualifiedIds}, from fields that every stored format has. */
+  String computeUid() {
+    Submission submission = header.submission();
+    String text =
+        List.of(header.submittedAt(), submission.baseSeed(), submission.idempotencyKey())
+            .toString();
+    return BlobHash.computeHash(text.getBytes(UTF_8))
+        .hex()
+        .substring(0, QualifiedIds.UID_DIGIT_COUNT);
   }
 
   Campaign getCampaign() {

@@ -26,7 +26,7 @@ final class CampaignRules {
     }
     Instant time = state.clock.getWallTime();
     for (String bundleHash : submission.listBundleHashes()) {
-      if (state.bundles.replace(bundleHash, time) == null) {
+      if (state.bundles.replace(bundleHash, state.clock.getRetentionStart()) == null) {
         throw FarmState.describeMissing("bundle", bundleHash);
       }
     }

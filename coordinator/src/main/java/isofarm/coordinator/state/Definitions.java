@@ -3,30 +3,42 @@ package isofarm.coordinator.state;
 import static isofarm.api.campaign.CampaignDefinition.BASELINE_SUFFIX;
 
 import isofarm.api.campaign.CampaignDefinition;
+import isofarm.api.campaign.QualifiedIds;
 import isofarm.api.campaign.Submission;
+import isofarm.api.work.Task;
 import isofarm.config.TargetSpec;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Describes the builds that workers can start: that of each campaign, and its baseline. */
 final class Definitions {
   private Definitions() {}
 
-  static CampaignDefinition getDefinition(FarmState state, String id) {
+  static CampaignDefinition getDefinition(FarmState state, String reference) {
     CampaignRecord campaign =
-        state.getCampaign(id.replaceFirst("^(c\\d+)" + BASELINE_SUFFIX + "$", "$1"));
+        state.getCampaign(reference.replaceFirst("^(c\\d+)" + BASELINE_SUFFIX + "(?=\\.|$)", "$1"));
+    String id = QualifiedIds.removeUids(reference);
     Submission submission = campaign.header.submission();
     TargetSpec baseline = submission.campaign().baseline();
     return baseline != null && id.equals(campaign.baselineId)
         ? new CampaignDefinition(
             id,
+            campaign.computeUid(),
             submission.campaign().withTarget(baseline).withBaseline(null),
             submission.baselineBundleHash(),
             null)
         : new CampaignDefinition(
-            campaign.getId(), submission.campaign(), submission.bundleHash(), campaign.baselineId);
+            campaign.getId(),
+            campaign.computeUid(),
+            submission.campaign(),
+            submission.bundleHash(),
+            campaign.baselineId);
   }
 
   /**
@@ -40,6 +52,20 @@ final class Definitions {
               return bundleHash != null && state.bundles.containsKey(bundleHash);
             })
         .map(CampaignRecord::getId);
+  }
+
+  /** Returns by id the qualified ids of the definitions that {@code task} can need. */
+  static Map<String, String> listQualifiedIds(FarmState state, Task task) {
+    Set<String> ids = new HashSet<>(Set.of(task.campaignId()));
+    Optional.ofNullable(state.getCampaign(task.campaignId()).baselineId).ifPresent(ids::add);
+    if (task instanceof Task.Retest retest) {
+      Optional.ofNullable(retest.controlCampaignId()).ifPresent(ids::add);
+    } else if (task instanceof Task.Backdate backdate) {
+      Optional.ofNullable(backdate.baselineId()).ifPresent(ids::add);
+      ids.addAll(backdate.earlierCampaignIds());
+    }
+    return ids.stream()
+        .collect(Collectors.toMap(id -> id, id -> getDefinition(state, id).formatQualifiedId()));
   }
 
   /** Returns the bundles of {@code campaign} and of its baseline. */

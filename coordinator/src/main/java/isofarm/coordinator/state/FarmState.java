@@ -6,6 +6,7 @@ import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import isofarm.api.ApiException;
 import isofarm.api.ErrorCode;
+import isofarm.api.campaign.QualifiedIds;
 import isofarm.coordinator.command.LogEntry;
 import java.net.URI;
 import java.time.Instant;
@@ -15,8 +16,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.UUID;
 
 /** The root of the replicated state. */
 @Stored
@@ -68,6 +71,9 @@ final class FarmState {
     return entryFormat < LogEntry.FORMAT;
   }
 
+  /** See {@link isofarm.api.work.HeartbeatReply#cacheEpoch}. It is local to this replica. */
+  @JsonIgnore volatile String cacheEpoch = UUID.randomUUID().toString();
+
   long getNow() {
     return clock.getMillis();
   }
@@ -76,11 +82,21 @@ final class FarmState {
     return activeIndexes.stream().map(campaigns::get).toList();
   }
 
-  /** Returns the campaign with this id, or else the newest one with this name. */
+  /** Returns the campaign with this id or qualified id, or else the newest one with this name. */
   CampaignRecord getCampaign(String idOrName) {
     int index = CampaignRecord.parseIndex(idOrName);
     if (index >= 0 && index < campaigns.size()) {
       return campaigns.get(index);
+    }
+    Optional<String> uid = QualifiedIds.findUid(idOrName);
+    if (uid.isPresent()) {
+      CampaignRecord campaign = getCampaign(QualifiedIds.removeUids(idOrName));
+      if (!campaign.computeUid().equals(uid.get())) {
+        throw new ApiException(
+            ErrorCode.CONFLICT,
+            "the cluster has lost campaign " + idOrName + "; another campaign has its id");
+      }
+      return campaign;
     }
     for (index = campaigns.size() - 1; index >= 0; index--) {
       if (campaigns.get(index).getCampaign().name().equals(idOrName)) {

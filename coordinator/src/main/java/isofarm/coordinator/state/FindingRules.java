@@ -7,7 +7,6 @@ import isofarm.coordinator.command.Command;
 import isofarm.coordinator.command.Outcome;
 import isofarm.history.finding.Label;
 import java.util.List;
-import java.util.Objects;
 
 /** The grow-only set of findings (P1) and their best-so-far registers (P5). */
 final class FindingRules {
@@ -38,8 +37,7 @@ final class FindingRules {
 
   static void countFinding(CampaignRecord campaign, FindingRecord finding) {
     campaign.findingIds.add(finding.id);
-    String key = finding.upload.fingerprint().key();
-    campaign.sightings.addFinding(key, Objects.requireNonNullElse(finding.upload.sampleKey(), key));
+    campaign.sightings.addFinding(finding.upload.fingerprint().key());
     campaign.counters.uploadedBytes += finding.upload.byteCount();
   }
 
@@ -110,6 +108,20 @@ final class FindingRules {
       state.listActiveCampaigns().forEach(each -> each.markChanged(finding.id));
       GroupRules.recordCase(state, campaign, finding);
       LeaseRules.completeJob(state, task);
+    }
+  }
+
+  /**
+   * Deletes a finding. If it was the last of its key, later sightings of that key count as lost.
+   */
+  static void deleteAndReleaseKey(FarmState state, String id) {
+    FindingRecord finding = state.getFinding(id);
+    CampaignRecord owner = state.getCampaign(finding);
+    String key = finding.upload.fingerprint().key();
+    deleteFinding(state, id);
+    if (state.listFindings(owner.findingIds).stream()
+        .noneMatch(other -> other.upload.fingerprint().key().equals(key))) {
+      owner.sightings.markDeleted(key);
     }
   }
 

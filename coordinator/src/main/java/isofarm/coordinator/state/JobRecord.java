@@ -14,6 +14,9 @@ final class JobRecord {
 
   String lastFailureCause = "";
 
+  /** The workers that have reported a failure of this job. */
+  final NavigableSet<String> failedWorkerIds = new TreeSet<>();
+
   /** The attempts that ran to their end without reproducing the finding or proving it minimal. */
   int missCount;
 

@@ -6,8 +6,11 @@ import isofarm.api.work.WorkerIdentity;
 import isofarm.coordinator.command.Command;
 import isofarm.coordinator.queue.CoreUsage;
 import isofarm.coordinator.queue.JobClass;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
@@ -59,7 +62,9 @@ final class LeaseRules {
         .taskIds
         .add(task.taskId());
     campaign.lastTaskId = task.taskId();
-    if (campaign.getCampaign().target().maxInstances() != null) {
+    Integer instanceLimit = campaign.getCampaign().target().maxInstances();
+    if (instanceLimit != null) {
+      worker.instanceLimits.put(grant.slot().index(), instanceLimit);
       campaign
           .usedSlots
           .computeIfAbsent(identity.host(), unused -> new TreeMap<>())
@@ -74,6 +79,11 @@ final class LeaseRules {
     WorkerRecord worker = recordContact(state, heartbeat.worker());
     worker.spooledFindingCount = heartbeat.spooledFindingCount();
     worker.diskBytes = heartbeat.diskBytes();
+    worker.unsentCampaignIds = heartbeat.unsentCampaignIds();
+    Set<Integer> openIndexes =
+        new HashSet<>(Objects.requireNonNullElse(heartbeat.openSlotIndexes(), List.of()));
+    worker.taskIds.forEach(taskId -> openIndexes.add(state.getLease(taskId).grant.slot().index()));
+    worker.instanceLimits.keySet().retainAll(openIndexes);
     worker.taskIds.forEach(taskId -> state.getLease(taskId).omissionCount++);
     for (Heartbeat.HeldTask held : heartbeat.tasks()) {
       if (worker.taskIds.contains(held.taskId())) {

@@ -168,7 +168,7 @@ final class PhasePolicy {
             && state.workers.values().stream()
                 .anyMatch(
                     worker ->
-                        worker.spooledFindingCount > 0
+                        worker.hasUnsentData(campaign.getId())
                             && now - worker.heardMillis < SPOOL_TIMEOUT_MILLIS);
     return now < campaign.drainEndMillis
             && (awaitsUploads

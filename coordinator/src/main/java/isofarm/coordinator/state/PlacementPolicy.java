@@ -14,7 +14,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Decides whether a slot may run a job. */
 final class PlacementPolicy implements Placement {
@@ -25,6 +27,8 @@ final class PlacementPolicy implements Placement {
 
   /** By host, the assignments that have no lease yet. */
   private final Map<String, List<Assignment>> pendingByHost = new HashMap<>();
+
+  private @Nullable Map<String, List<WorkerRecord>> liveWorkersByHost;
 
   /** A lease or an assignment of one worker. */
   private record HeldJob(int slotIndex, int coreCount, String campaignId, String jobId) {
@@ -71,8 +75,7 @@ final class PlacementPolicy implements Placement {
     HeldJob added = HeldJob.fromAssignment(assignment);
     List<HeldJob> held = listHeldJobs(slot.worker());
     // With one suspect per worker, a job that kills workers does not use up other jobs' attempts.
-    return hasFreeCores(slot.worker(), added, held)
-        && (!isSuspect(added) || held.stream().noneMatch(this::isSuspect))
+    return (!isSuspect(added) || held.stream().noneMatch(this::isSuspect))
         && held.stream().noneMatch(added::isSameJob);
   }
 
@@ -85,8 +88,9 @@ final class PlacementPolicy implements Placement {
   }
 
   /**
-   * A slot keeps its instance between tasks, so it counts until its worker is lost. Campaigns with
-   * equal limits share them, since they may use one server.
+   * A slot keeps its instance between tasks, so it counts until its worker is lost, or has stopped
+   * the instance after the campaign's end. Campaigns with equal limits share them, since they may
+   * use one server.
    */
   private boolean mayStartInstance(Slot slot, CampaignRecord campaign) {
     Integer limit = campaign.getCampaign().target().maxInstances();
@@ -110,6 +114,14 @@ final class PlacementPolicy implements Placement {
                     indexes.forEach(index -> used.add(Map.entry(workerId, index))));
       }
     }
+    for (WorkerRecord worker : listLiveWorkers(host)) {
+      worker.instanceLimits.forEach(
+          (index, slotLimit) -> {
+            if (slotLimit.equals(limit)) {
+              used.add(Map.entry(worker.identity.id(), index));
+            }
+          });
+    }
     for (Assignment grant : pendingByHost.getOrDefault(host, List.of())) {
       if (sharingIds.contains(grant.job().campaignId())) {
         used.add(Map.entry(grant.slot().worker().id(), grant.slot().index()));
@@ -118,11 +130,23 @@ final class PlacementPolicy implements Placement {
     return used.size() < limit || used.contains(Map.entry(slot.worker().id(), slot.index()));
   }
 
+  private List<WorkerRecord> listLiveWorkers(String host) {
+    if (liveWorkersByHost == null) {
+      liveWorkersByHost =
+          state.workers.values().stream()
+              .filter(worker -> worker.live)
+              .collect(Collectors.groupingBy(worker -> worker.identity.host()));
+    }
+    return liveWorkersByHost.getOrDefault(host, List.of());
+  }
+
   /** Only a slot's newest lease runs. A job with more cores than the worker has runs alone. */
-  private static boolean hasFreeCores(WorkerIdentity worker, HeldJob added, List<HeldJob> held) {
+  @Override
+  public boolean hasFreeCores(Assignment assignment) {
+    WorkerIdentity worker = assignment.slot().worker();
     Map<Integer, Integer> coreCounts = new HashMap<>();
-    held.forEach(job -> coreCounts.put(job.slotIndex, job.coreCount));
-    coreCounts.put(added.slotIndex, added.coreCount);
+    listHeldJobs(worker).forEach(job -> coreCounts.put(job.slotIndex, job.coreCount));
+    coreCounts.put(assignment.slot().index(), assignment.coreCount());
     return coreCounts.size() == 1
         || coreCounts.values().stream().mapToInt(count -> count).sum() <= worker.slotCount();
   }

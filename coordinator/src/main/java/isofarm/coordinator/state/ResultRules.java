@@ -73,6 +73,11 @@ final class ResultRules {
           lease.getWorkerId(),
           new CampaignRecord.SetupFailure(failed.failure(), count, state.getNow()));
     }
+    state
+        .getCampaign(lease.getTask().campaignId())
+        .getJob(lease.getTask().getJobId())
+        .failedWorkerIds
+        .add(lease.getWorkerId());
     LeaseRules.revokeLease(
         state, lease, failed.countsAsAttempt() ? failed.failure().cause() : null);
   }

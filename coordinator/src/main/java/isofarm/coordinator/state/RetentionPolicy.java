@@ -24,8 +24,7 @@ final class RetentionPolicy {
   }
 
   /** Returns the bundles past their period that no active campaign and no open schedule needs. */
-  List<String> listExpiredBundles(FarmState state) {
-    Instant now = state.clock.getWallTime();
+  List<String> listExpiredBundles(FarmState state, Instant now) {
     if (Duration.between(lastCheck, now).abs().compareTo(period.dividedBy(CHECKS_PER_PERIOD)) < 0) {
       return List.of();
     }

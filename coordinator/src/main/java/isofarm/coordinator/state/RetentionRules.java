@@ -1,6 +1,7 @@
 package isofarm.coordinator.state;
 
 import isofarm.coordinator.command.CaseRef;
+import isofarm.coordinator.command.Command;
 import isofarm.coordinator.command.ScheduleRef;
 import java.util.HashSet;
 import java.util.Objects;
@@ -18,6 +19,11 @@ final class RetentionRules {
     for (CampaignRecord campaign : state.campaigns) {
       if (campaign.archive != null) {
         hashes.addAll(campaign.archive.listBlobs());
+      }
+      for (Command change : campaign.deferredChanges) {
+        if (change instanceof Command.SaveCheckpoint checkpoint) {
+          hashes.add(checkpoint.schedule().hash());
+        }
       }
       campaign.migratedFailures.stream()
           .map(CampaignRecord.MigratedFailure::scheduleHash)

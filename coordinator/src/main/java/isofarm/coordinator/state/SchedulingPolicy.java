@@ -203,7 +203,9 @@ public final class SchedulingPolicy {
     expiringIds.forEach(
         (workerId, ids) ->
             replies.put(
-                workerId, new HeartbeatReply(List.of(), ids, fuzzingIds, slotLimit, interval)));
+                workerId,
+                new HeartbeatReply(
+                    List.of(), ids, fuzzingIds, slotLimit, interval, state.cacheEpoch)));
     for (Heartbeat heartbeat : heartbeats) {
       String workerId = heartbeat.worker().id();
       List<Long> droppedIds = listDroppedIds(heartbeat);
@@ -215,22 +217,23 @@ public final class SchedulingPolicy {
                 expiringIds.getOrDefault(workerId, List.of()),
                 fuzzingIds,
                 slotLimit,
-                interval));
+                interval,
+                state.cacheEpoch));
       }
     }
     return new WorkerInstructions(
-        new HeartbeatReply(List.of(), List.of(), fuzzingIds, slotLimit, interval),
+        new HeartbeatReply(List.of(), List.of(), fuzzingIds, slotLimit, interval, state.cacheEpoch),
         Map.copyOf(replies));
   }
 
   private List<Long> listDroppedIds(Heartbeat heartbeat) {
     List<Long> droppedIds = new ArrayList<>();
     for (Heartbeat.HeldTask held : heartbeat.tasks()) {
-      if (held.taskId() < state.nextTaskId && !state.leases.containsKey(held.taskId())) {
-        WorkerRecord worker = state.workers.get(heartbeat.worker().id());
-        if (worker == null || !worker.wasRecorded(held.taskId())) {
-          droppedIds.add(held.taskId());
-        }
+      // After a restore, the id can be unissued, or belong to another worker's lease.
+      WorkerRecord worker = state.workers.get(heartbeat.worker().id());
+      if (worker == null
+          || !(worker.taskIds.contains(held.taskId()) || worker.wasRecorded(held.taskId()))) {
+        droppedIds.add(held.taskId());
       }
     }
     return droppedIds;

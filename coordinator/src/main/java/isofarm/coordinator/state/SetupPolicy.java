@@ -1,9 +1,14 @@
 package isofarm.coordinator.state;
 
+import static java.util.Objects.requireNonNull;
+
 import isofarm.api.work.FailureKind;
 import isofarm.api.work.Task;
 import isofarm.api.work.TaskResult;
+import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** Tells a broken worker from a campaign whose target starts nowhere. */
@@ -17,14 +22,35 @@ final class SetupPolicy {
   private SetupPolicy() {}
 
   /**
-   * A worker's own fault must not use up a seed's attempts. Other jobs can depend on a control
-   * build that no worker can start, so their attempts are always limited.
+   * A worker's own fault must not use up a job's attempts. While another worker may succeed, a
+   * worker therefore uses at most one, and none if it cannot set up the campaign. A setup failure
+   * of a job other than a seed can also be that of a control build which starts nowhere.
    */
   static boolean countsAsAttempt(FarmState state, String workerId, Task task, FailureKind kind) {
     CampaignRecord campaign = state.getCampaign(task.campaignId());
-    return kind == FailureKind.ERROR
-        || !(task instanceof Task.Fuzz)
-        || streamWorkingIds(state, campaign).allMatch(workerId::equals);
+    Set<String> failedIds = campaign.getJob(task.getJobId()).failedWorkerIds;
+    if (streamWorkingIds(state, campaign)
+        .allMatch(
+            id ->
+                id.equals(workerId)
+                    || failedIds.contains(id)
+                    || lacksInstanceSlot(state, campaign, id))) {
+      return true;
+    }
+    return !failedIds.contains(workerId)
+        && (kind == FailureKind.ERROR
+            || !(task instanceof Task.Fuzz || campaign.setupFailures.containsKey(workerId)));
+  }
+
+  /** Returns whether other workers of its host hold all of the campaign's {@code max_instances}. */
+  private static boolean lacksInstanceSlot(
+      FarmState state, CampaignRecord campaign, String workerId) {
+    Map<String, NavigableSet<Integer>> slots =
+        campaign.usedSlots.get(requireNonNull(state.workers.get(workerId)).identity.host());
+    return slots != null
+        && !slots.containsKey(workerId)
+        && slots.values().stream().mapToInt(Set::size).sum()
+            >= campaign.getCampaign().target().getMaxInstanceCount();
   }
 
   static boolean isBackingOff(FarmState state, CampaignRecord campaign, String workerId) {

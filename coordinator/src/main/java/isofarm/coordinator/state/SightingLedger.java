@@ -1,5 +1,6 @@
 package isofarm.coordinator.state;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
@@ -9,6 +10,7 @@ import java.util.TreeMap;
  * behind a stored finding of its key, or else lost.
  */
 @Stored
+@JsonIgnoreProperties("sample_counts") // Stored by formats 2 and 3.
 final class SightingLedger {
 
   /** The sightings of the recorded seeds. A key that has only been offered has a count of 0. */
@@ -17,8 +19,8 @@ final class SightingLedger {
   /** The acknowledged findings, including those that an administrator has deleted since. */
   final NavigableMap<String, Integer> storedCounts = new TreeMap<>();
 
-  /** The acknowledged findings by sample key. */
-  final NavigableMap<String, Integer> sampleCounts = new TreeMap<>();
+  /** For each key whose findings are all deleted, its sightings until then. Later ones are lost. */
+  final NavigableMap<String, Long> countsAtDeletion = new TreeMap<>();
 
   /** The sightings that workers have examined by replay. */
   long replayedCount;
@@ -30,10 +32,19 @@ final class SightingLedger {
     counts.merge(key, count, Long::sum);
   }
 
-  void addFinding(String key, String sampleKey) {
-    sampleCounts.merge(sampleKey, 1, Integer::sum);
+  void addFinding(String key) {
+    countsAtDeletion.remove(key);
     addSightings(key, 0);
     storedCounts.merge(key, 1, Integer::sum);
+  }
+
+  /** Records the deletion of the last finding of {@code key}. */
+  void markDeleted(String key) {
+    countsAtDeletion.put(key, countSightings(key));
+  }
+
+  boolean hasFinding(String key) {
+    return storedCounts.containsKey(key) && !countsAtDeletion.containsKey(key);
   }
 
   /** Offers and findings precede their seed's result, so they are a lower bound. */
@@ -47,7 +58,7 @@ final class SightingLedger {
   void retainCounts(Set<String> keys) {
     counts.keySet().retainAll(keys);
     storedCounts.keySet().retainAll(keys);
-    sampleCounts.clear();
+    countsAtDeletion.keySet().retainAll(keys);
     reduceMillis.clear();
   }
 
@@ -57,8 +68,8 @@ final class SightingLedger {
 
   long countLost() {
     return counts.keySet().stream()
-        .filter(key -> !storedCounts.containsKey(key))
-        .mapToLong(this::countSightings)
+        .filter(key -> !hasFinding(key))
+        .mapToLong(key -> countSightings(key) - countsAtDeletion.getOrDefault(key, 0L))
         .sum();
   }
 

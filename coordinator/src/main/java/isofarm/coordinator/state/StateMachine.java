@@ -31,13 +31,20 @@ import org.jspecify.annotations.Nullable;
 
 /** Applies commands to the state, and serializes all access to it. */
 public final class StateMachine implements Application {
-  private FarmState state = new FarmState();
+  private volatile FarmState state = new FarmState();
 
   /** Holds the state until the first entry or snapshot of a later format. */
   private @Nullable LegacyStateMachine legacy = new LegacyStateMachine();
 
   /** The stored form of the state. */
   private record Snapshot(int format, FarmState state) {}
+
+  /**
+   * Returns the {@link isofarm.api.work.HeartbeatReply#cacheEpoch}, without waiting for the lock.
+   */
+  public String getCacheEpoch() {
+    return state.cacheEpoch;
+  }
 
   /** Runs {@code query} on the local state. Its result must not retain the view. */
   public synchronized <T> T readState(Function<StateView, T> query) {
@@ -119,6 +126,8 @@ public final class StateMachine implements Application {
       return ResultRules.recordOffline(state, result);
     } else if (command instanceof Command.SaveCheckpoint checkpoint) {
       return FindingRules.saveCheckpoint(state, checkpoint);
+    } else if (command instanceof Command.AmendCampaign amendment) {
+      return AmendmentRules.amendCampaign(state, amendment);
     } else if (command instanceof Command.AddFinding upload) {
       return new Identifier(FindingRules.addFinding(state, upload));
     } else if (command instanceof Command.RevokeLease revoke) {
@@ -159,9 +168,9 @@ public final class StateMachine implements Application {
     } else if (command instanceof Command.RemoveBundles remove) {
       CampaignRules.removeBundles(state, remove.hashes());
     } else if (command instanceof Command.DeleteFinding delete) {
-      ArchiveRules.deleteFinding(state, delete.findingId());
+      ArchiveRules.deleteFinding(state, delete);
     } else if (command instanceof Command.AddBundle bundle) {
-      state.bundles.put(bundle.hash(), state.clock.getWallTime());
+      state.bundles.put(bundle.hash(), state.clock.getRetentionStart());
     } else if (command instanceof Command.RouteCause route) {
       GroupRules.routeCause(state, route);
     } else if (command instanceof Command.AnnounceGroup announce) {

@@ -1,6 +1,7 @@
 package isofarm.coordinator.state;
 
 import isofarm.api.campaign.CampaignDefinition;
+import isofarm.api.campaign.Submission;
 import isofarm.api.work.FailureKind;
 import isofarm.api.work.Task;
 import isofarm.coordinator.command.CaseRef;
@@ -9,8 +10,11 @@ import isofarm.coordinator.command.ScheduleRef;
 import isofarm.coordinator.command.Timeouts;
 import java.net.URI;
 import java.time.Instant;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -61,9 +65,9 @@ public final class StateView {
     return state.getNow();
   }
 
-  /** Returns what the leader's wall clock showed at the last applied entry. */
+  /** Returns the agreed time of the last applied entry. */
   public Instant getLoggedTime() {
-    return state.clock.getWallTime();
+    return state.clock.getAgreedTime();
   }
 
   public long getNextSeed(String campaignId) {
@@ -102,6 +106,19 @@ public final class StateView {
     return LeaseRules.findGrantedTask(state, workerId, requestId);
   }
 
+  public Map<String, String> listQualifiedIds(Task task) {
+    return Definitions.listQualifiedIds(state, task);
+  }
+
+  /**
+   * Returns whether the lease {@code taskId} exists and answered a request other than {@code
+   * requestId}.
+   */
+  public boolean isLeasedToOtherRequest(long taskId, String requestId) {
+    Lease lease = state.leases.get(taskId);
+    return lease != null && !lease.grant.requestId().equals(requestId);
+  }
+
   public boolean isLeased(long taskId) {
     return state.leases.containsKey(taskId);
   }
@@ -113,7 +130,16 @@ public final class StateView {
   }
 
   public boolean hasFinding(String campaignId, String fingerprintKey) {
-    return state.getCampaign(campaignId).sightings.storedCounts.containsKey(fingerprintKey);
+    return state.getCampaign(campaignId).sightings.hasFinding(fingerprintKey);
+  }
+
+  public boolean isDeleted(String findingId) {
+    return state.deletedFindingIds.contains(findingId);
+  }
+
+  /** Throws if the idempotency key of {@code submission} belongs to a different campaign. */
+  public void requireSameSubmission(Submission submission) {
+    Resubmissions.requireSameSubmission(state, submission);
   }
 
   /** Returns the id of the campaign's finding with this history, if there is one. */
@@ -124,11 +150,22 @@ public final class StateView {
 
   public StoredSamples copySamples(String campaignId) {
     CampaignRecord campaign = state.getCampaign(campaignId);
-    SightingLedger ledger = campaign.sightings;
+    // The ledger's counts include deleted findings.
+    Set<String> fingerprintKeys = new HashSet<>();
+    NavigableMap<String, Integer> sampleCounts = new TreeMap<>();
+    for (FindingRecord finding : state.listFindings(campaign.findingIds)) {
+      String key = finding.upload.fingerprint().key();
+      fingerprintKeys.add(key);
+      sampleCounts.merge(
+          Objects.requireNonNullElse(finding.upload.sampleKey(), key), 1, Integer::sum);
+    }
     return new StoredSamples(
-        Set.copyOf(ledger.storedCounts.keySet()),
-        new TreeMap<>(ledger.sampleCounts),
-        ledger.storedCounts.values().stream().mapToInt(count -> count).sum(),
+        campaign.getId(),
+        campaign.computeUid(),
+        state.cacheEpoch,
+        fingerprintKeys,
+        sampleCounts,
+        campaign.findingIds.size(),
         campaign.getElapsedSeconds(state.getNow()));
   }
 

@@ -9,6 +9,9 @@ import java.util.Set;
  * @param sampleCounts the number of findings by sample key
  */
 public record StoredSamples(
+    String campaignId,
+    String uid,
+    String cacheEpoch,
     Set<String> fingerprintKeys,
     NavigableMap<String, Integer> sampleCounts,
     int findingCount,

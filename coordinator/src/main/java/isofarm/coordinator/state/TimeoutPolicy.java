@@ -68,7 +68,8 @@ public final class TimeoutPolicy {
             decision instanceof Command.ChangePhase change
                 && change.to().hasEnded()
                 && regroupedIds.contains(change.campaignId()));
-    List<String> expiredHashes = retention.listExpiredBundles(state);
+    List<String> expiredHashes =
+        agreedTime == null ? List.of() : retention.listExpiredBundles(state, agreedTime);
     if (!expiredHashes.isEmpty()) {
       decisions.add(new Command.RemoveBundles(expiredHashes));
     }

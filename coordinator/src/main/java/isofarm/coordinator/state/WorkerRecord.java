@@ -4,8 +4,12 @@ import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import isofarm.api.work.WorkerIdentity;
 import java.util.ArrayDeque;
+import java.util.List;
+import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /** One worker incarnation. */
 @Stored
@@ -24,12 +28,24 @@ final class WorkerRecord {
   int spooledFindingCount;
   long diskBytes;
 
+  /** See {@link isofarm.api.work.Heartbeat#unsentCampaignIds}. */
+  @Nullable List<String> unsentCampaignIds;
+
+  /** By slot index, the {@code max_instances} of the instances that the slot may still run. */
+  final NavigableMap<Integer, Integer> instanceLimits = new TreeMap<>();
+
   /** The most recently recorded leases, so that a repeated report gets the first one's answer. */
   private final ArrayDeque<Long> recordedTaskIds = new ArrayDeque<>();
 
   @JsonCreator
   WorkerRecord(@JsonProperty("identity") WorkerIdentity identity) {
     this.identity = identity;
+  }
+
+  boolean hasUnsentData(String campaignId) {
+    return unsentCampaignIds == null
+        ? spooledFindingCount > 0
+        : unsentCampaignIds.contains(campaignId);
   }
 
   void markRecorded(long taskId) {

@@ -9,6 +9,7 @@ import isofarm.api.finding.Offer;
 import isofarm.api.finding.OfferReply;
 import isofarm.api.work.Task;
 import isofarm.coordinator.Samples;
+import isofarm.coordinator.command.Command;
 import isofarm.coordinator.command.Outcome;
 import isofarm.history.finding.Fingerprint;
 import java.time.Duration;
@@ -80,6 +81,8 @@ class AdmissionTest {
     Offer offer = new Offer(List.of(new Fingerprint("other", List.of())), List.of("cause"));
 
     assertThat(farm.coordinator.offerFingerprints(campaignId, offer).decisions())
+        .containsExactly(OfferReply.Decision.UPLOAD);
+    assertThat(farm.coordinator.offerFingerprints(campaignId, offer).decisions())
         .containsExactly(OfferReply.Decision.ASK_AGAIN);
   }
 
@@ -93,7 +96,7 @@ class AdmissionTest {
     Offer offer =
         new Offer(
             List.of(COMMON, COMMON),
-            List.of(Offer.formatCauseKey("a", "rare"), Offer.formatCauseKey("ab", "rare")));
+            List.of(Offer.formatCauseKey("a", "v0"), Offer.formatCauseKey("ab", "rare")));
     assertThat(farm.coordinator.offerFingerprints(campaignId, offer).decisions())
         .containsExactly(OfferReply.Decision.DUPLICATE, OfferReply.Decision.UPLOAD);
 
@@ -101,6 +104,42 @@ class AdmissionTest {
 
     assertThat(farm.coordinator.offerFingerprints(campaignId, offer).decisions())
         .containsOnly(OfferReply.Decision.UPLOAD);
+  }
+
+  @Test
+  void newVariantIsAdmittedAlthoughItsCauseIsAtItsLimit() {
+    IntStream.range(0, 20)
+        .forEach(
+            index ->
+                farm.addFinding(campaignId, COMMON, Offer.formatCauseKey("a", "v" + index), null));
+    Offer offer =
+        new Offer(
+            List.of(COMMON, COMMON), Collections.nCopies(2, Offer.formatCauseKey("a", "rare")));
+
+    assertThat(farm.coordinator.offerFingerprints(campaignId, offer).decisions())
+        .containsExactly(OfferReply.Decision.UPLOAD, OfferReply.Decision.ASK_AGAIN);
+  }
+
+  @Test
+  void sightingsAfterADeletionAreAdmittedAndLostUntilStored() {
+    List<String> ids =
+        IntStream.range(0, 3).mapToObj(index -> farm.addFinding(campaignId, "key")).toList();
+    Task run =
+        farm.leaseTasks("a", 8).stream()
+            .filter(Task.Fuzz.class::isInstance)
+            .findFirst()
+            .orElseThrow();
+    assertThat(offerCopies(COMMON, 1)).containsExactly(OfferReply.Decision.DUPLICATE);
+
+    ids.forEach(id -> farm.apply(new Command.DeleteFinding(id), Boolean.class));
+
+    assertThat(farm.getSummary(campaignId).totals().lostSightingCount()).isZero();
+    assertThat(offerCopies(COMMON, 1)).containsExactly(OfferReply.Decision.UPLOAD);
+    farm.reportOutcome(
+        "a", run, new Outcome.Seed("build", Samples.STATISTICS, Map.of("key", 10), false, 0));
+    assertThat(farm.getSummary(campaignId).totals().lostSightingCount()).isEqualTo(7);
+    farm.addFinding(campaignId, "key");
+    assertThat(farm.getSummary(campaignId).totals().lostSightingCount()).isZero();
   }
 
   @Test

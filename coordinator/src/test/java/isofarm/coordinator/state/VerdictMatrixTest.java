@@ -490,7 +490,9 @@ class VerdictMatrixTest {
   }
 
   private List<String> listBundlesAfterOneMonth() {
-    farm.coordinator.shiftWallClock(Duration.ofDays(30));
+    farm.coordinator.simulateOutage(Duration.ofDays(30));
+    farm.coordinator.getServices().clocks().recordReading("admin", farm.coordinator.getWallTime());
+    farm.advanceSeconds(3);
     farm.advanceSeconds(1);
     Set<BlobHash> referenced = farm.machine.listReferencedBlobs();
     return bundleHashes.stream().filter(hash -> referenced.contains(new BlobHash(hash))).toList();

@@ -1,11 +1,15 @@
 package isofarm.worker.build;
 
+import static java.util.Objects.requireNonNull;
+
 import isofarm.api.campaign.CampaignDefinition;
+import isofarm.base.InconclusiveException;
 import isofarm.config.TargetSpec;
 import isofarm.target.InstanceLimit;
 import isofarm.target.Target;
 import isofarm.worker.outbox.CoordinatorLink;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Objects;
@@ -63,15 +67,13 @@ public final class Builds implements AutoCloseable {
     }
   }
 
-  void releaseBuild(Build build) {
-    String campaignId = build.getDefinition().id();
+  void releaseBuild(String campaignId) {
     lock.lock();
     try {
       if (holderCounts.computeIfPresent(
               campaignId, (unused, count) -> count == 1 ? null : count - 1)
           == null) {
-        builds.remove(campaignId);
-        build.getTarget().close();
+        requireNonNull(builds.remove(campaignId)).getTarget().close();
       }
     } finally {
       lock.unlock();
@@ -87,7 +89,11 @@ public final class Builds implements AutoCloseable {
               .map(build -> build.getDefinition().bundleHash())
               .filter(Objects::nonNull)
               .collect(Collectors.toSet());
-      spec = spec.withUnpackedBundle(bundles.fetchBundle(hash, usedHashes));
+      try {
+        spec = spec.withUnpackedBundle(bundles.fetchBundle(hash, usedHashes));
+      } catch (IOException | UncheckedIOException e) {
+        throw new InconclusiveException("cannot store bundle " + hash + ": " + e, e);
+      }
     }
     return new Build(
         definition,

@@ -1,5 +1,7 @@
 package isofarm.worker.build;
 
+import static java.util.Objects.requireNonNull;
+
 import isofarm.config.TargetSpec;
 import isofarm.worker.load.SlotCores;
 import isofarm.worker.load.StartConcurrency;
@@ -20,21 +22,34 @@ public final class SlotBuilds implements AutoCloseable {
 
   private final AtomicReference<@Nullable TargetSpec> selection = new AtomicReference<>();
 
+  private Map<String, String> qualifiedIds = Map.of();
+
   public SlotBuilds(Builds builds, StartConcurrency startConcurrency, SlotCores cores) {
     this.cores = cores;
     this.builds = builds;
     this.startConcurrency = startConcurrency;
   }
 
+  /** Sets the {@link isofarm.api.work.LeaseReply#qualifiedIds} of the slot's next task. */
+  public void selectCampaigns(Map<String, String> newQualifiedIds) {
+    qualifiedIds = newQualifiedIds;
+  }
+
+  /** Returns the id under which the worker caches and uploads the data of {@code campaignId}. */
+  public String qualifyId(String campaignId) {
+    return qualifiedIds.getOrDefault(campaignId, campaignId);
+  }
+
   public SlotInstances getInstances(String campaignId) throws IOException, InterruptedException {
-    SlotInstances instances = leastRecentFirst.get(campaignId);
+    SlotInstances instances = leastRecentFirst.get(qualifyId(campaignId));
     if (instances == null) {
       if (leastRecentFirst.size() == OPEN_BUILD_LIMIT) {
         closeLeastRecent();
       }
       instances =
-          new SlotInstances(builds.acquireBuild(campaignId), startConcurrency, cores, selection);
-      leastRecentFirst.put(campaignId, instances);
+          new SlotInstances(
+              builds.acquireBuild(qualifyId(campaignId)), startConcurrency, cores, selection);
+      leastRecentFirst.put(qualifyId(campaignId), instances);
     }
     return instances;
   }
@@ -52,10 +67,9 @@ public final class SlotBuilds implements AutoCloseable {
   }
 
   private void closeLeastRecent() {
-    SlotInstances instances = leastRecentFirst.values().iterator().next();
-    leastRecentFirst.remove(instances.getBuild().getDefinition().id());
-    instances.close();
-    builds.releaseBuild(instances.getBuild());
+    String qualifiedId = leastRecentFirst.keySet().iterator().next();
+    requireNonNull(leastRecentFirst.remove(qualifiedId)).close();
+    builds.releaseBuild(qualifiedId);
   }
 
   /** Stops the slot's instances. {@link #getInstances} may be called again afterwards. */

@@ -1,18 +1,25 @@
 package isofarm.worker.outbox;
 
 import isofarm.api.ApiException;
+import isofarm.api.campaign.QualifiedIds;
 import isofarm.api.work.OfflineResult;
 import isofarm.api.work.TaskReport;
 import isofarm.api.work.TaskResult;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,7 +28,8 @@ import org.slf4j.LoggerFactory;
  * the coordinator has stored a finding for each of its fingerprint keys, so the death of the worker
  * at any moment means that the seed runs again.
  *
- * <p>One thread flushes the outbox; the other methods are thread-safe.
+ * <p>Campaign ids are qualified, except those of a spool of an earlier version. One thread flushes
+ * the outbox; the other methods are thread-safe.
  */
 public final class Outbox {
   private static final Logger LOGGER = LoggerFactory.getLogger(Outbox.class);
@@ -37,11 +45,21 @@ public final class Outbox {
   private final Queue<FinishedRun> finishedRuns = new LinkedBlockingQueue<>();
   private final Queue<QueuedResult> results = new LinkedBlockingQueue<>();
   private final Semaphore urgentItems = new Semaphore(0);
+
+  /**
+   * The offline results of campaigns that the cluster lacks. Only the flushing thread uses them.
+   */
+  private final List<QueuedResult> deferredResults = new ArrayList<>();
+
   private long offlineResultCount;
+  private volatile String cacheEpoch = "";
+  private String flushedCacheEpoch = "";
 
   private record FinishedRun(String campaignId, TaskResult.Fuzzed result, Runnable onSettled) {}
 
-  private record QueuedResult(CoordinatorLink.Command command, Runnable onDelivered) {}
+  /** {@code offlineCampaignId} is null for the result of a lease. */
+  private record QueuedResult(
+      CoordinatorLink.Command command, Runnable onDelivered, @Nullable String offlineCampaignId) {}
 
   public Outbox(CoordinatorLink link, String workerId, Path spoolDirectory, long spoolLimit)
       throws IOException {
@@ -54,19 +72,19 @@ public final class Outbox {
 
   /** Adds {@code candidate} to the campaign's sample, without I/O. */
   public void addCandidate(String campaignId, Candidate candidate) {
-    if (getSender(campaignId).sample().addCandidate(candidate)) {
+    if (getSender(campaignId).getSample().addCandidate(candidate)) {
       urgentItems.release();
     }
   }
 
   public void queueReport(TaskReport report, Runnable onDelivered) {
-    results.add(new QueuedResult(api -> api.reportResult(report), onDelivered));
+    results.add(new QueuedResult(api -> api.reportResult(report), onDelivered, null));
     urgentItems.release();
   }
 
   /** Queues the {@code report} of a run behind its sightings. */
   public void queueRunReport(String campaignId, TaskReport report, Runnable onDelivered) {
-    QueuedResult queued = new QueuedResult(api -> api.reportResult(report), onDelivered);
+    QueuedResult queued = new QueuedResult(api -> api.reportResult(report), onDelivered, null);
     finishedRuns.add(
         new FinishedRun(
             campaignId, (TaskResult.Fuzzed) report.result(), () -> results.add(queued)));
@@ -79,22 +97,51 @@ public final class Outbox {
         () -> {
           OfflineResult offline = new OfflineResult(workerId, offlineResultCount++, seed, result);
           results.add(
-              new QueuedResult(api -> api.reportOfflineResult(campaignId, offline), () -> {}));
+              new QueuedResult(
+                  api -> api.reportOfflineResult(campaignId, offline), () -> {}, campaignId));
         };
     finishedRuns.add(new FinishedRun(campaignId, result, onSettled));
   }
 
   /** Returns whether the slots must pause. */
   public boolean isFull() {
-    return spool.measureSize() >= spoolLimit
+    // No upload frees the files of a campaign that the cluster has lost.
+    long deferredBytes =
+        spool.listEntries().stream()
+            .filter(entry -> getSender(entry.campaignId()).isCampaignMissing())
+            .mapToLong(Spool.Entry::size)
+            .sum();
+    return spool.measureSize() - deferredBytes >= spoolLimit
         || finishedRuns.size() + results.size() >= QUEUED_RESULT_LIMIT;
   }
 
   public int countUnsentSightings() {
-    return spool.listEntries().size()
-        + senders.values().stream()
-            .mapToInt(sender -> sender.sample().listCandidates().size())
-            .sum();
+    return senders.values().stream().mapToInt(SightingSender::countUnsentSightings).sum();
+  }
+
+  /** Returns the plain ids of the campaigns that have unsent sightings or results of runs. */
+  public Set<String> listUnsentCampaignIds() {
+    return Stream.of(
+            senders.keySet().stream().filter(id -> getSender(id).countUnsentSightings() > 0),
+            finishedRuns.stream().map(FinishedRun::campaignId),
+            results.stream().flatMap(result -> Stream.ofNullable(result.offlineCampaignId())))
+        .flatMap(ids -> ids)
+        .filter(id -> !getSender(id).isCampaignMissing())
+        .map(QualifiedIds::removeUids)
+        .collect(Collectors.toSet());
+  }
+
+  /** Makes the next flush discard the cached replies, if {@code epoch} is new. */
+  public void setCacheEpoch(String epoch) {
+    if (!epoch.equals(cacheEpoch)) {
+      cacheEpoch = epoch;
+      urgentItems.release();
+    }
+  }
+
+  /** Saves the unsent sightings of a worker whose other threads have stopped. */
+  public void spoolSamples() {
+    senders.values().forEach(SightingSender::spoolSample);
   }
 
   /**
@@ -108,6 +155,13 @@ public final class Outbox {
 
   /** Sends as much as the coordinator takes now. */
   public void flushOutbox() throws InterruptedException {
+    String epoch = cacheEpoch;
+    if (!epoch.equals(flushedCacheEpoch)) {
+      flushedCacheEpoch = epoch;
+      senders.values().forEach(SightingSender::clearCachedReplies);
+      results.addAll(deferredResults);
+      deferredResults.clear();
+    }
     // A run that finishes later can have sightings that this flush does not offer.
     int finishedCount = finishedRuns.size();
     for (SightingSender sender : senders.values()) {
@@ -133,9 +187,18 @@ public final class Outbox {
   }
 
   private boolean deliverResult(QueuedResult result) throws InterruptedException {
+    String campaignId = result.offlineCampaignId();
+    if (campaignId != null && getSender(campaignId).isCampaignMissing()) {
+      deferredResults.add(result);
+      return true;
+    }
     try {
       return link.tryCommand(result.command());
     } catch (ApiException e) {
+      if (campaignId != null && getSender(campaignId).detectMissingCampaign(e)) {
+        deferredResults.add(result);
+        return true;
+      }
       // A task that heartbeats no longer list is leased again.
       LOGGER.warn("the coordinator refused a result: {}", e.getMessage());
       return true;
@@ -143,7 +206,6 @@ public final class Outbox {
   }
 
   private SightingSender getSender(String campaignId) {
-    return senders.computeIfAbsent(
-        campaignId, id -> new SightingSender(id, new SightingSample(), link, spool));
+    return senders.computeIfAbsent(campaignId, id -> new SightingSender(id, link, spool));
   }
 }

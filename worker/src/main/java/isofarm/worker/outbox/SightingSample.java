@@ -54,6 +54,11 @@ final class SightingSample {
     return candidatesBySampleKey.values().stream().flatMap(List::stream).toList();
   }
 
+  synchronized void clearCachedReplies() {
+    fullSampleKeys.clear();
+    storedFingerprintKeys.clear();
+  }
+
   /** Records that the coordinator takes no further finding of {@code sampleKey}. */
   synchronized void recordFullKey(String sampleKey) {
     fullSampleKeys.add(sampleKey);

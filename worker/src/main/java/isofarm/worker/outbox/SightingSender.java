@@ -1,6 +1,7 @@
 package isofarm.worker.outbox;
 
 import isofarm.api.ApiException;
+import isofarm.api.ErrorCode;
 import isofarm.api.finding.FindingUpload;
 import isofarm.api.finding.Offer;
 import isofarm.api.finding.OfferReply;
@@ -9,7 +10,9 @@ import isofarm.history.finding.Fingerprint;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -18,34 +21,112 @@ import org.slf4j.LoggerFactory;
  * Offers the sample and the spooled findings of one campaign, and uploads those that the
  * coordinator admits. During an outage, the sample goes to the spool.
  */
-record SightingSender(String campaignId, SightingSample sample, CoordinatorLink link, Spool spool) {
+final class SightingSender {
   private static final Logger LOGGER = LoggerFactory.getLogger(SightingSender.class);
   private static final int FINGERPRINTS_PER_OFFER = 100;
 
+  private enum UploadStatus {
+    STORED,
+    /** The coordinator counts the offered key as lost unless it gets another finding of it. */
+    REFUSED,
+    /** The coordinator is unavailable, or lacks the campaign. */
+    DEFERRED
+  }
+
+  private final String campaignId;
+  private final CoordinatorLink link;
+  private final Spool spool;
+  private final SightingSample sample = new SightingSample();
+  private final Map<String, Integer> refusalCountsBySampleKey = new HashMap<>();
+  private volatile boolean isCampaignMissing;
+
+  /** The candidates that {@link #sendSample} has taken and not yet settled. */
+  private volatile int inFlightCount;
+
+  SightingSender(String campaignId, CoordinatorLink link, Spool spool) {
+    this.campaignId = campaignId;
+    this.link = link;
+    this.spool = spool;
+  }
+
+  SightingSample getSample() {
+    return sample;
+  }
+
+  /**
+   * Returns whether the cluster lacks the campaign. Its data is kept, because a restore can follow.
+   */
+  boolean isCampaignMissing() {
+    return isCampaignMissing;
+  }
+
+  /** Returns whether {@code refusal} says that the cluster lacks the campaign, and records that. */
+  boolean detectMissingCampaign(ApiException refusal) {
+    boolean isMissing =
+        refusal.getCode() == ErrorCode.NOT_FOUND || refusal.getCode() == ErrorCode.CONFLICT;
+    if (isMissing && !isCampaignMissing) {
+      isCampaignMissing = true;
+      LOGGER.warn(
+          "the findings of campaign {} stay in the spool: {}", campaignId, refusal.getMessage());
+    }
+    return isMissing;
+  }
+
+  void clearCachedReplies() {
+    isCampaignMissing = false;
+    sample.clearCachedReplies();
+  }
+
+  int countUnsentSightings() {
+    return isCampaignMissing
+        ? 0
+        : sample.listCandidates().size() + inFlightCount + spool.listEntries(campaignId).size();
+  }
+
   /** Returns whether a sighting of {@code key} is unsent, and none is known to be stored. */
   boolean isPending(String key) {
-    return !sample.isStored(key)
+    return !isCampaignMissing
+        && !sample.isStored(key)
         && (sample.listCandidates().stream().anyMatch(each -> each.getFingerprintKey().equals(key))
             || spool.listEntries(campaignId).stream()
                 .anyMatch(entry -> entry.fingerprint().key().equals(key)));
   }
 
   void sendSample() throws InterruptedException {
-    List<Candidate> candidates = sample.takeCandidates();
+    inFlightCount = sample.listCandidates().size();
+    try {
+      sendCandidates(sample.takeCandidates());
+    } finally {
+      inFlightCount = 0;
+    }
+  }
+
+  /** Writes the sample to the spool without an offer. */
+  void spoolSample() {
+    sample.takeCandidates().forEach(this::spoolCandidate);
+  }
+
+  private void sendCandidates(List<Candidate> candidates) throws InterruptedException {
     for (Candidate candidate : candidates) {
       RunPrefix run = candidate.run();
       link.getTrafficLog()
           .recordSighting(
               campaignId, run.origin().seed(), candidate.getFingerprintKey(), run.checkedAt());
     }
-    List<Decision> decisions =
-        offerFingerprints(
-            candidates.stream().map(each -> each.sighting().fingerprint()).toList(),
-            candidates.stream().map(Candidate::sampleKey).toList());
     int sentCount = 0;
-    while (sentCount < decisions.size()
-        && applyDecision(candidates.get(sentCount), decisions.get(sentCount))) {
-      sentCount++;
+    try {
+      List<Decision> decisions =
+          offerFingerprints(
+              candidates.stream().map(each -> each.sighting().fingerprint()).toList(),
+              candidates.stream().map(Candidate::sampleKey).toList());
+      while (sentCount < decisions.size()
+          && applyDecision(candidates.get(sentCount), decisions.get(sentCount))) {
+        sentCount++;
+      }
+    } catch (InterruptedException e) {
+      // The stopping worker spools them on a thread that is not interrupted.
+      candidates.subList(sentCount, candidates.size()).forEach(sample::addCandidate);
+      throw e;
     }
     candidates.subList(sentCount, candidates.size()).forEach(this::spoolCandidate);
   }
@@ -58,13 +139,17 @@ record SightingSender(String campaignId, SightingSample sample, CoordinatorLink 
             entries.stream().map(Spool.Entry::sampleKey).toList());
     for (int index = 0; index < decisions.size(); index++) {
       Spool.Entry entry = entries.get(index);
-      Optional<FindingUpload> upload =
-          decisions.get(index) == Decision.UPLOAD ? spool.readUpload(entry) : Optional.empty();
-      if (upload.isPresent() && !uploadFinding(upload.get())) {
-        return;
-      }
-      if (decisions.get(index) != Decision.ASK_AGAIN) {
+      if (decisions.get(index) == Decision.DUPLICATE) {
         spool.removeEntry(entry);
+      } else if (decisions.get(index) == Decision.UPLOAD) {
+        Optional<FindingUpload> upload = spool.readUpload(entry);
+        switch (upload.isPresent() ? uploadFinding(upload.get()) : UploadStatus.REFUSED) {
+          case STORED -> spool.removeEntry(entry);
+          case REFUSED -> spool.quarantineEntry(entry);
+          case DEFERRED -> {
+            return;
+          }
+        }
       }
     }
   }
@@ -73,7 +158,12 @@ record SightingSender(String campaignId, SightingSample sample, CoordinatorLink 
   private boolean applyDecision(Candidate candidate, Decision decision)
       throws InterruptedException {
     if (decision == Decision.UPLOAD) {
-      return uploadFinding(candidate.encodeUpload());
+      FindingUpload upload = candidate.encodeUpload();
+      UploadStatus status = uploadFinding(upload);
+      if (status == UploadStatus.REFUSED) {
+        quarantineUpload(upload);
+      }
+      return status != UploadStatus.DEFERRED;
     } else if (decision == Decision.DUPLICATE) {
       sample.recordFullKey(candidate.sampleKey());
     } else {
@@ -87,7 +177,7 @@ record SightingSender(String campaignId, SightingSample sample, CoordinatorLink 
       throws InterruptedException {
     List<Decision> decisions = new ArrayList<>();
     for (int start = 0;
-        start < fingerprints.size() && start == decisions.size();
+        start < fingerprints.size() && start == decisions.size() && !isCampaignMissing;
         start += FINGERPRINTS_PER_OFFER) {
       int end = Math.min(fingerprints.size(), start + FINGERPRINTS_PER_OFFER);
       decisions.addAll(
@@ -108,16 +198,15 @@ record SightingSender(String campaignId, SightingSample sample, CoordinatorLink 
           .orElse(List.of());
     } catch (ApiException e) {
       CoordinatorLink.rethrowIfAccessDenied(e);
+      if (detectMissingCampaign(e)) {
+        return List.of();
+      }
       // Uploads are refused one by one, so that one invalid sighting does not discard the others.
       return Collections.nCopies(offer.fingerprints().size(), Decision.UPLOAD);
     }
   }
 
-  /**
-   * Returns false if the coordinator is unavailable. A refused finding is discarded; the
-   * coordinator counts its sightings as lost unless it gets another finding of their key.
-   */
-  private boolean uploadFinding(FindingUpload upload) throws InterruptedException {
+  private UploadStatus uploadFinding(FindingUpload upload) throws InterruptedException {
     try {
       Optional<String> findingId = link.tryCall(api -> api.uploadFinding(campaignId, upload));
       findingId.ifPresent(
@@ -125,11 +214,26 @@ record SightingSender(String campaignId, SightingSample sample, CoordinatorLink 
             sample.recordStoredKey(upload.fingerprint().key());
             LOGGER.info("finding {} acknowledged: {} bytes", id, upload.finding().length);
           });
-      return findingId.isPresent();
+      return findingId.isPresent() ? UploadStatus.STORED : UploadStatus.DEFERRED;
     } catch (ApiException e) {
       CoordinatorLink.rethrowIfAccessDenied(e);
+      if (detectMissingCampaign(e)) {
+        return UploadStatus.DEFERRED;
+      }
       LOGGER.warn("campaign {} refused a finding: {}", campaignId, e.getMessage());
-      return true;
+      return UploadStatus.REFUSED;
+    }
+  }
+
+  /** Keeps the first few refused findings of each sample key. */
+  private void quarantineUpload(FindingUpload upload) {
+    if (refusalCountsBySampleKey.merge(upload.getSampleKey(), 1, Integer::sum)
+        <= Offer.FINDINGS_PER_SAMPLE_KEY) {
+      try {
+        spool.quarantineEntry(spool.addFinding(campaignId, upload));
+      } catch (IOException e) {
+        LOGGER.warn("cannot save a refused finding: {}", e.toString());
+      }
     }
   }
 

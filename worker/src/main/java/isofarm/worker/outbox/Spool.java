@@ -12,6 +12,7 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeSet;
@@ -30,6 +31,13 @@ final class Spool {
   private static final Logger LOGGER = LoggerFactory.getLogger(Spool.class);
   private static final int FORMAT = 3;
   private static final String SUFFIX = ".finding";
+  private static final String QUARANTINE_DIRECTORY = "quarantine";
+
+  /** Follows the campaign's id in a file name. */
+  private static final char ID_SEPARATOR = '_';
+
+  /** Offered for a file that cannot be read, so that its campaign counts a lost sighting. */
+  private static final Fingerprint UNREADABLE = new Fingerprint("unreadable spool file", List.of());
 
   /** One spooled finding. */
   record Entry(
@@ -45,23 +53,45 @@ final class Spool {
     this.directory = Files.createDirectories(directory);
     for (File file : new TreeSet<>(FileUtils.listFiles(directory.toFile(), null, false))) {
       if (file.getName().endsWith(SUFFIX)) {
-        readContent(file.toPath()).ifPresent(content -> registerEntry(file.toPath(), content));
+        loadFile(file);
       } else {
         Files.delete(file.toPath());
       }
     }
   }
 
-  /** Returns once the finding is on disk. A finding that is spooled already changes nothing. */
-  void addFinding(String campaignId, FindingUpload upload) throws IOException {
-    Path file =
-        directory.resolve(
-            DigestUtils.sha256Hex(campaignId + DigestUtils.sha256Hex(upload.finding())) + SUFFIX);
-    if (entries.stream().noneMatch(entry -> entry.file().equals(file))) {
-      Content content = new Content(FORMAT, campaignId, upload, computeChecksum(upload));
-      DurableFiles.writeAtomically(file, Json.MAPPER.writeValueAsBytes(content));
-      registerEntry(file, content);
+  private void loadFile(File file) throws IOException {
+    Optional<Content> content = readContent(file.toPath());
+    int idLength = file.getName().indexOf(ID_SEPARATOR);
+    if (content.isPresent()) {
+      registerEntry(file.toPath(), content.get());
+    } else if (idLength > 0) {
+      entries.add(
+          new Entry(
+              file.toPath(),
+              file.getName().substring(0, idLength),
+              UNREADABLE,
+              UNREADABLE.key(),
+              file.length()));
+    } else {
+      quarantineFile(file.toPath());
     }
+  }
+
+  /** Returns once the finding is on disk. A finding that is spooled already changes nothing. */
+  Entry addFinding(String campaignId, FindingUpload upload) throws IOException {
+    // One sighting can be a candidate under two sample keys, of which only one is admitted.
+    String hash =
+        DigestUtils.sha256Hex(upload.getSampleKey() + DigestUtils.sha256Hex(upload.finding()));
+    Path file = directory.resolve(campaignId + ID_SEPARATOR + hash + SUFFIX);
+    for (Entry entry : entries) {
+      if (entry.file().equals(file)) {
+        return entry;
+      }
+    }
+    Content content = new Content(FORMAT, campaignId, upload, computeChecksum(upload));
+    DurableFiles.writeAtomically(file, Json.MAPPER.writeValueAsBytes(content));
+    return registerEntry(file, content);
   }
 
   /** Returns the finding, or nothing if its file is corrupt. */
@@ -72,6 +102,20 @@ final class Spool {
   void removeEntry(Entry entry) throws IOException {
     entries.remove(entry);
     Files.deleteIfExists(entry.file());
+  }
+
+  /** Moves a refused or unreadable finding to a subdirectory that the worker never reads. */
+  void quarantineEntry(Entry entry) throws IOException {
+    entries.remove(entry);
+    quarantineFile(entry.file());
+  }
+
+  private void quarantineFile(Path file) throws IOException {
+    Path destination =
+        Files.createDirectories(directory.resolve(QUARANTINE_DIRECTORY))
+            .resolve(file.getFileName());
+    Files.move(file, destination, StandardCopyOption.ATOMIC_MOVE);
+    LOGGER.warn("a finding that cannot be uploaded is kept in {}", destination);
   }
 
   List<Entry> listEntries() {
@@ -86,14 +130,16 @@ final class Spool {
     return entries.stream().mapToLong(Entry::size).sum();
   }
 
-  private void registerEntry(Path file, Content content) {
-    entries.add(
+  private Entry registerEntry(Path file, Content content) {
+    Entry entry =
         new Entry(
             file,
             content.campaignId(),
             content.upload().fingerprint(),
             content.upload().getSampleKey(),
-            file.toFile().length()));
+            file.toFile().length());
+    entries.add(entry);
+    return entry;
   }
 
   private static Optional<Content> readContent(Path file) {
@@ -115,7 +161,7 @@ final class Spool {
       }
       return Optional.of(content);
     } catch (IOException e) {
-      LOGGER.warn("ignoring the corrupt spool file {}: {}", file, e.getMessage());
+      LOGGER.warn("cannot read the spool file {}: {}", file, e.getMessage());
       return Optional.empty();
     }
   }

@@ -61,6 +61,7 @@ final class CheckpointSender implements ShrinkListener, AutoCloseable {
     }
   }
 
+  /** Waits briefly for the last checkpoint. During an outage, its thread outlives the task. */
   @Override
   public void close() {
     sender.shutdown();
@@ -68,8 +69,6 @@ final class CheckpointSender implements ShrinkListener, AutoCloseable {
       sender.awaitTermination(FLUSH_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
-    } finally {
-      sender.shutdownNow();
     }
   }
 }

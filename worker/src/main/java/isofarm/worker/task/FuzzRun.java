@@ -74,7 +74,11 @@ final class FuzzRun implements RunListener {
             needsLog ? instance.readLog() : "",
             runner.clock().getWallTime());
     for (Sighting sighting : sightings) {
-      runner.outbox().addCandidate(task.campaignId(), Candidate.forUnexamined(prefix, sighting));
+      runner
+          .outbox()
+          .addCandidate(
+              runner.builds().qualifyId(task.campaignId()),
+              Candidate.forUnexamined(prefix, sighting));
     }
     triage.addSightings(prefix, sightings);
     sightingCount += sightings.size();

@@ -100,6 +100,8 @@ record RetestTask(TaskRunner runner, Task.Retest task, SlotInstances instances) 
             runner.worker().host(),
             "",
             runner.clock().getWallTime());
-    return runner.link().awaitCall(api -> api.uploadFinding(task.campaignId(), upload));
+    return runner
+        .link()
+        .awaitCall(api -> api.uploadFinding(runner.builds().qualifyId(task.campaignId()), upload));
   }
 }

@@ -117,7 +117,7 @@ public record TaskRunner(
         new SightingExaminer(
             triage,
             new SlotReplays(instances, builds.findBaseline(instances), clock, held::recordProgress),
-            candidate -> outbox.addCandidate(campaignId, candidate));
+            candidate -> outbox.addCandidate(builds.qualifyId(campaignId), candidate));
     held.allowInterrupts();
     try {
       examiner.examineSightings();

@@ -43,7 +43,7 @@ public final class InMemoryBuilds {
                         () -> false)),
             () -> {});
     return new SlotInstances(
-        new Build(new CampaignDefinition("c1", campaign, null, null), target),
+        new Build(new CampaignDefinition("c1", "uid", campaign, null, null), target),
         StartConcurrency.createSerial(),
         SlotCores.createUnpinned(),
         new AtomicReference<>());

@@ -63,7 +63,7 @@ class SlotInstancesTest {
                     .formatted(maxInstances)));
     Build build =
         new Build(
-            new CampaignDefinition("c1", campaign, null, null),
+            new CampaignDefinition("c1", "uid", campaign, null, null),
             new Target(campaign.target(), this::startInstance, () -> {}));
 
     try (SlotInstances instances =

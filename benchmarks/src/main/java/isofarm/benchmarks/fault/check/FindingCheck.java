@@ -20,7 +20,7 @@ final class FindingCheck {
   /** For each campaign and fingerprint key, when the first upload that survived was sent. */
   private final Map<String, Long> firstUploadMicros = new HashMap<>();
 
-  /** The same for each campaign and sample key or cause. */
+  /** The same for each campaign and sample key. */
   private final Map<String, Long> firstSampleMicros = new HashMap<>();
 
   private record Acknowledgement(RecordedCall call, String hash) {}
@@ -126,7 +126,7 @@ final class FindingCheck {
         String key = upload.request().at("/fingerprint/key").asText();
         firstUploadMicros.putIfAbsent(formatKey(upload.id(), key), upload.sentMicros());
         firstSampleMicros.putIfAbsent(
-            formatSampleKey(upload.id(), upload.request().path("sample_key").asText(key)),
+            formatKey(upload.id(), upload.request().path("sample_key").asText(key)),
             upload.sentMicros());
       }
     }
@@ -148,11 +148,11 @@ final class FindingCheck {
             fingerprints.path(index),
             offer);
         verdict.checkRuleOnCompleteRecord(
-            "P1 a duplicate has a saved finding of its sample key or cause",
+            "P1 a duplicate has a saved finding of its sample key",
             !record.isBefore(
                 offer.repliedMicros(),
                 firstSampleMicros.getOrDefault(
-                    formatSampleKey(offer.id(), sampleKey), RecordedCall.NEVER)),
+                    formatKey(offer.id(), sampleKey), RecordedCall.NEVER)),
             sampleKey,
             offer);
       }
@@ -226,11 +226,6 @@ final class FindingCheck {
   private boolean isKeySaved(String campaignId, String key, long micros) {
     return !record.isBefore(
         micros, firstUploadMicros.getOrDefault(formatKey(campaignId, key), RecordedCall.NEVER));
-  }
-
-  /** Maps all sample keys of the form {@code cause/CAUSE/VARIANT} to their cause. */
-  private static String formatSampleKey(String campaignId, String sampleKey) {
-    return formatKey(campaignId, sampleKey.replaceFirst("^(cause/[^/]+)/.*", "$1"));
   }
 
   private static String formatKey(String campaignId, String key) {

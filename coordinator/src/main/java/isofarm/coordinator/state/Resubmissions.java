@@ -1,0 +1,34 @@
+package isofarm.coordinator.state;
+
+import isofarm.api.ApiException;
+import isofarm.api.ErrorCode;
+import isofarm.api.campaign.Submission;
+
+/** Decides whether a submission with a used idempotency key repeats the first one. */
+final class Resubmissions {
+  private Resubmissions() {}
+
+  static void requireSameSubmission(FarmState state, Submission given) {
+    for (CampaignRecord campaign : state.campaigns) {
+      Submission stored = campaign.header.submission();
+      if (stored.idempotencyKey().equals(given.idempotencyKey()) && !isRepetition(stored, given)) {
+        throw new ApiException(
+            ErrorCode.CONFLICT,
+            "idempotency key '"
+                + given.idempotencyKey()
+                + "' belongs to campaign "
+                + campaign.getId()
+                + ", which has a different target, bundle, isolation, model, name, search, baseline or duration");
+      }
+    }
+  }
+
+  /**
+   * A repeated command draws another seed and computes another deadline. A resumption only drains.
+   */
+  private static boolean isRepetition(Submission stored, Submission given) {
+    return stored.campaign().hasSameSubject(given.campaign())
+        && stored.listBundleHashes().equals(given.listBundleHashes())
+        && (given.resume() || stored.campaign().duration().equals(given.campaign().duration()));
+  }
+}

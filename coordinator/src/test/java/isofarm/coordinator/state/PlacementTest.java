@@ -1,0 +1,112 @@
+package isofarm.coordinator.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import isofarm.api.work.FailureKind;
+import isofarm.api.work.Task;
+import isofarm.api.work.TaskResult;
+import isofarm.base.Json;
+import isofarm.config.TargetSpec;
+import isofarm.coordinator.Samples;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Which worker and which campaign get a slot. */
+class PlacementTest {
+  private final FarmDriver farm = new FarmDriver();
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ERROR", "FAILED_SETUP"})
+  void oneBrokenWorkerDoesNotUseUpTheAttemptsOfAJob(FailureKind kind) {
+    String campaignId = farm.submitCampaign(Duration.ofHours(8));
+    farm.leaseTask("healthy");
+    farm.addFinding(campaignId, "key");
+
+    for (int attempt = 0; attempt < 10; attempt++) {
+      Task task = farm.leaseTask("broken");
+      assertThat(task).isInstanceOf(Task.Reduce.class);
+      farm.reportResult("broken", task, new TaskResult.Failed(kind, "no space left"));
+      farm.advanceSeconds(70, "healthy", "broken");
+    }
+
+    assertThat(farm.leaseTask("healthy")).isInstanceOf(Task.Reduce.class);
+  }
+
+  @Test
+  void campaignWithTwoCoresGetsSlotsThatBecomeFreeOneAtATime() {
+    farm.slotCount = 4;
+    farm.submitCampaign(Duration.ofHours(8));
+    List<Task> runs = farm.leaseTasks("a", 4);
+    String wideId = submitWithSetting("cores", 2);
+
+    farm.reportOutcome("a", runs.get(0), FarmDriver.SEED_OUTCOME);
+    assertThat(farm.leaseTask("a")).isNull();
+    farm.reportOutcome("a", runs.get(1), FarmDriver.SEED_OUTCOME);
+
+    assertThat(farm.leaseTask("a").campaignId()).isEqualTo(wideId);
+    farm.reportOutcome("a", runs.get(2), FarmDriver.SEED_OUTCOME);
+    assertThat(farm.leaseTask("a").campaignId()).isNotEqualTo(wideId);
+  }
+
+  @Test
+  void starvedCampaignWithTwoCoresEndsTwoLongRuns() {
+    farm.slotCount = 4;
+    farm.submitCampaign(Duration.ofHours(8));
+    List<Task> runs = farm.leaseTasks("a", 4);
+    String wideId = submitWithSetting("cores", 2);
+    farm.advanceSeconds(29, "a");
+
+    for (Task run : runs.subList(0, 2)) {
+      farm.advanceSeconds(2, "a");
+      assertThat(farm.sendHeartbeat("a").expiringTaskIds()).containsExactly(run.taskId());
+      farm.reportOutcome("a", run, FarmDriver.SEED_OUTCOME);
+    }
+
+    assertThat(farm.leaseTask("a").campaignId()).isEqualTo(wideId);
+  }
+
+  @Test
+  void idleInstanceOfAnEndedCampaignCountsTowardMaxInstances() {
+    farm.host = "shared";
+    String firstId = submitWithSetting("max_instances", 1);
+    farm.leaseTask("a");
+    farm.cancelCampaign(firstId);
+    submitWithSetting("max_instances", 1);
+
+    assertThat(farm.leaseTask("b")).isNull();
+
+    // This heartbeat lists no open slot.
+    farm.advanceSeconds(1, "a");
+    assertThat(farm.leaseTask("b")).isNotNull();
+  }
+
+  @Test
+  void drainEndsEveryRunAndBoundsASeedWhoseLeaseReplyWasLost() {
+    String campaignId = farm.submitCampaign(Duration.ofSeconds(10));
+    Task running = farm.leaseTask("a");
+    farm.advanceSeconds(9, "a");
+    farm.forgetTask("a", farm.leaseTask("a"));
+
+    farm.advanceSeconds(2, "a");
+    assertThat(farm.sendHeartbeat("a").expiringTaskIds()).contains(running.taskId());
+    farm.reportOutcome("a", running, FarmDriver.SEED_OUTCOME);
+    farm.advanceSeconds(11, "a");
+    assertThat(farm.getSummary(campaignId).fuzzingSlotCount()).isEqualTo(1);
+    farm.advanceSeconds(4, "a");
+
+    assertThat(((Task.Fuzz) farm.leaseTask("a")).timeLimit()).isEqualTo(Duration.ofSeconds(10));
+  }
+
+  private String submitWithSetting(String name, int value) {
+    ObjectNode target = Json.MAPPER.valueToTree(Samples.TARGET);
+    return farm.submitCampaign(
+        Samples.createCampaign(Duration.ofHours(8))
+            .withTarget(Json.MAPPER.convertValue(target.put(name, value), TargetSpec.class)),
+        null,
+        false);
+  }
+}

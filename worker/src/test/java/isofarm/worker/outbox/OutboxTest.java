@@ -1,0 +1,80 @@
+package isofarm.worker.outbox;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import isofarm.api.TrafficLog;
+import isofarm.api.campaign.Submission;
+import isofarm.api.finding.FindingUpload;
+import isofarm.coordinator.InMemoryCoordinator;
+import isofarm.coordinator.Samples;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What becomes of spooled findings. */
+class OutboxTest {
+  private static final FindingUpload UPLOAD =
+      Samples.createUpload("key", 1, Samples.createLostUpdate(0));
+
+  @TempDir Path blobDirectory;
+  @TempDir Path spoolDirectory;
+  private InMemoryCoordinator coordinator;
+
+  @BeforeEach
+  void submitCampaign() {
+    coordinator = new InMemoryCoordinator(blobDirectory);
+    coordinator.submitCampaign(
+        new Submission("key", Samples.createCampaign(Duration.ofHours(1)), 1, null, false, false));
+  }
+
+  @Test
+  void refusedFindingIsKeptAndCountedAsLost() throws Exception {
+    new Spool(spoolDirectory)
+        .addFinding(
+            "c1", new FindingUpload(UPLOAD.fingerprint(), new byte[] {1}, "host", "", null));
+
+    assertQuarantinedAndLost();
+  }
+
+  @Test
+  void unreadableFileIsKeptAndCountedAsLost() throws Exception {
+    Spool spool = new Spool(spoolDirectory);
+    spool.addFinding("c1", UPLOAD);
+    Files.writeString(spool.listEntries().get(0).file(), "{");
+
+    assertQuarantinedAndLost();
+  }
+
+  @Test
+  void sightingIsSpooledUnderEachOfItsSampleKeys() throws IOException {
+    Spool spool = new Spool(spoolDirectory);
+    spool.addFinding(
+        "c1",
+        new FindingUpload(
+            UPLOAD.fingerprint(), UPLOAD.finding(), "host", "", null, "undecided", null));
+    spool.addFinding("c1", UPLOAD);
+
+    assertThat(spool.listEntries())
+        .extracting(Spool.Entry::sampleKey)
+        .containsExactly("undecided", "key");
+  }
+
+  private void assertQuarantinedAndLost() throws Exception {
+    Outbox outbox =
+        new Outbox(
+            new CoordinatorLink(coordinator, TrafficLog.DISABLED),
+            "worker",
+            spoolDirectory,
+            1 << 20);
+    outbox.flushOutbox();
+    coordinator.advanceTime(Duration.ofSeconds(1));
+
+    assertThat(spoolDirectory.resolve("quarantine")).isNotEmptyDirectory();
+    assertThat(outbox.countUnsentSightings()).isZero();
+    assertThat(coordinator.getReport("c1").summary().totals().lostSightingCount()).isEqualTo(1);
+  }
+}
