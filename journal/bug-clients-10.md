@@ -9,4 +9,4 @@
 **Fix.** `SmallBodyHandler` receives bodies, and sends replies, of up to 32 KiB without a thread. A larger form needs a triage
 session, and all forms pass the admission limit. Admission alone was rejected: 48 connections would have locked out the dashboard.
 
-**Tests.** `HttpRobustnessTest.unfinishedFormsWithoutATokenHoldNoThread`.
+**Tests.** `HttpRobustnessTest.unfinishedFormsWithoutATokenHoldNoThread` and `clientWithoutATokenThatStopsReadingHoldsNoThread`.

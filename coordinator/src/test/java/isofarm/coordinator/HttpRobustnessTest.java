@@ -2,6 +2,7 @@ package isofarm.coordinator;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import isofarm.api.status.Member;
 import isofarm.api.work.LeaseRequest;
@@ -20,8 +21,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -66,6 +69,39 @@ class HttpRobustnessTest {
       assertThat(sendRequest(createRequest(path).header("Authorization", readAuthorization())))
           .isEqualTo(200);
     }
+  }
+
+  @Test
+  void clientWithoutATokenThatStopsReadingHoldsNoThread() throws Exception {
+    openSocket("GET /dashboard/ HTTP/1.1\r\nHost: localhost\r\n\r\n".repeat(1000));
+    AtomicReference<List<String>> previousCounts = new AtomicReference<>(List.of());
+
+    await()
+        .pollInterval(Duration.ofSeconds(1))
+        .atMost(TIMEOUT)
+        .until(
+            () -> {
+              List<String> replyCounts =
+                  HTTP.send(
+                          createRequest("/metrics")
+                              .header("Authorization", readAuthorization())
+                              .build(),
+                          HttpResponse.BodyHandlers.ofString())
+                      .body()
+                      .lines()
+                      .filter(line -> line.contains("status=\"401\""))
+                      .toList();
+              return replyCounts.equals(previousCounts.getAndSet(replyCounts))
+                  && !replyCounts.isEmpty();
+            });
+
+    await()
+        .atMost(Duration.ofSeconds(30))
+        .until(
+            () ->
+                Thread.getAllStackTraces().values().stream()
+                    .flatMap(Arrays::stream)
+                    .noneMatch(frame -> frame.getClassName().endsWith(".HttpOutput")));
   }
 
   @Test

@@ -107,6 +107,9 @@ public final class ApiServer implements AutoCloseable {
     }
     // The cache takes about 100 KB for each connection.
     http.setHeaderCacheSize(0);
+    // A small reply must reach the SmallBodyHandler in one write.
+    http.setOutputBufferSize(SmallBodyHandler.MAX_BYTE_COUNT);
+    http.setOutputAggregationSize(SmallBodyHandler.MAX_BYTE_COUNT);
     ServerConnector connector =
         new ServerConnector(server, tlsFactory, new HttpConnectionFactory(http));
     connector.setHost(address.getAddress().getHostAddress());
