@@ -53,6 +53,7 @@
             </goals>
             <configuration>
               <includes>
+                <include>isofarm/coordinator/Samples*</include>
                 <include>**/InMemory*</include>
               </includes>
             </configuration>
