@@ -281,6 +281,7 @@ class CoordinatorApiTest {
         "null",
         "{",
         "{}",
+        "{\"worker\": {\"id\": \"a\\ud83d\", \"host\": \"h\", \"slot_count\": 1}, \"tasks\": [], \"max_wait\": \"PT0S\"}",
         "{\"worker\": {\"id\": \"a\", \"host\": \"h\", \"slot_count\": 1}, \"tasks\": [null], \"max_wait\": \"PT0S\"}",
         "{\"worker\": {\"id\": \"a\", \"host\": \"h\", \"slot_count\": -1}, \"tasks\": [], \"max_wait\": \"PT0S\"}"
       })

@@ -22,9 +22,12 @@ import isofarm.replication.BlobHash;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipFile;
 import org.apache.commons.io.FileUtils;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.Test;
@@ -44,6 +47,7 @@ class ReleasedDataTest {
               + "|groups/\\d+/sighting_count|(seeds|counts)/(leased|pending))");
 
   @TempDir Path root;
+  @TempDir Path extractedFixture;
 
   private Predicate<String> ignoredPaths;
 
@@ -52,10 +56,14 @@ class ReleasedDataTest {
     "format-1/snapshot, 1",
     "format-1/log-only, 3",
     "format-2/snapshot, 1",
-    "format-2/log-only, 3"
+    "format-2/log-only, 3",
+    "format-3/snapshot, 1",
+    "format-3/log-only, 3",
+    "format-3/unpaired-surrogate.zip, 1",
+    "format-3/interrupted-restore.zip, 1"
   })
   void dataDirectoryOpensWhole(String name, int replicaCount) throws Exception {
-    FileUtils.copyDirectory(FIXTURES.resolve(name).toFile(), root.toFile());
+    FileUtils.copyDirectory(openFixture(name).toFile(), root.toFile());
 
     try (TestCluster cluster = new TestCluster(root, replicaCount, false)) {
       assertReleasedReplies(cluster.admin, name);
@@ -70,10 +78,17 @@ class ReleasedDataTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"format-1/snapshot", "format-2/snapshot"})
+  @ValueSource(
+      strings = {
+        "format-1/snapshot",
+        "format-2/snapshot",
+        "format-3/snapshot",
+        "format-3/unpaired-surrogate.zip",
+        "format-3/interrupted-restore.zip"
+      })
   void backupIsRestoredWhole(String name) throws Exception {
     try (TestCluster cluster = new TestCluster(root, 1, false)) {
-      cluster.admin.restoreBackup(FIXTURES.resolve(name).resolve("backup.zip"));
+      cluster.admin.restoreBackup(openFixture(name).resolve("backup.zip"));
 
       assertReleasedReplies(cluster.admin, name);
     }
@@ -82,24 +97,65 @@ class ReleasedDataTest {
   @Test
   void unknownFormatIsRefused() throws Exception {
     Path data = Files.createDirectory(root.resolve("r1"));
-    Files.createFile(data.resolve("replica-format-4"));
+    Files.createFile(data.resolve("replica-format-5"));
 
     assertThatThrownBy(() -> new TestCluster(root, 1, false))
         .isInstanceOf(InvalidInputException.class)
-        .hasMessage("data directory " + data + " has format 4; this version reads formats 1 to 3");
+        .hasMessage("data directory " + data + " has format 5; this version reads formats 1 to 4");
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"format-1", "format-2"})
+  @ValueSource(strings = {"format-1", "format-2", "format-3"})
   void clusterConfigurationIsRead(String name) throws IOException {
     assertThat(new ClusterDirectory(FIXTURES.resolve(name)).readConfig().members())
         .extracting(Member::id)
         .containsExactly("r1", "r2", "r3");
   }
 
+  @Test
+  void findingWithDeeplyNestedParametersSurvivesSnapshotAndBackup(@TempDir Path restoredRoot)
+      throws Exception {
+    Path fixture = openFixture("format-3/nested-parameters.zip");
+    FileUtils.copyDirectory(fixture.toFile(), root.toFile());
+    Path backup = root.resolve("backup.zip");
+    ignoredPaths = path -> false;
+    try (TestCluster cluster = new TestCluster(root, 1, false)) {
+      cluster.admin.downloadBackup(backup);
+      cluster.stopReplica("r1");
+      cluster.startReplica("r1");
+      assertReply(fixture.resolve("expected"), "c1-findings", cluster.admin.listFindings("c1"));
+    }
+    try (TestCluster cluster = new TestCluster(restoredRoot, 1, false)) {
+      cluster.admin.restoreBackup(backup);
+      // A restore revokes all leases, so a finding that was shrinking is queued.
+      ignoredPaths = path -> path.equals("c1-findings/5/state");
+      assertReply(fixture.resolve("expected"), "c1-findings", cluster.admin.listFindings("c1"));
+    }
+  }
+
+  /** Returns the directory of the fixture, after extracting it if it is a ZIP archive. */
+  private Path openFixture(String name) throws IOException {
+    if (!name.endsWith(".zip")) {
+      return FIXTURES.resolve(name);
+    }
+    try (ZipFile archive = new ZipFile(FIXTURES.resolve(name).toFile())) {
+      for (ZipEntry entry : Collections.list(archive.entries())) {
+        if (!entry.isDirectory()) {
+          FileUtils.copyInputStreamToFile(
+              archive.getInputStream(entry), extractedFixture.resolve(entry.getName()).toFile());
+        }
+      }
+    }
+    return extractedFixture;
+  }
+
   private void assertReleasedReplies(CoordinatorClient client, String name) throws Exception {
-    Path expected = FIXTURES.resolve(name).resolve("expected");
-    int campaignCount = Files.exists(expected.resolve("c4-report.json")) ? 4 : 3;
+    Path expected = openFixture(name).resolve("expected");
+    long campaignCount =
+        DurableFiles.listDirectory(expected).stream()
+            .filter(file -> file.toString().endsWith("-report.json"))
+            .count();
+    assertThat(client.listCampaigns()).hasSize((int) campaignCount);
     for (int number = 1; number <= campaignCount; number++) {
       String campaignId = "c" + number;
       boolean isUnfinished = number == campaignCount;

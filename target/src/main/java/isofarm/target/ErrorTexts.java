@@ -1,5 +1,6 @@
 package isofarm.target;
 
+import isofarm.base.Texts;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -46,12 +47,12 @@ public final class ErrorTexts {
    * codes and quoted messages stay, because they distinguish one error from another.
    */
   public static String maskValues(String text) {
-    String template = maskTokens(text.substring(0, Math.min(text.length(), MAX_INPUT_LENGTH)));
+    String template = maskTokens(Texts.keepHead(text, MAX_INPUT_LENGTH));
     for (Pattern pattern : List.of(UNPRINTABLE, REPEATED_MASK)) {
       template = pattern.matcher(template).replaceAll("?");
     }
     template = template.replaceAll(" +", " ");
-    return template.substring(0, Math.min(template.length(), MAX_TEMPLATE_LENGTH)).strip();
+    return Texts.keepHead(template, MAX_TEMPLATE_LENGTH).strip();
   }
 
   private static String maskTokens(String text) {

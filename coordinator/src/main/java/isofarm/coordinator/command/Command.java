@@ -35,6 +35,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = Command.StartCampaign.class, name = "start-campaign"),
   @JsonSubTypes.Type(value = Command.AddRetests.class, name = "add-retests"),
   @JsonSubTypes.Type(value = Command.ChangePhase.class, name = "change-phase"),
+  @JsonSubTypes.Type(value = Command.ExtendFuzzing.class, name = "extend-fuzzing"),
   @JsonSubTypes.Type(value = Command.RemoveBundles.class, name = "remove-bundles"),
   @JsonSubTypes.Type(value = Command.ArchiveCampaign.class, name = "archive-campaign"),
   @JsonSubTypes.Type(value = Command.RecordResult.class, name = "record-result"),
@@ -118,6 +119,9 @@ public sealed interface Command {
       @Nullable Integer findingCount,
       TaskResult.@Nullable Failed failure)
       implements Command {}
+
+  /** Lets a campaign that is still draining fuzz for another {@code durationMillis}. */
+  record ExtendFuzzing(String campaignId, long durationMillis) implements Command {}
 
   /** Forgets those of the bundles that no active campaign uses. */
   record RemoveBundles(List<String> hashes) implements Command {}

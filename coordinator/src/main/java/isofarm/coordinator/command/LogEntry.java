@@ -9,8 +9,10 @@ import java.time.Instant;
  * @param elapsedMillis how far the entry advances the cluster clock
  */
 public record LogEntry(int format, Instant time, long elapsedMillis, Command command) {
-  public static final int FORMAT = 3;
+  public static final int FORMAT = 4;
 
-  /** Its entries and snapshots are read into the present records, and applied by the same rules. */
-  public static final int PREVIOUS_FORMAT = 2;
+  /** Returns whether entries and snapshots of {@code format} are read into the present records. */
+  public static boolean hasPresentRecords(int format) {
+    return format >= 2 && format <= FORMAT;
+  }
 }

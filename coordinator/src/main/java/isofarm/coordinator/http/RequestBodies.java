@@ -76,7 +76,7 @@ final class RequestBodies {
       throws IOException {
     try (InputStream body = DecodeBudget.meterJson(openBody(context, maxByteCount))) {
       T value =
-          Json.MAPPER
+          Json.INPUT_MAPPER
               .readerFor(type)
               .with(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
               .readValue(body);

@@ -123,6 +123,7 @@ public final class FindingIntake {
       Finding finding,
       Outcome.@Nullable Reduced reduction) {
     RunOrigin origin = finding.origin();
+    Inputs.validateParameters(origin.parameters());
     Inputs.require(
         origin.model() == campaign.campaign().model()
             && origin.isolation() == campaign.campaign().isolation(),

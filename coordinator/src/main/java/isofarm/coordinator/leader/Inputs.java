@@ -1,8 +1,10 @@
 package isofarm.coordinator.leader;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import isofarm.api.ApiException;
 import isofarm.api.ErrorCode;
 import isofarm.api.work.WorkerIdentity;
+import isofarm.base.Texts;
 import isofarm.history.finding.Cause;
 import isofarm.history.finding.Fingerprint;
 import java.util.stream.Stream;
@@ -14,6 +16,7 @@ final class Inputs {
   static final int MAX_LOG_LENGTH = 16_384;
   private static final int MAX_SLOT_COUNT = 4096;
   private static final int MAX_FEATURE_COUNT = 1024;
+  private static final int MAX_PARAMETER_DEPTH = 32;
 
   private Inputs() {}
 
@@ -51,13 +54,26 @@ final class Inputs {
     require(
         !value.isEmpty() && value.length() <= maxLength,
         field + " must have 1 to " + maxLength + " characters");
+    require(!Texts.hasUnpairedSurrogate(value), field + " has an unpaired UTF-16 surrogate");
+  }
+
+  static void validateParameters(JsonNode parameters) {
+    require(
+        !exceedsDepth(parameters, MAX_PARAMETER_DEPTH),
+        "the finding's parameters are nested more than " + MAX_PARAMETER_DEPTH + " deep");
+  }
+
+  private static boolean exceedsDepth(JsonNode node, int maxDepth) {
+    return node.isContainerNode()
+        && (maxDepth == 0
+            || node.valueStream().anyMatch(child -> exceedsDepth(child, maxDepth - 1)));
   }
 
   static String keepHead(String text, int maxLength) {
-    return text.substring(0, Math.min(text.length(), maxLength));
+    return Texts.keepHead(text, maxLength);
   }
 
   static String keepTail(String text, int maxLength) {
-    return text.substring(Math.max(0, text.length() - maxLength));
+    return Texts.keepTail(text, maxLength);
   }
 }

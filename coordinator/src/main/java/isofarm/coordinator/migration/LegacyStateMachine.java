@@ -147,6 +147,7 @@ public final class LegacyStateMachine {
     }
     Snapshot snapshot;
     try {
+      LegacyRestoreLimits.validateSnapshot(content);
       snapshot = MAPPER.readValue(content, Snapshot.class);
     } catch (IOException e) {
       return;

@@ -55,6 +55,13 @@ final class CampaignRecord {
   long startMillis;
   long fuzzEndMillis;
   long drainEndMillis;
+
+  /**
+   * The time after the end of the campaign's duration until which it fuzzes for lack of evidence.
+   */
+  long extensionMillis;
+
+  int extensionCount;
   long endMillis;
 
   /** Null unless a late upload or a resumption has reopened the campaign. */
@@ -236,6 +243,10 @@ final class CampaignRecord {
   }
 
   /** Returns whether a new seed may be issued at {@code now}. */
+  long computeDurationEndMillis() {
+    return startMillis + getCampaign().duration().toMillis() + extensionMillis;
+  }
+
   boolean isFuzzing(long now) {
     return state == CampaignState.FUZZING && now < fuzzEndMillis;
   }

@@ -88,6 +88,16 @@ final class CampaignRules {
     }
   }
 
+  static void extendFuzzing(FarmState state, Command.ExtendFuzzing extension) {
+    CampaignRecord campaign = state.getCampaign(extension.campaignId());
+    if (campaign.state == CampaignState.DRAINING) {
+      campaign.extensionCount++;
+      campaign.extensionMillis +=
+          state.getNow() + extension.durationMillis() - campaign.computeDurationEndMillis();
+      activateCampaign(state, campaign, CampaignState.FUZZING);
+    }
+  }
+
   static void removeBundles(FarmState state, List<String> hashes) {
     for (String hash : hashes) {
       if (state.listActiveCampaigns().stream()
@@ -137,7 +147,7 @@ final class CampaignRules {
   private static void activateCampaign(
       FarmState state, CampaignRecord campaign, CampaignState phase) {
     if (phase == CampaignState.FUZZING) {
-      campaign.fuzzEndMillis = campaign.startMillis + campaign.getCampaign().duration().toMillis();
+      campaign.fuzzEndMillis = campaign.computeDurationEndMillis();
     } else if (campaign.state == CampaignState.FUZZING) {
       campaign.fuzzEndMillis = Math.min(campaign.fuzzEndMillis, state.getNow());
       campaign.drainEndMillis =

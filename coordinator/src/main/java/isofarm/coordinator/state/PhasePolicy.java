@@ -46,7 +46,9 @@ final class PhasePolicy {
     List<Command> changes = new ArrayList<>();
     for (CampaignRecord campaign : state.campaigns) {
       CampaignState phase = choosePhase(state, campaign, agreedTime);
-      if (phase != campaign.state) {
+      if (phase == CampaignState.FUZZING && state.getNow() >= campaign.computeDurationEndMillis()) {
+        changes.add(ExtensionPolicy.createExtension(state, campaign));
+      } else if (phase != campaign.state) {
         TaskResult.Failed failure =
             phase.hasEnded() ? SetupPolicy.findFailure(campaign).orElse(null) : null;
         // A finding that is committed after this decision must keep the campaign draining.
@@ -146,13 +148,14 @@ final class PhasePolicy {
     if (campaign.state == CampaignState.QUEUED) {
       return CampaignState.QUEUED;
     }
-    long durationEndMillis = campaign.startMillis + campaign.getCampaign().duration().toMillis();
+    long durationEndMillis = campaign.computeDurationEndMillis();
     long reserveMillis =
         Math.min(
             (long) (DRAIN_SHARE * (deadlineMillis - campaign.startMillis)),
             campaign.getCampaign().drainTimeout().toMillis());
     long fuzzEndMillis =
         campaign.counters.failsInEveryRun()
+                || (campaign.extensionCount > 0 && !ExtensionPolicy.lacksEvidence(campaign))
             ? now
             : Math.min(durationEndMillis, deadlineMillis - reserveMillis);
     if (campaign.state == CampaignState.FUZZING) {
@@ -161,6 +164,12 @@ final class PhasePolicy {
     if (campaign.state == CampaignState.DRAINING
         && deadlineMillis != Long.MAX_VALUE
         && now + MIN_RESUMED_FUZZ_MILLIS < fuzzEndMillis) {
+      return CampaignState.FUZZING;
+    }
+    if (isDeadlineKnown
+        && now >= durationEndMillis
+        && now + ExtensionPolicy.MIN_EXTENSION_MILLIS < deadlineMillis - reserveMillis
+        && ExtensionPolicy.isExtensionDue(state, campaign)) {
       return CampaignState.FUZZING;
     }
     boolean awaitsUploads =

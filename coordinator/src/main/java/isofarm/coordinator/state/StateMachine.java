@@ -12,6 +12,7 @@ import isofarm.base.Json;
 import isofarm.coordinator.command.Command;
 import isofarm.coordinator.command.CommandResult;
 import isofarm.coordinator.command.LogEntry;
+import isofarm.coordinator.migration.LegacyRestoreLimits;
 import isofarm.coordinator.migration.LegacyStateMachine;
 import isofarm.replication.Application;
 import isofarm.replication.BlobHash;
@@ -59,7 +60,7 @@ public final class StateMachine implements Application {
         legacy.applyEntry(Json.MAPPER.readTree(command));
         return new byte[0];
       }
-      if (format != LogEntry.FORMAT && format != LogEntry.PREVIOUS_FORMAT) {
+      if (!LogEntry.hasPresentRecords(format)) {
         throw new IOException("a log entry has format " + format + "; expected " + LogEntry.FORMAT);
       }
       return Json.MAPPER.writeValueAsBytes(
@@ -77,7 +78,17 @@ public final class StateMachine implements Application {
     state.entryFormat = entry.format();
     CampaignCounters.sampleProgress(state, entry);
     try {
-      return new CommandResult<>(dispatchCommand(entry.command()), null);
+      if (entry.command() instanceof Command.RestorePart part) {
+        applyRestorePart(part, entry.format());
+        return new CommandResult<>(true, null);
+      }
+      Object result = dispatchCommand(entry.command());
+      if (entry.format() > 3 && entry.command() instanceof Command.Submit) {
+        // A restore needs a cluster without campaigns, so an interrupted one cannot continue.
+        state.restoreContent = new byte[0];
+        state.restoreBlobs.clear();
+      }
+      return new CommandResult<>(result, null);
     } catch (ApiException e) {
       return new CommandResult<>(
           null, new ApiError(e.getCode(), String.valueOf(e.getMessage()), null));
@@ -89,7 +100,10 @@ public final class StateMachine implements Application {
     if (legacy != null) {
       legacy.writeSnapshot(output);
     } else {
-      Json.MAPPER.writeValue(output, new Snapshot(LogEntry.FORMAT, state));
+      byte[] content = Json.MAPPER.writeValueAsBytes(new Snapshot(LogEntry.FORMAT, state));
+      // The log is compacted behind a snapshot, so one that does not parse must not be written.
+      parseSnapshot(content);
+      output.write(content);
     }
   }
 
@@ -165,6 +179,8 @@ public final class StateMachine implements Application {
       RetestRules.applyPlan(state, state.getCampaign(add.campaignId()), add.plan());
     } else if (command instanceof Command.ChangePhase change) {
       CampaignRules.changePhase(state, change);
+    } else if (command instanceof Command.ExtendFuzzing extension) {
+      CampaignRules.extendFuzzing(state, extension);
     } else if (command instanceof Command.RemoveBundles remove) {
       CampaignRules.removeBundles(state, remove.hashes());
     } else if (command instanceof Command.DeleteFinding delete) {
@@ -186,7 +202,7 @@ public final class StateMachine implements Application {
     } else if (command instanceof Command.SetEndpoints set) {
       state.endpoints.putAll(set.endpoints());
     } else {
-      applyRestorePart((Command.RestorePart) command);
+      throw new IllegalArgumentException("no rule applies " + command.getClass().getName());
     }
   }
 
@@ -202,7 +218,7 @@ public final class StateMachine implements Application {
     }
   }
 
-  private void applyRestorePart(Command.RestorePart part) {
+  private void applyRestorePart(Command.RestorePart part, int entryFormat) {
     if (!state.campaigns.isEmpty()
         || (part.offset() != 0 && part.offset() != state.restoreContent.length)) {
       throw new ApiException(
@@ -217,6 +233,9 @@ public final class StateMachine implements Application {
     }
     FarmState restored;
     try {
+      if (entryFormat <= 3) {
+        LegacyRestoreLimits.validateSnapshot(content);
+      }
       restored = parseSnapshot(content);
     } catch (IOException | InvalidInputException e) {
       throw new ApiException(
@@ -260,14 +279,15 @@ public final class StateMachine implements Application {
     if (format == LegacyStateMachine.FORMAT) {
       return convertState(LegacyStateMachine.readSnapshot(content));
     }
-    if (format != LogEntry.FORMAT && format != LogEntry.PREVIOUS_FORMAT) {
+    if (!LogEntry.hasPresentRecords(format)) {
       throw new InvalidInputException(
           "the snapshot has format "
               + format
               + "; this version reads formats 1 to "
               + LogEntry.FORMAT);
     }
-    return Json.MAPPER.readValue(content, Snapshot.class).state();
+    return Optional.ofNullable(Json.parseStored(content, Snapshot.class).state())
+        .orElseThrow(() -> new InvalidInputException("the snapshot has no state"));
   }
 
   /** Reads only the first field, which is the format in every entry and snapshot. */

@@ -117,7 +117,7 @@ public final class CaseFormat {
 
   /** Parses a case file, or throws {@link InvalidInputException}. */
   public static Case decodeCase(byte[] content) {
-    try (JsonParser parser = Json.MAPPER.createParser(content)) {
+    try (JsonParser parser = Json.INPUT_MAPPER.createParser(content)) {
       JsonNode root = Json.MAPPER.readTree(parser);
       if (root == null) {
         throw new InvalidInputException("not a case file: it is empty");

@@ -19,7 +19,12 @@ class ReleasedFilesTest {
   private static final Path FIXTURES = Path.of("../testdata");
 
   @ParameterizedTest
-  @CsvSource({"format-1/report, 4", "format-2/report, 2", "format-2/fault-report, 2"})
+  @CsvSource({
+    "format-1/report, 4",
+    "format-2/report, 2",
+    "format-2/fault-report, 2",
+    "format-3/report, 4"
+  })
   void casesAndFindingsAgreeWithTheirReport(String name, int caseCount) throws IOException {
     Path directory = FIXTURES.resolve(name);
     JsonNode cases = Json.MAPPER.readTree(directory.resolve("report.json").toFile()).get("cases");

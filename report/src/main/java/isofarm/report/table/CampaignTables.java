@@ -16,6 +16,7 @@ import isofarm.api.report.GroupSummary;
 import isofarm.api.report.ProgressSample;
 import isofarm.api.report.SeedCounts;
 import isofarm.api.report.TargetFailureSummary;
+import isofarm.base.Texts;
 import isofarm.config.ConsistencyModel;
 import isofarm.history.run.RunStatistics;
 import isofarm.history.step.Verb;
@@ -327,6 +328,6 @@ public final class CampaignTables {
         Cell.ofNumber(Long.toString(failure.seed())),
         Cell.ofText(failure.host()),
         Cell.ofFirstLine(failure.cause()),
-        Cell.ofText(lastLine.substring(0, Math.min(lastLine.length(), LOG_LINE_LIMIT))));
+        Cell.ofText(Texts.keepHead(lastLine, LOG_LINE_LIMIT)));
   }
 }

@@ -1,5 +1,6 @@
 package isofarm.target.resp;
 
+import isofarm.base.Texts;
 import isofarm.history.proof.TargetFailure;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Verb;
@@ -52,6 +53,6 @@ final class ReplyShapes {
   }
 
   private static String abbreviateText(String text) {
-    return text.substring(0, Math.min(text.length(), MAX_QUOTED_LENGTH)).replaceAll("\\p{Cc}", "?");
+    return Texts.keepHead(text, MAX_QUOTED_LENGTH).replaceAll("\\p{Cc}", "?");
   }
 }

@@ -1,5 +1,6 @@
 package isofarm.target.sql;
 
+import isofarm.base.Texts;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.regex.Pattern;
@@ -23,9 +24,7 @@ final class SqlErrors {
   static String describeError(SQLException error) {
     String message = DECORATION.matcher(String.valueOf(error.getMessage())).replaceAll("");
     String text = error.getSQLState() == null ? message : error.getSQLState() + " " + message;
-    return UNPRINTABLE
-        .matcher(text.substring(0, Math.min(text.length(), MAX_MESSAGE_LENGTH)))
-        .replaceAll("?");
+    return UNPRINTABLE.matcher(Texts.keepHead(text, MAX_MESSAGE_LENGTH)).replaceAll("?");
   }
 
   /** Closes {@code connection}, whose server may be gone. */

@@ -1,0 +1,92 @@
+package isofarm.coordinator.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import isofarm.api.campaign.CampaignState;
+import isofarm.api.work.Task;
+import isofarm.coordinator.Samples;
+import isofarm.coordinator.command.Outcome;
+import isofarm.history.run.RunEvidence;
+import isofarm.history.run.RunStatistics;
+import isofarm.history.step.Verb;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class FuzzingExtensionTest {
+  private final FarmDriver farm = new FarmDriver();
+
+  @Test
+  void campaignWhoseSetupConsumedItsDurationFuzzesUntilTheEvidenceFloor() {
+    String id = farm.submitCampaign(Duration.ofSeconds(8));
+    runSeed(12, createOutcome(20, 3));
+
+    assertThat(farm.getSummary(id).state()).isEqualTo(CampaignState.FUZZING);
+    assertThat(runSeed(2, createOutcome(400, 100)).timeLimit())
+        .isGreaterThan(Duration.ofSeconds(8));
+    assertThat(farm.getSummary(id).state()).isEqualTo(CampaignState.FINISHED);
+  }
+
+  @Test
+  void largeSampleWithoutEvidenceIsNotExtended() {
+    String id = farm.submitCampaign(Duration.ofSeconds(8));
+    runSeed(12, createOutcome(100_000, 0));
+
+    assertThat(farm.getSummary(id).state()).isEqualTo(CampaignState.FINISHED);
+  }
+
+  @Test
+  void extensionsAreBounded() {
+    String id = farm.submitCampaign(Duration.ofSeconds(8));
+    for (int runIndex = 0; runIndex < 4; runIndex++) {
+      runSeed(310, createOutcome(20, 0));
+    }
+
+    assertThat(farm.getSummary(id).state()).isEqualTo(CampaignState.FINISHED);
+  }
+
+  @Test
+  void extensionEndsBeforeTheDeadline() {
+    String id =
+        farm.submitCampaign(
+            Samples.createCampaign(Duration.ofSeconds(8), FarmDriver.START.plusSeconds(100), null),
+            null,
+            false);
+    runSeed(60, createOutcome(20, 3));
+    Task task = farm.leaseTask("a");
+    farm.advanceSeconds(30, "a");
+    assertThat(farm.getSummary(id).state()).isEqualTo(CampaignState.DRAINING);
+
+    farm.reportOutcome("a", task, createOutcome(20, 3));
+    farm.advanceSeconds(2, "a");
+
+    assertThat(farm.getSummary(id).state()).isEqualTo(CampaignState.FINISHED);
+  }
+
+  private Task.Fuzz runSeed(int seconds, Outcome outcome) {
+    Task.Fuzz task = (Task.Fuzz) farm.leaseTask("a");
+    assertThat(task).isNotNull();
+    farm.advanceSeconds(seconds, "a");
+    farm.reportOutcome("a", task, outcome);
+    farm.advanceSeconds(3, "a");
+    return task;
+  }
+
+  private static Outcome createOutcome(long operationCount, long effectiveCount) {
+    RunStatistics statistics =
+        new RunStatistics(
+            2 * operationCount,
+            operationCount,
+            operationCount / 2,
+            operationCount / 2,
+            0,
+            0,
+            0,
+            0,
+            Map.of(Verb.GET, operationCount / 2, Verb.PUT, operationCount / 2),
+            new RunEvidence(
+                Map.of(Verb.GET, effectiveCount, Verb.PUT, effectiveCount), List.of(), Map.of()));
+    return new Outcome.Seed("build-1", statistics, Map.of(), false, 0);
+  }
+}
