@@ -4,4 +4,4 @@
 - **Symptom.** It asked for `read.token`.
 - **Cause.** Only the admin's token could stand in for another.
 - **Fix.** The weakest token whose role includes the needed one is used.
-- **Test.** `ClusterDirectoryTest`.
+- **Test.** `TokenSelectionTest`.

@@ -7,4 +7,4 @@
   carry qualified ids (`c2.UID`), which key the worker's caches and spool and appear in its requests and in those of `submit --wait`. A
   result names its lease's request, and a heartbeat drops a task that is not that worker's. Spool files of earlier versions have no uid, and
   go to the campaign with their id.
-- **Test.** `RestoreTest`, `CampaignFollowerTest`.
+- **Test.** `RestoreTest`, `SubmitIT`.

@@ -4,4 +4,4 @@
 - **Symptom.** It exited 2 with `unknown finding`.
 - **Cause.** The finding was deleted between a report and the download of its files.
 - **Fix.** The command fetches the report again.
-- **Test.** `CampaignFollowerTest`.
+- **Test.** `SubmitIT`.

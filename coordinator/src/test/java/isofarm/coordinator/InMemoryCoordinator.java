@@ -1,6 +1,7 @@
 package isofarm.coordinator;
 
 import isofarm.api.ApiException;
+import isofarm.api.CoordinatorClient;
 import isofarm.api.WorkerApi;
 import isofarm.api.campaign.CampaignDefinition;
 import isofarm.api.campaign.Submission;
@@ -59,6 +60,9 @@ public final class InMemoryCoordinator implements WorkerApi, TimeSource {
   private final Queue<Runnable> schedulerTasks = new ArrayDeque<>();
   private LeaderLoop loop;
 
+  /** Only an HTTP server needs one. */
+  CoordinatorClient peerClient;
+
   public InMemoryCoordinator(Path blobDirectory) {
     replica = new InMemoryReplica(machine, blobDirectory);
     changeLeader();
@@ -74,7 +78,7 @@ public final class InMemoryCoordinator implements WorkerApi, TimeSource {
             new ReplicatedState(
                 replica, machine, config, this, Timeouts.DEFAULT, this::runOnScheduler),
             config,
-            null);
+            peerClient);
     loop = new LeaderLoop(services);
     runOnScheduler(loop::runIteration);
   }
@@ -112,6 +116,11 @@ public final class InMemoryCoordinator implements WorkerApi, TimeSource {
   /** Moves the leader's wall clock by {@code offset}, without the passage of time. */
   public synchronized void shiftWallClock(Duration offset) {
     wallClockSkew = wallClockSkew.plus(offset);
+  }
+
+  /** Lets the next read barrier reveal a later term, as it does to a deposed leader. */
+  void changeLeaderAtReadBarrier() {
+    replica.onReadBarrier = this::changeLeader;
   }
 
   public Services getServices() {

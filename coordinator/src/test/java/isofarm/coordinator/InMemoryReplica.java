@@ -23,6 +23,7 @@ final class InMemoryReplica implements Replica {
 
   final List<byte[]> log = new ArrayList<>();
   long term = 1;
+  volatile Runnable onReadBarrier = () -> {};
 
   private final Application application;
   private final Path blobDirectory;
@@ -45,6 +46,7 @@ final class InMemoryReplica implements Replica {
 
   @Override
   public CompletableFuture<Void> submitReadBarrier() {
+    onReadBarrier.run();
     return CompletableFuture.completedFuture(null);
   }
 

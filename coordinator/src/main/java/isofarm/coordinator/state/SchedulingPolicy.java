@@ -385,7 +385,9 @@ public final class SchedulingPolicy {
   private boolean hasFuzzingEnded(Lease lease) {
     CampaignRecord campaign = drainingCampaigns.get(lease.getTask().campaignId());
     return campaign != null
-        && lease.getTask() instanceof Task.Fuzz
-        && lease.startMillis < campaign.fuzzEndMillis;
+        && lease.getTask() instanceof Task.Fuzz run
+        // A run that was decided before an early drain can be granted at its start, or later.
+        && (lease.startMillis < campaign.fuzzEndMillis
+            || run.timeLimit().toMillis() > DRAINING_RUN_MILLIS);
   }
 }

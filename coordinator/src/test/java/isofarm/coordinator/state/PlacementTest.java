@@ -3,12 +3,14 @@ package isofarm.coordinator.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import isofarm.api.campaign.CampaignState;
 import isofarm.api.work.FailureKind;
 import isofarm.api.work.Task;
 import isofarm.api.work.TaskResult;
 import isofarm.base.Json;
 import isofarm.config.TargetSpec;
 import isofarm.coordinator.Samples;
+import isofarm.coordinator.command.Command;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -99,6 +101,20 @@ class PlacementTest {
     farm.advanceSeconds(4, "a");
 
     assertThat(((Task.Fuzz) farm.leaseTask("a")).timeLimit()).isEqualTo(Duration.ofSeconds(10));
+  }
+
+  @Test
+  void earlyDrainEndsARunThatWasGrantedInItsFirstMillisecond() {
+    String campaignId = farm.submitCampaign(Duration.ofHours(8));
+    Task run = farm.leaseTask("a");
+    farm.apply(
+        new Command.ChangePhase(
+            campaignId, CampaignState.FUZZING, CampaignState.DRAINING, null, null),
+        Boolean.class);
+
+    farm.advanceSeconds(1, "a");
+
+    assertThat(farm.sendHeartbeat("a").expiringTaskIds()).containsExactly(run.taskId());
   }
 
   private String submitWithSetting(String name, int value) {

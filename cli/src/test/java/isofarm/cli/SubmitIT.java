@@ -1,0 +1,203 @@
+package isofarm.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import isofarm.api.CoordinatorClient;
+import isofarm.api.campaign.Submission;
+import isofarm.api.finding.FindingUpload;
+import isofarm.api.status.Member;
+import isofarm.base.Json;
+import isofarm.cli.campaign.CampaignFollower;
+import isofarm.config.CampaignFile;
+import isofarm.coordinator.Coordinator;
+import isofarm.coordinator.CoordinatorSettings;
+import isofarm.coordinator.command.Timeouts;
+import isofarm.coordinator.setup.ClusterConfig;
+import isofarm.coordinator.setup.ClusterDirectory;
+import isofarm.coordinator.setup.ClusterInitializer;
+import isofarm.coordinator.setup.Role;
+import isofarm.history.finding.Counterexample;
+import isofarm.history.finding.Finding;
+import isofarm.history.finding.Fingerprint;
+import isofarm.history.finding.RunOrigin;
+import isofarm.history.format.FindingFormat;
+import isofarm.history.proof.TargetFailure;
+import isofarm.history.step.Reply;
+import isofarm.history.step.Request;
+import isofarm.history.step.Step;
+import isofarm.history.step.Verb;
+import isofarm.replication.ReplicaTuning;
+import isofarm.report.table.ReplayCommand;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Which campaign {@code submit} joins and follows. The clusters have no workers. */
+@Timeout(300)
+class SubmitIT {
+  @TempDir Path root;
+  private final List<Coordinator> coordinators = new ArrayList<>();
+  private Path campaignFile;
+  private ClusterDirectory cluster;
+  private CoordinatorClient client;
+
+  @BeforeEach
+  void startCluster() throws IOException {
+    campaignFile =
+        Files.writeString(
+            root.resolve("campaign.yaml"),
+            "target: {command: [server, '{port}']}\nisolation: serializable\n");
+    cluster =
+        ClusterInitializer.initializeDirectory(
+            root.resolve("config"),
+            ClusterConfig.forMembers(ClusterInitializer.allocateLoopbackMembers(1), false));
+    client = cluster.openClient(Role.ADMIN).withRetryTimeout(Duration.ofMinutes(2));
+    startEmptyReplica();
+  }
+
+  @AfterEach
+  void stopReplica() {
+    coordinators.remove(0).close();
+  }
+
+  @Test
+  void submissionWithoutABundleJoinsNoRunningCampaign() throws Exception {
+    client.listCampaigns();
+    for (String expectedId : List.of("c1", "c2")) {
+      assertThat(
+              IsofarmProcess.runIsofarm(root, "submit", campaignFile, "--config", cluster.path())
+                  .stdout())
+          .isEqualToIgnoringWhitespace(expectedId);
+    }
+  }
+
+  @Test
+  void followerDoesNotTakeTheReportOfACampaignThatReusesItsId() throws Exception {
+    String id = submitCampaign("lost");
+    Path reportFile = root.resolve("out/report.json");
+    AtomicBoolean isReplaced = new AtomicBoolean();
+
+    int exitCode =
+        followCampaign(
+            client,
+            id,
+            () -> {
+              if (Files.exists(reportFile) && !isReplaced.getAndSet(true)) {
+                stopReplica();
+                startEmptyReplica();
+                client.cancelCampaign(submitCampaign("other"));
+              }
+            });
+
+    assertThat(exitCode).isEqualTo(3);
+    assertThat(reportFile).content().contains("incomplete").doesNotContain("cancelled");
+  }
+
+  @Test
+  void followerOutlastsTheDeletionOfAListedFinding() throws Exception {
+    String id = submitCampaign("key");
+    RunOrigin origin =
+        RunOrigin.forCampaign(
+            CampaignFile.readCampaign(campaignFile), 1, Json.MAPPER.createObjectNode(), "build");
+    Counterexample crash =
+        new Counterexample(
+            List.of(new Step(1, new Request(Verb.BEGIN, "serializable", ""), Reply.OK, 0)),
+            new TargetFailure.Crash("exit 1"));
+    String findingId =
+        client.uploadFinding(
+            id,
+            new FindingUpload(
+                new Fingerprint("crash", List.of()),
+                FindingFormat.encodeFinding(new Finding(origin, crash)),
+                "host",
+                "",
+                null));
+    client.cancelCampaign(id);
+    HttpServer proxy = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
+    proxy.createContext("/", exchange -> forwardAfterDeletion(exchange, findingId));
+    proxy.start();
+    try {
+      CoordinatorClient proxied =
+          new CoordinatorClient(
+              List.of(URI.create("http://127.0.0.1:" + proxy.getAddress().getPort())),
+              ClusterDirectory.readToken(cluster.getTokenFile(Role.READ)),
+              null);
+
+      assertThat(followCampaign(proxied, id, () -> {})).isEqualTo(3);
+      assertThat(client.listFindings(id)).isEmpty();
+    } finally {
+      proxy.stop(0);
+    }
+  }
+
+  /**
+   * Forwards a request to the replica. If it names {@code findingId}, that finding is deleted
+   * first.
+   */
+  private void forwardAfterDeletion(HttpExchange exchange, String findingId) throws IOException {
+    try (exchange) {
+      if (exchange.getRequestURI().getPath().contains(findingId)) {
+        client.deleteFinding(findingId);
+      }
+      HttpRequest request =
+          HttpRequest.newBuilder(
+                  cluster.readConfig().listEndpoints().get(0).resolve(exchange.getRequestURI()))
+              .method(
+                  exchange.getRequestMethod(),
+                  HttpRequest.BodyPublishers.ofByteArray(exchange.getRequestBody().readAllBytes()))
+              .header("Authorization", exchange.getRequestHeaders().getFirst("Authorization"))
+              .version(HttpClient.Version.HTTP_1_1)
+              .build();
+      HttpResponse<byte[]> response =
+          HttpClient.newHttpClient().send(request, HttpResponse.BodyHandlers.ofByteArray());
+      exchange.sendResponseHeaders(response.statusCode(), response.body().length);
+      exchange.getResponseBody().write(response.body());
+    } catch (InterruptedException e) {
+      throw new IOException(e);
+    }
+  }
+
+  private int followCampaign(
+      CoordinatorClient source, String id, CampaignFollower.Supervisor supervisor)
+      throws IOException, InterruptedException {
+    Path output = root.resolve("out");
+    return new CampaignFollower(source, supervisor)
+        .followCampaign(
+            id, output, new ReplayCommand("isofarm", output, campaignFile, true), List.of());
+  }
+
+  private String submitCampaign(String key) throws IOException, InterruptedException {
+    return client.submitCampaign(
+        new Submission(key, CampaignFile.readCampaign(campaignFile), 1, null, false, false));
+  }
+
+  private void startEmptyReplica() throws IOException {
+    Member member = cluster.readConfig().members().get(0);
+    coordinators.add(
+        Coordinator.startCoordinator(
+            new CoordinatorSettings(
+                cluster,
+                member.id(),
+                Files.createTempDirectory(root, "replica"),
+                new InetSocketAddress(member.host(), member.apiPort()),
+                new InetSocketAddress(member.host(), member.peerPort()),
+                Timeouts.DEFAULT,
+                ReplicaTuning.DEFAULT)));
+  }
+}
