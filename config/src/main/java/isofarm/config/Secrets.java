@@ -1,5 +1,7 @@
 package isofarm.config;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -10,6 +12,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.UnaryOperator;
+import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -23,17 +26,26 @@ import java.util.stream.Collectors;
  */
 public final class Secrets {
   private static final Pattern REFERENCE = Pattern.compile("\\{secret:([^{}]+)}");
-  private static final Pattern ONLY_PLACEHOLDERS =
+  private static final Pattern WORD_WITH_REFERENCE =
+      Pattern.compile("(\\w*)" + REFERENCE + "(\\w*)");
+  private static final Pattern PLACEHOLDER =
       Pattern.compile(
-          "(?:\\{(?:secret:[^{}]+|(?:port|proxy|proxies|node|data_dir|setting)[\\w:.-]*)})*");
-
+          "\\{(?:secret:[^{}]+|(?:port|proxy|proxies|node|data_dir|setting)[\\w:.-]*)}");
+  private static final Pattern ONLY_PLACEHOLDERS = Pattern.compile("(?:" + PLACEHOLDER + ")*");
   private static final String CREDENTIAL_WORD =
       "(?:password|passwd|passphrase|pwd|secret|token|credentials?|(?:access|api|license|private|secret)[-_]?key)";
   private static final Pattern CREDENTIAL_NAME = Pattern.compile("(?i)[\\w.-]*" + CREDENTIAL_WORD);
 
   /** Matches {@code ://user:VALUE@} or {@code password=VALUE}, with the value in a group. */
   private static final Pattern EMBEDDED_CREDENTIAL =
-      Pattern.compile("(?i)://[^/:@\\s]*:([^/\\s]+)@|" + CREDENTIAL_WORD + "=([^;&\\s]+)");
+      Pattern.compile(
+          "(?i)://[^/:@\\s]*:([^/\\s]+|(?!\\d+/)[^@{\\s]+(?:@[^/\\s]*)?)@|"
+              + CREDENTIAL_WORD
+              + "=([^;&\\s]+)");
+
+  /** Matches a whole word {@code --password=VALUE}, whose value can have any character. */
+  private static final Pattern CREDENTIAL_OPTION =
+      Pattern.compile("(?is)(-[\\w.-]*" + CREDENTIAL_WORD + "=)(.*)");
 
   /**
    * A shorter value of {@code env} is more likely a flag than a secret, and occurs in logs by
@@ -111,30 +123,41 @@ public final class Secrets {
   public static UnaryOperator<String> createLogMask(
       TargetSpec spec, Map<String, String> environment) {
     Map<String, String> secrets = new HashMap<>();
+    Map<String, String> replacements = new HashMap<>();
     mapFields(
         moveCredentials(spec, "", secrets),
         field -> {
-          REFERENCE
-              .matcher(field.text())
-              .results()
-              .forEach(
-                  each ->
-                      secrets.putIfAbsent(
-                          each.group(1), environment.getOrDefault(each.group(1), "")));
+          for (MatchResult word : WORD_WITH_REFERENCE.matcher(field.text()).results().toList()) {
+            String value =
+                secrets.computeIfAbsent(word.group(2), name -> environment.getOrDefault(name, ""));
+            if (!value.isEmpty()) {
+              replacements.put(word.group(1) + value + word.group(3), word.group());
+            }
+          }
           if (field.section().equals("env") && field.text().length() >= MIN_MASKED_LENGTH) {
             secrets.putIfAbsent(field.name(), field.text());
           }
           return field.text();
         });
-    Map<String, String> namesByValue = new HashMap<>();
-    secrets.forEach((name, value) -> namesByValue.put(value, name));
-    namesByValue.remove("");
-    if (namesByValue.isEmpty()) {
+    secrets.forEach(
+        (name, value) -> {
+          String reference = "{secret:" + name + "}";
+          replacements.put(value, reference);
+          // The log has the placeholders' values, and can have only some lines of a value.
+          PLACEHOLDER
+              .splitAsStream(value)
+              .flatMap(String::lines)
+              .map(String::strip)
+              .filter(part -> part.length() >= MIN_MASKED_LENGTH)
+              .forEach(part -> replacements.putIfAbsent(part, reference));
+        });
+    replacements.remove("");
+    if (replacements.isEmpty()) {
       return UnaryOperator.identity();
     }
     Pattern pattern =
         Pattern.compile(
-            namesByValue.keySet().stream()
+            replacements.keySet().stream()
                 .sorted(Comparator.comparingInt(String::length).reversed())
                 .map(
                     value ->
@@ -146,8 +169,7 @@ public final class Secrets {
         pattern
             .matcher(log)
             .replaceAll(
-                match ->
-                    Matcher.quoteReplacement("{secret:" + namesByValue.get(match.group()) + "}"));
+                match -> Matcher.quoteReplacement(requireNonNull(replacements.get(match.group()))));
   }
 
   private String hideField(Field field) {
@@ -158,9 +180,13 @@ public final class Secrets {
 
   private String hideCredentials(Field field) {
     if (CREDENTIAL_NAME.matcher(field.name()).matches()) {
-      return field.section().equals("env")
+      return field.section().equals("env") && !REFERENCE.matcher(field.text()).find()
           ? hideField(field)
           : createNumberedReference(field.text());
+    }
+    Matcher option = CREDENTIAL_OPTION.matcher(field.text());
+    if (field.section().equals("command") && option.matches()) {
+      return option.group(1) + createNumberedReference(option.group(2));
     }
     return EMBEDDED_CREDENTIAL
         .matcher(field.text())
@@ -174,7 +200,21 @@ public final class Secrets {
             });
   }
 
+  /**
+   * Placeholders and references in {@code value} stay, because a variable's value is not expanded.
+   */
   private String createNumberedReference(String value) {
+    StringBuilder text = new StringBuilder();
+    int offset = 0;
+    for (MatchResult placeholder : PLACEHOLDER.matcher(value).results().toList()) {
+      text.append(hideLiteral(value.substring(offset, placeholder.start())))
+          .append(placeholder.group());
+      offset = placeholder.end();
+    }
+    return text + hideLiteral(value.substring(offset));
+  }
+
+  private String hideLiteral(String value) {
     return createReference("ISOFARM_CREDENTIAL_" + (values.size() + 1), value);
   }
 

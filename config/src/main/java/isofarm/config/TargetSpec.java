@@ -204,6 +204,30 @@ public record TargetSpec(
     return withSettings(values, allAlternatives);
   }
 
+  /**
+   * Like {@link #withSettingsOf}, for a {@code recorded} target from a file that anyone can have
+   * written. A setting can run code.
+   *
+   * @throws InconclusiveException also if this target does not list one of the values
+   */
+  public TargetSpec withListedSettingsOf(TargetSpec recorded) {
+    TargetSpec result = withSettingsOf(recorded);
+    result.settings.forEach(
+        (name, value) -> {
+          if (!listsSetting(name, value)) {
+            throw new InconclusiveException(
+                "the schedule was recorded with the setting %s = %s, which target.settings does not list; add it there if you trust it"
+                    .formatted(name, value));
+          }
+        });
+    return result;
+  }
+
+  public boolean listsSetting(String name, String value) {
+    return value.equals(settings.get(name))
+        || alternatives.getOrDefault(name, List.of()).contains(value);
+  }
+
   /** Returns {@code command} with the values of {@code settings} instead of their placeholders. */
   public List<String> substituteSettings() {
     List<String> words = new ArrayList<>(command);

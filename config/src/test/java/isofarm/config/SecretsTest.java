@@ -3,14 +3,19 @@ package isofarm.config;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import isofarm.base.Json;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SecretsTest {
   private final Map<String, String> environment = new HashMap<>(Map.of("LICENSE", "hidden-$0"));
@@ -68,5 +73,56 @@ class SecretsTest {
                 .apply("hidden-$0 hidden-3 hidden-5 hid hide 1"))
         .isEqualTo(
             "{secret:LICENSE} {secret:ISOFARM_CREDENTIAL_3} {secret:ANY_NAME} {secret:ISOFARM_CREDENTIAL_5} hide 1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "--password=k&hidden",
+        "--token=z;hidden",
+        "--passphrase=two hidden",
+        "--url=db://user:hidden/x@host/db",
+        "db://user:a/hidden@b@host/db"
+      })
+  void credentialWithPunctuationIsHiddenWhole(String word) {
+    TargetSpec target = TargetSpec.forCommand(List.of("server", word));
+
+    assertThat(Secrets.hideSecrets(target).toString()).doesNotContain("hidden");
+    assertThat(
+            Secrets.resolveReferences(
+                Secrets.moveCredentials(target, "", environment), environment))
+        .isEqualTo(target);
+  }
+
+  @Test
+  void movedCredentialKeepsItsReference() {
+    TargetSpec target = withEnvironment(Map.of("AUTH_TOKEN", "Bearer {secret:LICENSE}"));
+
+    TargetSpec moved = Secrets.moveCredentials(target, "", environment);
+
+    assertThat(Secrets.resolveReferences(moved, environment).env())
+        .containsEntry("AUTH_TOKEN", "Bearer hidden-$0");
+  }
+
+  @Test
+  void logMaskReplacesEnvironmentValueWithPlaceholder() {
+    TargetSpec target = withEnvironment(Map.of("OPTIONS", "--requirepass hidden-7 --port {port}"));
+
+    assertThat(
+            Secrets.createLogMask(target, environment).apply("--requirepass hidden-7 --port 5000"))
+        .isEqualTo("{secret:OPTIONS} 5000");
+  }
+
+  @Test
+  void logMaskReplacesShortSecretInsideItsWord() {
+    TargetSpec target = TargetSpec.forCommand(List.of("server", "-p{secret:PIN}"));
+
+    assertThat(Secrets.createLogMask(target, Map.of("PIN", "abc12")).apply("server -pabc12"))
+        .isEqualTo("server -p{secret:PIN}");
+  }
+
+  private TargetSpec withEnvironment(Map<String, String> variables) {
+    ObjectNode tree = Json.MAPPER.valueToTree(spec);
+    return Json.MAPPER.convertValue(tree.putPOJO("env", variables), TargetSpec.class);
   }
 }

@@ -9,6 +9,7 @@ import isofarm.api.ApiException;
 import isofarm.api.ErrorCode;
 import isofarm.api.finding.FindingUpload;
 import isofarm.base.Json;
+import isofarm.config.TargetSpec;
 import isofarm.history.finding.Counterexample;
 import isofarm.history.finding.Finding;
 import isofarm.history.finding.RunOrigin;
@@ -78,5 +79,23 @@ class UploadLimitsTest {
         Json.MAPPER.valueToTree(Samples.createUpload("shape", 1, Samples.createLostUpdate(0)));
     upload.put("finding", FindingFormat.encodeFinding(new Finding(origin, counterexample)));
     return Json.MAPPER.convertValue(upload, FindingUpload.class);
+  }
+
+  @Test
+  void settingThatNoCampaignListsIsRefused() throws Exception {
+    ObjectNode target = Json.MAPPER.valueToTree(Samples.TARGET);
+    target.putObject("settings").put("INIT", "CALL 1");
+    target.putObject("alternatives").putArray("INIT").add("CALL 1");
+    RunOrigin origin =
+        Samples.createOrigin(1)
+            .withTarget(Json.MAPPER.convertValue(target, TargetSpec.class), "build-1");
+    FindingUpload upload = createUpload(origin, Samples.createLostUpdate(0));
+
+    try (TestCluster cluster = new TestCluster(root, 1, false)) {
+      String campaignId = cluster.submitCampaign(Samples.createCampaign(Duration.ofHours(1)));
+
+      assertThatThrownBy(() -> cluster.worker.uploadFinding(campaignId, upload))
+          .hasMessageContaining("setting INIT");
+    }
   }
 }

@@ -1,13 +1,19 @@
 package isofarm.cli.campaign;
 
+import static java.util.stream.Collectors.toSet;
+
 import isofarm.api.CoordinatorClient;
 import isofarm.cli.TemporaryDirectory;
 import isofarm.config.TargetSpec;
+import isofarm.coordinator.setup.ClusterDirectory;
 import isofarm.target.bundle.BundlePacker;
 import isofarm.target.bundle.BundleUnpacker;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.apache.commons.io.function.Uncheck;
 import org.jspecify.annotations.Nullable;
 
 /** Ships a campaign's build to the cluster. */
@@ -16,11 +22,11 @@ public final class BundleUpload {
 
   /**
    * Uploads {@code target.bundle} unless the cluster has it, and returns its hash; null if there is
-   * no bundle. The bundle omits {@code outputDirectory} and the state of earlier runs, which holds
-   * copies of their bundles.
+   * no bundle. The bundle omits {@code omittedPaths}, the tokens and keys of clusters, and the
+   * state of earlier runs, which holds copies of their bundles.
    */
   public static @Nullable String uploadBundle(
-      CoordinatorClient client, @Nullable TargetSpec target, Path outputDirectory)
+      CoordinatorClient client, @Nullable TargetSpec target, Path... omittedPaths)
       throws IOException, InterruptedException {
     if (target == null || target.bundle() == null) {
       return null;
@@ -33,12 +39,21 @@ public final class BundleUpload {
         BundleUnpacker.unpackCampaignBundle(Path.of(target.bundle()), content);
       }
       Path archive = scratch.resolve("bundle.tar.zst");
-      Path output = outputDirectory.toFile().getCanonicalFile().toPath();
+      Set<Path> omitted = Stream.of(omittedPaths).map(BundleUpload::resolveLinks).collect(toSet());
       BundlePacker.packDirectory(
-          content, archive, path -> path.equals(output) || LocalCluster.isStateDirectory(path));
+          content,
+          archive,
+          path ->
+              omitted.contains(resolveLinks(path))
+                  || LocalCluster.isStateDirectory(path)
+                  || ClusterDirectory.isSecretFile(resolveLinks(path)));
       String hash = BundlePacker.hashArchive(archive);
       client.uploadBundle(hash, archive);
       return hash;
     }
+  }
+
+  private static Path resolveLinks(Path path) {
+    return Uncheck.get(() -> path.toFile().getCanonicalFile().toPath());
   }
 }

@@ -64,7 +64,9 @@ public final class BisectCommand implements Callable<Integer> {
         return reportVerdict("abort", "--campaign " + campaignFile + " does not exist", ABORT);
       }
       TargetSpec spec =
-          CampaignFile.readCampaign(campaignFile).target().withSettingsOf(stored.origin().target());
+          CampaignFile.readCampaign(campaignFile)
+              .target()
+              .withListedSettingsOf(stored.origin().target());
       try (LocalTarget target = LocalTarget.openTemporary(spec, slots.count, 0);
           LocalTarget control = ControlOption.openTarget(controlSpec, stored)) {
         result = target.retestCase(stored, original, control);

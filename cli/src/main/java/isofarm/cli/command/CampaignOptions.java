@@ -7,7 +7,9 @@ import isofarm.search.SearchGuide;
 import isofarm.target.Targets;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -29,7 +31,19 @@ final class CampaignOptions {
           "A campaign file whose target is the build to compare with, instead of the campaign's baseline.")
   private @Nullable Path baselineFile;
 
+  private @Nullable Path campaignFile;
+
+  /**
+   * Returns {@code outputDirectory} and the campaign files that were read, which can hold secrets.
+   */
+  Path[] listUnbundledPaths(Path outputDirectory) {
+    return Stream.of(outputDirectory, campaignFile, baselineFile)
+        .filter(Objects::nonNull)
+        .toArray(Path[]::new);
+  }
+
   Campaign readCampaign(Path file) {
+    campaignFile = file;
     Campaign campaign = readSearchCampaign(file);
     if (baselineFile != null) {
       campaign = campaign.withBaseline(CampaignFile.readBaseline(baselineFile, campaign.target()));

@@ -28,6 +28,6 @@ final class ControlOption {
   static @Nullable LocalTarget openTarget(@Nullable TargetSpec spec, Case stored) {
     return spec == null
         ? null
-        : LocalTarget.openTemporary(spec.withSettingsOf(stored.origin().target()), 1, 0);
+        : LocalTarget.openTemporary(spec.withListedSettingsOf(stored.origin().target()), 1, 0);
   }
 }

@@ -93,7 +93,7 @@ public final class ReplayCaseCommand implements Callable<Integer> {
         LocalTarget target =
             openTarget(
                 selectTarget(stored, bundleDirectory.getPath())
-                    .withSettingsOf(stored.origin().target()))) {
+                    .withListedSettingsOf(stored.origin().target()))) {
       report = replayCase(stored, target);
       // Asking costs a process start, and an attached server is in the middle of a debugging
       // session.

@@ -92,7 +92,9 @@ public final class RetestCommand implements Callable<Integer> {
         controlSpec == null && usesStoredControl ? retested.origin().target() : controlSpec;
     Target configured;
     try {
-      configured = newBuild.withSettingsOf(retested.origin().target());
+      configured =
+          newBuild.withSettingsOf(
+              newBuild.getSpec().withListedSettingsOf(retested.origin().target()));
     } catch (InconclusiveException e) {
       return RetestResult.forUnusableBuild(String.valueOf(e.getMessage()));
     }

@@ -145,9 +145,11 @@ public final class RunCommand implements Callable<Integer> {
         UUID.randomUUID().toString(),
         campaign.withWebhook(campaign.webhook() == null ? null : Submission.WEBHOOK_VARIABLE),
         campaignOptions.chooseBaseSeed(),
-        BundleUpload.uploadBundle(client, campaign.target(), outputDirectory),
+        BundleUpload.uploadBundle(
+            client, campaign.target(), campaignOptions.listUnbundledPaths(outputDirectory)),
         false,
         false,
-        BundleUpload.uploadBundle(client, campaign.baseline(), outputDirectory));
+        BundleUpload.uploadBundle(
+            client, campaign.baseline(), campaignOptions.listUnbundledPaths(outputDirectory)));
   }
 }

@@ -72,7 +72,7 @@ public final class ShrinkCommand implements Callable<Integer> {
     Finding stored = FindingFormat.readFinding(file);
     String caseId = computeId(StepCodec.encodeSteps(stored.counterexample().steps()));
     ShrinkDirectory directory = new ShrinkDirectory(outputDirectory, caseId);
-    TargetSpec spec = campaign.target().withSettingsOf(stored.origin().target());
+    TargetSpec spec = campaign.target().withListedSettingsOf(stored.origin().target());
     try (LocalTarget target = LocalTarget.openTemporary(spec, slots.count, 0)) {
       RunOrigin origin = stored.origin().withTarget(spec, target.readBuild());
       Shrinker shrinker = target.createShrinker(origin, createListener(directory, origin));

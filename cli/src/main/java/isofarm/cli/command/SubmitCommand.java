@@ -105,8 +105,12 @@ public final class SubmitCommand implements Callable<Integer> {
   private String submitCampaign(CoordinatorClient client, Campaign campaign)
       throws IOException, InterruptedException {
     Path omittedDirectory = requireNonNullElse(outputDirectory, OutputDirectory.DEFAULT_PARENT);
-    String bundleHash = BundleUpload.uploadBundle(client, campaign.target(), omittedDirectory);
-    String baselineHash = BundleUpload.uploadBundle(client, campaign.baseline(), omittedDirectory);
+    String bundleHash =
+        BundleUpload.uploadBundle(
+            client, campaign.target(), campaignOptions.listUnbundledPaths(omittedDirectory));
+    String baselineHash =
+        BundleUpload.uploadBundle(
+            client, campaign.baseline(), campaignOptions.listUnbundledPaths(omittedDirectory));
     // Only a bundle proves that equal settings start the same build.
     boolean isBuildKnown =
         bundleHash != null && (campaign.baseline() == null || baselineHash != null);

@@ -42,6 +42,8 @@ public final class Terminal {
     printField("protocol", spec.protocol());
     printField("command", spec.command());
     printField("directory", spec.directory());
+    printField("bundle", spec.bundle());
+    printField("jdbc", spec.jdbc());
     printField("env", spec.env());
     printField("bin_dir", spec.binDir());
     printField("settings", spec.settings());

@@ -10,6 +10,7 @@ import isofarm.api.finding.ScheduleSize;
 import isofarm.api.work.TaskResult;
 import isofarm.checker.verifier.ProofVerifier;
 import isofarm.config.ConsistencyModel;
+import isofarm.config.TargetSpec;
 import isofarm.coordinator.command.Command;
 import isofarm.coordinator.command.Outcome;
 import isofarm.coordinator.command.ScheduleRef;
@@ -124,6 +125,7 @@ public final class FindingIntake {
       Outcome.@Nullable Reduced reduction) {
     RunOrigin origin = finding.origin();
     Inputs.validateParameters(origin.parameters());
+    verifySettings(campaign, origin.target());
     Inputs.require(
         origin.model() == campaign.campaign().model()
             && origin.isolation() == campaign.campaign().isolation(),
@@ -150,6 +152,21 @@ public final class FindingIntake {
         Inputs.keepTail(upload.targetLog(), keepsLog ? Inputs.MAX_LOG_LENGTH : 0),
         upload.sightedAt(),
         reduction);
+  }
+
+  /** Replays apply the drawn settings. The reproduction of a retest has an earlier campaign's. */
+  private void verifySettings(CampaignDefinition campaign, TargetSpec recorded) {
+    recorded
+        .settings()
+        .forEach(
+            (name, value) -> {
+              boolean isDrawn =
+                  recorded.alternatives().containsKey(name)
+                      || campaign.campaign().target().alternatives().containsKey(name);
+              Inputs.require(
+                  !isDrawn || state.readLocal(view -> view.isSubmittedSetting(name, value)),
+                  "no campaign lists the finding's value of the setting " + name);
+            });
   }
 
   /** Verifies a reduced schedule, and stages its blob. */

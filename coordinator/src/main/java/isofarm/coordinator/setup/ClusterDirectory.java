@@ -28,6 +28,19 @@ public record ClusterDirectory(Path path) {
 
   private static final Pattern TOKEN_FORMAT = Pattern.compile("[!-~]{16,512}");
 
+  /** Returns whether {@code file} is a token or a private key in a configuration directory. */
+  public static boolean isSecretFile(Path file) {
+    if (!file.toString().endsWith(".token") && !file.toString().endsWith(".key")) {
+      return false;
+    }
+    try {
+      return !new ClusterDirectory(file.resolveSibling(".")).readConfig().members().isEmpty();
+    } catch (IOException | InvalidInputException e) {
+      // The file belongs to another program.
+      return false;
+    }
+  }
+
   public boolean isInitialized() {
     return Files.exists(path.resolve(CONFIG_FILE));
   }

@@ -226,4 +226,9 @@ public final class StateView {
   public boolean isIdle() {
     return state.activeIndexes.isEmpty() && state.workers.isEmpty();
   }
+
+  public boolean isSubmittedSetting(String name, String value) {
+    return state.campaigns.stream()
+        .anyMatch(campaign -> campaign.getCampaign().target().listsSetting(name, value));
+  }
 }

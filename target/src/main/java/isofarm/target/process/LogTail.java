@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** Drains a process's output, so that it never blocks on a full pipe, and keeps the end. */
 final class LogTail {
   static final int CAPACITY = 32 << 10;
+  private static final int MAX_PARTIAL_LINE_BYTES = 8 << 10;
   private static final long END_OF_STREAM_TIMEOUT_MILLIS = 500;
 
   private final byte[] ring = new byte[CAPACITY];
@@ -91,6 +92,14 @@ final class LogTail {
             .put(ring, offset, CAPACITY - offset)
             .put(ring, 0, offset)
             .array();
-    return "[" + (byteCount - CAPACITY) + " earlier bytes omitted]\n" + new String(tail, UTF_8);
+    // The first line can start inside a secret, which the mask would not recognize.
+    int start = 1;
+    while (start < MAX_PARTIAL_LINE_BYTES && tail[start - 1] != '\n') {
+      start++;
+    }
+    return "["
+        + (byteCount - CAPACITY + start)
+        + " earlier bytes omitted]\n"
+        + new String(tail, start, CAPACITY - start, UTF_8);
   }
 }

@@ -127,7 +127,7 @@ public final class ProcessLauncher implements AutoCloseable {
       throws InterruptedException {
     checkOpen();
     return new InconclusiveException(
-        "cannot start " + String.join(" ", command) + ": " + cause.getMessage(), cause);
+        maskSecrets("cannot start " + String.join(" ", command) + ": " + cause.getMessage()));
   }
 
   /**

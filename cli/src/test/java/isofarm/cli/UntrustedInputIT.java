@@ -1,0 +1,80 @@
+package isofarm.cli;
+
+import static isofarm.cli.IsofarmProcess.runIsofarm;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import isofarm.base.Json;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a case file may run, and what a bundle may publish. */
+class UntrustedInputIT {
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @ValueSource(strings = {"replay", "bisect"})
+  void settingThatTheCampaignDoesNotListIsNotApplied(String command) throws Exception {
+    Path campaign =
+        Files.writeString(
+            directory.resolve("a.yaml"), "target: {protocol: h2}\nisolation: read-committed\n");
+    Path caseFile =
+        writeCase(
+            "{\"settings\": {\"INIT\": \"CALL 1\"}, \"alternatives\": {\"INIT\": [\"CALL 1\"]}}");
+
+    IsofarmProcess.Result result = runIsofarm(directory, command, caseFile, "--campaign", campaign);
+
+    assertThat(result.exitCode()).isEqualTo(command.equals("bisect") ? 125 : 3);
+    assertThat(result.stdout() + result.stderr())
+        .contains("INIT = CALL 1, which target.settings does not list");
+  }
+
+  @Test
+  void promptShowsTheJdbcUrl() throws Exception {
+    Path caseFile =
+        writeCase(
+            """
+        {"protocol": "jdbc", "bundle": null, "directory": "/", "command": [],
+         "jdbc": {"driver": ["h2.jar"], "url": "jdbc:h2:mem:kv;INIT=CALL 1", "statements": {}, "abort_errors": ""}}
+        """);
+
+    assertThat(runIsofarm(directory, "replay", caseFile).stderr())
+        .contains("INIT=CALL 1", "Start it?");
+  }
+
+  @Test
+  void bundleOmitsTheCampaignFileAndTheSecretsOfAClusterDirectory() throws Exception {
+    runIsofarm(directory, "init", "--out", "cluster", "--hosts", "127.0.0.1");
+    assertThat(directory.resolve("cluster/admin.token")).exists();
+    Files.writeString(directory.resolve("server.key"), "a key of the target");
+    Path campaign =
+        IsofarmProcess.writeStandinCampaign(directory, "--engine serializable", "serializable");
+    Files.writeString(
+        campaign, Files.readString(campaign).replace("target:\n", "target:\n  bundle: .\n"));
+
+    try (IsofarmProcess run = IsofarmProcess.startCampaign(directory, campaign, "3s", 1, 1)) {
+      assertThat(run.waitForExit().exitCode()).isZero();
+    }
+
+    try (Stream<Path> files = Files.walk(directory.resolve("out/cluster/w1/bundles"))) {
+      assertThat(files.map(file -> file.getFileName().toString()))
+          .contains("server.key")
+          .doesNotContain(
+              "admin.token", "worker.token", "ca.key", "r1.key", campaign.getFileName().toString());
+    }
+  }
+
+  private Path writeCase(String targetFields) throws IOException {
+    Path source =
+        IsofarmProcess.ROOT.resolve("testdata/format-3/report/cases/c1-5b731eaa75e5.json");
+    ObjectNode root = (ObjectNode) Json.MAPPER.readTree(source.toFile());
+    root.withObjectProperty("target").setAll((ObjectNode) Json.MAPPER.readTree(targetFields));
+    return Files.writeString(directory.resolve("case.json"), root.toString());
+  }
+}
