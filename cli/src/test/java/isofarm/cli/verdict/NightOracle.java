@@ -7,6 +7,7 @@ import isofarm.cli.verdict.Behavior.Kind;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -61,6 +62,7 @@ final class NightOracle {
   private final Map<String, Group> lastDecidedGroups = new HashMap<>();
   private final Map<String, String> lastEdits = new HashMap<>();
   private final Map<Kind, Boolean> wasMutedByKind = new EnumMap<>(Kind.class);
+  private final Map<Kind, Set<String>> expectedVerdicts = new EnumMap<>(Kind.class);
   private List<Group> previousGroups = List.of();
 
   NightOracle(boolean usesBundle) {
@@ -87,12 +89,14 @@ final class NightOracle {
         && !night.hasKind(Kind.UNUSABLE)
         && report.at("/seeds/issued").asLong() > 0
         && report.at("/totals/statement_count").asLong() < SUFFICIENT_STATEMENT_COUNT
-        && report.at("/totals/sighting_count").asLong() == 0
+        && report.at("/totals/sighting_count").asLong()
+            == report.at("/totals/lost_sighting_count").asLong()
         && report.get("groups").findValuesAsText("status").stream().noneMatch(FAILING::contains);
   }
 
   /** A killed or starved night reports no bug, but its retests may have shown one absent. */
   void recordNightWithoutVerdict(Night night) {
+    updateExpectedVerdicts(night, false);
     bugStates.replaceAll(
         (kind, state) ->
             state == BugState.FAILING && !night.hasKind(kind) ? BugState.UNDECIDED : state);
@@ -114,6 +118,24 @@ final class NightOracle {
         .as("groups with a case are never forgotten")
         .containsAll(previousGroups.stream().filter(Group::hasCase).map(Group::id).toList());
     previousGroups = groups;
+    updateExpectedVerdicts(night, night.ending() == Night.Ending.DRAINED);
+  }
+
+  /**
+   * Only a case's first absence since it failed has a control, and is {@code fixed}. A night that
+   * is incomplete or has another defect may or may not have decided the case.
+   */
+  private void updateExpectedVerdicts(Night night, boolean isComplete) {
+    for (Kind kind : List.of(Kind.ANOMALY, Kind.TARGET_FAILURE)) {
+      if (isComplete && night.isCorrectExcept(kind)) {
+        getExpectedVerdicts(kind).clear();
+      }
+      getExpectedVerdicts(kind).add(night.hasKind(kind) ? "fixed" : "absent");
+    }
+  }
+
+  private Set<String> getExpectedVerdicts(Kind kind) {
+    return expectedVerdicts.computeIfAbsent(kind, unused -> new HashSet<>());
   }
 
   /** Replay must decide every reliable case, and so every group that has nothing else. */
@@ -125,7 +147,10 @@ final class NightOracle {
       } else if (night.isCorrectExcept(Kind.CORRECT)) {
         assertThat(retest.at("/result/verdict").asText())
             .as("%s on a correct build", retest)
-            .isEqualTo(usesBundle ? "fixed" : "absent");
+            .isIn(
+                usesBundle
+                    ? getExpectedVerdicts(Group.parseGroup(group).kind())
+                    : Set.of("absent"));
       }
     }
     if (!mayBeUndecidable) {
