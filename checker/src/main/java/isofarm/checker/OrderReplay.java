@@ -1,14 +1,15 @@
 package isofarm.checker;
 
-import isofarm.checker.exact.StateHashes;
 import isofarm.checker.graph.EventGraph;
 import isofarm.checker.graph.EventOrder;
 import isofarm.config.ConsistencyModel;
+import isofarm.history.step.Verb;
 import isofarm.history.table.History;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -19,9 +20,8 @@ final class OrderReplay {
   private final History history;
   private final BitSet keys;
   private final boolean allowsStaleReads;
-  private final StateHashes states;
-  private final Map<Integer, Long> committedValues = new HashMap<>();
-  private final Set<Map.Entry<Integer, Long>> overwrittenValues = new HashSet<>();
+  private final Map<Integer, Optional<String>> committedValues = new HashMap<>();
+  private final Set<Map.Entry<Integer, Optional<String>>> overwrittenValues = new HashSet<>();
   private final BitSet unexplainedKeys = new BitSet();
 
   /** The keys of the writers that are between their snapshot and their commit. */
@@ -30,7 +30,6 @@ final class OrderReplay {
   private OrderReplay(History history, BitSet keys, boolean allowsStaleReads) {
     this.history = history;
     this.keys = keys;
-    states = new StateHashes(history);
     this.allowsStaleReads = allowsStaleReads;
   }
 
@@ -51,7 +50,7 @@ final class OrderReplay {
   }
 
   private void runTransaction(int transaction, boolean comparesReads, boolean commitsWrites) {
-    Map<Integer, Long> ownValues = new HashMap<>();
+    Map<Integer, Optional<String>> ownValues = new HashMap<>();
     for (int access = history.getAccessStart(transaction);
         access < history.getAccessEnd(transaction);
         access++) {
@@ -59,18 +58,15 @@ final class OrderReplay {
       if (!keys.get(key)) {
         continue;
       }
-      long current = ownValues.getOrDefault(key, getCommittedValue(key));
-      if (comparesReads
-          && history.isRowDelete(access)
-          && current == StateHashes.ABSENT
-          && !allowsStaleReads) {
-        unexplainedKeys.set(key);
-      }
+      Optional<String> current = ownValues.getOrDefault(key, getCommittedValue(key));
+      Optional<String> text = Optional.ofNullable(history.formatValue(access));
       if (history.getVerb(access).isWrite()) {
-        ownValues.put(key, states.applyWrite(current, access));
+        ownValues.put(
+            key,
+            history.getVerb(access) == Verb.APPEND ? text.map(current.orElse("")::concat) : text);
       } else if (comparesReads
-          && states.hashResult(access) != current
-          && !overwrittenValues.contains(Map.entry(key, states.hashResult(access)))) {
+          && !text.equals(current)
+          && !overwrittenValues.contains(Map.entry(key, text))) {
         unexplainedKeys.set(key);
       }
     }
@@ -85,11 +81,11 @@ final class OrderReplay {
     }
   }
 
-  private long getCommittedValue(int key) {
-    return committedValues.getOrDefault(key, StateHashes.ABSENT);
+  private Optional<String> getCommittedValue(int key) {
+    return committedValues.getOrDefault(key, Optional.empty());
   }
 
-  private void commitValue(int key, long value) {
+  private void commitValue(int key, Optional<String> value) {
     if (allowsStaleReads) {
       overwrittenValues.add(Map.entry(key, getCommittedValue(key)));
     }

@@ -61,7 +61,7 @@ class VerifierAgreementTest {
     assertThat(proofCount).isGreaterThan(HISTORY_COUNT / 2);
   }
 
-  static List<Step> mutateSteps(int seed) {
+  private static List<Step> mutateSteps(int seed) {
     SplittableRandom random = new SplittableRandom(~seed);
     List<Step> steps =
         new CorrectDatabaseRun(

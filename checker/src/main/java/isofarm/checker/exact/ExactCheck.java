@@ -37,7 +37,7 @@ public final class ExactCheck {
     this.history = history;
     this.inference = inference;
     undecidedReads = inference.getUndecidedReads();
-    contributors = new Contributors(history, inference.getKeyAccesses(), false);
+    contributors = new Contributors(history, inference.getKeyAccesses());
     observedOrder = new ObservedOrder(history, contributors, model);
   }
 
@@ -49,30 +49,24 @@ public final class ExactCheck {
       History history, Inference inference, ConsistencyModel model, BitSet invalidTransactions) {
     ExactCheck check = new ExactCheck(history, inference, model);
     List<Anomaly> anomalies = new ArrayList<>();
-    check.addAnomalies(check.undecidedReads, model, invalidTransactions, anomalies);
-    check.addAnomalies(inference.findBlindDeletes(), model, invalidTransactions, anomalies);
-    return anomalies;
-  }
-
-  /** Searches around each of {@code reads}. A delete reads whether its row exists. */
-  private void addAnomalies(
-      BitSet reads, ConsistencyModel model, BitSet invalidTransactions, List<Anomaly> anomalies) {
+    BitSet reads = check.undecidedReads;
     for (int read = reads.nextSetBit(0);
         read >= 0 && anomalies.size() < ANOMALY_LIMIT;
         read = reads.nextSetBit(read + 1)) {
-      Part part = findUnexplainedPart(read, invalidTransactions);
+      Part part = check.findUnexplainedPart(read, invalidTransactions);
       if (part != null && part.violates(model)) {
         ConsistencyModel weakest = findWeakestViolatedModel(part, model);
-        Part minimal = minimizePart(part, weakest);
+        Part minimal = check.minimizePart(part, weakest);
         // The verifier tries every order, so it needs a small proof.
         if (minimal.getTransactions().size() <= Neighborhood.MAXIMUM_SIZE) {
-          anomalies.add(describeAnomaly(minimal, weakest));
+          anomalies.add(check.describeAnomaly(minimal, weakest));
         }
         minimal
             .getTransactions()
             .forEach((int transaction) -> invalidTransactions.set(transaction));
       }
     }
+    return anomalies;
   }
 
   /** Returns the part around {@code read}, or null if it needs no search. */
@@ -117,7 +111,6 @@ public final class ExactCheck {
     }
     Part part = new Part(history, contributors, inference.getMixingRule());
     accesses.forEach(part::addAccess);
-    part.addDeletedRows();
     return part;
   }
 

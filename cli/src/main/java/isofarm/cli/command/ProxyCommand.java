@@ -181,9 +181,6 @@ public final class ProxyCommand implements Callable<Integer> {
       return verdict;
     }
     System.err.println("isofarm: " + problem);
-    if (verdict == ExitCodes.ANOMALY) {
-      return verdict;
-    }
-    return ClientSeedRunner.repeatsValue(result) ? ExitCodes.INVALID_INPUT : ExitCodes.INCONCLUSIVE;
+    return verdict == ExitCodes.ANOMALY ? verdict : ExitCodes.INVALID_INPUT;
   }
 }

@@ -26,7 +26,6 @@ public record Anomaly(
   @Override
   public boolean isConfirmable() {
     return !proof.cycle().isEmpty()
-        && !anomaly.endsWith("-realtime")
         && proof.listEdges().stream().noneMatch(edge -> edge.type().isOrder());
   }
 }
