@@ -10,6 +10,7 @@ import com.sun.net.httpserver.HttpServer;
 import isofarm.base.Json;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Path;
@@ -128,7 +129,8 @@ class LeaderTransportTest {
   }
 
   private URI startServer(HttpHandler handler) throws IOException {
-    HttpServer server = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
+    HttpServer server =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     server.createContext(CALL.path(), handler);
     server.start();
     servers.add(server);

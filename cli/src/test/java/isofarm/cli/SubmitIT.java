@@ -31,6 +31,7 @@ import isofarm.history.step.Verb;
 import isofarm.replication.ReplicaTuning;
 import isofarm.report.table.ReplayCommand;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -129,7 +130,8 @@ class SubmitIT {
                 "",
                 null));
     client.cancelCampaign(id);
-    HttpServer proxy = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
+    HttpServer proxy =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     proxy.createContext("/", exchange -> forwardAfterDeletion(exchange, findingId));
     proxy.start();
     try {

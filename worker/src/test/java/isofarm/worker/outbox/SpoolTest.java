@@ -37,7 +37,11 @@ class SpoolTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"format-1, c3, 4, late-read|read-skew", "format-2, c4, 3, 'non-repeatable-read'"})
+  @CsvSource({
+    "format-1, c3, 4, late-read|read-skew",
+    "format-2, c4, 3, 'non-repeatable-read'",
+    "format-3, c5, 3, phantom"
+  })
   void opensReleasedSpool(String name, String campaignId, int entryCount, String expectedKey)
       throws IOException {
     FileUtils.copyDirectory(new File("../testdata/" + name + "/spool"), directory.toFile());
