@@ -161,7 +161,8 @@ class NightlyIT {
 
     String lastNight = runNight(1, "--bug lost-update");
     assertThat(listStatuses()).containsExactly("g4 regressed", "g5 fixed", keptGroup + " fixed");
-    assertThat(findGroup("g4").introduced()).isTrue();
+    // No earlier night ran a seed, so none is a baseline.
+    assertThat(findGroup("g4").introduced()).isNull();
     runCommand(0, "group", "mute", "g4");
     runCommand(3, "submit", "--attach", lastNight, "--out", "out");
     assertThat(findGroup("g4").muted()).isTrue();
@@ -282,10 +283,12 @@ class NightlyIT {
         .extracting(CaseSummary::id)
         .containsAnyElementsOf(pendingIds);
 
+    // The cancelled c3 delivered no verdict, so its new groups, and no others, are still new.
+    List<String> unreportedStatuses = listStatuses();
     runNight(1, "--bug read-skew,lost-update");
     assertThat(listStatuses())
         .contains("g1 still-failing", "g2 regressed")
-        .noneMatch(status -> status.endsWith(" new"));
+        .noneMatch(status -> status.endsWith(" new") && !unreportedStatuses.contains(status));
     assertThat(findGroup("g1").caseIds()).isNotEmpty();
     assertThat(findGroup("g1").note()).isEqualTo("ticket 42");
     assertThat(findGroup("g2").caseIds()).isNotEmpty();

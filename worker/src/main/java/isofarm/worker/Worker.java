@@ -14,6 +14,7 @@ import isofarm.worker.load.SlotScaler;
 import isofarm.worker.load.StartConcurrency;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -55,7 +56,10 @@ public final class Worker implements AutoCloseable {
                 + config.directory()
                 + "; give each worker its own --data directory");
     context = WorkerContext.openContext(config, environment);
-    context.builds().deleteStaleInstances();
+    // A link can lead to a directory that also has the files of other programs.
+    if (!Files.isSymbolicLink(config.directory().resolve("instances"))) {
+      context.builds().deleteStaleInstances();
+    }
     state = context.state();
     coreAllocator =
         new CoreAllocator(

@@ -150,8 +150,9 @@ public final class AdminCommand {
   private static void requireConnectedReplicas(CoordinatorClient client)
       throws InterruptedException {
     long deadlineNanos = System.nanoTime() + PEER_CONNECTION_TIMEOUT.toNanos();
-    for (Optional<String> failure;
-        (failure = findFailedConnection(client.probeReplicas())).isPresent(); ) {
+    for (Optional<String> failure = findFailedConnection(client.probeReplicas());
+        failure.isPresent();
+        failure = findFailedConnection(client.probeReplicas())) {
       if (System.nanoTime() - deadlineNanos > 0) {
         throw new InconclusiveException(failure.get());
       }

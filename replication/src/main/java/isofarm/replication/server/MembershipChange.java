@@ -61,6 +61,7 @@ final class MembershipChange implements AutoCloseable {
   }
 
   /** Starts a command with blobs, which {@code submitter} must store in the given memberships. */
+  @SuppressWarnings("CollectionUndefinedEquality") // The futures are compared by identity.
   synchronized CompletableFuture<Outcome> trackCommand(
       Function<Memberships, CompletableFuture<Outcome>> submitter) {
     CompletableFuture<Outcome> command =

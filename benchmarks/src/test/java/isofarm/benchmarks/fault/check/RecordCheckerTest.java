@@ -31,7 +31,7 @@ class RecordCheckerTest {
       c | 13 | POST /v1/results | {task_id:5,result:{type:'reduced',cause:{variant:'v',key:'k'}}} | 'recorded'
       c | 14 | POST /v1/results | {task_id:6,result:{type:'replay-output'}} | 'recorded'
       c | 15 | POST /v1/campaigns/c1/findings | {fingerprint:{key:'s'},finding:{sha256:'j'},sample_key:'cause/k/v',reduction:{cause:{key:'k',title:'t',variant:'v'}}} | {id:'e'}
-      b | 16 | POST /v1/campaigns/c1/offers | {fingerprints:[{key:'s'}],sample_keys:['cause/k/w']} | {decisions:['duplicate']}
+      b | 16 | POST /v1/campaigns/c1/offers | {fingerprints:[{key:'s'}],sample_keys:['cause/k/v']} | {decisions:['duplicate']}
       o | 69 | POST /v1/campaigns | {resume:true} | {id:'c1'}
       b | 70 | POST /v1/leases | {} | {task:{type:'fuzz',task_id:3,campaign_id:'c1',seed:7}}
       b | 71 | POST /v1/results | {task_id:3,result:{type:'fuzzed',sighting_counts:{s:1},statistics:{statement_count:10}}} | 'recorded'
@@ -105,7 +105,7 @@ class RecordCheckerTest {
       sighting_counts:{s: => sighting_counts:{t: => P4 a seed's result follows a saved finding
       totals:{ => totals:{lost_sighting_count:1, => P1 a campaign has no lost sighting
       max_instances:2 => max_instances:1 => a host uses at most max_instances slots
-      cause/k/w => cause/l/w => P1 a duplicate has a saved finding of its sample key
+      cause/k/v => cause/l/w => P1 a duplicate has a saved finding of its sample key
       't',variant:'v' => 't',variant:'w' => P5 the report has a finding with a duplicate's cause
       key:'k',title => key:'l',title => P5 a drained campaign has a case of every finding's cause
       retained:{ => retained:{minimality:{}, => P5 a worker reported each masked case, and not as 1-minimal

@@ -1,0 +1,137 @@
+package isofarm.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Runs the scripts of the README's known issues. A script exits 1 if it shows its bug. */
+class OpenBugsIT {
+  private static final Path SCRIPTS = IsofarmProcess.ROOT.resolve("cli/src/test/open-bugs");
+
+  @TempDir Path directory;
+
+  @Test
+  @ExpectedToFail(value = "record-14", withExceptions = AssertionError.class)
+  void grownClusterSplits() throws Exception {
+    runScript("members/grown-cluster-splits");
+  }
+
+  @Test
+  @ExpectedToFail(value = "review-1", withExceptions = AssertionError.class)
+  void crashedMemberIsNotQuarantined() throws Exception {
+    runScript("regressions/crashed-member-not-quarantined");
+  }
+
+  @Test
+  @ExpectedToFail(value = "checker-8", withExceptions = AssertionError.class)
+  void checkMissesLostUpdate() throws Exception {
+    runScript("checker/missed-lost-update");
+  }
+
+  @Test
+  @ExpectedToFail(value = "checker-9", withExceptions = AssertionError.class)
+  void checkMissesScanRows() throws Exception {
+    runScript("checker/missed-scan-rows");
+  }
+
+  @Test
+  @ExpectedToFail(value = "checker-14", withExceptions = AssertionError.class)
+  void checkMissesDoubleDelete() throws Exception {
+    runScript("connectors/check-misses-double-delete");
+  }
+
+  @Test
+  @ExpectedToFail(value = "clients-40", withExceptions = AssertionError.class)
+  void checkPassesTruncatedGzip() throws Exception {
+    runScript("connectors/check-passes-truncated-gzip");
+  }
+
+  @Test
+  @ExpectedToFail(value = "clients-3", withExceptions = AssertionError.class)
+  void interruptedProxyPasses() throws Exception {
+    runScript("clients/proxy-interrupt-passes");
+  }
+
+  @Test
+  @ExpectedToFail(value = "clients-34", withExceptions = AssertionError.class)
+  void interruptedProxyAccusesTarget() throws Exception {
+    runScript("clients/proxy-interrupt-false-alarm");
+  }
+
+  @Test
+  @ExpectedToFail(value = "clients-22", withExceptions = AssertionError.class)
+  void malformedBeginEndsProxy() throws Exception {
+    runScript("clients/proxy-malformed-begin");
+  }
+
+  @Test
+  @ExpectedToFail(value = "clients-23", withExceptions = AssertionError.class)
+  void proxyCommitsAfterError() throws Exception {
+    runScript("clients/proxy-commit-after-error");
+  }
+
+  @Test
+  @ExpectedToFail(value = "clients-13", withExceptions = AssertionError.class)
+  void idleClientHidesDeadlock() throws Exception {
+    runScript("clients/proxy-deadlock-with-idle-client");
+  }
+
+  @Test
+  @ExpectedToFail(value = "clients-26", withExceptions = AssertionError.class)
+  void pythonExportSkipsRepair() throws Exception {
+    runScript("clients/python-export-skips-repair");
+  }
+
+  @Test
+  @ExpectedToFail(value = "clients-33", withExceptions = AssertionError.class)
+  void javaExportReportsSetupFailure() throws Exception {
+    runScript("clients/java-export-set-up");
+  }
+
+  @Test
+  @ExpectedToFail(value = "operator-23", withExceptions = AssertionError.class)
+  void restoreRevivesLogin() throws Exception {
+    runScript("night-sequences/restore-revives-session");
+  }
+
+  private void runScript(String name, String... arguments) throws Exception {
+    Path script = SCRIPTS.resolve(name);
+    Path log = directory.resolve("script.log");
+    // SIGINT lets a script stop its own processes.
+    List<String> command =
+        new ArrayList<>(
+            List.of(
+                "timeout",
+                "--signal=INT",
+                "--kill-after=60",
+                "400",
+                "env",
+                "--default-signal=INT",
+                script.toString()));
+    command.addAll(List.of(arguments));
+    ProcessBuilder builder =
+        new ProcessBuilder(command)
+            .directory(directory.toFile())
+            .redirectErrorStream(true)
+            .redirectOutput(log.toFile());
+    builder.environment().put("ISOFARM", IsofarmProcess.LAUNCHER.toString());
+    builder.environment().put("PYTHONDONTWRITEBYTECODE", "1");
+    Process process = builder.start();
+    process.getOutputStream().close();
+    int exitCode = process.waitFor();
+    String output = new String(Files.readAllBytes(log), UTF_8);
+    System.out.println(name + " exited with " + exitCode + "\n" + output);
+
+    // A script can miss its bug by chance, which must not count as an unexpected pass.
+    assumeTrue(exitCode == 1, name + " did not show its bug");
+    assertThat(exitCode).as(output).isZero();
+  }
+}
