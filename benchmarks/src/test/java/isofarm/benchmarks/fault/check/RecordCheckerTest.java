@@ -105,7 +105,7 @@ class RecordCheckerTest {
       sighting_counts:{s: => sighting_counts:{t: => P4 a seed's result follows a saved finding
       totals:{ => totals:{lost_sighting_count:1, => P1 a campaign has no lost sighting
       max_instances:2 => max_instances:1 => a host uses at most max_instances slots
-      cause/k/v => cause/l/w => P1 a duplicate has a saved finding of its sample key
+      keys:['cause/k/v'] => keys:['cause/k/w'] => P1 a duplicate has a saved finding of its sample key
       't',variant:'v' => 't',variant:'w' => P5 the report has a finding with a duplicate's cause
       key:'k',title => key:'l',title => P5 a drained campaign has a case of every finding's cause
       retained:{ => retained:{minimality:{}, => P5 a worker reported each masked case, and not as 1-minimal
