@@ -1,6 +1,5 @@
 package isofarm.checker;
 
-import isofarm.checker.derivation.Saturation;
 import isofarm.checker.exact.ExactCheck;
 import isofarm.checker.graph.CycleSearch;
 import isofarm.checker.graph.ModelRules;
@@ -11,6 +10,7 @@ import isofarm.checker.recovery.RecoveryAnomalies;
 import isofarm.config.ConsistencyModel;
 import isofarm.history.proof.Anomaly;
 import isofarm.history.step.Step;
+import isofarm.history.step.Transactions;
 import isofarm.history.table.History;
 import isofarm.history.table.MalformedScan;
 import isofarm.history.table.StepTabulator;
@@ -23,6 +23,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 
 /** Checks a history against a consistency model. */
 public final class Checker {
@@ -87,8 +88,14 @@ public final class Checker {
     if (model.implies(ConsistencyModel.SERIALIZABLE)) {
       collectMixedLevelAnomalies();
     }
-    ExactCheck.findAnomalies(history, inference, model, invalidTransactions)
-        .forEach(collector::acceptAnomaly);
+    boolean isAcyclic = invalidTransactions.isEmpty();
+    List<Anomaly> exactAnomalies =
+        ExactCheck.findAnomalies(history, inference, model, invalidTransactions);
+    exactAnomalies.forEach(collector::acceptAnomaly);
+    if (isAcyclic && exactAnomalies.isEmpty()) {
+      TimedCycles.findAnomalies(history, inference, model, invalidTransactions)
+          .forEach(collector::acceptAnomaly);
+    }
     return collector.buildAnomalies(inference, keepsEveryClass);
   }
 
@@ -135,6 +142,20 @@ public final class Checker {
     return checkWithLevels(history, model, RUN_SIGNATURE_LIMIT, 0, Checker::completeRunCheck);
   }
 
+  /**
+   * Returns the length of a prefix in which the checker finds {@code anomaly} again, or another in
+   * its stead. The checker found it in the first {@code checkedStepCount} steps.
+   *
+   * <p>The searches for derivations and for a valid order are incomplete, and steps that the proof
+   * does not cite can have started them. Such a proof therefore keeps all checked steps.
+   */
+  public static int countProvingSteps(
+      Transactions transactions, Anomaly anomaly, int checkedStepCount) {
+    return anomaly.proof().derivations().isEmpty() && !anomaly.anomaly().equals(ExactCheck.NAME)
+        ? Math.min(transactions.findLastProofStep(anomaly.proof()) + 1, checkedStepCount)
+        : checkedStepCount;
+  }
+
   private CheckResult completeRunCheck() {
     collectDerivedAnomaliesIfAny();
     List<Anomaly> anomalies = RecoveryAnomalies.removeExplainedCycles(completeCheck(false));
@@ -171,8 +192,16 @@ public final class Checker {
    */
   public static CheckResult checkHistory(
       History history, ConsistencyModel model, int signatureLimit) {
-    return checkWithLevels(
-        history, model, signatureLimit, FILE_CLOSURE_WORDS, Checker::completeFileCheck);
+    CheckResult result =
+        checkWithLevels(
+            history, model, signatureLimit, FILE_CLOSURE_WORDS, Checker::completeFileCheck);
+    // A cycle that a weaker writer excuses can displace one that the check of a run reports.
+    boolean mixesLevels =
+        IntStream.range(0, history.getTransactionCount())
+            .anyMatch(transaction -> history.getOwnModel(transaction) != null);
+    return mixesLevels && result.anomalies().isEmpty()
+        ? result.addAnomalies(checkRun(history, model).anomalies(), signatureLimit)
+        : result;
   }
 
   private CheckResult completeFileCheck() {
@@ -234,17 +263,9 @@ public final class Checker {
     if (lacksRealTimeOrder(model)) {
       omissions.add("the history does not record the real-time order that " + model + " promises");
     }
-    if (isAcyclic && !inference.getAmbiguousKeys().isEmpty()) {
-      try (Saturation saturation = derived.saturateGraph(model, new BitSet())) {
-        BitSet keys =
-            OrderReplay.findUnexplainedKeys(
-                history, inference.getAmbiguousKeys(), model, saturation.getEventOrder());
-        if (!keys.isEmpty()) {
-          omissions.add(
-              "reads do not identify their writes, and no order was found that explains them, on key "
-                  + history.getSymbols().formatKeys(keys));
-        }
-      }
+    if (isAcyclic) {
+      omissions.addAll(
+          new Omissions(history, inference, derived, model).listOmissions(invalidTransactions));
     }
     return omissions;
   }

@@ -25,6 +25,16 @@ record CycleClass(String name, String adyaClass, ConsistencyModel weakestViolate
         typeMask |= edge.type().isOrder() ? 1 << edge.type().ordinal() : 0;
       }
     }
+    return classifyEdges(history, cycle, typeMask);
+  }
+
+  /** Classifies {@code cycle}, one of whose anti-dependencies holds only with real-time order. */
+  static CycleClass classifyTimedCycle(History history, List<Dependency> cycle) {
+    return classifyEdges(history, cycle, 1 << EdgeType.REALTIME.ordinal());
+  }
+
+  private static CycleClass classifyEdges(History history, List<Dependency> cycle, int orderMask) {
+    int typeMask = orderMask;
     int vulnerableCount = 0;
     for (int index = 0; index < cycle.size(); index++) {
       Dependency edge = cycle.get(index);

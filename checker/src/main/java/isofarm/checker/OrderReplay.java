@@ -1,15 +1,14 @@
 package isofarm.checker;
 
+import isofarm.checker.exact.StateHashes;
 import isofarm.checker.graph.EventGraph;
 import isofarm.checker.graph.EventOrder;
 import isofarm.config.ConsistencyModel;
-import isofarm.history.step.Verb;
 import isofarm.history.table.History;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -20,8 +19,9 @@ final class OrderReplay {
   private final History history;
   private final BitSet keys;
   private final boolean allowsStaleReads;
-  private final Map<Integer, Optional<String>> committedValues = new HashMap<>();
-  private final Set<Map.Entry<Integer, Optional<String>>> overwrittenValues = new HashSet<>();
+  private final StateHashes states;
+  private final Map<Integer, Long> committedValues = new HashMap<>();
+  private final Set<Map.Entry<Integer, Long>> overwrittenValues = new HashSet<>();
   private final BitSet unexplainedKeys = new BitSet();
 
   /** The keys of the writers that are between their snapshot and their commit. */
@@ -30,6 +30,7 @@ final class OrderReplay {
   private OrderReplay(History history, BitSet keys, boolean allowsStaleReads) {
     this.history = history;
     this.keys = keys;
+    states = new StateHashes(history);
     this.allowsStaleReads = allowsStaleReads;
   }
 
@@ -50,7 +51,7 @@ final class OrderReplay {
   }
 
   private void runTransaction(int transaction, boolean comparesReads, boolean commitsWrites) {
-    Map<Integer, Optional<String>> ownValues = new HashMap<>();
+    Map<Integer, Long> ownValues = new HashMap<>();
     for (int access = history.getAccessStart(transaction);
         access < history.getAccessEnd(transaction);
         access++) {
@@ -58,15 +59,18 @@ final class OrderReplay {
       if (!keys.get(key)) {
         continue;
       }
-      Optional<String> current = ownValues.getOrDefault(key, getCommittedValue(key));
-      Optional<String> text = Optional.ofNullable(history.formatValue(access));
+      long current = ownValues.getOrDefault(key, getCommittedValue(key));
+      if (comparesReads
+          && history.isRowDelete(access)
+          && current == StateHashes.ABSENT
+          && !allowsStaleReads) {
+        unexplainedKeys.set(key);
+      }
       if (history.getVerb(access).isWrite()) {
-        ownValues.put(
-            key,
-            history.getVerb(access) == Verb.APPEND ? text.map(current.orElse("")::concat) : text);
+        ownValues.put(key, states.applyWrite(current, access));
       } else if (comparesReads
-          && !text.equals(current)
-          && !overwrittenValues.contains(Map.entry(key, text))) {
+          && states.hashResult(access) != current
+          && !overwrittenValues.contains(Map.entry(key, states.hashResult(access)))) {
         unexplainedKeys.set(key);
       }
     }
@@ -81,11 +85,11 @@ final class OrderReplay {
     }
   }
 
-  private Optional<String> getCommittedValue(int key) {
-    return committedValues.getOrDefault(key, Optional.empty());
+  private long getCommittedValue(int key) {
+    return committedValues.getOrDefault(key, StateHashes.ABSENT);
   }
 
-  private void commitValue(int key, Optional<String> value) {
+  private void commitValue(int key, long value) {
     if (allowsStaleReads) {
       overwrittenValues.add(Map.entry(key, getCommittedValue(key)));
     }

@@ -7,9 +7,12 @@ import isofarm.config.ConsistencyModel;
 import isofarm.config.IsolationLevel;
 import isofarm.history.proof.Anomaly;
 import isofarm.history.step.Step;
+import isofarm.history.table.History;
+import isofarm.history.table.StepTabulator;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Checks histories that are too long for the oracle and are valid by construction. */
 class CorrectDatabaseTest {
@@ -46,5 +49,49 @@ class CorrectDatabaseTest {
       }
     }
     assertThat(proofCount).isGreaterThan(50);
+  }
+
+  @ParameterizedTest
+  @EnumSource(UnusualEngineRun.Engine.class)
+  void reportsNothingOnAnUnusualEngine(UnusualEngineRun.Engine engine) {
+    int inconclusiveCount = 0;
+    for (int seed = 0; seed < RUN_COUNT / 2; seed++) {
+      History history = StepTabulator.tabulateSteps(new UnusualEngineRun(seed, engine).steps);
+      for (ConsistencyModel model : ConsistencyModel.values()) {
+        if (engine.model.implies(model)) {
+          assertThat(Checker.checkRun(history, model).anomalies())
+              .as("seed %d under %s", seed, model)
+              .isEmpty();
+        }
+      }
+      inconclusiveCount += countOmissions(history, engine.model, seed);
+    }
+    // Most of these have an append with an unknown outcome to a key that is no list.
+    assertThat(inconclusiveCount).isLessThan(RUN_COUNT / 2 / 5);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "READ_COMMITTED, MONOTONIC_ATOMIC_VIEW",
+    "SNAPSHOT_ISOLATION, STRONG_SNAPSHOT_ISOLATION",
+    "SERIALIZABLE, STRICT_SERIALIZABLE"
+  })
+  void checkOfAFileFindsNoInvalidPart(IsolationLevel level, ConsistencyModel model) {
+    int inconclusiveCount = 0;
+    for (int seed = 0; seed < RUN_COUNT / 4; seed++) {
+      inconclusiveCount +=
+          countOmissions(
+              StepTabulator.tabulateSteps(new CorrectDatabaseRun(seed, level).steps), model, seed);
+    }
+    assertThat(inconclusiveCount).isLessThan(RUN_COUNT / 4 / 5);
+  }
+
+  private static int countOmissions(History history, ConsistencyModel model, int seed) {
+    CheckResult result = Checker.checkHistory(history, model, 1);
+    assertThat(result.anomalies()).as("seed %d", seed).isEmpty();
+    assertThat(result.omissions())
+        .as("seed %d under %s", seed, model)
+        .allMatch(omission -> omission.startsWith("reads do not identify"));
+    return result.omissions().size();
   }
 }

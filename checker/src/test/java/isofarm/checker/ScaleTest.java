@@ -122,6 +122,36 @@ class ScaleTest {
     assertThat(checkAndVerify()).extracting(Anomaly::signature).containsExactly("read-skew:wr,rw");
   }
 
+  @Test
+  void acceptsALongListWithARetriedAppend() {
+    addValue(Verb.APPEND, HOT_KEY, 1);
+    history.addTransaction(0, 0, 0, 1, Outcome.UNKNOWN, 1);
+    int list = History.NONE;
+    for (int value = 1; value <= TRANSACTION_COUNT; value++) {
+      addValue(Verb.APPEND, HOT_KEY, value);
+      list = history.getLists().extendList(internKey(HOT_KEY), list, value);
+      commitTransaction();
+    }
+    history.addListRead(operationCount++, Verb.GET, internKey(HOT_KEY), list);
+    commitTransaction();
+    history.finishAdding();
+
+    assertThat(Checker.checkHistory(history, ConsistencyModel.READ_COMMITTED, 1).isConclusive())
+        .isTrue();
+  }
+
+  @Test
+  void acceptsOpenEndedScansAndACounterAfterAFault() {
+    StringBuilder text = new StringBuilder("1:w:a:0 1:u 0:kill:1 0:start:1");
+    for (int value = 0; value < TRANSACTION_COUNT; value++) {
+      String key = "k" + (10_000_000 + value);
+      text.append(" 2:r:a:%d 2:w:a:%d 2:s:%s:l 2:w:%s:1 2:c".formatted(value, value + 1, key, key));
+    }
+
+    assertThat(Checker.checkSteps(Notation.parseSteps(text.toString()), MODEL).anomalies())
+        .isEmpty();
+  }
+
   private void addRegisterChain() {
     for (int value = 1; value <= TRANSACTION_COUNT; value++) {
       addValue(Verb.GET, HOT_KEY, value - 1);

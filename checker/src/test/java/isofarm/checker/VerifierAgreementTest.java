@@ -61,7 +61,7 @@ class VerifierAgreementTest {
     assertThat(proofCount).isGreaterThan(HISTORY_COUNT / 2);
   }
 
-  private static List<Step> mutateSteps(int seed) {
+  static List<Step> mutateSteps(int seed) {
     SplittableRandom random = new SplittableRandom(~seed);
     List<Step> steps =
         new CorrectDatabaseRun(

@@ -1,10 +1,12 @@
 package isofarm.search;
 
+import isofarm.base.InconclusiveException;
 import isofarm.base.InvalidInputException;
 import isofarm.checker.Checker;
 import isofarm.config.Campaign;
 import isofarm.config.ConsistencyModel;
 import isofarm.history.run.RunParameters;
+import isofarm.history.step.Verb;
 import isofarm.history.table.StepTabulator;
 import isofarm.search.proxy.ClientProgram;
 import isofarm.search.proxy.ProxySettings;
@@ -14,8 +16,10 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Executes one run whose workload is the campaign's client command. */
@@ -54,7 +58,9 @@ public final class ClientSeedRunner {
       String problem =
           result.sightingCount() > 0 ? null : describeUncheckedKeys(result, campaign.model());
       if (problem != null) {
-        throw new InvalidInputException(problem);
+        throw repeatsValue(result)
+            ? new InvalidInputException(problem)
+            : new InconclusiveException(problem);
       }
       return result;
     } catch (IOException e) {
@@ -70,7 +76,17 @@ public final class ClientSeedRunner {
         Checker.checkHistory(StepTabulator.tabulateSteps(result.steps()), model, 1).omissions();
     return warnings.isEmpty()
         ? null
-        : "the clients' history cannot be checked in full; each value written to a key must be unique:\n  "
+        : "the clients' history cannot be checked in full"
+            + (repeatsValue(result) ? "; each value written to a key must be unique" : "")
+            + ":\n  "
             + String.join("\n  ", warnings);
+  }
+
+  /** Returns whether the clients broke the rule to write each value to a key only once. */
+  public static boolean repeatsValue(RunResult result) {
+    Set<List<String>> writes = new HashSet<>();
+    return result.steps().stream()
+        .filter(step -> step.hasVerb(Verb.PUT) || step.hasVerb(Verb.APPEND))
+        .anyMatch(step -> !writes.add(List.of(step.request().first(), step.request().second())));
   }
 }

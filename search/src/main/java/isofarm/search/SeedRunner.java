@@ -1,7 +1,6 @@
 package isofarm.search;
 
 import isofarm.checker.Checker;
-import isofarm.checker.exact.ExactCheck;
 import isofarm.checker.recovery.LostWrites;
 import isofarm.checker.recovery.MissingWrite;
 import isofarm.checker.recovery.SuspectedWrite;
@@ -297,22 +296,10 @@ public final class SeedRunner {
                     new Sighting(
                         failure,
                         fingerprinter.createFingerprint(failure),
-                        failure instanceof Anomaly
-                            ? countProvingSteps(
-                                transactions, failure, failures.getOrDefault(failure, 0))
+                        failure instanceof Anomaly anomaly
+                            ? Checker.countProvingSteps(
+                                transactions, anomaly, failures.getOrDefault(failure, 0))
                             : steps.size()))
             .toList());
-  }
-
-  /**
-   * Returns the length of the prefix to store. What the checker derives, and which transactions its
-   * exhaustive search covers, depend on later steps too, so it may not find such a proof again in a
-   * shorter prefix.
-   */
-  private static int countProvingSteps(
-      Transactions transactions, Failure anomaly, int checkedStepCount) {
-    return anomaly.proof().derivations().isEmpty() && !anomaly.anomaly().equals(ExactCheck.NAME)
-        ? Math.min(transactions.findLastProofStep(anomaly.proof()) + 1, checkedStepCount)
-        : checkedStepCount;
   }
 }

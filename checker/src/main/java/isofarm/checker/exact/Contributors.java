@@ -21,11 +21,14 @@ final class Contributors {
 
   private final History history;
   private final KeyAccesses keys;
+  private final boolean includesUnknown;
   private final Int2ObjectOpenHashMap<@Nullable String> texts = new Int2ObjectOpenHashMap<>();
 
   private final Int2ObjectOpenHashMap<IntList> writesOfKey = new Int2ObjectOpenHashMap<>();
 
-  Contributors(History history, KeyAccesses keys) {
+  /** {@code includesUnknown} admits writers with an unknown outcome, which no proof can cite. */
+  Contributors(History history, KeyAccesses keys, boolean includesUnknown) {
+    this.includesUnknown = includesUnknown;
     this.history = history;
     this.keys = keys;
   }
@@ -53,9 +56,9 @@ final class Contributors {
   }
 
   /**
-   * Returns {@code access} and the writes that it needs, or null if one of those has an unknown
-   * outcome. A transaction's writes to a key are needed together. A delete needs all other deletes,
-   * which decide whether it found a row.
+   * Returns {@code access} and the writes that it needs, or null if one of those is not admitted. A
+   * transaction's writes to a key are needed together. A delete needs all other deletes, which
+   * decide whether it found a row.
    */
   @Nullable IntList listClosure(int access) {
     int key = history.getKey(access);
@@ -78,7 +81,7 @@ final class Contributors {
     }
     writes.removeIf(write -> !writers.contains(history.getTransaction(write)));
     for (int writer : writers) {
-      if (!history.isCommitted(writer)) {
+      if (includesUnknown ? history.isPartial(writer) : !history.isCommitted(writer)) {
         return null;
       }
     }
@@ -90,6 +93,16 @@ final class Contributors {
   boolean isSmallKey(int key) {
     return keys.getEnd(key) - keys.getStart(key) <= MAXIMUM_KEY_ACCESSES
         && history.getKeyType(key) != KeyType.INCONSISTENT;
+  }
+
+  /** Returns whether {@code access} is a delete that counted a row of another transaction. */
+  boolean requiresRow(int access) {
+    int transaction = history.getTransaction(access);
+    return history.isRowDelete(access)
+        && history.isCommitted(transaction)
+        && listPossibleWrites(history.getKey(access))
+            .intStream()
+            .noneMatch(write -> write < access && history.getTransaction(write) == transaction);
   }
 
   boolean isSharedKey(int key) {

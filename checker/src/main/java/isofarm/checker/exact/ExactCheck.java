@@ -37,7 +37,7 @@ public final class ExactCheck {
     this.history = history;
     this.inference = inference;
     undecidedReads = inference.getUndecidedReads();
-    contributors = new Contributors(history, inference.getKeyAccesses());
+    contributors = new Contributors(history, inference.getKeyAccesses(), false);
     observedOrder = new ObservedOrder(history, contributors, model);
   }
 
@@ -49,24 +49,30 @@ public final class ExactCheck {
       History history, Inference inference, ConsistencyModel model, BitSet invalidTransactions) {
     ExactCheck check = new ExactCheck(history, inference, model);
     List<Anomaly> anomalies = new ArrayList<>();
-    BitSet reads = check.undecidedReads;
+    check.addAnomalies(check.undecidedReads, model, invalidTransactions, anomalies);
+    check.addAnomalies(inference.findBlindDeletes(), model, invalidTransactions, anomalies);
+    return anomalies;
+  }
+
+  /** Searches around each of {@code reads}. A delete reads whether its row exists. */
+  private void addAnomalies(
+      BitSet reads, ConsistencyModel model, BitSet invalidTransactions, List<Anomaly> anomalies) {
     for (int read = reads.nextSetBit(0);
         read >= 0 && anomalies.size() < ANOMALY_LIMIT;
         read = reads.nextSetBit(read + 1)) {
-      Part part = check.findUnexplainedPart(read, invalidTransactions);
+      Part part = findUnexplainedPart(read, invalidTransactions);
       if (part != null && part.violates(model)) {
         ConsistencyModel weakest = findWeakestViolatedModel(part, model);
-        Part minimal = check.minimizePart(part, weakest);
+        Part minimal = minimizePart(part, weakest);
         // The verifier tries every order, so it needs a small proof.
         if (minimal.getTransactions().size() <= Neighborhood.MAXIMUM_SIZE) {
-          anomalies.add(check.describeAnomaly(minimal, weakest));
+          anomalies.add(describeAnomaly(minimal, weakest));
         }
         minimal
             .getTransactions()
             .forEach((int transaction) -> invalidTransactions.set(transaction));
       }
     }
-    return anomalies;
   }
 
   /** Returns the part around {@code read}, or null if it needs no search. */
@@ -111,6 +117,7 @@ public final class ExactCheck {
     }
     Part part = new Part(history, contributors, inference.getMixingRule());
     accesses.forEach(part::addAccess);
+    part.addDeletedRows();
     return part;
   }
 

@@ -6,28 +6,34 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The accesses of one committed transaction in a part of a history. Keys are numbered in the part.
- */
+/** The accesses of one transaction in a part of a history. Keys are numbered in the part. */
 final class Member {
   /**
    * A read that follows no put or delete of its transaction.
    *
    * @param ownSuffix what the transaction appended before, or null if nothing
+   * @param acceptsAnyValue whether this is a delete that counted a row, and so has no result
    * @param mayBeStale whether any state before the commit may explain it, and not only the snapshot
    * @param contributors the mask of the other members that may have written a part of the result
    * @param bit identifies the read in a mask
    */
   record Read(
+      int access,
       int key,
       @Nullable String result,
       @Nullable String ownSuffix,
+      boolean acceptsAnyValue,
       boolean mayBeStale,
       int contributors,
       long bit) {
     boolean isExplainedBy(@Nullable String[] values) {
-      return Objects.equals(
-          result, ownSuffix == null ? values[key] : appendText(values[key], ownSuffix));
+      return matchesValue(values[key]);
+    }
+
+    boolean matchesValue(@Nullable String value) {
+      return acceptsAnyValue
+          ? value != null
+          : Objects.equals(result, ownSuffix == null ? value : appendText(value, ownSuffix));
     }
   }
 
@@ -44,7 +50,11 @@ final class Member {
   /** The mask of the members that must commit before the snapshot. */
   int predecessors;
 
-  Member(int transaction, ConsistencyModel model) {
+  /** Whether the outcome is unknown, so that an execution may lack this transaction. */
+  final boolean isOptional;
+
+  Member(int transaction, ConsistencyModel model, boolean isOptional) {
+    this.isOptional = isOptional;
     this.transaction = transaction;
     this.model = model;
   }
@@ -72,6 +82,9 @@ final class Member {
     for (Write write : writes) {
       keys |= write.text == null ? 1L << write.key & ~written : 0;
       written |= 1L << write.key;
+    }
+    for (Read read : reads) {
+      keys &= read.acceptsAnyValue ? ~(1L << read.key) : -1;
     }
     return model.implies(ConsistencyModel.SNAPSHOT_ISOLATION) ? 0 : keys;
   }

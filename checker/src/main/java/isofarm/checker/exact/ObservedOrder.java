@@ -39,7 +39,10 @@ final class ObservedOrder {
     long snapshot = commit;
     for (int index = 0; index < accesses.size(); index++) {
       int access = accesses.getInt(index);
-      long time = history.getVerb(access).isRead() ? findLatestMatch(access, snapshot) : snapshot;
+      long time =
+          history.getVerb(access).isRead() || contributors.requiresRow(access)
+              ? findLatestMatch(access, snapshot)
+              : snapshot;
       if (time < (long) history.getStartPosition(transaction) << Integer.SIZE) {
         return false;
       } else if (time < snapshot && own != ConsistencyModel.READ_COMMITTED) {
@@ -81,7 +84,9 @@ final class ObservedOrder {
       if (version.time < end) {
         String value =
             ownSuffix == null ? version.value : Member.appendText(version.value, ownSuffix);
-        if (Objects.equals(value, contributors.getText(read))) {
+        if (history.isRowDelete(read)
+            ? value != null
+            : Objects.equals(value, contributors.getText(read))) {
           return end;
         }
         end = version.time;

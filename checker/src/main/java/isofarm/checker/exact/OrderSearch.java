@@ -46,18 +46,27 @@ final class OrderSearch {
   private final List<Member> members;
   private final Set<List<Object>> failedStates = new HashSet<>();
 
+  private int optionalMembers;
+  private boolean hasGivenUp;
+
   OrderSearch(List<Member> members) {
     this.members = members;
+    for (int index = 0; index < members.size(); index++) {
+      optionalMembers |= members.get(index).isOptional ? 1 << index : 0;
+    }
   }
 
-  /** Returns false if an order exists, or if the search reaches its limit. */
-  boolean isImpossible(int keyCount) {
-    return !canComplete(new State(new String[keyCount], new long[members.size()], 0, 0, 0));
+  SearchResult searchOrders(int keyCount) {
+    if (!canComplete(new State(new String[keyCount], new long[members.size()], 0, 0, 0))) {
+      return SearchResult.INVALID;
+    }
+    return hasGivenUp ? SearchResult.UNDECIDED : SearchResult.VALID;
   }
 
   private boolean canComplete(State state) {
     commitReaders(state);
-    if (state.committed == (1 << members.size()) - 1 || failedStates.size() >= STATE_LIMIT) {
+    hasGivenUp |= failedStates.size() >= STATE_LIMIT;
+    if ((state.committed | optionalMembers) == (1 << members.size()) - 1 || hasGivenUp) {
       return true;
     } else if (hasUnexplainableRead(state)
         || (!failedStates.isEmpty() && failedStates.contains(state.createKey()))) {
@@ -116,7 +125,8 @@ final class OrderSearch {
       skipped = (skipped - optionalDeletes) & optionalDeletes;
     } while (skipped != 0 && Long.bitCount(optionalDeletes) <= Byte.SIZE);
     // With too many subsets, the search gives up.
-    return skipped != 0;
+    hasGivenUp |= skipped != 0;
+    return hasGivenUp;
   }
 
   /** A member without writes loses nothing by committing as early as it can. */

@@ -3,6 +3,7 @@ package isofarm.checker.exact;
 import isofarm.checker.graph.ModelRules;
 import isofarm.checker.inference.MixingRule;
 import isofarm.config.ConsistencyModel;
+import isofarm.history.step.Outcome;
 import isofarm.history.step.Verb;
 import isofarm.history.table.History;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -16,12 +17,12 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntPredicate;
 
-/** Some accesses of committed transactions, with all the writes that they need. */
+/** Some accesses of transactions, with all the writes that they need. */
 final class Part {
   /** Reads and keys are bits of a long, and members are bits of an int. */
   private static final int MAXIMUM_CLOSURES = Long.SIZE;
 
-  private static final int MAXIMUM_TRANSACTIONS = 2 * Neighborhood.MAXIMUM_SIZE;
+  static final int MAXIMUM_TRANSACTIONS = 2 * Neighborhood.MAXIMUM_SIZE;
 
   private final History history;
   private final Contributors contributors;
@@ -46,6 +47,15 @@ final class Part {
             : contributors.listClosure(access);
     if (closure != null && !followsOwnOverwrite(access, closure)) {
       addClosure(closure);
+    }
+  }
+
+  /** Adds the writes that may have inserted the row that a delete of this part counted. */
+  void addDeletedRows() {
+    for (int access : sortAccesses()) {
+      if (contributors.requiresRow(access)) {
+        contributors.listPossibleWrites(history.getKey(access)).forEach(this::addAccess);
+      }
     }
   }
 
@@ -81,8 +91,11 @@ final class Part {
     return smaller;
   }
 
-  boolean containsAccess(int access) {
-    return accesses.contains(access);
+  /** Returns whether {@code access} is in this part, or is one that no search needs. */
+  boolean coversAccess(int access) {
+    return accesses.contains(access)
+        || history.getOutcome(history.getTransaction(access)) == Outcome.ABORTED
+        || followsOwnOverwrite(access, contributors.listPossibleWrites(history.getKey(access)));
   }
 
   IntSet getTransactions() {
@@ -103,6 +116,30 @@ final class Part {
   }
 
   private boolean violates(ConsistencyModel model, boolean addsRealTimeOrder) {
+    return searchOrders(model, addsRealTimeOrder) == SearchResult.INVALID;
+  }
+
+  /** Decides this part, also under the atomic models, for which {@link #violates} has no proof. */
+  SearchResult decideModel(ConsistencyModel model) {
+    SearchResult result =
+        searchOrders(model, true) == SearchResult.VALID
+            ? SearchResult.VALID
+            : searchOrders(model, false);
+    return result == SearchResult.VALID && model.promisesOnlyAtomicVisibility()
+        ? new AtomicOrderSearch(history, model, loadMembers(model, false), countKeys())
+            .searchOrders()
+        : result;
+  }
+
+  private SearchResult searchOrders(ConsistencyModel model, boolean addsRealTimeOrder) {
+    return new OrderSearch(loadMembers(model, addsRealTimeOrder)).searchOrders(countKeys());
+  }
+
+  private int countKeys() {
+    return (int) accesses.intStream().map(history::getKey).distinct().count();
+  }
+
+  private List<Member> loadMembers(ConsistencyModel model, boolean addsRealTimeOrder) {
     int[] sorted = sortAccesses();
     IntList keys = new IntArrayList();
     boolean isMixed = false;
@@ -125,7 +162,24 @@ final class Part {
         member.reads.add(createRead(access, member, key, 1L << readCount++, sorted, order));
       }
     }
-    return new OrderSearch(members).isImpossible(keys.size());
+    for (int access : sorted) {
+      if (readCount < Long.SIZE
+          && contributors.requiresRow(access)
+          && accesses.containsAll(contributors.listPossibleWrites(history.getKey(access)))) {
+        Member member = members.get(order.indexOf(history.getTransaction(access)));
+        member.reads.add(
+            new Member.Read(
+                access,
+                keys.indexOf(history.getKey(access)),
+                null,
+                null,
+                true,
+                member.model == ConsistencyModel.READ_COMMITTED,
+                -1,
+                1L << readCount++));
+      }
+    }
+    return members;
   }
 
   /** Returns the members in the order of their commits, which is most often an execution. */
@@ -143,7 +197,11 @@ final class Part {
     List<Member> members = new ArrayList<>();
     for (int transaction : transactions) {
       ConsistencyModel own = history.getOwnModel(transaction);
-      members.add(new Member(transaction, own == null ? base : base.findCommonModel(own)));
+      members.add(
+          new Member(
+              transaction,
+              own == null ? base : base.findCommonModel(own),
+              !history.isCommitted(transaction)));
     }
     members.sort(Comparator.comparingInt(member -> history.getEndPosition(member.transaction)));
     ModelRules rules = ModelRules.forModel(model);
@@ -182,6 +240,6 @@ final class Part {
     boolean mayBeStale =
         reader.model == ConsistencyModel.READ_COMMITTED
             || (reader.model == ConsistencyModel.REPEATABLE_READ && result == null);
-    return new Member.Read(key, result, ownSuffix, mayBeStale, writers, bit);
+    return new Member.Read(read, key, result, ownSuffix, false, mayBeStale, writers, bit);
   }
 }

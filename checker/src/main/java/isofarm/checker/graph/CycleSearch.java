@@ -41,7 +41,12 @@ public final class CycleSearch {
 
   /** Returns whether {@code graph} has a cycle that {@code rules} forbid. */
   public static boolean hasCycle(DependencyGraph graph, ModelRules rules) {
-    return !findForbidden(graph, rules).getCyclicVertices().isEmpty();
+    return !findCyclicVertices(graph, rules).isEmpty();
+  }
+
+  /** Returns the vertices of the cycles that {@code rules} forbid. */
+  public static BitSet findCyclicVertices(DependencyGraph graph, ModelRules rules) {
+    return findForbidden(graph, rules).getCyclicVertices();
   }
 
   /** Passes walks to {@code consumer}, and returns the vertices of all forbidden cycles. */

@@ -14,6 +14,13 @@ import java.util.function.IntConsumer;
 public final class Reachability {
   private static final int WORD_SHIFT = 6;
 
+  /**
+   * Until all searches together have visited this many arcs, about 0.5 s, each may exceed its limit
+   * to complete a position. A position with very many arcs would otherwise make their cost
+   * quadratic.
+   */
+  private static final long OVERRUN_STEP_LIMIT = 1 << 26;
+
   private final int windowWords;
   private final int lastWindowStart;
   private final long[] ancestors;
@@ -137,8 +144,9 @@ public final class Reachability {
     for (long lastStep = stepCount + stepLimit; !pending.isEmpty() && stepCount < lastStep; ) {
       for (int arc = firstArcs[pending.popInt()]; arc != NONE; arc = arcs.getInt(arc + 1)) {
         int next = arcs.getInt(arc);
-        stepCount++;
-        if (next == to || isAncestor(next, to)) {
+        if (++stepCount > Math.max(lastStep, OVERRUN_STEP_LIMIT)) {
+          return false;
+        } else if (next == to || isAncestor(next, to)) {
           return true;
         } else if (next < to && searchEpochs[next] != epoch) {
           searchEpochs[next] = epoch;

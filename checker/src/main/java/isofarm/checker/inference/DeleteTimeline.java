@@ -4,6 +4,8 @@ import static isofarm.history.table.History.NONE;
 
 import isofarm.history.table.History;
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -19,6 +21,9 @@ public final class DeleteTimeline {
   /** By start position, the latest position at which a delete up to it may have committed. */
   private final NavigableMap<Integer, Integer> latestDeleteEnds = new TreeMap<>();
 
+  /** The committed values, by the start position of their transactions. */
+  private final NavigableMap<Integer, Integer> writesByStart = new TreeMap<>();
+
   /** Creates the timeline of {@code writes}, each of which may be a committed state of the key. */
   public DeleteTimeline(History history, IntList writes) {
     this.history = history;
@@ -31,6 +36,7 @@ public final class DeleteTimeline {
             Math::max);
       } else if (history.isCommitted(writer)) {
         latestWrites.merge(history.getEndPosition(writer), write, this::selectLaterWrite);
+        writesByStart.put(history.getStartPosition(writer), write);
       }
     }
     accumulateValues(latestWrites, this::selectLaterWrite);
@@ -74,5 +80,15 @@ public final class DeleteTimeline {
     Map.Entry<Integer, Integer> deleteEnd =
         latestDeleteEnds.floorEntry(history.getEndPosition(history.getTransaction(nilRead)));
     return deleteEnd == null ? Integer.MIN_VALUE : deleteEnd.getValue();
+  }
+
+  /**
+   * Returns the writes of values that begin after each delete that may explain {@code nilRead}, and
+   * before its transaction ends.
+   */
+  Collection<Integer> listLaterWrites(int nilRead) {
+    int deleteEnd = findLatestDeleteEnd(nilRead);
+    int end = history.getEndPosition(history.getTransaction(nilRead));
+    return deleteEnd < end ? writesByStart.subMap(deleteEnd, false, end, true).values() : List.of();
   }
 }

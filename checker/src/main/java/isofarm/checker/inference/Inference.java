@@ -9,6 +9,7 @@ import isofarm.config.ConsistencyModel;
 import isofarm.history.proof.Edge;
 import isofarm.history.proof.EdgeType;
 import isofarm.history.proof.Observation;
+import isofarm.history.step.Verb;
 import isofarm.history.table.History;
 import isofarm.history.table.KeyType;
 import java.util.ArrayList;
@@ -124,6 +125,35 @@ public final class Inference {
   /** Returns the reads of the ambiguous keys, and the nil reads that a delete may explain. */
   public BitSet getUndecidedReads() {
     return context.undecidedReads;
+  }
+
+  /**
+   * Returns the edges from nil reads of deleted keys that need real-time order. The graph lacks
+   * them.
+   */
+  public List<Dependency> getTimedEdges() {
+    return context.timedEdges;
+  }
+
+  /**
+   * Returns the committed deletes that are their transaction's first access to the key, or that
+   * counted a row. No edge holds what they found.
+   */
+  public BitSet findBlindDeletes() {
+    BitSet deletes = new BitSet();
+    for (int access = 0; access < history.getAccessCount(); access++) {
+      int transaction = history.getTransaction(access);
+      if (history.getVerb(access) == Verb.DELETE && history.isCommitted(transaction)) {
+        int key = history.getKey(access);
+        int rank = keyAccesses.findRank(key, access);
+        deletes.set(
+            access,
+            history.isRowDelete(access)
+                || rank == keyAccesses.getStart(key)
+                || history.getTransaction(keyAccesses.getAccess(rank - 1)) != transaction);
+      }
+    }
+    return deletes;
   }
 
   public KeyAccesses getKeyAccesses() {

@@ -11,21 +11,30 @@ import isofarm.history.table.History;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.EnumSet;
+import java.util.Iterator;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The accesses of the current key, and the rules that lists and registers have in common. */
 final class KeyContext {
+  /** Bounds the {@link #timedEdges} of one read, if very many writers are concurrent with it. */
+  private static final int MAXIMUM_TIMED_EDGES_PER_READ = 64;
+
   final History history;
   final DependencyGraph graph;
   final MixingRule mixingRule;
 
   /** The reads whose results the edges explain only in part, or not at all. */
   final BitSet undecidedReads = new BitSet();
+
+  /** The anti-dependencies of nil reads that hold only because real-time order excludes deletes. */
+  final List<Dependency> timedEdges = new ArrayList<>();
 
   private final ViolationSink sink;
   private final ModelRules rules;
@@ -270,6 +279,14 @@ final class KeyContext {
       sink.acceptShortCycle(
           missed,
           new Dependency(missed.to(), missed.from(), EdgeType.REALTIME, NONE, NONE, false, NONE));
+      return;
+    }
+    Iterator<Integer> laterWrites = deletes.listLaterWrites(read).iterator();
+    for (int count = 0; count < MAXIMUM_TIMED_EDGES_PER_READ && laterWrites.hasNext(); count++) {
+      Dependency edge = describeAntiDependency(read, laterWrites.next());
+      if (edge.from() != edge.to()) {
+        timedEdges.add(edge);
+      }
     }
   }
 

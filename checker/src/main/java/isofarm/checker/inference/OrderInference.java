@@ -11,12 +11,12 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 
 /** Adds session order and real-time order between committed transactions. */
-final class OrderInference {
+public final class OrderInference {
   private static final long END_EVENT_BIT = 1L << Integer.SIZE;
 
   private OrderInference() {}
 
-  static void addProcessEdges(History history, DependencyGraph graph) {
+  public static void addProcessEdges(History history, DependencyGraph graph) {
     Int2IntOpenHashMap lastOfSession = new Int2IntOpenHashMap();
     lastOfSession.defaultReturnValue(NONE);
     for (int transaction = 0; transaction < history.getTransactionCount(); transaction++) {
@@ -30,7 +30,7 @@ final class OrderInference {
   }
 
   /** Encodes the order as a chain of relays, one per instant between an end and a start. */
-  static void addRealTimeEdges(History history, DependencyGraph graph) {
+  public static void addRealTimeEdges(History history, DependencyGraph graph) {
     LongArrayList events = new LongArrayList();
     for (int transaction = 0; transaction < history.getTransactionCount(); transaction++) {
       if (history.isOrdered(transaction)) {

@@ -7,6 +7,7 @@ import isofarm.history.proof.EdgeType;
 import isofarm.history.step.Outcome;
 import isofarm.history.table.History;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 
 /**
@@ -129,10 +130,9 @@ final class RegisterInference {
    * delete. SQL databases detect no conflict if a key is absent both before and after.
    */
   private int findInsert(int index) {
-    int last = index;
-    while (context.isOverwritten(last)) {
-      last++;
-    }
+    int end = history.getAccessEnd(history.getTransaction(context.writes.getInt(index)));
+    int next = Arrays.binarySearch(context.writes.elements(), index, context.writes.size(), end);
+    int last = (next < 0 ? ~next : next) - 1;
     int write = context.writes.getInt(last);
     return history.getValue(write) == NONE ? NONE : write;
   }

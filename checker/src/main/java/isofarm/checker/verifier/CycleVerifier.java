@@ -21,11 +21,16 @@ final class CycleVerifier {
   /** The types of the cycle and of its derivations. */
   private final List<EdgeType> proofTypes;
 
+  /** Whether the proof claims only the models with real-time order. */
+  private final boolean isRealTime;
+
   private final boolean hasPredicate;
   private final int rwCount;
   private final boolean isSingleKey;
 
-  CycleVerifier(Proof proof) {
+  CycleVerifier(Anomaly anomaly) {
+    Proof proof = anomaly.proof();
+    isRealTime = anomaly.anomaly().endsWith("-realtime");
     cycle = proof.cycle();
     proofTypes = proof.listEdges().stream().map(Edge::type).toList();
     types = cycle.stream().map(Edge::type).toList();
@@ -44,7 +49,7 @@ final class CycleVerifier {
     require(
         cycle.size() >= 2 && cycle.stream().map(Edge::from).distinct().count() == cycle.size(),
         "a cycle needs at least 2 transactions, each of them once");
-    boolean isRealTime = types.contains(EdgeType.REALTIME);
+
     for (int index = 0; index < cycle.size(); index++) {
       require(
           cycle.get(index).to() == cycle.get((index + 1) % cycle.size()).from(),
@@ -59,6 +64,9 @@ final class CycleVerifier {
         anomaly.signature().equals(Signatures.formatSignature(anomaly.anomaly(), types)),
         "the signature does not match the cycle");
     for (ConsistencyModel each : List.of(model, anomaly.weakestViolatedModel())) {
+      require(
+          !isRealTime || each.implies(ConsistencyModel.STRONG_SNAPSHOT_ISOLATION),
+          each + " allows the cycle");
       require(
           isForbidden(each, types, isG2())
               || new VisibilityVerifier(keys.getHistory(), each).forbidsCycle(cycle),
@@ -94,7 +102,7 @@ final class CycleVerifier {
   }
 
   private String getOrderSuffix() {
-    if (proofTypes.contains(EdgeType.REALTIME)) {
+    if (isRealTime || proofTypes.contains(EdgeType.REALTIME)) {
       return "-realtime";
     }
     return proofTypes.contains(EdgeType.PROCESS) ? "-process" : "";

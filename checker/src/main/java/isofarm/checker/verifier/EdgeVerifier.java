@@ -94,7 +94,13 @@ final class EdgeVerifier {
       require(
           evidence.getWrites().findSources(read).stream()
               .map(history::getTransaction)
-              .allMatch(deleter -> isRealTime && deleter.isOutsideInterval(writerStart, readerEnd)),
+              .allMatch(
+                  deleter ->
+                      isRealTime
+                          && deleter.ownModel() == null
+                          && history.getTransaction(edge.from()).ownModel() == null
+                          && history.getTransaction(edge.to()).ownModel() == null
+                          && deleter.isOutsideInterval(writerStart, readerEnd)),
           "a delete may explain the nil read of an rw edge");
     } else {
       require(

@@ -33,11 +33,19 @@ final class OrderVerifier {
   private final Map<Long, List<Observation>> operations;
   private final ConsistencyModel model;
   private final boolean hasMixedLevels;
+
+  /**
+   * The cited deletes that counted a row, which only a cited write of another transaction can have
+   * inserted.
+   */
+  private final List<Observation> rowDeletes;
+
   private final List<Commit> commits = new ArrayList<>(List.of(new Commit(-1, Set.of(), Map.of())));
 
   private OrderVerifier(RecordedHistory history, List<Observation> cited, ConsistencyModel model) {
     this.history = history;
     this.model = model;
+    rowDeletes = cited.stream().filter(each -> deletesCitedRow(history, cited, each)).toList();
     operations =
         cited.stream()
             .sorted(Comparator.comparingInt(Observation::operation))
@@ -73,6 +81,18 @@ final class OrderVerifier {
           !new OrderVerifier(history, cited, each).hasValidOrder(),
           each + " allows the cited operations");
     }
+  }
+
+  private static boolean deletesCitedRow(
+      RecordedHistory history, List<Observation> cited, Observation delete) {
+    return history.isRowDelete(delete)
+        && history.listWrites(delete.key()).stream()
+            .allMatch(
+                write ->
+                    !KeyEvidence.precedes(write, delete)
+                        && (cited.contains(write)
+                            || history.getTransaction(write.transaction()).outcome()
+                                == Outcome.ABORTED));
   }
 
   /** Requires that {@code cited} has every write on which {@code observation} may depend. */
@@ -133,6 +153,10 @@ final class OrderVerifier {
     return model.implies(promise) && (own == null || own.implies(promise));
   }
 
+  private boolean locksReadRows(long transaction) {
+    return !hasMixedLevels && isPromised(transaction, ConsistencyModel.REPEATABLE_READ);
+  }
+
   private int findCommit(long transaction) {
     return commits.stream().map(Commit::transaction).toList().indexOf(transaction);
   }
@@ -173,7 +197,9 @@ final class OrderVerifier {
     Map<String, String> view = new HashMap<>(before);
     Set<String> keys = new HashSet<>();
     for (Observation operation : getOperations(transaction)) {
-      if (operation.verb().isWrite()) {
+      if (rowDeletes.contains(operation) && !view.containsKey(operation.key())) {
+        return Optional.empty();
+      } else if (operation.verb().isWrite()) {
         applyWrite(view, operation);
         keys.add(operation.key());
       } else if (!Objects.equals(operation.value(), view.get(operation.key()))) {
@@ -205,10 +231,17 @@ final class OrderVerifier {
         }
         continue;
       }
+      if (rowDeletes.contains(operation)
+          && locksReadRows(transaction)
+          && !getLatestRows().containsKey(operation.key())) {
+        return Set.of();
+      }
       ownWrites.add(operation);
       Set<Commit> extended = new HashSet<>();
       for (Commit commit : possible) {
-        if (operation.verb() == Verb.DELETE && !commit.keys.contains(operation.key())) {
+        if (operation.verb() == Verb.DELETE
+            && !commit.keys.contains(operation.key())
+            && !rowDeletes.contains(operation)) {
           extended.add(commit);
         }
         Commit next =
@@ -229,10 +262,7 @@ final class OrderVerifier {
   }
 
   private boolean isExplainedBySomeState(Observation read, List<Observation> ownWrites) {
-    boolean holdsRow =
-        read.value() != null
-            && !hasMixedLevels
-            && isPromised(read.transaction(), ConsistencyModel.REPEATABLE_READ);
+    boolean holdsRow = read.value() != null && locksReadRows(read.transaction());
     for (Commit commit : commits.subList(holdsRow ? commits.size() - 1 : 0, commits.size())) {
       Map<String, String> view = new HashMap<>(commit.rows);
       ownWrites.forEach(write -> applyWrite(view, write));

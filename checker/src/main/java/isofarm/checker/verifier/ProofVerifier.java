@@ -39,7 +39,7 @@ public final class ProofVerifier {
       DerivationVerifier.verifyDerivations(
           keys, anomaly.proof().derivations(), List.of(model, anomaly.weakestViolatedModel()));
       if (!anomaly.proof().cycle().isEmpty()) {
-        new CycleVerifier(anomaly.proof()).verifyCycle(keys, model, anomaly);
+        new CycleVerifier(anomaly).verifyCycle(keys, model, anomaly);
       } else if (anomaly.adyaClass().equals("malformed-scan")) {
         ScanVerifier.verifyScan(keys.getHistory(), anomaly);
       } else if (LostWriteVerifier.isApplicable(anomaly)) {

@@ -181,6 +181,9 @@ public final class ProxyCommand implements Callable<Integer> {
       return verdict;
     }
     System.err.println("isofarm: " + problem);
-    return verdict == ExitCodes.ANOMALY ? verdict : ExitCodes.INVALID_INPUT;
+    if (verdict == ExitCodes.ANOMALY) {
+      return verdict;
+    }
+    return ClientSeedRunner.repeatsValue(result) ? ExitCodes.INVALID_INPUT : ExitCodes.INCONCLUSIVE;
   }
 }

@@ -26,6 +26,7 @@ public record Anomaly(
   @Override
   public boolean isConfirmable() {
     return !proof.cycle().isEmpty()
+        && !anomaly.endsWith("-realtime")
         && proof.listEdges().stream().noneMatch(edge -> edge.type().isOrder());
   }
 }

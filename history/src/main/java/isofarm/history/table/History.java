@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +34,7 @@ public final class History {
   private final BitSet registerKeys = new BitSet();
   private final BitSet textKeys = new BitSet();
   private final List<MalformedScan> malformedScans = new ArrayList<>();
+  private final List<TruncatedScan> truncatedScans = new ArrayList<>();
 
   // Plain arrays, because a check of a short history runs before the JIT compiler inlines lists.
   private long[] transactionIds = new long[INITIAL_CAPACITY];
@@ -213,6 +215,14 @@ public final class History {
     return faults;
   }
 
+  void addTruncatedScan(TruncatedScan scan) {
+    truncatedScans.add(scan);
+  }
+
+  public List<TruncatedScan> listTruncatedScans() {
+    return List.copyOf(truncatedScans);
+  }
+
   void addMalformedScan(MalformedScan scan) {
     malformedScans.add(scan);
   }
@@ -224,6 +234,31 @@ public final class History {
   /** Replaces each transaction's identifier, if those of the input repeat, by its end position. */
   public void renumberTransactions() {
     Arrays.setAll(transactionIds, transaction -> endPositions[transaction]);
+  }
+
+  /**
+   * Returns the result of {@code check} on this history as it would be if the {@code unknown}
+   * transactions had been acknowledged after all others. No other thread may use it meanwhile.
+   */
+  public <T> T assumeCommitted(BitSet unknown, Supplier<T> check) {
+    int[] recordedSessions = sessions.clone();
+    int[] recordedEnds = endPositions.clone();
+    byte[] recordedOutcomes = outcomes.clone();
+    int end = Arrays.stream(endPositions).max().orElse(0) + 1;
+    unknown.stream()
+        .forEach(
+            transaction -> {
+              sessions[transaction] = NONE;
+              endPositions[transaction] = end;
+              outcomes[transaction] = (byte) Outcome.COMMITTED.ordinal();
+            });
+    try {
+      return check.get();
+    } finally {
+      sessions = recordedSessions;
+      endPositions = recordedEnds;
+      outcomes = recordedOutcomes;
+    }
   }
 
   /** Makes every start unknown, so that no transaction precedes another in real time. */

@@ -16,14 +16,21 @@ import isofarm.history.step.Transactions;
 import isofarm.history.step.Verb;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.Set;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Converts steps to a {@link History}. */
@@ -36,8 +43,12 @@ public final class StepTabulator {
 
   /**
    * A range with more deleted keys is not the scan of a small round, which the exact check decides.
+   * It has nil accesses only for those that its transaction accesses, and for the {@link LiveKeys}.
    */
   private static final int MAXIMUM_DELETED_KEYS_PER_SCAN = 4;
+
+  /** The same bound for a scan that returned a row which had been deleted before it began. */
+  private static final int MAXIMUM_DELETED_KEYS_PER_STALE_SCAN = 64;
 
   private static final Comparator<KeyState> BY_NAME =
       (first, second) -> first.name.compareTo(second.name);
@@ -56,6 +67,17 @@ public final class StepTabulator {
 
   /** The keys that a transaction may have deleted. */
   private final NavigableMap<String, KeyState> deletableKeys = new TreeMap<>();
+
+  private final List<Transaction> transactions;
+  private @Nullable LiveKeys liveKeys;
+
+  /**
+   * The ranks of the permanent keys that are written by the end of a truncated scan's transaction.
+   */
+  private final NavigableSet<Integer> writtenRanks = new TreeSet<>();
+
+  /** The other ranks, by their first write. */
+  private @Nullable Queue<Integer> unwrittenRanks;
 
   private static final class KeyState {
     final String name;
@@ -81,7 +103,8 @@ public final class StepTabulator {
     }
   }
 
-  private StepTabulator(int stepCount) {
+  private StepTabulator(int stepCount, List<Transaction> transactions) {
+    this.transactions = transactions;
     keys = new HashMap<>(stepCount / 4);
     keyOfStep = new KeyState[stepCount];
   }
@@ -89,7 +112,7 @@ public final class StepTabulator {
   public static History tabulateSteps(List<Step> steps) {
     Transactions split = Transactions.splitSteps(steps);
     List<Transaction> transactions = split.listTransactions();
-    StepTabulator tabulator = new StepTabulator(steps.size());
+    StepTabulator tabulator = new StepTabulator(steps.size(), transactions);
     tabulator.history.setFaults(split.getFaults());
     transactions.forEach(tabulator::classifyKeys);
     OwnModels ownModels = new OwnModels(steps, transactions);
@@ -175,7 +198,13 @@ public final class StepTabulator {
           addMalformedScan(transaction.id(), index, request, rows.keysAndValues());
         }
         addReturnedRows(index, operation, rows.keysAndValues());
-        addAbsentRows(index, operation, deletedKeys, transaction.endIndex());
+        for (KeyState state :
+            selectDeletedKeys(transaction, request, rows.keysAndValues(), deletedKeys)) {
+          if (state.lastScanStep != operation.stepIndex() && request.coversKey(state.name)) {
+            addRead(index, Verb.SCAN, state, null);
+          }
+        }
+        addAbsentRows(index, operation, transaction.endIndex());
       } else if (transaction.isCommitted()) {
         String text = operation.reply() instanceof Reply.Value value ? value.text() : null;
         addRead(index, request.verb(), keyOfStep[operation.stepIndex()], text);
@@ -289,22 +318,40 @@ public final class StepTabulator {
     }
   }
 
-  private void addAbsentRows(
-      int index, Statement scan, Set<KeyState> deletedKeys, int transactionEnd) {
-    Request request = scan.request();
+  /** Returns the deleted keys whose absence from {@code rows} is recorded, and possibly others. */
+  private Collection<KeyState> selectDeletedKeys(
+      Transaction transaction, Request scan, List<String> rows, Set<KeyState> accessedKeys) {
+    List<KeyState> rangeKeys = listDeletedKeysInRange(scan, MAXIMUM_DELETED_KEYS_PER_SCAN + 1);
+    if (rangeKeys.size() <= MAXIMUM_DELETED_KEYS_PER_SCAN) {
+      return rangeKeys;
+    }
+    if (liveKeys == null) {
+      liveKeys = new LiveKeys(transactions, deletableKeys.keySet());
+    }
+    SortedSet<String> liveNames = liveKeys.findKeys(transaction, scan);
+    Set<KeyState> selected = new LinkedHashSet<>(accessedKeys);
+    liveNames.forEach(name -> selected.add(getKeyState(name)));
+    if (IntStream.range(0, rows.size() / 2)
+        .mapToObj(row -> getKeyState(rows.get(2 * row)))
+        .anyMatch(state -> state.mayBeDeleted && !liveNames.contains(state.name))) {
+      selected.addAll(listDeletedKeysInRange(scan, MAXIMUM_DELETED_KEYS_PER_STALE_SCAN));
+    }
+    return selected;
+  }
+
+  private List<KeyState> listDeletedKeysInRange(Request scan, int limit) {
     List<KeyState> rangeKeys = new ArrayList<>();
-    for (KeyState state : deletableKeys.tailMap(request.first()).values()) {
-      if (rangeKeys.size() > MAXIMUM_DELETED_KEYS_PER_SCAN || !request.coversKey(state.name)) {
+    for (KeyState state : deletableKeys.tailMap(scan.first()).values()) {
+      if (rangeKeys.size() == limit || !scan.coversKey(state.name)) {
         break;
       }
       rangeKeys.add(state);
     }
-    for (KeyState state :
-        rangeKeys.size() > MAXIMUM_DELETED_KEYS_PER_SCAN ? deletedKeys : rangeKeys) {
-      if (state.lastScanStep != scan.stepIndex() && request.coversKey(state.name)) {
-        addRead(index, Verb.SCAN, state, null);
-      }
-    }
+    return rangeKeys;
+  }
+
+  private void addAbsentRows(int index, Statement scan, int transactionEnd) {
+    Request request = scan.request();
     KeyState[] sorted = getSortedPermanentKeys();
     int startRank = findRank(sorted, 0, sorted.length, request.first());
     // A range has few of the keys, so a galloping search for its end stays in the cache.
@@ -322,12 +369,37 @@ public final class StepTabulator {
     int futureKeyCount = 0;
     for (int rank = startRank; rank < endRank; rank++) {
       KeyState state = sorted[rank];
-      if (state.lastScanStep != scan.stepIndex()
-          && (state.firstWriteStep <= transactionEnd
-              || futureKeyCount++ < MAXIMUM_FUTURE_KEYS_PER_SCAN)) {
-        addRead(index, Verb.SCAN, state, null);
+      if (state.lastScanStep == scan.stepIndex()) {
+        continue;
       }
+      if (state.firstWriteStep > transactionEnd
+          && futureKeyCount++ == MAXIMUM_FUTURE_KEYS_PER_SCAN) {
+        history.addTruncatedScan(
+            new TruncatedScan(history.getTransactionCount(), state.name, request.second()));
+        for (int written : findWrittenRanks(transactionEnd).subSet(rank, endRank)) {
+          if (sorted[written].lastScanStep != scan.stepIndex()
+              && sorted[written].firstWriteStep <= transactionEnd) {
+            addRead(index, Verb.SCAN, sorted[written], null);
+          }
+        }
+        return;
+      }
+      addRead(index, Verb.SCAN, state, null);
     }
+  }
+
+  /** Returns at least the ranks of the permanent keys that are first written up to {@code step}. */
+  private NavigableSet<Integer> findWrittenRanks(int step) {
+    KeyState[] sorted = getSortedPermanentKeys();
+    if (unwrittenRanks == null) {
+      unwrittenRanks =
+          new PriorityQueue<>(Comparator.comparingInt(rank -> sorted[rank].firstWriteStep));
+      IntStream.range(0, sorted.length).forEach(unwrittenRanks::add);
+    }
+    while (!unwrittenRanks.isEmpty() && sorted[unwrittenRanks.element()].firstWriteStep <= step) {
+      writtenRanks.add(unwrittenRanks.remove());
+    }
+    return writtenRanks;
   }
 
   /** Returns the first rank in the range whose key is not below {@code name}, or its end. */

@@ -1,0 +1,125 @@
+package isofarm.checker;
+
+import static isofarm.history.table.History.NONE;
+
+import isofarm.checker.derivation.Saturation;
+import isofarm.checker.exact.UndecidedKeys;
+import isofarm.checker.graph.EventGraph;
+import isofarm.checker.graph.EventOrder;
+import isofarm.checker.graph.ModelRules;
+import isofarm.checker.inference.Inference;
+import isofarm.config.ConsistencyModel;
+import isofarm.history.step.Outcome;
+import isofarm.history.table.History;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
+
+/** Names what may hide an anomaly in a history in which none was proved. */
+record Omissions(
+    History history, Inference inference, DerivedAnomalies derived, ConsistencyModel model) {
+  /** {@code unprovedTransactions} have no valid order, but are too many for a proof. */
+  List<String> listOmissions(BitSet unprovedTransactions) {
+    List<String> omissions = new ArrayList<>();
+    UndecidedKeys search = new UndecidedKeys(history, inference, model, this::sortTransactions);
+    BitSet invalidKeys = search.getInvalidKeys();
+    unprovedTransactions.stream()
+        .limit(1)
+        .map(history::getAccessStart)
+        .map(history::getKey)
+        .forEach(invalidKeys::set);
+    addOmission(
+        omissions,
+        "no valid order exists, but a proof needs too many transactions, an unknown outcome or a case analysis",
+        invalidKeys);
+    addOmission(
+        omissions,
+        "reads do not identify their writes, and no order was found that explains them",
+        removeReplayedKeys(search.getUndecidedKeys()));
+    if (TruncatedScans.mayHideCycle(history, inference.getGraph(), ModelRules.forModel(model))) {
+      omissions.add(
+          "a cycle may pass through a key that a scan lacks, beyond the first 64 that are written after its transaction");
+    }
+    BitSet observed = findObservedUnknownTransactions();
+    if (invalidKeys.isEmpty() && !observed.isEmpty()) {
+      history.assumeCommitted(observed, () -> Checker.findAnomalies(history, model)).stream()
+          .limit(1)
+          .forEach(
+              anomaly ->
+                  omissions.add(
+                      "transactions "
+                          + anomaly.proof().listCoreTransactions()
+                          + " show "
+                          + anomaly.anomaly()
+                          + " if those with an unknown outcome committed, and an aborted read if not"));
+    }
+    return omissions;
+  }
+
+  private void addOmission(List<String> omissions, String cause, BitSet keys) {
+    if (!keys.isEmpty()) {
+      omissions.add(cause + ", on key " + history.getSymbols().formatKeys(keys));
+    }
+  }
+
+  private BitSet removeReplayedKeys(BitSet keys) {
+    if (keys.isEmpty()) {
+      return keys;
+    }
+    try (Saturation saturation = derived.saturateGraph(model, new BitSet())) {
+      return OrderReplay.findUnexplainedKeys(history, keys, model, saturation.getEventOrder());
+    }
+  }
+
+  private int[] sortTransactions() {
+    try (Saturation saturation = derived.saturateGraph(model, new BitSet())) {
+      EventOrder order = saturation.getEventOrder();
+      EventGraph events = order.getGraph();
+      return IntStream.range(0, history.getTransactionCount())
+          .filter(history::isCommitted)
+          .boxed()
+          .sorted(
+              Comparator.comparingInt(
+                  transaction -> order.getPosition(events.getCommit(transaction))))
+          .mapToInt(Integer::intValue)
+          .toArray();
+    }
+  }
+
+  private BitSet findObservedUnknownTransactions() {
+    BitSet observed = new BitSet();
+    BitSet visitedLists = new BitSet();
+    IntConsumer observeValue =
+        value -> {
+          int write = inference.findWrite(value);
+          int writer = write == NONE ? NONE : history.getTransaction(write);
+          if (writer != NONE
+              && history.getOutcome(writer) == Outcome.UNKNOWN
+              && !history.isPartial(writer)) {
+            observed.set(writer);
+          }
+        };
+    for (int read = 0; read < history.getAccessCount(); read++) {
+      int key = history.getKey(read);
+      if (history.getVerb(read).isWrite()
+          || history.getValue(read) == NONE
+          || !inference.hasUniqueValues(key)) {
+        continue;
+      }
+      if (!inference.isList(key)) {
+        observeValue.accept(history.getValue(read));
+        continue;
+      }
+      for (int list = history.getValue(read);
+          list != NONE && !visitedLists.get(list);
+          list = history.getLists().getPrefix(list)) {
+        visitedLists.set(list);
+        observeValue.accept(history.getLists().getLastElement(list));
+      }
+    }
+    return observed;
+  }
+}

@@ -1,0 +1,109 @@
+package isofarm.checker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import isofarm.checker.verifier.ProofVerifier;
+import isofarm.config.ConsistencyModel;
+import isofarm.history.proof.Anomaly;
+import isofarm.history.step.Step;
+import isofarm.history.table.StepTabulator;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** An anomaly beyond a bound of the search is proved, or makes the result inconclusive. */
+class SearchBoundTest {
+  private static final String WRITE_SKEW = "1:r:x 2:r:y 1:w:y:1 2:w:x:2 1:c 2:c";
+
+  private static String repeatSteps(int count, String template) {
+    return IntStream.range(100, 100 + count)
+        .mapToObj(number -> template.replace("#", Integer.toString(number)) + " ")
+        .collect(Collectors.joining());
+  }
+
+  private static String useLocks(int count) {
+    return repeatSteps(
+        count, "1:r:x 1:w:x:# 1:c 1:r:x:# 1:d:x 1:c 1:r:y 1:w:y:# 1:c 1:r:y:# 1:d:y 1:c");
+  }
+
+  private static CheckResult checkAndVerify(String text, ConsistencyModel model) {
+    List<Step> steps = Notation.parseSteps(text);
+    CheckResult result = Checker.checkHistory(StepTabulator.tabulateSteps(steps), model, 1);
+    result
+        .anomalies()
+        .forEach(anomaly -> assertThat(ProofVerifier.verifyProof(steps, model, anomaly)).isEmpty());
+    return result;
+  }
+
+  private static boolean isPassed(String text, ConsistencyModel model) {
+    CheckResult result = checkAndVerify(text, model);
+    return result.anomalies().isEmpty() && result.isConclusive();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {7, 8, 15, 16, 25, 200})
+  void oftenDeletedKeyHidesNoAnomaly(int useCount) {
+    for (String anomaly : List.of("1:r:x 2:r:x 1:w:x:1 2:w:x:2 1:c 2:c", WRITE_SKEW)) {
+      assertThat(
+              checkAndVerify(useLocks(useCount) + anomaly, ConsistencyModel.STRICT_SERIALIZABLE)
+                  .anomalies())
+          .isNotEmpty()
+          .noneMatch(Anomaly::isConfirmable);
+      assertThat(isPassed(useLocks(useCount) + anomaly, ConsistencyModel.SERIALIZABLE))
+          .as(anomaly)
+          .isFalse();
+    }
+    assertThat(
+            isPassed(
+                useLocks(useCount) + "1:w:x:1 1:c 1:d1:x 2:d1:x 1:c 2:c",
+                ConsistencyModel.STRICT_SERIALIZABLE))
+        .isFalse();
+    assertThat(ConsistencyModel.values()).allMatch(model -> isPassed(useLocks(useCount), model));
+    assertThat(
+            isPassed(useLocks(useCount) + WRITE_SKEW, ConsistencyModel.STRONG_SNAPSHOT_ISOLATION))
+        .isTrue();
+  }
+
+  @Test
+  void scanHidesNoCycleBehindManyLaterKeys() {
+    String history = "1:s:k:l 1:w:x:1 1:c " + repeatSteps(70, "1:w:k#:1 1:c");
+
+    assertThat(isPassed(history + "2:r:x 2:w:kz:1 2:c", ConsistencyModel.SERIALIZABLE)).isFalse();
+    assertThat(isPassed(history + "2:r:x 2:w:z:1 2:c", ConsistencyModel.SERIALIZABLE)).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 100})
+  void cycleThroughAnObservedUnknownCommitDoesNotPass(int otherCount) {
+    String history =
+        repeatSteps(otherCount, "1:w:k#:1 1:c")
+            + "1:a:x:1 2:a:x:2 1:a:y:1 2:a:y:2 1:c 2:u 3:r:x:1,2, ";
+
+    assertThat(isPassed(history + "3:r:y:2,1, 3:c", ConsistencyModel.READ_COMMITTED)).isFalse();
+    assertThat(isPassed(history + "3:r:y:1,2, 3:c", ConsistencyModel.STRICT_SERIALIZABLE)).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      "known-15: an insert after a concurrent insert and delete is checked only as read committed")
+  void writeSkewOfAReinsertingTransactionDoesNotPass() {
+    assertThat(
+            isPassed(
+                "1:r:x 2:r:y 3:w:z:1 3:c 3:d1:z 3:c 1:w:z:2 1:w:y:1 2:w:x:2 1:c 2:c",
+                ConsistencyModel.SERIALIZABLE))
+        .isFalse();
+  }
+
+  @Test
+  void listThatIsDeletedPassesWithReadsFromSnapshots() {
+    String history =
+        repeatSteps(
+            40, "1:a:x:# 1:c 2:r:y 1:d:x 1:c 3:r:x 1:a:x:-# 1:c 2:r:x:#, 2:c 3:c 1:d:x 1:c");
+
+    assertThat(ConsistencyModel.values()).allMatch(model -> isPassed(history, model));
+  }
+}
