@@ -219,7 +219,7 @@ public final class InstancePool implements AutoCloseable {
   /** Starts an instance with a permit that the caller holds, and releases the permit on failure. */
   private Instance startInstance() throws InterruptedException {
     try {
-      Instance instance = target.startInstance();
+      Instance instance = StartRetries.startInstance(target);
       limit.recordInstanceSize(instance::measureMemoryBytes);
       return instance;
     } catch (InterruptedException | RuntimeException e) {

@@ -31,6 +31,7 @@ class InstancePoolTest {
   private final AtomicInteger startCount = new AtomicInteger();
   private final AtomicInteger runningCount = new AtomicInteger();
   private final AtomicInteger peakCount = new AtomicInteger();
+  private final AtomicInteger remainingFailureCount = new AtomicInteger();
   private final AtomicBoolean failsToStart = new AtomicBoolean();
 
   private Target createTarget(Integer maxInstances) {
@@ -59,7 +60,7 @@ class InstancePoolTest {
   }
 
   private Instance startFakeInstance() {
-    if (failsToStart.get()) {
+    if (failsToStart.get() || remainingFailureCount.getAndDecrement() > 0) {
       throw new InconclusiveException("no start");
     }
     String build = "start " + startCount.incrementAndGet();
@@ -149,6 +150,22 @@ class InstancePoolTest {
 
     assertThat(peakCount.get()).isBetween(1, maxInstances);
     assertThat(runningCount).hasValue(0);
+  }
+
+  @Test
+  void failedStartIsRepeatedOnlyIfTheTargetHasStartedBefore() throws Exception {
+    try (InstancePool pool = new InstancePool(createTarget(1), 0)) {
+      remainingFailureCount.set(1);
+      assertThatThrownBy(pool::acquireFreshInstance).hasMessage("no start");
+      pool.discardInstance(pool.acquireFreshInstance());
+
+      remainingFailureCount.set(11);
+      pool.discardInstance(pool.acquireFreshInstance());
+      remainingFailureCount.set(12);
+      assertThatThrownBy(pool::acquireFreshInstance).hasMessage("no start");
+
+      assertThat(startCount).hasValue(2);
+    }
   }
 
   @Test

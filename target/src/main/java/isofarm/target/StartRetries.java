@@ -1,0 +1,39 @@
+package isofarm.target;
+
+import isofarm.base.InconclusiveException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Repeats a failed start of a target that has started before. */
+final class StartRetries {
+  private static final Logger LOGGER = LoggerFactory.getLogger(StartRetries.class);
+
+  /** If a third of the starts fail, a job of 5,000 starts exceeds this once in 100 runs. */
+  private static final int MAX_ATTEMPT_COUNT = 12;
+
+  /** These attempts are made even if they take longer than {@code start_timeout} in total. */
+  private static final int MIN_ATTEMPT_COUNT = 3;
+
+  private StartRetries() {}
+
+  /** Throws the exception of the last attempt if no attempt succeeds. */
+  static Instance startInstance(Target target) throws InterruptedException {
+    long startNanos = System.nanoTime();
+    for (int attemptCount = 1; ; attemptCount++) {
+      try {
+        return target.startInstance();
+      } catch (InconclusiveException e) {
+        boolean isTimedOut =
+            System.nanoTime() - startNanos > target.getSpec().startTimeout().toNanos();
+        if (target.getStartTime().isZero()
+            || attemptCount >= (isTimedOut ? MIN_ATTEMPT_COUNT : MAX_ATTEMPT_COUNT)) {
+          throw e;
+        }
+        if (Thread.interrupted()) {
+          throw new InterruptedException("interrupted after failed start " + attemptCount);
+        }
+        LOGGER.warn("repeating a failed start of the target: {}", e.getMessage());
+      }
+    }
+  }
+}
