@@ -4,6 +4,7 @@ import isofarm.config.ConsistencyModel;
 import isofarm.execution.replay.Replayer;
 import isofarm.history.finding.Cause;
 import isofarm.history.finding.Counterexample;
+import isofarm.history.finding.ReplayCounts;
 import isofarm.history.run.ReplayMode;
 import isofarm.history.step.Action;
 import isofarm.shrinker.cause.CauseClassifier;
@@ -16,7 +17,6 @@ import isofarm.shrinker.reduction.Reduction;
 import isofarm.shrinker.reduction.SearchContext;
 import isofarm.shrinker.reduction.Stabilizer;
 import isofarm.shrinker.schedule.Recording;
-import isofarm.shrinker.schedule.UnitTree;
 import isofarm.shrinker.slice.FailingSlice;
 import isofarm.shrinker.slice.SliceSearch;
 import isofarm.shrinker.trial.BaselineCheck;
@@ -25,6 +25,7 @@ import isofarm.shrinker.trial.FailureMatcher;
 import isofarm.shrinker.trial.ReplayCache;
 import isofarm.shrinker.trial.ReplayCost;
 import isofarm.shrinker.trial.ReplayEvaluator;
+import isofarm.shrinker.trial.ReproductionCounter;
 import isofarm.target.TargetInfo;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -38,12 +39,6 @@ import org.jspecify.annotations.Nullable;
  * thread-safe.
  */
 public final class Shrinker {
-  /** The statements for a publication, besides two replays of each removal from its candidate. */
-  private static final long PUBLICATION_BUDGET = 2000 * ReplayCost.STATEMENTS_PER_START;
-
-  /** Covers a threshold of 2,048 rows. A larger case needs a higher effort. */
-  private static final int MAXIMUM_BUDGETED_REMOVALS = 2200;
-
   /** The attempts of {@link #shrinkFinding} at each job. */
   private static final int ATTEMPT_COUNT = 3;
 
@@ -52,6 +47,7 @@ public final class Shrinker {
   private final CauseClassifier classifier;
   private final ProgressTracker progress;
   private final ReplayEvaluator evaluator;
+  private final ReproductionCounter reproductions;
   private @Nullable BaselineCheck baseline;
 
   /** All shrinkers of one build should share {@code classifier}, which holds the build's cache. */
@@ -66,6 +62,8 @@ public final class Shrinker {
     this.classifier = classifier;
     progress = new ProgressTracker(listener);
     evaluator = new ReplayEvaluator(replayer, progress::reportCost);
+    reproductions = new ReproductionCounter(model);
+    evaluator.setFreshReplayListener(reproductions::addReplay);
   }
 
   /**
@@ -80,6 +78,14 @@ public final class Shrinker {
   /** Returns the cost of the replays on the tested build so far. */
   public ReplayCost getCost() {
     return evaluator.getCost();
+  }
+
+  /**
+   * Returns the fresh replays of the reductions and publications so far, and how many showed the
+   * finding's kind of failure. A job without a result has reproduced its finding if there is a hit.
+   */
+  public ReplayCounts getReproductionCounts() {
+    return reproductions.getCounts();
   }
 
   /**
@@ -143,6 +149,7 @@ public final class Shrinker {
   public Optional<ReducedFinding> reduceFinding(Counterexample finding, int effort)
       throws InterruptedException {
     progress.recordStored(finding);
+    reproductions.setFinding(finding);
     SearchContext context = createContext(effort);
     Optional<Recording> reduced =
         reduceInModes(context, Recording.fromCounterexample(finding), listModes(effort));
@@ -181,6 +188,7 @@ public final class Shrinker {
       int effort)
       throws InterruptedException {
     progress.recordStored(checkpoint == null ? finding : checkpoint);
+    reproductions.setFinding(finding);
     SearchContext context = createContext(effort);
     // The cause is checked with replays of its own, because the cached ones gave that cause.
     evaluator.setCache(new ReplayCache());
@@ -206,15 +214,6 @@ public final class Shrinker {
       own = fresh.get();
       candidate = publisher.findCandidate(own);
     }
-    long stepCount = candidate.orElse(own).schedule().countSteps();
-    long removalCount =
-        UnitTree.listUnits(candidate.orElse(own)).stream()
-            .filter(unit -> !unit.isRepeated())
-            .limit(MAXIMUM_BUDGETED_REMOVALS)
-            .count();
-    context.startBudget(
-        (PUBLICATION_BUDGET + 2 * removalCount * (ReplayCost.STATEMENTS_PER_START + stepCount))
-            * context.getEffortFactor());
     try {
       return publisher.publishCase(candidate.orElse(own), own);
     } catch (BudgetExceededException e) {

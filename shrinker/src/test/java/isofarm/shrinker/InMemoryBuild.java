@@ -130,7 +130,8 @@ final class InMemoryBuild implements Replayer {
         replay.firstDivergentStep(),
         replay.failures(),
         replay.isComplete(),
-        "in-memory log");
+        "in-memory log",
+        replay.repetitions());
   }
 
   private static boolean isIgnored(Step step) {

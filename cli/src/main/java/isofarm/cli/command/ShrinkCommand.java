@@ -14,6 +14,7 @@ import isofarm.config.TargetSpec;
 import isofarm.history.finding.Case;
 import isofarm.history.finding.Counterexample;
 import isofarm.history.finding.Finding;
+import isofarm.history.finding.ReplayCounts;
 import isofarm.history.finding.RunOrigin;
 import isofarm.history.format.FindingFormat;
 import isofarm.history.format.StepCodec;
@@ -25,6 +26,7 @@ import isofarm.shrinker.ShrinkProgress;
 import isofarm.shrinker.Shrinker;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.UUID;
@@ -64,7 +66,6 @@ public final class ShrinkCommand implements Callable<Integer> {
 
   private final StatusLine statusLine = new StatusLine();
   private final long startNanos = System.nanoTime();
-  private boolean hasCheckpoint;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -82,12 +83,15 @@ public final class ShrinkCommand implements Callable<Integer> {
       } finally {
         statusLine.eraseStatus();
       }
+      ReplayCounts counts = shrinker.getReproductionCounts();
       if (result.isPresent()) {
         writeCase(directory, result.get(), caseId, origin, campaign.name());
-      } else if (hasCheckpoint) {
-        System.out.println(
-            "Not published: replays diverged too often to show 1-minimality. The schedule is "
-                + directory.getCheckpointFile());
+      } else if (counts.hits() > 0) {
+        Path checkpointFile = directory.getCheckpointFile();
+        System.out.printf(
+            "Not published: %d of %d fresh replays failed, but 1-minimality stayed undecided."
+                + " The schedule is %s%n",
+            counts.hits(), counts.runs(), Files.exists(checkpointFile) ? checkpointFile : file);
       } else {
         throw new InconclusiveException(
             file
@@ -142,7 +146,6 @@ public final class ShrinkCommand implements Callable<Integer> {
       public void acceptCheckpoint(Counterexample checkpoint) {
         try {
           directory.writeCheckpoint(origin, checkpoint);
-          hasCheckpoint = true;
         } catch (IOException e) {
           throw new UncheckedIOException(e);
         }

@@ -54,13 +54,22 @@ final class CandidateSearch {
     }
   }
 
-  /** Where one of hundreds of units can go, many can, and chunks remove them in fewer rounds. */
+  /**
+   * Reduces {@code start}, a failing removal from a long schedule. Where one of hundreds of units
+   * can go, many can, and the check of 1-minimality would begin again after each.
+   */
   Recording reduceLongSchedule(Recording start, Reduction.GainListener listener)
       throws InterruptedException {
-    Reduction reduction = createReduction(start, ReplayMode.FRESH);
+    Reduction reduction = createReduction(start, mode);
     reduction.setGainListener(listener);
-    Reducer.FINDINGS.runPasses(reduction);
-    return reduction.getCurrent();
+    Reducer.CASES.runPasses(reduction);
+    if (mode == ReplayMode.FRESH
+        || (reduction.isRepeatable(/* usesCache= */ false)
+            && context.verifyRecording(reduction.getCurrent()).isPresent())) {
+      return reduction.getCurrent();
+    }
+    mode = ReplayMode.FRESH;
+    return reduceLongSchedule(start, listener);
   }
 
   /** Returns a fresh recording of the simplest form of {@code start}, which has failed before. */
@@ -120,6 +129,13 @@ final class CandidateSearch {
       return Optional.empty();
     }
     List<Recording> variants = Simplifier.listSimplifications(reduction);
+    if (!start.schedule().isShort()
+        && mode == ReplayMode.ACCELERATED
+        && context.evaluator().countAffordableReplays(mode)
+            >= RemovalCheck.listRemovedUnits(variants.get(0)).size()) {
+      Reducer.CASES.runPasses(reduction);
+      variants = Simplifier.listSimplifications(reduction);
+    }
     boolean isComparisonCostly =
         rate == 1 && context.evaluator().countAffordableReplays(mode) < COMPARISON_REPLAY_COUNT;
     if (!start.schedule().isShort() || isComparisonCostly) {

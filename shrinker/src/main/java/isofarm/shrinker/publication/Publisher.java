@@ -9,8 +9,11 @@ import isofarm.shrinker.cause.CauseClassifier;
 import isofarm.shrinker.cause.CauseFormatter;
 import isofarm.shrinker.reduction.SearchContext;
 import isofarm.shrinker.schedule.Recording;
+import isofarm.shrinker.schedule.ScheduleOrder;
 import isofarm.shrinker.schedule.UnitTree;
+import isofarm.shrinker.trial.BudgetExceededException;
 import isofarm.shrinker.trial.FailureMatcher;
+import isofarm.shrinker.trial.ReplayCost;
 import isofarm.shrinker.trial.Trial;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -22,6 +25,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns a reduced schedule into a labeled, 1-minimal case. */
 public final class Publisher {
+  /** The statements for one search or label, besides two replays of each removal. */
+  private static final long ROUND_BUDGET = 2000 * ReplayCost.STATEMENTS_PER_START;
+
+  /** The rounds at effort 0 that may end without a smaller schedule. The others are not limited. */
+  private static final int STALLED_ROUND_LIMIT = 32;
+
   private final SearchContext context;
   private final CaseCauses causes;
   private final ProgressTracker progress;
@@ -58,14 +67,19 @@ public final class Publisher {
     // With random crashes, two schedules can each be the typical recording of the other.
     List<RemovalCheck> passedChecks = new ArrayList<>();
     LabelSeries series = null;
-    while (true) {
+    int stalledRoundCount = 0;
+    while (stalledRoundCount < STALLED_ROUND_LIMIT * context.getEffortFactor()) {
+      Recording previous = current;
       RemovalCheck check = new RemovalCheck(context, current, rate);
       if (series != null && passedChecks.stream().anyMatch(passed -> passed.implies(check))) {
         return Optional.of(createCase(series, check.getMinimality(), own));
       }
       // The removals come first, because one that fails would waste a whole series.
       progress.enterStage(ShrinkProgress.Stage.CHECKING_MINIMALITY);
+      // The check has no budget: its trials are finite, and an intermittent case needs them all.
+      context.evaluator().clearBudget();
       Optional<Trial> unrejected = check.findUnrejectedRemoval();
+      startBudget(current);
       if (unrejected.isPresent()) {
         Optional<Recording> removal = unrejected.get().findAcceptedHit();
         if (removal.isEmpty()) {
@@ -82,18 +96,33 @@ public final class Publisher {
         current = series.getTypicalRecording();
         rate = series.getUndisturbedRate();
       }
+      if (!ScheduleOrder.isSmaller(current.schedule().getSteps(), previous.schedule().getSteps())) {
+        stalledRoundCount++;
+      }
     }
+    return Optional.empty();
+  }
+
+  private void startBudget(Recording candidate) {
+    long removalCount = RemovalCheck.listRemovedUnits(candidate).size();
+    long replayCost = ReplayCost.STATEMENTS_PER_START + candidate.schedule().countSteps();
+    context.startBudget((ROUND_BUDGET + 2 * removalCount * replayCost) * context.getEffortFactor());
   }
 
   private Recording reduceRemoval(Recording removal) throws InterruptedException {
     candidates.followRemoval(removal);
     Recording reduced = removal;
-    if (!removal.schedule().isShort()) {
-      progress.enterStage(ShrinkProgress.Stage.REDUCING);
-      reduced =
-          candidates.reduceLongSchedule(removal, gain -> progress.offerCheckpoint(context, gain));
+    try {
+      if (!removal.schedule().isShort()) {
+        progress.enterStage(ShrinkProgress.Stage.REDUCING);
+        reduced =
+            candidates.reduceLongSchedule(removal, gain -> progress.offerCheckpoint(context, gain));
+      }
+      return findCandidate(reduced).orElse(reduced);
+    } catch (BudgetExceededException e) {
+      // The next check of the removals continues the reduction.
+      return reduced;
     }
-    return findCandidate(reduced).orElse(reduced);
   }
 
   /** Returns a fresh recording of the simplest form of {@code start}, if one fails. */
@@ -111,8 +140,14 @@ public final class Publisher {
     }
     isStabilizationTried = true;
     progress.enterStage(ShrinkProgress.Stage.STABILIZING);
-    Recording variant = candidates.stabilizeRecording(recording, series.getUndisturbedRate());
-    LabelSeries stabilized = labelRecording(variant);
+    Recording variant;
+    LabelSeries stabilized;
+    try {
+      variant = candidates.stabilizeRecording(recording, series.getUndisturbedRate());
+      stabilized = labelRecording(variant);
+    } catch (BudgetExceededException e) {
+      return series;
+    }
     // A step is added only to earn a label, since chance alone can make one rate exceed another.
     boolean isBetterAndNoLonger =
         stabilized.getUndisturbedRate() > series.getUndisturbedRate()

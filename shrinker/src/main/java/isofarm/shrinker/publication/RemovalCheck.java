@@ -17,6 +17,7 @@ import isofarm.shrinker.schedule.UnitTree;
 import isofarm.shrinker.statistics.SequentialTest;
 import isofarm.shrinker.trial.FailureMatcher;
 import isofarm.shrinker.trial.FailureMatcher.Criterion;
+import isofarm.shrinker.trial.HarmlessErrors;
 import isofarm.shrinker.trial.ReplayEvaluator;
 import isofarm.shrinker.trial.Trial;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -77,19 +78,23 @@ final class RemovalCheck {
   private final double rate;
   private final List<Unit> units;
   private final long uncitedCount;
+  private final HarmlessErrors harmlessErrors = new HarmlessErrors();
 
   /** {@code rate} is the reproduction rate of {@code recording} when nothing disturbs it. */
   RemovalCheck(SearchContext context, Recording recording, double rate) {
     this.context = context;
     this.recording = recording;
     this.rate = rate;
-    // The first and the last transaction of a block stand for the identical ones between them.
-    units =
-        UnitTree.listUnits(recording).stream()
-            .filter(unit -> !unit.isRepeated())
-            .sorted(Comparator.comparing(Unit::isCited))
-            .toList();
+    units = listRemovedUnits(recording);
     uncitedCount = units.stream().filter(unit -> !unit.isCited()).count();
+  }
+
+  /** The first and the last transaction of a block stand for the identical ones between them. */
+  static List<Unit> listRemovedUnits(Recording recording) {
+    return UnitTree.listUnits(recording).stream()
+        .filter(unit -> !unit.isRepeated())
+        .sorted(Comparator.comparing(Unit::isCited))
+        .toList();
   }
 
   /** Returns the bound that holds once {@link #findUnrejectedRemoval} has found nothing. */
@@ -118,6 +123,17 @@ final class RemovalCheck {
 
   /** Returns the trial of a removal that fails on a fresh instance, or that stayed undecided. */
   Optional<Trial> findUnrejectedRemoval() throws InterruptedException {
+    FailureMatcher matcher = new FailureMatcher(context.model(), recording, Criterion.SIGNATURE);
+    Optional<Trial> unrejected = replayRemovals();
+    while (unrejected.filter(trial -> trial.findAcceptedHit().isEmpty()).isPresent()
+        && harmlessErrors.sampleErrors(
+            context.evaluator(), recording.schedule(), matcher, UNCOUNTED_RUN_LIMIT)) {
+      unrejected = replayRemovals();
+    }
+    return unrejected;
+  }
+
+  private Optional<Trial> replayRemovals() throws InterruptedException {
     double floor = getMinimality().reproductionFloor();
     double sharedRunCount =
         context.target().features().contains(Feature.RESET) && isScreeningAffordable()
@@ -202,6 +218,7 @@ final class RemovalCheck {
                                     ? createStabilityTest()
                                     : chooseTest.apply(unit),
                                 UNCOUNTED_RUN_LIMIT * context.getEffortFactor())))
+        .map(trial -> trial.ignoreErrors(harmlessErrors))
         .filter(
             trial ->
                 mayFail(trial.getSchedule())

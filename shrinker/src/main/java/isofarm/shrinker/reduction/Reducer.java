@@ -18,6 +18,10 @@ public record Reducer(List<ReductionPass> passes) {
       new Reducer(
           List.of(UnitRemoval::removeUnits, Reducer::redirectReads, RacePasses::narrowRace));
 
+  /** Also tries each unit of a long schedule, at a cost that is quadratic in its length. */
+  public static final Reducer CASES =
+      new Reducer(List.of(FINDINGS::runPasses, UnitRemoval::removeEachUnit));
+
   public void runPasses(Reduction reduction) throws InterruptedException {
     int gainCount;
     do {

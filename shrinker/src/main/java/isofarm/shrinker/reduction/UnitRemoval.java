@@ -54,6 +54,24 @@ public final class UnitRemoval {
     removal.removeCitedUnit();
   }
 
+  /**
+   * Tries the removal of every uncited unit once, from the last to the first. {@link #removeUnits}
+   * only samples a long schedule, and so misses the few needless units among many needed ones.
+   */
+  static void removeEachUnit(Reduction reduction) throws InterruptedException {
+    UnitRemoval removal = new UnitRemoval(reduction);
+    Predicate<Unit> isRemovable = unit -> !unit.isCited() && !unit.isRepeated();
+    for (Selector selector :
+        List.of(selectRoots(isRemovable), selectChildren(root -> true, isRemovable))) {
+      for (int index = removal.listUnits(selector).size() - 1; index >= 0; index--) {
+        List<Unit> units = removal.listUnits(selector);
+        if (index < units.size()) {
+          removal.adoptRemoval(List.of(units.get(index)));
+        }
+      }
+    }
+  }
+
   /** Removes the transactions outside the proof, or either half of them. */
   public static void removeHalves(Reduction reduction) throws InterruptedException {
     UnitRemoval removal = new UnitRemoval(reduction);

@@ -27,6 +27,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -51,6 +52,7 @@ public final class ReplayEvaluator {
   private final Replayer replayer;
   private ReplayCache cache = new ReplayCache();
   private final Consumer<ReplayCost> costListener;
+  private BiConsumer<Schedule, Replay> freshReplayListener = (schedule, replay) -> {};
   private ReplayCost cost = ReplayCost.ZERO;
   private boolean skipsQuietPeriods;
   private int statementsPerLockWait;
@@ -74,6 +76,15 @@ public final class ReplayEvaluator {
   /** Makes fresh replays skip quiet periods, as accelerated ones do. They then support no claim. */
   public void setSkipsQuietPeriods(boolean skips) {
     skipsQuietPeriods = skips;
+  }
+
+  /** {@code listener} receives each fresh replay that has skipped no quiet period. */
+  public void setFreshReplayListener(BiConsumer<Schedule, Replay> listener) {
+    freshReplayListener = listener;
+  }
+
+  private boolean skipsWaitsOf(Schedule schedule) {
+    return skipsQuietPeriods && schedule.hasAction(Action.Quiesce.class::isInstance);
   }
 
   boolean skipsQuietPeriods() {
@@ -273,7 +284,7 @@ public final class ReplayEvaluator {
       }
       List<Step> steps = schedule.getSteps();
       CompletableFuture<Replay> future =
-          skipsQuietPeriods && schedule.hasAction(Action.Quiesce.class::isInstance)
+          skipsWaitsOf(schedule)
               ? replayer
                   .replaySchedule(QuietPeriods.removeWaits(steps), mode)
                   .thenApply(replay -> QuietPeriods.restoreWaits(steps, replay))
@@ -301,6 +312,10 @@ public final class ReplayEvaluator {
       }
       if (owner instanceof Trial trial && trial.usesCache()) {
         cache.addReplay(trial.getSchedule(), mode, replay);
+      }
+      Schedule schedule = owner instanceof Trial trial ? trial.getSchedule() : (Schedule) owner;
+      if (mode == ReplayMode.FRESH && !skipsWaitsOf(schedule)) {
+        freshReplayListener.accept(schedule, replay);
       }
       cost = cost.addReplay(replay, mode);
       costListener.accept(cost);

@@ -35,6 +35,7 @@ public final class Trial {
   private final int uncountedRunLimit;
   private final Map<Map<Integer, String>, Integer> disturbanceCounts = new HashMap<>();
   private @Nullable Set<Map<Integer, String>> usualErrors;
+  private HarmlessErrors harmlessErrors = new HarmlessErrors();
   private @Nullable Recording bestHit;
   private int requestCount;
   private int runCount;
@@ -62,6 +63,12 @@ public final class Trial {
    */
   public Trial shareEvidence(Set<Map<Integer, String>> errors) {
     usualErrors = errors;
+    return this;
+  }
+
+  /** Counts a miss as undisturbed if all of its new errors are in {@code errors}. */
+  public Trial ignoreErrors(HarmlessErrors errors) {
+    harmlessErrors = errors;
     return this;
   }
 
@@ -115,7 +122,8 @@ public final class Trial {
   private void countMiss(Replay replay) {
     // A race block's usual trace has the abort that its failure lacks.
     Map<Integer, String> errors =
-        replay.repetitions() == null ? collectNewErrors(replay) : Map.of();
+        replay.repetitions() == null ? collectNewErrors(schedule, replay) : new HashMap<>();
+    harmlessErrors.removeHarmless(errors);
     if ((errors.isEmpty() && replay.isComplete())
         || (usualErrors != null && usualErrors.contains(errors))) {
       undisturbedMissCount++;
@@ -132,7 +140,7 @@ public final class Trial {
    * Returns the error class of each newly failed step, by identifier. A retried step is judged by
    * its last release.
    */
-  private Map<Integer, String> collectNewErrors(Replay replay) {
+  static Map<Integer, String> collectNewErrors(Schedule schedule, Replay replay) {
     Map<Integer, String> errors = new HashMap<>();
     for (int index = 0; index < replay.steps().size(); index++) {
       int sourceIndex = replay.sourceIndexes()[index];

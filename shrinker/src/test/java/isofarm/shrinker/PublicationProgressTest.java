@@ -1,0 +1,146 @@
+package isofarm.shrinker;
+
+import static isofarm.shrinker.Scripts.LOST_UPDATE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import isofarm.execution.replay.Replay;
+import isofarm.execution.replay.Replayer;
+import isofarm.history.finding.Counterexample;
+import isofarm.history.finding.Finding;
+import isofarm.history.finding.Label;
+import isofarm.history.finding.ReplayCounts;
+import isofarm.history.run.ReplayMode;
+import isofarm.history.step.Reply;
+import isofarm.history.step.Step;
+import isofarm.history.step.Verb;
+import isofarm.shrinker.cause.CauseClassifier;
+import isofarm.standin.engine.Bug;
+import java.util.List;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** A publication of a schedule that fails on fresh instances ends with a case (P5). */
+class PublicationProgressTest {
+  private final InMemoryBuild buggy = InMemoryBuild.withBugs(Bug.LOST_UPDATE);
+  private final SplittableRandom random = new SplittableRandom(1);
+
+  private static long countOperations(List<Step> schedule) {
+    return schedule.stream().filter(Step::isOperation).count();
+  }
+
+  private static Optional<MinimalCase> publishAtFirstEffort(Finding finding, Replayer replayer)
+      throws InterruptedException {
+    Counterexample reduced = finding.counterexample();
+    return Shrunk.createShrinker(finding, replayer, ShrinkListener.NONE)
+        .publishCase(
+            reduced, new ReducedFinding(reduced, CauseClassifier.guessCause(reduced)), null, 0);
+  }
+
+  @Test
+  void intermittentBugThatNeedsManyRowsGetsACaseAtTheFirstAttempt() throws Exception {
+    int rowCount = 150;
+    String rows =
+        IntStream.range(0, rowCount)
+            .mapToObj(index -> "3 PUT row" + index + " 1;")
+            .collect(Collectors.joining());
+    Replayer replayer =
+        buggy.failWhen(
+            (schedule, mode) ->
+                schedule.stream()
+                            .filter(step -> step.hasVerb(Verb.PUT))
+                            .map(step -> step.request().first())
+                            .distinct()
+                            .count()
+                        > rowCount
+                    && random.nextDouble() < 0.3);
+
+    MinimalCase result =
+        publishAtFirstEffort(buggy.recordFinding(rows + "3 COMMIT;" + LOST_UPDATE), replayer)
+            .orElseThrow();
+
+    assertThat(result.schedule().label()).isEqualTo(Label.FLAKY);
+    assertThat(result.schedule().counterexample().countOperations()).isEqualTo(rowCount + 4);
+  }
+
+  @Test
+  void abortsDespiteWhichTheCaseFailsDoNotLeaveARemovalUndecided() throws Exception {
+    int readCount = 60;
+    Replayer withThreshold =
+        buggy.failWhen(
+            (schedule, mode) ->
+                countOperations(schedule) >= readCount + 4
+                    && schedule.stream().filter(step -> step.hasVerb(Verb.COMMIT)).count()
+                        >= readCount + 2);
+    Replayer aborting =
+        new SynchronousReplayer(
+            (schedule, mode) -> {
+              Replay replay = withThreshold.replaySchedule(schedule, mode).join();
+              return replay.withSteps(abortReadOnlyCommits(replay.steps()));
+            });
+
+    MinimalCase result =
+        publishAtFirstEffort(
+                buggy.recordFinding("3 GET y; 3 COMMIT;".repeat(readCount) + LOST_UPDATE), aborting)
+            .orElseThrow();
+
+    assertThat(result.schedule().label()).isEqualTo(Label.CONFIRMED);
+    assertThat(result.schedule().counterexample().countOperations()).isEqualTo(readCount + 4);
+  }
+
+  @Test
+  void undecidedShrinkReportsItsFreshReplaysAndHits() throws Exception {
+    Finding finding = buggy.recordFinding(LOST_UPDATE);
+    AtomicInteger hitCount = new AtomicInteger();
+    Replayer replayer =
+        new SynchronousReplayer(
+            (schedule, mode) -> {
+              int increment = mode == ReplayMode.FRESH ? 1 : 0;
+              if (countOperations(schedule) < 4) {
+                return SynchronousReplayer.createDivergedReplay(schedule, random.nextInt());
+              }
+              Replay replay = buggy.replaySchedule(schedule, mode).join();
+              hitCount.addAndGet(buggy.findAnomalies(replay.steps()).isEmpty() ? 0 : increment);
+              return replay;
+            });
+    Shrinker shrinker = Shrunk.createShrinker(finding, replayer, ShrinkListener.NONE);
+
+    assertThat(shrinker.shrinkFinding(finding.counterexample(), null)).isEmpty();
+
+    assertThat(hitCount).hasPositiveValue();
+    assertThat(shrinker.getReproductionCounts())
+        .isEqualTo(new ReplayCounts((int) shrinker.getCost().freshReplayCount(), hitCount.get()));
+  }
+
+  @Test
+  void shrinkOnACorrectBuildReportsNoHit() throws Exception {
+    Shrinker shrinker = buggy.withoutBugs().createShrinker();
+
+    assertThat(shrinker.shrinkFinding(buggy.recordFinding(LOST_UPDATE).counterexample(), null))
+        .isEmpty();
+
+    assertThat(shrinker.getReproductionCounts().runs()).isPositive();
+    assertThat(shrinker.getReproductionCounts().hits()).isZero();
+  }
+
+  /** Aborts 10% of the commits that directly follow a read of their session. */
+  private List<Step> abortReadOnlyCommits(List<Step> steps) {
+    return IntStream.range(0, steps.size())
+        .mapToObj(
+            index -> {
+              Step step = steps.get(index);
+              boolean isAborted =
+                  step.hasVerb(Verb.COMMIT)
+                      && steps.get(index - 1).hasVerb(Verb.GET)
+                      && steps.get(index - 1).session() == step.session()
+                      && random.nextDouble() < 0.1;
+              return isAborted
+                  ? new Step(step.session(), step.request(), new Reply.Failure("ABORTED"), 0)
+                  : step;
+            })
+        .toList();
+  }
+}
