@@ -4,4 +4,4 @@
 - **Symptom:** Unrelated files were deleted at its start.
 - **Cause:** The fix of operator-17 followed the link.
 - **Fix:** A linked directory is left alone.
-- **Test:** None yet.
+- **Test:** `AdministrationIT.workerKeepsTheFilesBehindALinkAtItsInstanceDirectory`.

@@ -149,4 +149,20 @@ class AdministrationIT {
   private CoordinatorClient openClient() throws IOException {
     return getConfigDirectory().openClient(Role.ADMIN).withRetryTimeout(TIMEOUT);
   }
+
+  @Test
+  void workerKeepsTheFilesBehindALinkAtItsInstanceDirectory() throws Exception {
+    runIsofarm(directory, "init", "--replicas", 1);
+    Path linked = Files.createDirectories(directory.resolve("scratch"));
+    Path unrelated = Files.createFile(linked.resolve("unrelated"));
+    Files.createSymbolicLink(
+        Files.createDirectories(directory.resolve("w1")).resolve("instances"), linked);
+    try (IsofarmProcess replica = startIsofarm(directory, "coordinator", "--id=r1");
+        IsofarmProcess worker = startIsofarm(directory, "worker", "--data=w1")) {
+      CoordinatorClient client = openClient();
+      await().atMost(TIMEOUT).until(() -> !client.getStatus().workers().isEmpty());
+
+      assertThat(unrelated).as(worker.readStderr() + replica.readStderr()).exists();
+    }
+  }
 }

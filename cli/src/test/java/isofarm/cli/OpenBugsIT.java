@@ -19,42 +19,6 @@ class OpenBugsIT {
   @TempDir Path directory;
 
   @Test
-  @ExpectedToFail(value = "record-14", withExceptions = AssertionError.class)
-  void grownClusterSplits() throws Exception {
-    runScript("members/grown-cluster-splits");
-  }
-
-  @Test
-  @ExpectedToFail(value = "review-1", withExceptions = AssertionError.class)
-  void crashedMemberIsNotQuarantined() throws Exception {
-    runScript("regressions/crashed-member-not-quarantined");
-  }
-
-  @Test
-  @ExpectedToFail(value = "checker-8", withExceptions = AssertionError.class)
-  void checkMissesLostUpdate() throws Exception {
-    runScript("checker/missed-lost-update");
-  }
-
-  @Test
-  @ExpectedToFail(value = "checker-9", withExceptions = AssertionError.class)
-  void checkMissesScanRows() throws Exception {
-    runScript("checker/missed-scan-rows");
-  }
-
-  @Test
-  @ExpectedToFail(value = "checker-14", withExceptions = AssertionError.class)
-  void checkMissesDoubleDelete() throws Exception {
-    runScript("connectors/check-misses-double-delete");
-  }
-
-  @Test
-  @ExpectedToFail(value = "clients-40", withExceptions = AssertionError.class)
-  void checkPassesTruncatedGzip() throws Exception {
-    runScript("connectors/check-passes-truncated-gzip");
-  }
-
-  @Test
   @ExpectedToFail(value = "clients-3", withExceptions = AssertionError.class)
   void interruptedProxyPasses() throws Exception {
     runScript("clients/proxy-interrupt-passes");
@@ -94,12 +58,6 @@ class OpenBugsIT {
   @ExpectedToFail(value = "clients-33", withExceptions = AssertionError.class)
   void javaExportReportsSetupFailure() throws Exception {
     runScript("clients/java-export-set-up");
-  }
-
-  @Test
-  @ExpectedToFail(value = "operator-23", withExceptions = AssertionError.class)
-  void restoreRevivesLogin() throws Exception {
-    runScript("night-sequences/restore-revives-session");
   }
 
   private void runScript(String name, String... arguments) throws Exception {

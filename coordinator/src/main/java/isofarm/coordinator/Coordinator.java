@@ -10,10 +10,12 @@ import isofarm.coordinator.leader.ReplicatedState;
 import isofarm.coordinator.leader.Services;
 import isofarm.coordinator.setup.ClusterConfig;
 import isofarm.coordinator.setup.ClusterDirectory;
+import isofarm.coordinator.setup.GrowthRecord;
 import isofarm.coordinator.setup.Role;
 import isofarm.coordinator.state.StateMachine;
 import isofarm.replication.Replica;
 import isofarm.replication.ReplicaConfig;
+import isofarm.replication.ReplicaStatus;
 import isofarm.replication.server.RaftReplica;
 import isofarm.replication.tls.TlsFiles;
 import java.io.IOException;
@@ -69,11 +71,12 @@ public final class Coordinator implements AutoCloseable {
     TlsFiles tls = directory.getTlsFiles(member.id());
     Authenticator authenticator = Authenticator.loadTokens(directory);
     StateMachine machine = new StateMachine();
+    GrowthRecord growth = new GrowthRecord(directory, config);
     Replica replica =
         RaftReplica.startReplica(
             new ReplicaConfig(
                 member.id(),
-                config.members().stream().map(ClusterConfig::convertToPeer).toList(),
+                growth.getPeers(),
                 settings.dataDirectory(),
                 settings.peerAddress(),
                 tls,
@@ -94,6 +97,17 @@ public final class Coordinator implements AutoCloseable {
               authenticator,
               settings.apiAddress(),
               config.tls() ? tls.loadContext() : null);
+      Future<?> unused =
+          scheduler.scheduleWithFixedDelay(
+              () -> {
+                ReplicaStatus status = replica.getStatus();
+                if (status.isOpen()) {
+                  growth.recordMembers(status.members());
+                }
+              },
+              0,
+              LeaderLoop.PERIOD.toMillis(),
+              TimeUnit.MILLISECONDS);
       LOG.info("replica {} listens at {}", member.id(), config.formatEndpoint(member));
       return new Coordinator(replica, scheduler, services, server);
     } catch (IOException | RuntimeException e) {

@@ -2,6 +2,7 @@ package isofarm.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import isofarm.api.ApiException;
 import isofarm.api.CoordinatorClient;
@@ -16,7 +17,9 @@ import isofarm.config.Campaign;
 import isofarm.coordinator.setup.ClusterConfig;
 import isofarm.coordinator.setup.ClusterDirectory;
 import isofarm.coordinator.setup.ClusterInitializer;
+import isofarm.coordinator.setup.GrowthRecord;
 import isofarm.coordinator.setup.Role;
+import isofarm.coordinator.state.SessionIds;
 import isofarm.history.finding.Case;
 import isofarm.history.finding.Label;
 import java.net.Socket;
@@ -24,9 +27,11 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -168,5 +173,47 @@ class CoordinatorClusterTest {
     cluster.startReplica(newId);
     cluster.admin.changeMembers(members);
     cluster.awaitOpenReplicas();
+  }
+
+  @Test
+  void restoreEndsTheDashboardSessionsThatBeganBeforeIt() throws Exception {
+    Path backup = root.resolve("backup.zip");
+    String sessionId = SessionIds.createId(Instant.now());
+    try (TestCluster source = new TestCluster(root.resolve("source"), 1, false)) {
+      source.admin.downloadBackup(backup);
+      assertThat(source.admin.hasSessionEnded(sessionId)).isFalse();
+      source.admin.endSession(sessionId);
+    }
+    try (TestCluster target = new TestCluster(root.resolve("target"), 1, false)) {
+      target.admin.restoreBackup(backup);
+
+      assertThat(target.admin.hasSessionEnded(sessionId)).isTrue();
+      assertThat(target.admin.hasSessionEnded(UUID.randomUUID().toString())).isTrue();
+      assertThat(target.admin.hasSessionEnded(SessionIds.createId(Instant.now()))).isFalse();
+    }
+  }
+
+  @Test
+  void grownReplicaWithAnEmptyDiskAndItsFirstConfigurationStaysClosed() throws Exception {
+    try (TestCluster cluster = new TestCluster(root, 1, true)) {
+      ClusterConfig firstConfig = cluster.directory.readConfig();
+      replaceReplica(cluster, "none", "r2");
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .until(() -> new GrowthRecord(cluster.directory, firstConfig).getPeers().size() == 2);
+      cluster.stopReplica("r1");
+      cluster.stopReplica("r2");
+      ClusterInitializer.initializeDirectory(cluster.directory.path(), firstConfig);
+      Files.move(root.resolve("r1"), root.resolve("lost-disk"));
+
+      cluster.startReplica("r1");
+
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .untilAsserted(
+              () ->
+                  assertThat(cluster.admin.probeReplicas().get(0).waitingFor())
+                      .contains("no reply from r2"));
+    }
   }
 }

@@ -107,6 +107,7 @@ final class RunGenerator implements PlanListener {
                 new WriteAudit(
                     campaign.model(),
                     campaign.target().statementTimeout(),
+                    campaign.target().limits(),
                     () -> history.get(),
                     millis -> sleeper.accept(millis)),
                 campaign,

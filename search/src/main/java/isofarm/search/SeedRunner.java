@@ -86,7 +86,11 @@ public final class SeedRunner {
     generator.setHistory(executor::getSteps, this::pauseRun);
     audit =
         new WriteAudit(
-            model, instance.getDriver().getStatementTimeout(), executor::getSteps, this::pauseRun);
+            model,
+            instance.getDriver().getStatementTimeout(),
+            instance.getLimits(),
+            executor::getSteps,
+            this::pauseRun);
   }
 
   /** Returns early if the thread is interrupted, for which the executor's next step throws. */

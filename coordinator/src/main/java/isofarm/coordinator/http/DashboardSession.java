@@ -1,10 +1,10 @@
 package isofarm.coordinator.http;
 
 import isofarm.coordinator.setup.Role;
+import isofarm.coordinator.state.SessionIds;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Optional;
-import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -22,7 +22,8 @@ record DashboardSession(String id, Role role) {
           "(?<text>(?<id>" + ID_FORMAT + ")\\.(?<expiry>\\d{1,12}))\\.(?<signature>\\w+)");
 
   static String createCookie(Authenticator authenticator, Role role) {
-    String text = UUID.randomUUID() + "." + Instant.now().plus(LIFETIME).getEpochSecond();
+    String text =
+        SessionIds.createId(Instant.now()) + "." + Instant.now().plus(LIFETIME).getEpochSecond();
     return text + "." + authenticator.signText(role, text);
   }
 

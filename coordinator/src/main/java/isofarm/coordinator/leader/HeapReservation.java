@@ -27,6 +27,9 @@ final class HeapReservation {
 
   /** Waits until {@code byteCount} further bytes, or the whole budget, are held. */
   void reserveBytes(long byteCount) {
+    // Requests that wait while they hold a share could block each other.
+    freeMebibytes.release(heldMebibytes);
+    heldMebibytes = 0;
     acquireMebibytes(
         (int) Math.min(budgetMebibytes, (chargedBytes + byteCount) / MEBIBYTE), WAIT_TIMEOUT);
   }

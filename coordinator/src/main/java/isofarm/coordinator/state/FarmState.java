@@ -20,6 +20,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /** The root of the replicated state. */
 @Stored
@@ -61,6 +62,9 @@ final class FarmState {
   /** By id, the dashboard sessions that have logged out, and when their cookies expire. */
   final NavigableMap<String, Instant> endedSessions = new TreeMap<>();
 
+  /** The time of the latest restore, which lacks the logouts since its backup. */
+  @Nullable Instant restoredAt;
+
   final NavigableMap<String, URI> endpoints = new TreeMap<>();
 
   byte[] restoreContent = new byte[0];
@@ -68,7 +72,7 @@ final class FarmState {
 
   /** Returns whether the entry that is being applied has format 3 or lower. */
   boolean isEntryBeforeFormat4() {
-    return entryFormat < LogEntry.FORMAT;
+    return entryFormat < 4;
   }
 
   /** See {@link isofarm.api.work.HeartbeatReply#cacheEpoch}. It is local to this replica. */

@@ -80,6 +80,9 @@ public final class StateMachine implements Application {
     try {
       if (entry.command() instanceof Command.RestorePart part) {
         applyRestorePart(part, entry.format());
+        if (part.last() && entry.format() > 3) {
+          state.restoredAt = entry.time();
+        }
         return new CommandResult<>(true, null);
       }
       Object result = dispatchCommand(entry.command());

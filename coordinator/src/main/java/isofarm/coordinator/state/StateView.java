@@ -215,7 +215,8 @@ public final class StateView {
   }
 
   public boolean hasSessionEnded(String sessionId) {
-    return state.endedSessions.containsKey(sessionId);
+    return state.endedSessions.containsKey(sessionId)
+        || (state.restoredAt != null && SessionIds.isBefore(sessionId, state.restoredAt));
   }
 
   public Map<String, URI> listEndpoints() {

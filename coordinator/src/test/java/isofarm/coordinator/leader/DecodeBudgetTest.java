@@ -16,9 +16,11 @@ import isofarm.history.step.Step;
 import isofarm.history.step.Verb;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.Test;
 
 class DecodeBudgetTest {
@@ -78,5 +80,26 @@ class DecodeBudgetTest {
 
   private static byte[] encodeFinding(int paddingCount) {
     return Samples.createUpload("shape", 7, Samples.createLostUpdate(paddingCount)).finding();
+  }
+
+  @Test
+  void requestsThatHoldTheWholeBudgetDoNotBlockEachOther() throws Exception {
+    Semaphore freeMebibytes = new Semaphore(4);
+    List<Runnable> requests = new ArrayList<>();
+    for (int count = 0; count < 2; count++) {
+      HeapReservation reservation = new HeapReservation(freeMebibytes, 4);
+      reservation.chargeBytes(2 << 20);
+      requests.add(
+          () -> {
+            reservation.reserveBytes(2 << 20);
+            reservation.releaseAllBytes();
+          });
+    }
+
+    CompletableFuture<Void> first = CompletableFuture.runAsync(requests.get(0));
+    requests.get(1).run();
+    first.get();
+
+    assertThat(freeMebibytes.availablePermits()).isEqualTo(4);
   }
 }

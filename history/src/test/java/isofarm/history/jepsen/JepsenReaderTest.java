@@ -13,6 +13,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -237,6 +238,21 @@ class JepsenReaderTest {
 
   private static History readText(String text) throws IOException {
     return readBytes(text.getBytes(UTF_8));
+  }
+
+  @Test
+  void gzipThatIsCutInALaterMemberIsRefused() throws IOException {
+    byte[] member = compressText("{:type :ok, :process 0, :f :txn, :value [[:r :x nil]]}\n");
+    byte[] members = Arrays.copyOf(member, 2 * member.length);
+    System.arraycopy(member, 0, members, member.length, member.length);
+
+    assertThat(readBytes(members).getTransactionCount()).isEqualTo(2);
+    for (int length = member.length + 1; length < members.length; length++) {
+      byte[] truncated = Arrays.copyOf(members, length);
+      assertThatThrownBy(() -> readBytes(truncated), "length %d", length)
+          .isInstanceOfAny(
+              IOException.class, UncheckedIOException.class, InvalidInputException.class);
+    }
   }
 
   private static History readBytes(byte[] bytes) throws IOException {

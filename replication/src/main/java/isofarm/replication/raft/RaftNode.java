@@ -181,6 +181,11 @@ public final class RaftNode implements AutoCloseable {
     return stateMachine.getLastAppliedTermIndex().getIndex();
   }
 
+  /** Returns whether a leader has truncated this server's log, or replaced it with a snapshot. */
+  public boolean hasDiscardedEntries() {
+    return stateMachine.hasDiscardedEntries();
+  }
+
   public long getBytesSinceSnapshot() {
     return stateMachine.getBytesSinceSnapshot();
   }

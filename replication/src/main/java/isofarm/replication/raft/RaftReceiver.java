@@ -148,7 +148,7 @@ final class RaftReceiver {
 
   /** Fails the replica if the log that contains {@code leaderEntry} lacks an applied entry. */
   private void checkAppliedState(long leaderTerm, TermIndex leaderEntry) throws IOException {
-    TermIndex applied = stateMachine.getLastAppliedTermIndex();
+    TermIndex applied = stateMachine.findHighestAppliedEntry(division.getRaftLog());
     if (leaderTerm < division.getInfo().getCurrentTerm()) {
       return;
     }

@@ -4,6 +4,7 @@ import isofarm.base.DurableFiles;
 import isofarm.replication.state.LogCodec;
 import isofarm.replication.state.Outcome;
 import isofarm.replication.state.ReplicatedState;
+import isofarm.replication.storage.AppliedEntryFile;
 import isofarm.replication.storage.CommitIndexFile;
 import isofarm.replication.storage.DataDirectory;
 import isofarm.replication.storage.SnapshotFile;
@@ -52,12 +53,14 @@ final class RatisStateMachine extends BaseStateMachine {
   private final LogDirectorySync directorySync;
   private final SnapshotStorage snapshots;
   private final CommitIndexFile commitIndexFile;
+  private final AppliedEntryFile appliedEntryFile;
   private final AtomicLong bytesSinceSnapshot = new AtomicLong();
   private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
 
   /** Incomplete from the arrival of a leader's snapshot until it is loaded. */
   private volatile CompletableFuture<Void> reload = CompletableFuture.completedFuture(null);
 
+  private volatile boolean hasDiscardedEntries;
   private LogEntryProto appliedMembership = LogEntryProto.getDefaultInstance();
   private @Nullable LogEntryProto notifiedMembership;
   private long nextSnapshotNanos = System.nanoTime();
@@ -65,6 +68,7 @@ final class RatisStateMachine extends BaseStateMachine {
   RatisStateMachine(ReplicatedState state, DataDirectory directory, LogDirectorySync directorySync)
       throws IOException {
     this.commitIndexFile = new CommitIndexFile(directory);
+    this.appliedEntryFile = new AppliedEntryFile(directory);
     this.state = state;
     this.directory = directory;
     this.directorySync = directorySync;
@@ -96,6 +100,7 @@ final class RatisStateMachine extends BaseStateMachine {
       if (appliedMembership.getConfigurationEntry().getPeersCount() == 1) {
         commitIndexFile.raiseIndex(entry.getIndex());
       }
+      appliedEntryFile.raiseEntry(entry.getTerm(), entry.getIndex());
       List<Outcome> outcomes =
           LogCodec.readBatch(batch.newInput()).stream().map(state::applyCommand).toList();
       updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
@@ -175,6 +180,7 @@ final class RatisStateMachine extends BaseStateMachine {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+    hasDiscardedEntries = true;
     reload = new CompletableFuture<>();
   }
 
@@ -218,6 +224,7 @@ final class RatisStateMachine extends BaseStateMachine {
 
   @Override
   public CompletableFuture<Void> truncate(long index) {
+    hasDiscardedEntries = true;
     directorySync.invalidateSegments();
     return CompletableFuture.completedFuture(null);
   }
@@ -234,6 +241,17 @@ final class RatisStateMachine extends BaseStateMachine {
   /** Returns the first storage failure. Only a new server recovers from it. */
   Optional<Throwable> getFailure() {
     return Optional.ofNullable(failure.get());
+  }
+
+  /** Returns the highest entry that this or an earlier start has applied, and that the disk has. */
+  TermIndex findHighestAppliedEntry(RaftLog log) {
+    TermIndex applied = getLastAppliedTermIndex();
+    TermIndex stored = appliedEntryFile.getEntry();
+    return stored.getIndex() > applied.getIndex() && log.contains(stored) ? stored : applied;
+  }
+
+  boolean hasDiscardedEntries() {
+    return hasDiscardedEntries;
   }
 
   long getBytesSinceSnapshot() {

@@ -81,7 +81,7 @@ final class BlobMaintenance implements AutoCloseable {
     long startNanos = System.nanoTime();
     BlobReferences references = resources.state().listBlobReferences();
     Duration pause = Duration.ofNanos((System.nanoTime() - startNanos) * PAUSE_PER_LISTING_TIME);
-    if (!attempted && hadIntactLog) {
+    if (!attempted && hadIntactLog && !node.hasDiscardedEntries()) {
       // Epochs advance only while a group runs, so a short run would never delete anything.
       resources.blobFiles().deleteUnpinnedGarbage(references);
     }

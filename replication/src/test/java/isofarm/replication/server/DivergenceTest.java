@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -62,6 +63,34 @@ class DivergenceTest {
       }
       assertThat(group.readLedger()).containsSubsequence(oldEntries);
       assertThat(group.awaitLeader().fetchBlob(hash)).hasContent("history");
+    }
+  }
+
+  /** A copy of a running replica's disk has no final snapshot, as after a crash. */
+  @Test
+  void crashedMemberQuarantinesTheEntriesThatItHadApplied() throws IOException {
+    try (LocalGroup group = LocalGroup.startGroup(root, 3, NO_COMPACTION)) {
+      List<String> commonEntries = group.commitEntries("common", 2);
+      awaitCondition().until(() -> group.listEntries("a").containsAll(commonEntries));
+      group.getFiles().backUpDisk("a");
+      BlobHash hash = group.commitBlob("history".getBytes(UTF_8));
+      List<String> oldEntries = group.commitEntries("old", 3);
+      awaitCondition().until(() -> group.listEntries("c").containsAll(oldEntries));
+      Path blobName = group.getReplica("c").fetchBlob(hash).getFileName();
+      group.getFiles().backUpDisk("c");
+      group.stopAll();
+      group.getFiles().restoreDisk("a");
+      group.getFiles().eraseDisk("b");
+      group.getFiles().restoreDisk("c");
+      group.startReplica("a").forceColdStart();
+      group.startReplica("b").forceColdStart();
+      group.awaitOpen("a");
+      group.awaitOpen("b");
+
+      group.startAll();
+
+      assertThat(group.getFiles().getDisk("c"))
+          .isDirectoryRecursivelyContaining("glob:**/quarantine/diverged-*/blobs/" + blobName);
     }
   }
 }

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class AuditScript implements StatementSource {
   private final Request begin;
+  private final AuditLimits limits;
   private final IntSupplier newSessions;
   private final Map<Integer, Integer> sessionsByNode = new TreeMap<>();
   private final Deque<Runnable> instructions = new ArrayDeque<>();
@@ -36,10 +37,15 @@ public final class AuditScript implements StatementSource {
   private final List<String> presentKeys = new ArrayList<>();
   private boolean hasFailed;
 
-  AuditScript(Request begin, IntSupplier newSessions) {
+  AuditScript(Request begin, AuditLimits limits, IntSupplier newSessions) {
+    this.limits = limits;
     this.begin = begin;
     this.newSessions = newSessions;
     instructions.add(this::disconnectSessions);
+  }
+
+  AuditLimits getLimits() {
+    return limits;
   }
 
   /** Adds an instruction that runs after the earlier ones, and so can depend on their replies. */

@@ -59,7 +59,7 @@ final class LossConfirmation {
     for (int index = 0; index < MARKER_COUNT; index++) {
 
       String key = missingWrites.get(index % missingWrites.size()).getKey();
-      markerKeys.add(WriteAudit.createKeyPrefix(key, number) + index);
+      markerKeys.add(script.getLimits().createKeyPrefix(key, number) + index);
     }
   }
 
@@ -67,15 +67,15 @@ final class LossConfirmation {
   void addAttempt(int attempt) {
     List<String> pendingKeys =
         markerKeys.stream().filter(key -> !visibleMarkerKeys.contains(key)).toList();
-    for (List<String> keys : WriteAudit.partitionKeys(pendingKeys)) {
+    for (List<String> keys : script.getLimits().partitionKeys(pendingKeys)) {
       List<Request> writes = keys.stream().map(key -> createMarkerWrite(key, attempt)).toList();
       script.addTransaction(writerNode, writes, presentKeys -> {}, () -> {});
     }
-    for (List<String> keys : WriteAudit.partitionKeys(pendingKeys)) {
+    for (List<String> keys : script.getLimits().partitionKeys(pendingKeys)) {
       script.addTransaction(
           readerNode, WriteAudit.createReads(keys), visibleMarkerKeys::addAll, () -> {});
     }
-    for (List<String> keys : WriteAudit.partitionKeys(listProofKeys(missingWrites))) {
+    for (List<String> keys : script.getLimits().partitionKeys(listProofKeys(missingWrites))) {
       script.addTransaction(readerNode, WriteAudit.createReads(keys), presentKeys -> {}, () -> {});
     }
     script.addInstruction(() -> finishAttempt(attempt));

@@ -40,9 +40,12 @@ final class OrderedRepetition {
     this.wait = wait;
     this.write = write;
     this.confirmLoss = confirmLoss;
-    keyPrefix = WriteAudit.createKeyPrefix(write.key(), number);
+    keyPrefix = script.getLimits().createKeyPrefix(write.key(), number);
+    // The largest transaction reads and writes each key, and writes the witness.
+    AuditLimits limits = script.getLimits();
+    int keyCount = Math.min(limits.getWriteCount() - 1, (limits.getOperationCount() - 1) / 2);
     keys =
-        IntStream.range(1, WriteAudit.KEYS_PER_TRANSACTION)
+        IntStream.rangeClosed(1, Math.max(1, keyCount))
             .mapToObj(index -> keyPrefix + index)
             .toList();
     orderKeys = List.of(keyPrefix + "m", keyPrefix + "w");

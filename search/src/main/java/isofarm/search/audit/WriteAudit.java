@@ -4,6 +4,7 @@ import isofarm.checker.recovery.LostWrites;
 import isofarm.checker.recovery.MissingWrite;
 import isofarm.checker.recovery.SuspectedWrite;
 import isofarm.config.ConsistencyModel;
+import isofarm.config.Limit;
 import isofarm.history.step.Action;
 import isofarm.history.step.Request;
 import isofarm.history.step.Step;
@@ -51,6 +52,7 @@ public final class WriteAudit {
   private final Duration statementTimeout;
   private final Supplier<List<Step>> history;
   private final LongConsumer sleeper;
+  private final AuditLimits limits;
   private int recoveryCount;
   private int lastConfirmedRecovery;
   private int confirmationCount;
@@ -62,9 +64,11 @@ public final class WriteAudit {
   public WriteAudit(
       ConsistencyModel model,
       Duration statementTimeout,
+      Map<Limit, Long> limits,
       Supplier<List<Step>> history,
       LongConsumer sleeper) {
     this.sleeper = sleeper;
+    this.limits = new AuditLimits(limits);
     this.model = model;
     this.statementTimeout = statementTimeout;
     this.history = history;
@@ -89,7 +93,7 @@ public final class WriteAudit {
     int fullNode = 1 + recoveryCount++ % nodeCount;
     for (int node = 1; node <= nodeCount; node++) {
       int keyCount = node == fullNode ? keys.size() : Math.min(keys.size(), RECENT_KEYS_PER_VERB);
-      for (List<String> batch : partitionKeys(keys.subList(0, keyCount))) {
+      for (List<String> batch : limits.partitionKeys(keys.subList(0, keyCount))) {
         addRetriedReads(script, node, batch, RETRY_COUNT);
       }
     }
@@ -124,7 +128,7 @@ public final class WriteAudit {
     }
     keysByNode.forEach(
         (node, keys) ->
-            partitionKeys(keys).forEach(batch -> addRetriedReads(script, node, batch, 0)));
+            limits.partitionKeys(keys).forEach(batch -> addRetriedReads(script, node, batch, 0)));
     script.addInstruction(
         () -> addConfirmation(script, sample.stream().map(MissingWrite::getKey).toList()));
     suspectedWrites.forEach(write -> script.addInstruction(() -> addRepetition(script, write)));
@@ -144,19 +148,12 @@ public final class WriteAudit {
     }
   }
 
-  /**
-   * Returns the prefix of the new keys of audit {@code number}, in the range shard of {@code key}.
-   */
-  static String createKeyPrefix(String key, int number) {
-    return key.replaceFirst("(?s)(\\p{Graph}{0,16}).*", "$1") + "~audit" + number + ".";
-  }
-
-  private static AuditScript createScript(List<Step> steps, IntSupplier newSessions) {
+  private AuditScript createScript(List<Step> steps, IntSupplier newSessions) {
     // A run without a BEGIN has no write either, so its script sends nothing.
     Request begin =
         TransactionMode.findDefaultBegin(listRecentSteps(steps))
             .orElse(new Request(Verb.BEGIN, "", ""));
-    return new AuditScript(begin, newSessions);
+    return new AuditScript(begin, limits, newSessions);
   }
 
   /**
@@ -239,12 +236,6 @@ public final class WriteAudit {
     int count = Math.min(limit, elements.size());
     return IntStream.range(0, count)
         .mapToObj(index -> elements.get((int) ((long) index * elements.size() / count)))
-        .toList();
-  }
-
-  static List<List<String>> partitionKeys(List<String> keys) {
-    return IntStream.iterate(0, start -> start < keys.size(), start -> start + KEYS_PER_TRANSACTION)
-        .mapToObj(start -> keys.subList(start, Math.min(keys.size(), start + KEYS_PER_TRANSACTION)))
         .toList();
   }
 

@@ -7,6 +7,7 @@ import isofarm.checker.recovery.LostWrites;
 import isofarm.checker.recovery.SuspectedWrite;
 import isofarm.checker.verifier.ProofVerifier;
 import isofarm.config.ConsistencyModel;
+import isofarm.config.Limit;
 import isofarm.execution.Release;
 import isofarm.history.proof.Anomaly;
 import isofarm.history.step.Action;
@@ -53,6 +54,7 @@ class WriteAuditTest {
   private final Map<String, List<Version>> versionsByKey = new HashMap<>();
   private final Set<String> readKeys = new HashSet<>();
   private Behavior behavior = Behavior.DELETES_NO_ROW;
+  private Map<Limit, Long> limits = Map.of();
   private long nowMillis;
   private int lastSession;
 
@@ -76,11 +78,32 @@ class WriteAuditTest {
     assertThat(nowMillis == 0).isEqualTo(behavior == Behavior.ORDERS_WRITE_ONLY_TRANSACTIONS_FIRST);
   }
 
+  @ParameterizedTest
+  @EnumSource(Behavior.class)
+  void staysWithinTheDeclaredLimits(Behavior storeBehavior) {
+    limits = Map.of(Limit.TRANSACTION_WRITES, 4L, Limit.TRANSACTION_OPERATIONS, 5L);
+
+    provesExactlyTheLostWrites(storeBehavior);
+
+    int writeCount = 0;
+    int operationCount = 0;
+    for (Step step : steps) {
+      operationCount = step.isOperation() ? operationCount + 1 : 0;
+      writeCount = !step.isOperation() ? 0 : writeCount + (step.request().verb().isWrite() ? 1 : 0);
+      assertThat(writeCount).isLessThanOrEqualTo(4);
+      assertThat(operationCount).isLessThanOrEqualTo(5);
+    }
+  }
+
   private void runAudit() {
     History history = StepTabulator.tabulateSteps(List.copyOf(steps));
     AuditScript script =
         new WriteAudit(
-                MODEL, STATEMENT_TIMEOUT, () -> List.copyOf(steps), millis -> nowMillis += millis)
+                MODEL,
+                STATEMENT_TIMEOUT,
+                limits,
+                () -> List.copyOf(steps),
+                millis -> nowMillis += millis)
             .auditRun(
                 LostWrites.findMissingWrites(history, key -> true),
                 SuspectedWrite.findSuspectedWrites(history, key -> true),

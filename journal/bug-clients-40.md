@@ -1,0 +1,7 @@
+# clients-40: `check` passes a truncated gzip file
+
+- **Found by:** an independent model tester of the connectors.
+- **Symptom:** A file that was cut in its second member's header gave exit code 0.
+- **Cause:** `GZIPInputStream` takes an unreadable later header for the end of the file.
+- **Fix:** Commons Compress decodes the file, and throws.
+- **Test:** `JepsenReaderTest.gzipThatIsCutInALaterMemberIsRefused`.
