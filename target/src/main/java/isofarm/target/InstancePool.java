@@ -61,6 +61,15 @@ public final class InstancePool implements AutoCloseable {
     }
   }
 
+  /**
+   * Returns a process that has only just become ready. A fresh replay needs that, because no
+   * schedule records how long a spare instance was idle, and the target's timers ran meanwhile.
+   */
+  public Instance startFreshInstance() throws InterruptedException {
+    limit.acquirePermit();
+    return startInstance();
+  }
+
   /** Returns a new process on an empty directory. Give it back with release or discard. */
   public Instance acquireFreshInstance() throws InterruptedException {
     CompletableFuture<Instance> spare = pollSpare();

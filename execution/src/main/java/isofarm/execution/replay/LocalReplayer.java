@@ -107,7 +107,7 @@ public final class LocalReplayer implements Replayer, AutoCloseable {
       pool.shareCoreWithFreshInstances();
     }
     Instance instance =
-        mode == ReplayMode.FRESH ? pool.acquireFreshInstance() : pool.acquireResetInstance();
+        mode == ReplayMode.FRESH ? pool.startFreshInstance() : pool.acquireResetInstance();
     boolean isReusable = false;
     try {
       Replay replay =

@@ -28,8 +28,6 @@ public final class SlotInstances implements AutoCloseable {
   /** A run amortizes its start, so a larger batch would only occupy memory. */
   private static final int MAX_BATCH_FOR_RUNS = 2;
 
-  private static final int MAX_BATCH_FOR_REPLAYS = 16;
-
   private final Build build;
   private final StartConcurrency startConcurrency;
   private final SlotCores cores;
@@ -126,9 +124,6 @@ public final class SlotInstances implements AutoCloseable {
   /** Replays on the calling thread. */
   public Replay replaySchedule(List<Step> schedule, ReplayMode mode) throws InterruptedException {
     preparePool(RaceBlock.fromSchedule(schedule).map(RaceBlock::coreCount).orElse(1));
-    if (mode == ReplayMode.FRESH) {
-      startConcurrency.startBatch(MAX_BATCH_FOR_REPLAYS, pool::prepareFreshInstances);
-    }
     return replayer.runReplay(schedule, mode);
   }
 

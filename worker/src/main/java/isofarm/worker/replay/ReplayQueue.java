@@ -30,7 +30,7 @@ final class ReplayQueue {
   /** A posted replay is overdue after this many times the duration of recent local ones. */
   private static final int OVERDUE_FACTOR = 2;
 
-  /** The number of local durations that are kept; it spans two batches of instance starts. */
+  /** The number of local durations that are kept. */
   private static final int DURATION_COUNT = 16;
 
   /** The second replay spares a helper the round trip through the owner. */

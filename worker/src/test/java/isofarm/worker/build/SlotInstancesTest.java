@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import isofarm.api.campaign.CampaignDefinition;
 import isofarm.config.Campaign;
 import isofarm.config.CampaignFile;
+import isofarm.history.run.RaceMode;
 import isofarm.history.run.ReplayMode;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
@@ -19,6 +20,7 @@ import isofarm.target.Instance;
 import isofarm.target.Target;
 import isofarm.worker.load.SlotCores;
 import isofarm.worker.load.StartConcurrency;
+import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -50,28 +52,15 @@ class SlotInstancesTest {
 
   private final List<Integer> startingCountsAtRequests = new ArrayList<>();
 
+  private final AtomicInteger startCount = new AtomicInteger();
+  private final AtomicInteger lastUsedInstanceNumber = new AtomicInteger();
+
   @TempDir Path directory;
 
   @ParameterizedTest
   @ValueSource(ints = {1, 100})
   void noInstanceStartsDuringFreshReplay(int maxInstances) throws Exception {
-    Campaign campaign =
-        CampaignFile.readCampaign(
-            Files.writeString(
-                directory.resolve("c.yaml"),
-                "target: {command: [unused, '{port}'], max_instances: %d}\nisolation: serializable"
-                    .formatted(maxInstances)));
-    Build build =
-        new Build(
-            new CampaignDefinition("c1", "uid", campaign, null, null),
-            new Target(campaign.target(), this::startInstance, () -> {}));
-
-    try (SlotInstances instances =
-        new SlotInstances(
-            build,
-            new StartConcurrency(() -> 0, () -> 1),
-            SlotCores.createUnpinned(),
-            new AtomicReference<>())) {
+    try (SlotInstances instances = openInstances(maxInstances)) {
       for (int index = 0; index < 10; index++) {
         instances.replaySchedule(SCHEDULE, ReplayMode.FRESH);
       }
@@ -80,7 +69,43 @@ class SlotInstancesTest {
     assertThat(startingCountsAtRequests).hasSizeGreaterThanOrEqualTo(10).containsOnly(0);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {2, 100})
+  void freshReplayUsesNoInstanceThatWasStartedInAdvance(int maxInstances) throws Exception {
+    try (SlotInstances instances = openInstances(maxInstances)) {
+      for (int index = 0; index < 10; index++) {
+        if (index % 3 != 0) {
+          instances.returnInstance(instances.acquireInstanceForRun(RaceMode.NONE), true);
+        }
+        int earlierStartCount = startCount.get();
+
+        instances.replaySchedule(SCHEDULE, ReplayMode.FRESH);
+
+        assertThat(lastUsedInstanceNumber).hasValueGreaterThan(earlierStartCount);
+      }
+    }
+  }
+
+  private SlotInstances openInstances(int maxInstances) throws IOException {
+    Campaign campaign =
+        CampaignFile.readCampaign(
+            Files.writeString(
+                directory.resolve("c.yaml"),
+                "target: {command: [unused, '{port}'], max_instances: %d}\nisolation: snapshot-isolation"
+                    .formatted(maxInstances)));
+    Build build =
+        new Build(
+            new CampaignDefinition("c1", "uid", campaign, null, null),
+            new Target(campaign.target(), this::startInstance, () -> {}));
+    return new SlotInstances(
+        build,
+        new StartConcurrency(() -> 0, () -> 1),
+        SlotCores.createUnpinned(),
+        new AtomicReference<>());
+  }
+
   private Instance startInstance() throws InterruptedException {
+    int instanceNumber = startCount.incrementAndGet();
     Thread.sleep(10L * startingCount.incrementAndGet());
     startingCount.decrementAndGet();
     Driver engine =
@@ -100,6 +125,7 @@ class SlotInstancesTest {
                 (proxy, method, arguments) -> {
                   if (method.getName().equals("sendRequest")) {
                     Thread.sleep(1);
+                    lastUsedInstanceNumber.set(instanceNumber);
                     startingCountsAtRequests.add(startingCount.get());
                   }
                   return method.invoke(engine, arguments);
