@@ -1,6 +1,8 @@
 package isofarm.execution.replay;
 
+import isofarm.history.step.Action;
 import isofarm.history.step.Reply;
+import isofarm.history.step.Request;
 import isofarm.history.step.Step;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.List;
@@ -21,17 +23,28 @@ public final class Traces {
   public static long hashTrace(List<Step> steps) {
     long hash = steps.size();
     for (Step step : steps) {
+      hash = HashCommon.murmurHash3(hash + ((long) step.session() << Integer.SIZE) + step.delay());
+      hash = hashReply(hashAction(hash, step.action()), step.reply());
+    }
+    return hash;
+  }
 
-      for (int part :
-          new int[] {
-            step.session(),
-            step.action().hashCode(),
-            step.action().getClass().hashCode(),
-            step.delay(),
-            hashReply(step.reply())
-          }) {
-        hash = HashCommon.murmurHash3(hash + part);
-      }
+  /** Returns a 64-bit hash of {@code seed} and every field of {@code action}. */
+  public static long hashAction(long seed, Action action) {
+    if (!(action instanceof Request request)) {
+      return hashText(seed, action.toString());
+    }
+    long hash =
+        HashCommon.murmurHash3(
+            seed + ((long) request.form() << Integer.SIZE) + request.verb().ordinal());
+    return hashText(hashText(hash, request.first()), request.second());
+  }
+
+  /** Avoids {@link String#hashCode}, because the generator chooses keys on which that collides. */
+  private static long hashText(long seed, String text) {
+    long hash = HashCommon.murmurHash3(seed + text.length() + 1);
+    for (int index = 0; index < text.length(); index++) {
+      hash = HashCommon.mix(hash + text.charAt(index));
     }
     return hash;
   }
@@ -41,9 +54,7 @@ public final class Traces {
     long hash = 0;
     for (int index = 0; index < replay.steps().size(); index++) {
       long sourceIndex = replay.sourceIndexes()[index];
-      hash +=
-          HashCommon.murmurHash3(
-              (sourceIndex << Integer.SIZE) + hashReply(replay.steps().get(index).reply()));
+      hash += hashReply(sourceIndex << Integer.SIZE, replay.steps().get(index).reply());
     }
     return hash;
   }
@@ -60,8 +71,20 @@ public final class Traces {
                     && !reply.equals(Reply.CLOSED));
   }
 
-  private static int hashReply(Reply reply) {
-    return (reply instanceof Reply.Failure failure ? getErrorCode(failure) : reply).hashCode();
+  private static long hashReply(long seed, Reply reply) {
+    long hash = HashCommon.murmurHash3(seed + reply.getClass().hashCode());
+    if (reply instanceof Reply.Status status) {
+      return hashText(hash, status.text());
+    } else if (reply instanceof Reply.Value value) {
+      return hashText(hash, value.text());
+    } else if (reply instanceof Reply.Failure failure) {
+      return hashText(hash, getErrorCode(failure));
+    } else if (reply instanceof Reply.Rows rows) {
+      for (String text : rows.keysAndValues()) {
+        hash = hashText(hash, text);
+      }
+    }
+    return hash;
   }
 
   private static boolean areEqualSteps(Step first, Step second) {

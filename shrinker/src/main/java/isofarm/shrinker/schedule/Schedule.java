@@ -1,6 +1,7 @@
 package isofarm.shrinker.schedule;
 
 import isofarm.execution.replay.Replay;
+import isofarm.execution.replay.Traces;
 import isofarm.history.step.Action;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
@@ -118,12 +119,7 @@ public final class Schedule {
     long hash = steps.size();
     for (Step step : steps) {
       hash = HashCommon.murmurHash3(hash + 2L * step.session() + (step.raced() ? 1 : 0));
-      hash = HashCommon.murmurHash3(hash + step.action().getClass().getName().hashCode());
-      hash = HashCommon.murmurHash3(hash + step.action().hashCode());
-      if (step.isRequest()) {
-        // A record's hash is linear in its fields, so "PUT a 20" and "PUT b 10" would collide.
-        hash = HashCommon.murmurHash3(hash + step.request().first().hashCode());
-      }
+      hash = Traces.hashAction(hash, step.action());
     }
     return hash;
   }
