@@ -1,6 +1,8 @@
 package isofarm.cli.replay;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -14,12 +16,16 @@ import isofarm.history.format.CaseFormat;
 import isofarm.history.format.FindingFormat;
 import isofarm.report.table.ReportPaths;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
 /** The output directory of {@code shrink}, which has the layout of a campaign's report. */
 public final class ShrinkDirectory {
+  /** Serializes the updates of report.json by concurrent processes. */
+  private static final String LOCK_FILE = ".report.lock";
+
   private final Path directory;
   private final String caseId;
   private final Path checkpointFile;
@@ -64,6 +70,15 @@ public final class ShrinkDirectory {
   public void publishCase(Case published, @Nullable Case retained, String campaignName)
       throws IOException {
     CaseFormat.writeCase(directory.resolve(ReportPaths.getCaseFile(caseId)), published);
+    try (FileChannel lockChannel = FileChannel.open(directory.resolve(LOCK_FILE), CREATE, WRITE)) {
+      var unused = lockChannel.lock();
+      addToReport(published, retained, campaignName);
+    }
+    Files.deleteIfExists(checkpointFile);
+  }
+
+  private void addToReport(Case published, @Nullable Case retained, String campaignName)
+      throws IOException {
     Path reportFile = directory.resolve(ReportPaths.JSON);
     ObjectNode report =
         Files.exists(reportFile)
@@ -89,7 +104,6 @@ public final class ShrinkDirectory {
       summary.put("retained_file", ReportPaths.getRetainedFile(caseId));
     }
     DurableFiles.writeAtomically(reportFile, (report.toPrettyString() + "\n").getBytes(UTF_8));
-    Files.deleteIfExists(checkpointFile);
   }
 
   private static ObjectNode createReport(String campaignName, String build) {

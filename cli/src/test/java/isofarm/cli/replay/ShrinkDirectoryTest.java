@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import isofarm.base.Json;
 import isofarm.history.finding.Case;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -29,5 +32,52 @@ class ShrinkDirectoryTest {
     assertThat(ReportCases.readDirectory(outputDirectory).cases())
         .extracting(Case::id)
         .containsExactly(published.id());
+  }
+
+  @Test
+  void concurrentProcessesKeepEveryCaseInTheReport(@TempDir Path outputDirectory) throws Exception {
+    List<Process> processes = new ArrayList<>();
+    for (String idPrefix : List.of("a", "b", "c")) {
+      processes.add(
+          new ProcessBuilder(
+                  ProcessHandle.current().info().command().orElseThrow(),
+                  "-cp",
+                  System.getProperty("java.class.path"),
+                  PublishingProcess.class.getName(),
+                  outputDirectory.toString(),
+                  idPrefix)
+              .redirectError(ProcessBuilder.Redirect.INHERIT)
+              .start());
+    }
+    for (Process process : processes) {
+      assertThat(process.inputReader().readLine()).isEqualTo("ready");
+    }
+    for (Process process : processes) {
+      process.getOutputStream().close();
+    }
+    for (Process process : processes) {
+      assertThat(process.waitFor()).isZero();
+    }
+
+    assertThat(ReportCases.readDirectory(outputDirectory).cases())
+        .hasSize(processes.size() * PublishingProcess.CASE_COUNT);
+  }
+
+  /** Publishes cases as soon as its standard input is closed. */
+  static final class PublishingProcess {
+    static final int CASE_COUNT = 30;
+
+    private PublishingProcess() {}
+
+    public static void main(String[] arguments) throws IOException {
+      Case published =
+          Json.MAPPER.readValue(CASES.resolve("c1-02ecad0a12aa.json").toFile(), Case.class);
+      System.out.println("ready");
+      System.in.transferTo(OutputStream.nullOutputStream());
+      for (int index = 0; index < CASE_COUNT; index++) {
+        new ShrinkDirectory(Path.of(arguments[0]), arguments[1] + index)
+            .publishCase(published, null, "nightly");
+      }
+    }
   }
 }
