@@ -28,7 +28,7 @@ class ProxyIT {
 
   @TempDir Path directory;
 
-  private static int awaitPort(IsofarmProcess proxy) throws IOException {
+  static int awaitPort(IsofarmProcess proxy) throws IOException {
     await().atMost(TIMEOUT).until(() -> proxy.readStdout().contains("\n"));
     return Integer.parseInt(
         proxy
@@ -218,6 +218,9 @@ class ProxyIT {
               "BEGIN serializable",
               "RESET",
               "PUT x",
+              "COMMIT",
+              "ROLLBACK",
+              "BEGIN serializable",
               "GET x",
               "PUT x 1",
               "COMMIT")) {
@@ -236,11 +239,13 @@ class ProxyIT {
 
       assertThat(replies)
           .map(reply -> reply.split(" ", 2)[0])
-          .containsExactly("-ERR", "-ERR", "+OK", "-ERR", "-ERR", "$-1", "+OK", "+OK", "-ERR");
+          .containsExactly(
+              "-ERR", "-ERR", "+OK", "-ERR", "-ERR", "-ERR", "+OK", "+OK", "$-1", "+OK", "+OK",
+              "-ERR");
       assertThat(proxy.waitForExit().exitCode()).isZero();
       assertThat(Files.readAllLines(directory.resolve("out/schedule.jsonl")))
           .filteredOn(line -> line.contains("request"))
-          .hasSize(4);
+          .hasSize(6);
     }
   }
 }

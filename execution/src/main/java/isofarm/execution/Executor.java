@@ -47,6 +47,7 @@ public final class Executor {
   private final Driver driver;
   private final StatementSource source;
   private final Sessions sessions;
+  private final StallTimer stallTimer;
   private final BatchSender batches;
   private final QuiescenceDetector detector;
 
@@ -80,6 +81,7 @@ public final class Executor {
     driver = instance.getDriver();
     this.source = source;
     sessions = new Sessions(driver);
+    stallTimer = new StallTimer(sessions);
     batches = new BatchSender(driver, source);
     errorReplies =
         new ErrorReplyLog(instance, new LimitCheck(instance.getLimits(), sessions, this::getSteps));
@@ -303,7 +305,12 @@ public final class Executor {
       racing.isRaced = false;
       settleTarget(racing);
     } else if (source.isAwaitingInput()) {
+      boolean isStalled = stallTimer.hasExpired();
       if (sessions.pollReplies(0)) {
+        consecutiveStallCount = 0;
+        settleTarget(null);
+      } else if (isStalled) {
+        resolveStall();
         settleTarget(null);
       }
     } else if (sessions.getOutstanding().isEmpty()) {
@@ -416,6 +423,11 @@ public final class Executor {
       consecutiveStallCount = 0;
       return;
     }
+    resolveStall();
+  }
+
+  /** Cancels waiters that may be deadlocked, or reports a hang. */
+  private void resolveStall() throws InterruptedException {
     checkHealth();
     List<Session> waiters = sessions.getOutstanding();
     Session latest = waiters.get(waiters.size() - 1);
@@ -438,6 +450,7 @@ public final class Executor {
   /** Records the replies of a quiescence, and passes them on in session order. */
   private void recordReplies() throws InterruptedException {
     racing = null;
+    stallTimer.recordProgress();
     List<Session> answered = sessions.getAnswered();
     boolean hasLostConnection = false;
     for (int index = 0; index < answered.size(); index++) {

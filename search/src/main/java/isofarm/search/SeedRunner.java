@@ -28,6 +28,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Executes one run and checks it at growing prefixes, so that a slow target reports early. The
@@ -74,6 +75,9 @@ public final class SeedRunner {
   private final WriteAudit audit;
   private final Set<ConsistencyModel> violatedModels = EnumSet.noneOf(ConsistencyModel.class);
   private final Set<SightingKey> reportedSightings = new HashSet<>();
+
+  /** Null unless the workload comes from external clients. */
+  private @Nullable ProxySource proxy;
 
   private SeedRunner(
       ConsistencyModel model, RunGenerator generator, Instance instance, RunListener listener) {
@@ -137,8 +141,9 @@ public final class SeedRunner {
       Duration timeLimit,
       RunListener listener)
       throws InterruptedException {
-    return new SeedRunner(model, new RunGenerator(proxy), instance, listener)
-        .completeRun(startTime, timeLimit, Integer.MAX_VALUE);
+    SeedRunner runner = new SeedRunner(model, new RunGenerator(proxy), instance, listener);
+    runner.proxy = proxy;
+    return runner.completeRun(startTime, timeLimit, Integer.MAX_VALUE);
   }
 
   private RunResult completeRun(Duration startTime, Duration timeLimit, int plannedOperationCount)
@@ -203,7 +208,10 @@ public final class SeedRunner {
       }
       if (!listener.acceptProgress(generator.summarizeCounts())
           || Duration.ofNanos(System.nanoTime() - startNanos).compareTo(timeLimit) >= 0) {
-        return;
+        if (proxy == null) {
+          return;
+        }
+        proxy.stopClients();
       }
     }
   }

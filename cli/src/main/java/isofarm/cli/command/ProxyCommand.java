@@ -20,6 +20,7 @@ import isofarm.target.CpuAffinity;
 import isofarm.target.Instance;
 import isofarm.target.Target;
 import isofarm.target.Targets;
+import isofarm.target.process.ProcessLauncher;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -135,6 +136,7 @@ public final class ProxyCommand implements Callable<Integer> {
         if (keepsListening) {
           proxy.setClientExpectation(() -> true);
         }
+        ProcessLauncher.setShutdownBarrier(this.exitCode);
         System.out.println("listening on 127.0.0.1:" + proxy.getPort());
         RunResult result =
             SeedRunner.runClients(

@@ -20,6 +20,7 @@ final class ClientSocket {
   private final RespDecoder decoder = new RespDecoder();
   private ByteBuffer unwrittenBytes = ByteBuffer.allocate(0);
   private boolean hasEndOfInput;
+  private boolean isDetached;
 
   ClientSocket(SocketChannel channel, Selector selector) throws IOException {
     this.channel = channel;
@@ -43,7 +44,10 @@ final class ClientSocket {
 
   /** Returns the next request, or null if none is complete or the last reply is still unwritten. */
   @Nullable List<String> pollRequest() throws ProtocolException {
-    Reply value = channel.isOpen() && !unwrittenBytes.hasRemaining() ? decoder.pollValue() : null;
+    Reply value =
+        !isDetached && channel.isOpen() && !unwrittenBytes.hasRemaining()
+            ? decoder.pollValue()
+            : null;
     if (value == null) {
       return null;
     } else if (value instanceof Reply.Rows words && !words.keysAndValues().isEmpty()) {
@@ -52,7 +56,15 @@ final class ClientSocket {
     throw new ProtocolException("a request must be a non-empty array of bulk strings");
   }
 
+  /** Ignores later requests and discards later replies. The client sees no connection error. */
+  void detachClient() {
+    isDetached = true;
+  }
+
   void writeReply(ByteBuffer bytes) {
+    if (isDetached) {
+      return;
+    }
     try {
       channel.write(bytes);
       if (bytes.hasRemaining()) {
@@ -72,7 +84,7 @@ final class ClientSocket {
 
   /** Returns whether no request follows once {@link #pollRequest} has returned null. */
   boolean isDisconnected() {
-    return !channel.isOpen() || (hasEndOfInput && !unwrittenBytes.hasRemaining());
+    return isDetached || !channel.isOpen() || (hasEndOfInput && !unwrittenBytes.hasRemaining());
   }
 
   void closeChannel() {

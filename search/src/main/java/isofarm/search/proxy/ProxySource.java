@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import isofarm.config.Campaign;
 import isofarm.execution.Release;
 import isofarm.execution.StatementSource;
+import isofarm.history.step.Action;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
 import isofarm.search.strategy.StrategyName;
@@ -16,6 +17,8 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -37,6 +40,14 @@ public final class ProxySource implements StatementSource, AutoCloseable {
   private final List<Client> clients = new ArrayList<>();
   private final Map<Integer, Release> outstandingReleases = new HashMap<>();
   private BooleanSupplier expectsMoreClients = this::isWithinIdleTimeout;
+  private boolean isStopping;
+
+  /** Closed sessions without a recorded disconnect step. */
+  private final Queue<Integer> closedSessions = new PriorityQueue<>();
+
+  /** The value of {@code sessionCount} at the latest released request. */
+  private int recordedSessionCount;
+
   private int arrivalCount;
   private int sessionCount;
   private int operationCount;
@@ -65,6 +76,15 @@ public final class ProxySource implements StatementSource, AutoCloseable {
     expectsMoreClients = expectation;
   }
 
+  /**
+   * Starts to end the run: no further request is read, open transactions are rolled back, and
+   * outstanding statements are awaited, so that a hang is still detected.
+   */
+  public void stopClients() {
+    isStopping = true;
+    clients.forEach(client -> client.socket.detachClient());
+  }
+
   boolean hasReleasedStatement() {
     return sessionCount > 0;
   }
@@ -82,6 +102,11 @@ public final class ProxySource implements StatementSource, AutoCloseable {
       pollClients(POLL_MILLIS);
       return null;
     }
+    // With these steps before a new session, a replay needs no more connections than this run.
+    if (recordedSessionCount < sessionCount && !closedSessions.isEmpty()) {
+      return new Release(closedSessions.remove(), new Action.Disconnect());
+    }
+    recordedSessionCount = sessionCount;
     Client client = scheduler.chooseClient(runnableClients);
     Release release = new Release(client.session, client.heldRequests.removeFirst());
     client.isOutstanding = true;
@@ -92,6 +117,10 @@ public final class ProxySource implements StatementSource, AutoCloseable {
   }
 
   private void pollClients(long timeoutMillis) {
+    if (isStopping) {
+      clients.forEach(router::routeRequests);
+      return;
+    }
     listener.pollInput(timeoutMillis, this::addClient);
     for (Iterator<Client> iterator = clients.iterator(); iterator.hasNext(); ) {
       Client client = iterator.next();
@@ -114,6 +143,9 @@ public final class ProxySource implements StatementSource, AutoCloseable {
     lastDepartureNanos = System.nanoTime();
     if (client.session != Client.UNNUMBERED) {
       scheduler.removeClient(client);
+      if (!client.state.isClosed()) {
+        closedSessions.add(client.session);
+      }
       try {
         instance.getDriver().closeSession(client.session);
       } catch (InterruptedException e) {
@@ -126,12 +158,11 @@ public final class ProxySource implements StatementSource, AutoCloseable {
   private List<Client> listRunnableClients() {
     if (hasReachedOperationLimit()
         || clients.stream().noneMatch(Client::isRunnable)
-        || !barrier.isOpen()
-        || !clients.stream()
-            .allMatch(client -> client.isWaiting() || client.hasIdleTimeoutExpired())) {
+        || (!isStopping && isExpectingStatement())) {
       return List.of();
     }
     if (!hasReportedIdleClient
+        && !isStopping
         && clients.stream()
             .anyMatch(client -> !client.isWaiting() && client.session != Client.UNNUMBERED)) {
       hasReportedIdleClient = true;
@@ -150,6 +181,12 @@ public final class ProxySource implements StatementSource, AutoCloseable {
         .toList();
   }
 
+  private boolean isExpectingStatement() {
+    return !barrier.isOpen()
+        || !clients.stream()
+            .allMatch(client -> client.isWaiting() || client.hasIdleTimeoutExpired());
+  }
+
   private boolean hasReachedOperationLimit() {
     return operationCount >= settings.operationLimit() && outstandingReleases.isEmpty();
   }
@@ -165,7 +202,7 @@ public final class ProxySource implements StatementSource, AutoCloseable {
 
   @Override
   public boolean isAwaitingInput() {
-    if (hasReachedOperationLimit()) {
+    if (isStopping || hasReachedOperationLimit()) {
       return false;
     } else if (!clients.isEmpty()) {
       return !clients.stream().allMatch(client -> client.isOutstanding);

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import isofarm.base.EnumNames;
+import isofarm.base.InvalidInputException;
 import isofarm.config.IsolationLevel;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
@@ -81,13 +82,14 @@ final class RequestRouter {
       }
       return;
     }
-    Request request =
-        new Request(
-            verb, words.size() > 1 ? words.get(1) : "", words.size() > 2 ? words.get(2) : "");
-    String problem =
-        request.listWords().size() == words.size()
-            ? findProblem(client, request)
-            : "wrong number of arguments for " + verb;
+    Request request;
+    try {
+      request = Request.parseWords(words, 0);
+    } catch (InvalidInputException e) {
+      sendReply(client, createError("wrong arguments for " + verb));
+      return;
+    }
+    String problem = findProblem(client, request);
     if (problem != null) {
       sendReply(client, createError(problem));
       return;
@@ -178,7 +180,7 @@ final class RequestRouter {
     }
     client.state.acceptRequest(request);
     client.state.acceptReply(reply);
-    client.mustRollBack = client.state.isInTransaction() && reply instanceof Reply.Failure;
+    client.mustRollBack &= client.state.isInTransaction();
     client.restartIdleTimeout();
     if (client.state.isClosed()) {
       client.socket.closeChannel();
@@ -188,6 +190,7 @@ final class RequestRouter {
   }
 
   private void sendReply(Client client, Reply reply) {
+    client.mustRollBack |= client.state.isInTransaction() && reply instanceof Reply.Failure;
     client.socket.writeReply(encoder.encodeReply(reply));
   }
 

@@ -13,12 +13,16 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.UnaryOperator;
 
 /** Starts the processes of one target, none of which outlives this launcher. Thread-safe. */
 public final class ProcessLauncher implements AutoCloseable {
   private static final int MAX_START_ATTEMPTS = 5;
+
+  private static volatile CompletableFuture<?> shutdownBarrier =
+      CompletableFuture.completedFuture(true);
 
   private final TargetSpec spec;
   private final boolean keepsData;
@@ -27,7 +31,7 @@ public final class ProcessLauncher implements AutoCloseable {
   private final ProcessMarker marker = ProcessMarker.createLauncherMarker();
   private final Watchdog watchdog;
   private final UnaryOperator<String> logMask;
-  private final Thread shutdownHook = new Thread(this::stopProcesses, "target-cleanup");
+  private final Thread shutdownHook = new Thread(this::stopProcessesAtShutdown, "target-cleanup");
   private final AtomicInteger processCount = new AtomicInteger();
   private volatile boolean isClosed;
   private volatile boolean alwaysRedirects;
@@ -197,6 +201,18 @@ public final class ProcessLauncher implements AutoCloseable {
     if (isClosed || Thread.interrupted()) {
       throw new InterruptedException("the target is being stopped");
     }
+  }
+
+  /**
+   * Keeps the processes of all launchers running during JVM shutdown until {@code barrier} ends.
+   */
+  public static void setShutdownBarrier(CompletableFuture<?> barrier) {
+    shutdownBarrier = barrier.handle((result, failure) -> true);
+  }
+
+  private void stopProcessesAtShutdown() {
+    shutdownBarrier.join();
+    stopProcesses();
   }
 
   private void stopProcesses() {

@@ -1,0 +1,207 @@
+package isofarm.cli;
+
+import static isofarm.cli.IsofarmProcess.startIsofarm;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import isofarm.base.Json;
+import isofarm.cli.IsofarmProcess.Result;
+import isofarm.target.resp.RespEncoder;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.nio.channels.Channels;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The proxy's verdict and recording with idle clients, reconnections and signals. */
+class ProxyVerdictIT {
+  private static final String BEGIN = "BEGIN serializable";
+
+  @TempDir Path directory;
+
+  private static final class Connection implements AutoCloseable {
+    private final Socket socket;
+    private final BufferedReader reader;
+
+    Connection(IsofarmProcess proxy) throws IOException {
+      socket = new Socket(InetAddress.getLoopbackAddress(), ProxyIT.awaitPort(proxy));
+      socket.setSoTimeout(40_000);
+      reader = new BufferedReader(new InputStreamReader(socket.getInputStream(), ISO_8859_1));
+    }
+
+    void sendRequest(String request) throws IOException {
+      Channels.newChannel(socket.getOutputStream())
+          .write(new RespEncoder().encodeRequest(List.of(request.split(" "))));
+    }
+
+    /** Returns the first line of the last reply. */
+    String callCommands(String... requests) throws IOException {
+      String reply = "";
+      for (String request : requests) {
+        sendRequest(request);
+        reply = String.valueOf(reader.readLine());
+        if (reply.matches("\\$\\d+")) {
+          assertThat(reader.readLine()).isNotNull();
+        }
+      }
+      return reply;
+    }
+
+    @Override
+    public void close() throws IOException {
+      socket.close();
+    }
+  }
+
+  private IsofarmProcess startProxy(String... options) throws IOException {
+    List<String> command =
+        new ArrayList<>(
+            List.of(
+                "python3",
+                Path.of("src/test/resources/overlap_server.py").toAbsolutePath().toString(),
+                "{port}"));
+    command.addAll(List.of(options));
+    Path campaign =
+        Files.writeString(
+            directory.resolve("campaign.yaml"),
+            "name: proxy\nisolation: serializable\ntarget:\n  statement_timeout: 3s\n  command: "
+                + Json.MAPPER.writeValueAsString(command));
+    return startIsofarm(
+        directory, "proxy", campaign, "--out", "out", "--keep-listening", "--idle-timeout", "50ms");
+  }
+
+  private static void assertExit(IsofarmProcess proxy, int expectedCode, String expectedText)
+      throws Exception {
+    Result result = proxy.waitForExit();
+    assertThat(result.exitCode()).as(result.stderr()).isEqualTo(expectedCode);
+    assertThat(result.stdout()).contains(expectedText);
+  }
+
+  @Test
+  void idleClientDoesNotHideHang() throws Exception {
+    try (IsofarmProcess proxy = startProxy("overlap=hang");
+        Connection holder = new Connection(proxy);
+        Connection waiter = new Connection(proxy)) {
+      blockWaiter(holder, waiter);
+      assertThat(holder.callCommands("COMMIT")).isEqualTo("+OK");
+
+      assertThat(waiter.reader.readLine()).isNull();
+      assertExit(proxy, 1, "hang");
+    }
+  }
+
+  @Test
+  void signalDoesNotHideHangBesideOpenTransaction() throws Exception {
+    try (IsofarmProcess proxy = startProxy("overlap=hang");
+        Connection holder = new Connection(proxy);
+        Connection waiter = new Connection(proxy)) {
+      blockWaiter(holder, waiter);
+      proxy.getHandle().destroy();
+
+      assertExit(proxy, 1, "hang");
+    }
+  }
+
+  @Test
+  void signalDuringLockWaitDoesNotAccuseCorrectTarget() throws Exception {
+    try (IsofarmProcess proxy = startProxy("locking=1", "graceful=1");
+        Connection holder = new Connection(proxy);
+        Connection waiter = new Connection(proxy)) {
+      // Without enough committed reads, the run is inconclusive.
+      for (int index = 0; index < 100; index++) {
+        assertThat(holder.callCommands(BEGIN, "GET x", "PUT x " + index, "COMMIT"))
+            .isEqualTo("+OK");
+      }
+      blockWaiter(holder, waiter);
+      for (int index = 0; index < 20_000; index++) {
+        holder.sendRequest("GET x");
+      }
+      proxy.getHandle().destroy();
+
+      assertExit(proxy, 0, " 0 sightings");
+    }
+  }
+
+  /** The scheduler releases a held statement after at most 500 others. */
+  private static void blockWaiter(Connection holder, Connection waiter) throws IOException {
+    assertThat(holder.callCommands(BEGIN, "PUT y 1")).isEqualTo("+OK");
+    assertThat(waiter.callCommands(BEGIN, "PUT z 1")).isEqualTo("+OK");
+    waiter.sendRequest("PUT y 2");
+    for (int index = 0; index < 600; index++) {
+      assertThat(holder.callCommands("GET x")).startsWith("$");
+    }
+  }
+
+  @Test
+  void deadlockEndsBesideIdleClient() throws Exception {
+    try (IsofarmProcess proxy = startProxy("locking=1");
+        Connection idle = new Connection(proxy);
+        Connection first = new Connection(proxy);
+        Connection second = new Connection(proxy)) {
+      assertThat(first.callCommands(BEGIN, "PUT x 1")).isEqualTo("+OK");
+      assertThat(second.callCommands(BEGIN, "PUT y 1")).isEqualTo("+OK");
+      first.sendRequest("PUT y 2");
+      second.sendRequest("PUT x 2");
+
+      assertThat(Arrays.asList(first.reader.readLine(), second.reader.readLine()))
+          .containsOnlyOnce("+OK")
+          .containsNull();
+      assertThat(idle.callCommands("PING")).isEqualTo("+PONG");
+    }
+  }
+
+  @Test
+  void auditFindsLostCommitsAfterSignal() throws Exception {
+    try (IsofarmProcess proxy = startProxy("dropped=k.*[147]");
+        Connection client = new Connection(proxy)) {
+      for (String operation : List.of("PUT k# v", "GET k#")) {
+        for (int index = 0; index < 60; index++) {
+          assertThat(
+                  client.callCommands(
+                      BEGIN, operation.replace("#", Integer.toString(index)), "COMMIT"))
+              .isEqualTo("+OK");
+        }
+      }
+      proxy.getHandle().destroy();
+
+      assertExit(proxy, 1, "lost-commit");
+    }
+  }
+
+  @Test
+  void malformedBeginAndCommitAfterErrorAreRefused() throws Exception {
+    try (IsofarmProcess proxy = startProxy();
+        Connection client = new Connection(proxy)) {
+      assertThat(client.callCommands(BEGIN + " read-only@x")).startsWith("-ERR");
+      assertThat(client.callCommands(BEGIN, "PUT x 1", "DEL y", "COMMIT"))
+          .contains("send ROLLBACK");
+      assertThat(client.callCommands("ROLLBACK", BEGIN, "GET x")).isEqualTo("$-1");
+    }
+  }
+
+  @Test
+  void disconnectIsRecordedBeforeNextSession() throws Exception {
+    try (IsofarmProcess proxy = startProxy()) {
+      for (int index = 0; index < 2; index++) {
+        try (Connection client = new Connection(proxy)) {
+          assertThat(client.callCommands(BEGIN, "GET x", "PUT x " + index, "COMMIT", "QUIT"))
+              .isEqualTo("+OK");
+        }
+      }
+      proxy.getHandle().destroy();
+
+      assertExit(proxy, 0, " 0 sightings");
+      assertThat(directory.resolve("out/schedule.jsonl"))
+          .content()
+          .containsSubsequence("COMMIT", "disconnect", "BEGIN");
+    }
+  }
+}
