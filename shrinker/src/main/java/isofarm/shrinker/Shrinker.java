@@ -278,7 +278,9 @@ public final class Shrinker {
         reduced.isPresent() && reduced.get().isRepeated()
             ? RacePasses.findSerialFailure(context, reduced.get())
             : Optional.empty();
-    return serial.isPresent() ? reduceInModes(context, serial.get(), modes) : reduced;
+    Optional<Recording> reducedSerial =
+        serial.isEmpty() ? serial : reduceInModes(context, serial.get(), modes);
+    return reducedSerial.isPresent() ? reducedSerial : reduced;
   }
 
   private Optional<Recording> reduceSlice(SearchContext context, FailingSlice slice)

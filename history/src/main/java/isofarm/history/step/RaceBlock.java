@@ -78,7 +78,7 @@ public record RaceBlock(List<Step> steps, Action.Repeat repeat) {
     for (int index = findOuterIndex(); index < findRaceEnd(); index++) {
       orders.add(moveRace(index, index + 1).steps());
     }
-    return orders;
+    return orders.isEmpty() ? List.of(steps) : orders;
   }
 
   /**

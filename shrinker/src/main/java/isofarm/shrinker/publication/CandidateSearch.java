@@ -77,9 +77,8 @@ final class CandidateSearch {
     if (start.isRepeated()) {
       // A removal can expose another bug, which needs no race.
       Optional<Recording> plain = RacePasses.findDeterministicForm(context, start);
-      return plain.isPresent()
-          ? findCandidate(plain.get())
-          : RepeatCounts.sizeForCase(context, start);
+      Optional<Recording> candidate = plain.isEmpty() ? plain : findCandidate(plain.get());
+      return candidate.isPresent() ? candidate : RepeatCounts.sizeForCase(context, start);
     }
     if (start.schedule().hasFault() && !start.isHang()) {
       Recording simplest =

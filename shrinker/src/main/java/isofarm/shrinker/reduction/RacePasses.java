@@ -94,14 +94,12 @@ public final class RacePasses {
 
   /**
    * Returns a recording without a race that fails like {@code reduced}, a race block. A bug that
-   * depends on chance, a timer or earlier commits also fails in repetitions of a serial order.
+   * depends on chance, a timer, particular keys or earlier commits also fails in repetitions of a
+   * serial order.
    */
   public static Optional<Recording> findSerialFailure(SearchContext context, Recording reduced)
       throws InterruptedException {
     RaceBlock block = RepeatCounts.getBlock(reduced);
-    if (block.listRacingSteps().isEmpty()) {
-      return Optional.of(new Recording(Schedule.fromSteps(block.steps()), reduced.failure()));
-    }
     return findFirstFailure(
         context,
         reduced,
@@ -118,9 +116,6 @@ public final class RacePasses {
   public static Optional<Recording> findDeterministicForm(SearchContext context, Recording finding)
       throws InterruptedException {
     RaceBlock block = RepeatCounts.getBlock(finding);
-    if (block.listRacingSteps().isEmpty()) {
-      return findSerialFailure(context, finding);
-    }
     List<Schedule> orders = block.listSerialOrders().stream().map(Schedule::fromSteps).toList();
     List<Schedule> aborting = orders.stream().map(Rewrites::makeAbortsExplicit).toList();
     List<Schedule> forms = new ArrayList<>(orders);

@@ -119,13 +119,18 @@ public final class SliceSearch {
 
   private Optional<Recording> searchRaceBlock() throws InterruptedException {
     Optional<Recording> plain = RacePasses.findDeterministicForm(context, finding);
-    if (plain.isPresent()) {
-      return resumeFrom(new FailingSlice(plain.get(), ReplayMode.ACCELERATED));
+    Optional<Recording> reducedPlain =
+        plain.isEmpty() ? plain : resumeFrom(new FailingSlice(plain.get(), ReplayMode.ACCELERATED));
+    if (reducedPlain.isPresent()) {
+      return reducedPlain;
     }
     Optional<Recording> block = RepeatCounts.sizeForReduction(context, finding);
-    return block.isPresent() && context.passesOnBaseline(block.get())
-        ? resumeFrom(new FailingSlice(block.get(), ReplayMode.FRESH))
-        : Optional.empty();
+    if (block.isEmpty() || !context.passesOnBaseline(block.get())) {
+      return Optional.empty();
+    }
+    // A block has no wider slice. If it cannot be reduced here, its publication removes each unit.
+    return resumeFrom(new FailingSlice(block.get(), ReplayMode.FRESH))
+        .or(() -> block.filter(unused -> context.isLastResort()));
   }
 
   private Optional<Recording> searchFaultSlices() throws InterruptedException {
