@@ -19,36 +19,6 @@ class OpenBugsIT {
   @TempDir Path directory;
 
   @Test
-  @ExpectedToFail(value = "clients-3", withExceptions = AssertionError.class)
-  void interruptedProxyPasses() throws Exception {
-    runScript("clients/proxy-interrupt-passes");
-  }
-
-  @Test
-  @ExpectedToFail(value = "clients-34", withExceptions = AssertionError.class)
-  void interruptedProxyAccusesTarget() throws Exception {
-    runScript("clients/proxy-interrupt-false-alarm");
-  }
-
-  @Test
-  @ExpectedToFail(value = "clients-22", withExceptions = AssertionError.class)
-  void malformedBeginEndsProxy() throws Exception {
-    runScript("clients/proxy-malformed-begin");
-  }
-
-  @Test
-  @ExpectedToFail(value = "clients-23", withExceptions = AssertionError.class)
-  void proxyCommitsAfterError() throws Exception {
-    runScript("clients/proxy-commit-after-error");
-  }
-
-  @Test
-  @ExpectedToFail(value = "clients-13", withExceptions = AssertionError.class)
-  void idleClientHidesDeadlock() throws Exception {
-    runScript("clients/proxy-deadlock-with-idle-client");
-  }
-
-  @Test
   @ExpectedToFail(value = "clients-26", withExceptions = AssertionError.class)
   void pythonExportSkipsRepair() throws Exception {
     runScript("clients/python-export-skips-repair");
