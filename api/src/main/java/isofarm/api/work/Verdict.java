@@ -12,7 +12,9 @@ public enum Verdict {
   /**
    * No replay failed, but no number of replays can show absence, so the schedule awaits its lapse.
    */
-  UNDECIDABLE;
+  UNDECIDABLE,
+  /** The campaign's model allows the recorded history, so the schedule was not replayed. */
+  ALLOWED;
 
   @JsonValue
   @Override

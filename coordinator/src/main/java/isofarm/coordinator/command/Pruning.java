@@ -17,7 +17,7 @@ public record Pruning(Map<String, Set<String>> retestIds, Map<String, KeptFindin
    * The properties of a finding that were derived from records which do not stay.
    *
    * @param groupId the group to assign it to, if its cause does not give that
-   * @param retired whether it is a pending finding that is no longer retested
+   * @param retired whether it needs no further retest
    */
   public record KeptFinding(@Nullable String groupId, boolean retired) {}
 }

@@ -88,11 +88,8 @@ final class WebhookSender {
             ? System.getenv(Submission.WEBHOOK_VARIABLE)
             : notification.url();
     if (url == null) {
-      LOG.warn(
-          "group {} gets no notification, because {} is not set",
-          groupId,
-          Submission.WEBHOOK_VARIABLE);
-      return state.submitCommand(new Command.DismissNotification(groupId), Boolean.class);
+      // The call stays in the outbox for the next `run`, whose replicas have the URL.
+      return CompletableFuture.completedFuture(false);
     }
     if (http == null) {
       http =

@@ -5,6 +5,7 @@ import isofarm.api.report.GroupStatus;
 import isofarm.coordinator.command.Command;
 import isofarm.history.finding.Label;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -19,7 +20,7 @@ final class Announcements {
     GroupRecord group = state.getGroup(GroupRules.getGroupId(state, member));
     if (webhook != null
         && campaign.grouping.announcedGroupIds.add(group.id)
-        && !Boolean.TRUE.equals(group.muted)) {
+        && !(state.isEntryBeforeFormat4() && Boolean.TRUE.equals(group.muted))) {
       state.notifications.put(
           group.id, new Notification(webhook, describeGroup(campaign, group, member)));
     }
@@ -56,6 +57,7 @@ final class Announcements {
   /** Returns the calls to make now, by group id. */
   static Map<String, Notification> listDueNotifications(FarmState state) {
     Map<String, Notification> due = new TreeMap<>();
+    Map<String, VerdictMatrix> matrices = new HashMap<>();
     state.notifications.forEach(
         (groupId, notification) -> {
           Notification.Payload payload = notification.payload();
@@ -67,13 +69,55 @@ final class Announcements {
                       List.of(GroupMember.parseId(state, payload.caseId())))
                   : null;
           // Introduced groups come first, so any other waits while the campaign may still find one.
-          if (Boolean.TRUE.equals(isIntroduced) || !backdating.expectsResults()) {
+          if ((Boolean.TRUE.equals(isIntroduced) || !backdating.expectsResults())
+              && isReportable(state, matrices, payload)) {
             due.put(
                 groupId,
                 new Notification(notification.url(), payload.withIntroduced(isIntroduced)));
           }
         });
     return due;
+  }
+
+  /**
+   * Returns the commands that drop the calls for groups that ended up muted or without findings.
+   */
+  static List<Command> listDismissals(FarmState state) {
+    Map<String, VerdictMatrix> matrices = new HashMap<>();
+    return state.notifications.values().stream()
+        .map(Notification::payload)
+        .filter(
+            payload ->
+                state.getCampaign(payload.campaignId()).state.hasEnded()
+                    && !isReportable(state, matrices, payload))
+        .<Command>map(payload -> new Command.DismissNotification(payload.group()))
+        .toList();
+  }
+
+  /** Returns whether the group fails unmuted in the report, and no pending route can remove it. */
+  private static boolean isReportable(
+      FarmState state, Map<String, VerdictMatrix> matrices, Notification.Payload payload) {
+    CampaignRecord campaign = state.getCampaign(payload.campaignId());
+    if (campaign.archive != null) {
+      return true;
+    }
+    VerdictMatrix matrix =
+        matrices.computeIfAbsent(payload.campaign(), name -> new VerdictMatrix(state, name));
+    GroupHistory group =
+        matrix.findGroup(GroupRules.resolveMerges(state, payload.group())).orElse(null);
+    if (group == null
+        || !group.hasColumn(campaign)
+        || !group.getColumn(campaign).isFailing()
+        || new GroupSuccession(state, campaign, matrix).isMuted(group)) {
+      return false;
+    }
+    CauseRouting routing = new CauseRouting(state, matrix, campaign);
+    return campaign.state.hasEnded()
+        || (routing.listChanges().isEmpty()
+            && group.getColumn(campaign).members().stream()
+                .filter(member -> member.isIntroduced(state))
+                .flatMap(member -> member.findCause().stream())
+                .noneMatch(routing::awaitsComparison));
   }
 
   private static Notification.Payload describeGroup(

@@ -40,9 +40,9 @@ final class Backdating {
 
   /**
    * Returns the unfinished tasks. Every case that fails on the campaign's build needs a verdict on
-   * the baseline. The first case of each cause that is not retested is replayed on earlier builds
-   * too. Tasks do not depend on groups, because a new task after a split would reopen a finished
-   * campaign.
+   * the baseline. The first case of each cause that no retested case shows is replayed on earlier
+   * builds too. Tasks do not depend on groups, because a new task after a split would reopen a
+   * finished campaign.
    */
   static List<Task.Backdate> listTasks(FarmState state, CampaignRecord campaign) {
     Backdating backdating = new Backdating(state, campaign);
@@ -50,7 +50,10 @@ final class Backdating {
     Set<String> causeKeys = new HashSet<>();
     for (RetestRecord retest : campaign.retests.values()) {
       GroupMember member = GroupMember.fromRetest(state, retest);
-      member.findCause().ifPresent(cause -> causeKeys.add(cause.getPlainKey()));
+      if (member.isCase()
+          && (retest.result() == null || retest.getVerdict() == Verdict.REPRODUCED)) {
+        member.findCause().ifPresent(cause -> causeKeys.add(cause.getPlainKey()));
+      }
       if (member.isCase() && retest.getVerdict() == Verdict.REPRODUCED) {
         backdating.createTask(member, List.of()).ifPresent(tasks::add);
       }
@@ -67,7 +70,11 @@ final class Backdating {
     return tasks;
   }
 
-  static void recordResult(FarmState state, Task.Backdate task, TaskResult.Backdated result) {
+  static void recordResult(FarmState state, Task.Backdate task, TaskResult.Backdated reported) {
+    TaskResult.Backdated result =
+        state.isEntryBeforeFormat4()
+            ? reported
+            : checkBaselineBuild(state, state.getCampaign(task.campaignId()), reported);
     GroupMember member = new GroupMember(state.getFinding(task.findingId()), task.retained());
     if (!task.earlierCampaignIds().isEmpty()) {
       member.finding().backdating =
@@ -80,6 +87,48 @@ final class Backdating {
           .baselineResults
           .put(member.getId(), result.baseline());
     }
+  }
+
+  /**
+   * An absolute path can make every old bundle start the tested build, whose replays decide
+   * nothing.
+   */
+  private static TaskResult.Backdated checkBaselineBuild(
+      FarmState state, CampaignRecord campaign, TaskResult.Backdated result) {
+    BaselineResult baseline = result.baseline();
+    if (baseline == null || campaign.getBaselineIndex() < 0) {
+      return result;
+    }
+    String expected = state.campaigns.get(campaign.getBaselineIndex()).counters.build;
+    if (List.of("", expected).contains(baseline.build())
+        || !baseline.build().equals(campaign.counters.build)) {
+      return result;
+    }
+    String reason =
+        "the baseline answered BUILD like the tested build, and not with '"
+            + expected
+            + "'; its target may use a path outside its bundle";
+    return new TaskResult.Backdated(
+        null,
+        campaign.getId(),
+        new BaselineResult(baseline.build(), Verdict.UNUSABLE, reason, null));
+  }
+
+  /** Like {@link #findResult}, but also describes a job that failed in every attempt. */
+  Optional<BaselineResult> findReportedResult(GroupMember member) {
+    String jobId =
+        new Task.Backdate(
+                0, campaign.getId(), member.finding().id, List.of(), member.masked(), baselineId)
+            .getJobId();
+    return findResult(member)
+        .or(
+            () ->
+                Optional.of(campaign.getJob(jobId))
+                    .filter(Backlog::hasFailed)
+                    .map(
+                        job ->
+                            new BaselineResult(
+                                "", Verdict.UNUSABLE, job.describeFailures(), null)));
   }
 
   /**

@@ -206,7 +206,9 @@ final class Backlog {
     jobs.removeIf(job -> hasFailed(campaign.getJob(job.getId())));
     for (Task.Retest retest : RetestRules.listOpenRetests(campaign)) {
       // The cases of fixed groups have no control. Their number grows with the age of the farm.
-      boolean isRoutine = retest.controlCampaignId() == null && !retest.uploadsReproduction();
+      boolean isRoutine =
+          retest.controlCampaignId() == null
+              && (!retest.uploadsReproduction() || retest.measuredReplays() != null);
       jobs.add(
           Job.forTask(
               retest,

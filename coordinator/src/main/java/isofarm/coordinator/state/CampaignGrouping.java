@@ -1,6 +1,7 @@
 package isofarm.coordinator.state;
 
 import isofarm.api.work.BaselineResult;
+import isofarm.history.finding.CaseVerdict;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.TreeMap;
@@ -17,4 +18,10 @@ final class CampaignGrouping {
 
   /** The groups for which a webhook call has been queued. */
   final NavigableSet<String> announcedGroupIds = new TreeSet<>();
+
+  /**
+   * By group id, what the retests of deleted findings showed: {@code FIXED} or {@code ABSENT} if
+   * all did, and otherwise {@code INCONCLUSIVE}.
+   */
+  final NavigableMap<String, CaseVerdict> deletedVerdicts = new TreeMap<>();
 }

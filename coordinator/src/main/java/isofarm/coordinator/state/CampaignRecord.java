@@ -17,6 +17,7 @@ import isofarm.api.work.Task;
 import isofarm.api.work.TaskResult;
 import isofarm.base.Json;
 import isofarm.config.Campaign;
+import isofarm.config.TargetSpec;
 import isofarm.coordinator.command.ArchiveRef;
 import isofarm.coordinator.command.Command;
 import isofarm.coordinator.queue.CoreUsage;
@@ -180,6 +181,11 @@ final class CampaignRecord {
         .substring(0, QualifiedIds.UID_DIGIT_COUNT);
   }
 
+  /** Returns the index of the campaign whose build is the baseline, or -1 if there is none. */
+  int getBaselineIndex() {
+    return baselineId == null ? -1 : parseIndex(baselineId);
+  }
+
   Campaign getCampaign() {
     return header.submission().campaign();
   }
@@ -205,6 +211,18 @@ final class CampaignRecord {
   boolean hasSameBuild(CampaignRecord other) {
     return Objects.equals(header.submission().bundleHash(), other.header.submission().bundleHash())
         && getBuild().id().equals(other.getBuild().id());
+  }
+
+  /** Returns whether nothing tells the builds apart. Without a bundle, that is no proof. */
+  boolean seemsUnchangedSince(CampaignRecord earlier) {
+    TargetSpec target = getCampaign().target();
+    TargetSpec earlierTarget = earlier.getCampaign().target();
+    return Objects.equals(
+            header.submission().bundleHash(), earlier.header.submission().bundleHash())
+        && counters.build.equals(earlier.counters.build)
+        && target.command().equals(earlierTarget.command())
+        && target.env().equals(earlierTarget.env())
+        && target.settings().equals(earlierTarget.settings());
   }
 
   Optional<End> findFirstEnd() {

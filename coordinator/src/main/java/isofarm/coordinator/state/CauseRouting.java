@@ -72,6 +72,14 @@ final class CauseRouting {
     return changes;
   }
 
+  /**
+   * Returns whether an earlier case with the key of {@code cause} may still turn out introduced.
+   */
+  boolean awaitsComparison(Cause cause) {
+    return streamOpenCases(cause)
+        .anyMatch(member -> backdating.findReportedResult(member).isEmpty());
+  }
+
   private Optional<Command> findChange(String key, List<GroupMember> members) {
     Cause cause = members.get(0).findCause().orElseThrow();
     String defaultId = GroupRules.getDefaultGroupId(state, campaign, cause);

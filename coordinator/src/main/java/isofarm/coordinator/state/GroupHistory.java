@@ -2,18 +2,18 @@ package isofarm.coordinator.state;
 
 import isofarm.api.report.BuildSummary;
 import isofarm.api.report.GroupStatus;
-import isofarm.api.work.TaskResult;
 import isofarm.api.work.Verdict;
+import isofarm.history.finding.CaseVerdict;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.NavigableMap;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +26,8 @@ final class GroupHistory {
           Verdict.OTHER_FAILURE,
           Verdict.UNUSABLE,
           Verdict.UNDECIDABLE,
-          Verdict.ABSENT);
+          Verdict.ABSENT,
+          Verdict.ALLOWED);
 
   /** The rule of three: with this many sightings expected, none occurs with probability 5%. */
   private static final int LAPSE_SIGHTING_COUNT = 3;
@@ -65,8 +66,13 @@ final class GroupHistory {
     }
   }
 
-  /** The builds between which the group's latest failures began. */
-  record RegressionRange(@Nullable BuildSummary lastGood, BuildSummary firstBad) {}
+  /**
+   * The builds between which the group's latest failures began.
+   *
+   * @param sourceIds the campaigns whose columns hold the evidence
+   */
+  record RegressionRange(
+      @Nullable BuildSummary lastGood, BuildSummary firstBad, Set<String> sourceIds) {}
 
   GroupHistory(String id, VerdictMatrix matrix) {
     this.id = id;
@@ -97,17 +103,36 @@ final class GroupHistory {
 
   /** A failure counts for its build, and so for every later campaign on the same build. */
   Verdict computeVerdict(CampaignRecord campaign) {
-    if (listColumnsBackFrom(campaign).stream()
-        .anyMatch(column -> column.isFailing() && column.campaign().hasSameBuild(campaign))) {
+    Column own = getColumn(campaign);
+    List<RetestRecord> retests = own.retests();
+    Verdict verdict =
+        combineVerdicts(retests.stream().filter(retest -> !isUnfinishedRepetition(retest)))
+            // Only a deleted absence leaves a column that has neither members nor retests.
+            .orElse(retests.isEmpty() ? Verdict.ABSENT : Verdict.UNUSABLE);
+    if (own.isFailing()
+        || (verdict != Verdict.ALLOWED
+            && listColumnsBackFrom(campaign).stream()
+                .anyMatch(
+                    column -> column.isFailing() && column.campaign().hasSameBuild(campaign)))) {
       return Verdict.REPRODUCED;
     }
-    List<RetestRecord> retests = getColumn(campaign).retests();
-    Verdict verdict = combineVerdicts(retests.stream()).orElseThrow();
     // Once its pending findings have lapsed, a group has the verdict of its cases.
     return verdict == Verdict.UNDECIDABLE && hasLapsed(campaign)
         ? combineVerdicts(retests.stream().filter(each -> matrix.getRow(each).isCase()))
             .orElse(verdict)
         : verdict;
+  }
+
+  /**
+   * Only a sample of the pending findings that have passed is repeated, so a smaller one serves
+   * too.
+   */
+  private boolean isUnfinishedRepetition(RetestRecord retest) {
+    if (retest.result() != null) {
+      return false;
+    }
+    ScheduleRow row = matrix.getRow(retest);
+    return row.finding().findLatestCause().isEmpty() && row.wasAbsent();
   }
 
   private Optional<Verdict> combineVerdicts(Stream<RetestRecord> retests) {
@@ -116,7 +141,8 @@ final class GroupHistory {
 
   /**
    * Returns whether the fuzzing since the group's latest finding would have shown it again, at the
-   * rate of sightings in that finding's campaign.
+   * rate of runs with a sighting in that finding's campaign. Sightings of one run are not
+   * independent.
    */
   boolean hasLapsed(CampaignRecord campaign) {
     CampaignRecord last =
@@ -125,8 +151,14 @@ final class GroupHistory {
             .map(Column::campaign)
             .findFirst()
             .orElse(getFirstCampaign());
-    return (double) Math.max(1, matrix.countSightings(this, last))
-            * matrix.countLaterCommits(last, campaign)
+    CampaignRecord lastFailing =
+        listColumnsBackFrom(campaign).stream()
+            .filter(Column::isFailing)
+            .map(Column::campaign)
+            .findFirst()
+            .orElse(last);
+    return (double) Math.max(1, matrix.countSightingRuns(this, last))
+            * matrix.countLaterCommits(last.getCampaign(), lastFailing, campaign)
         >= LAPSE_SIGHTING_COUNT * Math.max(1, last.counters.statistics.committedCount());
   }
 
@@ -148,44 +180,25 @@ final class GroupHistory {
               .orElse(GroupStatus.NEW);
       case ABSENT ->
           isConfirmed(getColumn(campaign)) ? GroupStatus.FIXED : GroupStatus.INCONCLUSIVE;
+      case ALLOWED -> GroupStatus.LAPSED;
       case UNDECIDABLE -> hasLapsed(campaign) ? GroupStatus.LAPSED : GroupStatus.INCONCLUSIVE;
       case OTHER_FAILURE, UNUSABLE -> GroupStatus.INCONCLUSIVE;
     };
   }
 
   RegressionRange computeRange(CampaignRecord campaign) {
-    CampaignRecord firstBad = null;
+    RangeEvidence evidence = new RangeEvidence(matrix);
+    boolean hasFailed = false;
     for (Column column : listColumnsBackFrom(campaign)) {
       if (column.isFailing()) {
-        firstBad = column.campaign();
-      } else if (firstBad != null && isGood(column)) {
-        return new RegressionRange(column.campaign().getBuild(), firstBad.getBuild());
+        hasFailed = true;
+        evidence.addFailingColumn(column);
+      } else if (hasFailed && isGood(column)) {
+        return evidence.computeRange(column.campaign());
       }
     }
-    TaskResult.Backdated range =
-        columns.firstEntry().getValue().members().stream()
-            .filter(member -> !member.masked())
-            .map(member -> member.finding().backdating)
-            .filter(Objects::nonNull)
-            .min(
-                Comparator.comparingInt(
-                    each -> CampaignRecord.parseIndex(each.firstBadCampaignId())))
-            .orElse(
-                new TaskResult.Backdated(findGoodBaselineId(), getFirstCampaign().getId(), null));
-    String lastGoodId = range.lastGoodCampaignId();
-    return new RegressionRange(
-        lastGoodId == null ? null : matrix.getBuild(lastGoodId),
-        matrix.getBuild(range.firstBadCampaignId()));
-  }
-
-  /** Returns the campaign whose build was the baseline of an introduced first case, if any. */
-  private @Nullable String findGoodBaselineId() {
-    CampaignRecord first = getFirstCampaign();
-    boolean wasIntroduced =
-        getColumn(first).members().stream()
-            .map(member -> first.grouping.baselineResults.get(member.getId()))
-            .anyMatch(result -> result != null && result.verdict() == Verdict.ABSENT);
-    return wasIntroduced && first.getCampaign().baseline() == null ? first.baselineId : null;
+    evidence.addFailingColumn(columns.firstEntry().getValue());
+    return evidence.computeRange(null);
   }
 
   /** Returns the campaigns that found the group absent since it last failed, newest first. */
@@ -198,7 +211,7 @@ final class GroupHistory {
   }
 
   /** A regression needs only an absence before it, with or without a control. */
-  private boolean isGood(Column column) {
+  boolean isGood(Column column) {
     Verdict verdict = column.isFailing() ? Verdict.REPRODUCED : computeVerdict(column.campaign());
     return verdict == Verdict.ABSENT
         || (verdict != Verdict.REPRODUCED
@@ -206,17 +219,37 @@ final class GroupHistory {
   }
 
   private boolean isLapsed(Column column) {
-    return computeVerdict(column.campaign()) == Verdict.UNDECIDABLE && hasLapsed(column.campaign());
+    Verdict verdict = computeVerdict(column.campaign());
+    return verdict == Verdict.ALLOWED
+        || (verdict == Verdict.UNDECIDABLE && hasLapsed(column.campaign()));
   }
 
-  /** Returns whether controls have confirmed the absence of every case, and of some schedule. */
+  /**
+   * Returns whether controls have confirmed the absence of some schedule, and of a case of every
+   * variant. The bundles of a variant's older cases may have expired.
+   */
   private boolean isConfirmed(Column column) {
-    List<ScheduleRow> rows = column.retests().stream().map(matrix::getRow).toList();
+    if (column.retests().isEmpty()) {
+      return column.campaign().grouping.deletedVerdicts.get(id) == CaseVerdict.FIXED;
+    }
+    List<ScheduleRow> rows =
+        column.retests().stream()
+            .filter(retest -> retest.getVerdict() != Verdict.ALLOWED)
+            .map(matrix::getRow)
+            .toList();
+    Set<List<Object>> fixedKeys =
+        rows.stream()
+            .filter(row -> row.isCase() && row.isFixed())
+            .map(ScheduleRow::getVariantKey)
+            .collect(Collectors.toSet());
     return rows.stream().anyMatch(ScheduleRow::isFixed)
-        && rows.stream().filter(ScheduleRow::isCase).allMatch(ScheduleRow::isFixed);
+        && rows.stream()
+            .filter(ScheduleRow::isCase)
+            .map(ScheduleRow::getVariantKey)
+            .allMatch(fixedKeys::contains);
   }
 
-  private Collection<Column> listColumnsBackFrom(CampaignRecord campaign) {
+  Collection<Column> listColumnsBackFrom(CampaignRecord campaign) {
     return columns.headMap(campaign.header.index(), true).descendingMap().values();
   }
 }

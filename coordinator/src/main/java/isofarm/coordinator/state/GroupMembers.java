@@ -7,9 +7,11 @@ import isofarm.api.work.Verdict;
 import isofarm.history.finding.Fingerprint;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -52,43 +54,78 @@ final class GroupMembers {
   }
 
   /**
-   * A retest's reproduction stays in the retested group. Any other finding joins the most frequent
+   * A retest's reproduction stays in the retested group, unless that is provisional and this
+   * campaign has classified the retested fingerprint key. Any other finding joins the most frequent
    * group of its fingerprint key, among the groups that fail on this campaign's build.
    */
   private void addUnclassifiedFindings(List<GroupMember> members) {
     Map<GroupMember, String> failing = new LinkedHashMap<>(groupIds);
+    Map<GroupMember, String> notIntroduced = new LinkedHashMap<>(groupIds);
+    notIntroduced.keySet().removeIf(member -> member.isIntroduced(state));
+    Map<String, String> classifiedIdsByKey = chooseGroupsByKey(notIntroduced);
+    Set<String> changedGroupIds = new HashSet<>();
     for (RetestRecord retest : campaign.retests.values()) {
       if (retest.getVerdict() == Verdict.REPRODUCED) {
         GroupMember retested = GroupMember.fromRetest(state, retest);
         String groupId =
             state.getMembers(state.getCampaign(retested.finding())).getGroupId(retested);
-        failing.put(retested, groupId);
+        String successorId =
+            GroupRules.isProvisional(groupId) && retest.findSuccessor(state).isPresent()
+                ? classifiedIdsByKey.getOrDefault(
+                    retested.finding().upload.fingerprint().key(), groupId)
+                : groupId;
+        failing.put(retested, successorId);
+        if (VerdictMatrix.TARGET_FAILURES.contains(retested.finding().upload.anomaly())
+            && hasChangedBuild()) {
+          // The key of a crash or hang is too coarse to tell an added one from an older one.
+          changedGroupIds.add(groupId);
+        }
         retest
             .findSuccessor(state)
             .ifPresent(
-                successor -> groupIds.putIfAbsent(new GroupMember(successor, false), groupId));
+                successor -> groupIds.putIfAbsent(new GroupMember(successor, false), successorId));
       }
     }
-    Map<String, Map<String, Integer>> countsByKey = new HashMap<>();
-    failing.forEach(
-        (member, groupId) ->
-            countsByKey
-                .computeIfAbsent(
-                    member.finding().upload.fingerprint().key(), unused -> new TreeMap<>())
-                .merge(groupId, 1, Integer::sum));
+    Map<String, String> idsByKey = chooseGroupsByKey(failing);
     for (GroupMember member : members) {
       String key = member.finding().upload.fingerprint().key();
-      Map<String, Integer> counts =
-          countsByKey.get(
-              countsByKey.containsKey(key)
+      String groupId =
+          idsByKey.get(
+              idsByKey.containsKey(key)
                   ? key
                   : key.replaceFirst(Fingerprint.RACE_PREFIX + "\\w+:", ""));
       groupIds.computeIfAbsent(
           member,
           unused ->
-              counts == null
+              groupId == null || changedGroupIds.contains(groupId)
                   ? GroupRules.getGroupId(state, member)
-                  : Collections.max(counts.entrySet(), Map.Entry.comparingByValue()).getKey());
+                  : groupId);
     }
+  }
+
+  private boolean hasChangedBuild() {
+    return state.listCampaigns(campaign.getCampaign().name()).stream()
+        .filter(
+            earlier ->
+                earlier.header.index() < campaign.header.index()
+                    && earlier.wasDeliveredBefore(campaign))
+        .noneMatch(campaign::seemsUnchangedSince);
+  }
+
+  /** Returns the most frequent group id of each fingerprint key. */
+  private static Map<String, String> chooseGroupsByKey(Map<GroupMember, String> idsByMember) {
+    Map<String, Map<String, Integer>> countsByKey = new HashMap<>();
+    idsByMember.forEach(
+        (member, groupId) ->
+            countsByKey
+                .computeIfAbsent(
+                    member.finding().upload.fingerprint().key(), unused -> new TreeMap<>())
+                .merge(groupId, 1, Integer::sum));
+    Map<String, String> idsByKey = new HashMap<>();
+    countsByKey.forEach(
+        (key, counts) ->
+            idsByKey.put(
+                key, Collections.max(counts.entrySet(), Map.Entry.comparingByValue()).getKey()));
+    return idsByKey;
   }
 }

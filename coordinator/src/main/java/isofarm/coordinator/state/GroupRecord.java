@@ -15,6 +15,9 @@ final class GroupRecord {
   /** Null until the group is muted or unmuted. */
   @Nullable Boolean muted;
 
+  /** The latest campaign that had started when {@link #muted} was set. Null before format 4. */
+  @Nullable Integer mutedCampaignIndex;
+
   String note = "";
 
   /** The group that took over this one's findings. */

@@ -6,7 +6,9 @@ import static java.util.Objects.requireNonNull;
 import isofarm.api.ApiException;
 import isofarm.api.ErrorCode;
 import isofarm.api.campaign.GroupEdit;
+import isofarm.api.work.Verdict;
 import isofarm.coordinator.command.Command;
+import isofarm.history.finding.CaseVerdict;
 import isofarm.history.finding.Cause;
 import isofarm.replication.BlobHash;
 import java.util.Collections;
@@ -58,8 +60,22 @@ final class GroupRules {
 
   static void removeFinding(FarmState state, FindingRecord finding) {
     for (CampaignRecord campaign : state.campaigns) {
+      if (!state.isEntryBeforeFormat4() && finding.findLatestCause().isPresent()) {
+        campaign.retests.values().stream()
+            .filter(retest -> retest.task().findingId().equals(finding.id))
+            .forEach(retest -> keepVerdict(state, campaign, retest));
+      }
       campaign.retests.values().removeIf(retest -> retest.task().findingId().equals(finding.id));
     }
+  }
+
+  /** Without the verdict, the deletion of a retested case would erase its group's fix. */
+  private static void keepVerdict(FarmState state, CampaignRecord campaign, RetestRecord retest) {
+    CaseVerdict absence = retest.isConfirmedAbsent() ? CaseVerdict.FIXED : CaseVerdict.ABSENT;
+    campaign.grouping.deletedVerdicts.merge(
+        getGroupId(state, GroupMember.fromRetest(state, retest)),
+        retest.getVerdict() == Verdict.ABSENT ? absence : CaseVerdict.INCONCLUSIVE,
+        (first, second) -> Collections.max(List.of(first, second)));
   }
 
   /** Returns the group that a split, a route or the member's cause names, in that order. */
@@ -104,6 +120,11 @@ final class GroupRules {
       annotateGroup(group, annotate);
     } else if (edit instanceof GroupEdit.Mute mute) {
       group.muted = mute.muted();
+      if (!state.isEntryBeforeFormat4()) {
+        state.listCampaigns(group.campaignName).stream()
+            .filter(campaign -> campaign.startedAt != null)
+            .forEach(campaign -> group.mutedCampaignIndex = campaign.header.index());
+      }
     }
     return group.id;
   }

@@ -6,6 +6,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -52,11 +53,15 @@ final class GroupSuccession {
   }
 
   boolean isMuted(GroupHistory group) {
+    return findMuting(group).filter(scope -> scope.coversCampaign(campaign)).isPresent();
+  }
+
+  Optional<MutingScope> findMuting(GroupHistory group) {
     return streamRecords(group, /* onlyReplaced= */ true)
-        .map(each -> each.muted)
-        .filter(Objects::nonNull)
+        .filter(each -> each.muted != null)
         .findFirst()
-        .orElse(false);
+        .filter(each -> Boolean.TRUE.equals(each.muted))
+        .map(each -> new MutingScope(state, group, each));
   }
 
   String getNote(GroupHistory group) {
@@ -120,11 +125,19 @@ final class GroupSuccession {
     return Stream.concat(
         Stream.concat(Stream.of(group.id), group.formerIds.stream())
             .map(state.groups::get)
-            .filter(Objects::nonNull),
+            .filter(Objects::nonNull)
+            .filter(each -> each.id.equals(group.id) || holdsEditedFinding(group, each)),
         editedPredecessors.getOrDefault(group.id, Set.of()).stream()
             .filter(
                 edited ->
                     !onlyReplaced
                         || firstFindingIds.stream().anyMatch(edited.editedFindingIds::contains)));
+  }
+
+  private boolean holdsEditedFinding(GroupHistory group, GroupRecord former) {
+    return former.editedFindingIds.isEmpty()
+        || former.editedFindingIds.stream()
+            .map(state.findings::get)
+            .anyMatch(finding -> finding != null && matrix.getGroupId(finding).equals(group.id));
   }
 }

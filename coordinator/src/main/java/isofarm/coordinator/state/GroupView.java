@@ -63,7 +63,8 @@ final class GroupView {
         .filter(member -> member.masked() == masked)
         .map(
             member ->
-                ReportView.summarizeCase(state, member, backdating.findResult(member).orElse(null)))
+                ReportView.summarizeCase(
+                    state, member, backdating.findReportedResult(member).orElse(null)))
         .toList();
   }
 
@@ -105,7 +106,7 @@ final class GroupView {
       if (member.isCase()) {
         BaselineResult baseline =
             backdating
-                .findResult(member)
+                .findReportedResult(member)
                 .filter(unused -> retest.getVerdict() == Verdict.REPRODUCED)
                 .orElse(null);
         caseRetests.add(
@@ -188,7 +189,9 @@ final class GroupView {
         column.retests().stream()
             .filter(
                 retest ->
-                    retest.getVerdict() != Verdict.ABSENT && retest.findSuccessor(state).isEmpty())
+                    retest.getVerdict() != Verdict.ALLOWED
+                        && matrix.evaluateRetest(retest) != Verdict.ABSENT
+                        && retest.findSuccessor(state).isEmpty())
             .filter(
                 retest ->
                     matrix.evaluateRetest(retest) != Verdict.UNDECIDABLE
@@ -209,7 +212,8 @@ final class GroupView {
     return new RetestSummary.Result(
         switch (verdict) {
           case REPRODUCED -> CaseVerdict.STILL_FAILING;
-          case ABSENT -> retest.isConfirmedAbsent() ? CaseVerdict.FIXED : CaseVerdict.ABSENT;
+          case ABSENT, ALLOWED ->
+              retest.isConfirmedAbsent() ? CaseVerdict.FIXED : CaseVerdict.ABSENT;
           case OTHER_FAILURE, UNUSABLE, UNDECIDABLE -> CaseVerdict.INCONCLUSIVE;
         },
         result.verdict() == Verdict.ABSENT && verdict != Verdict.ABSENT

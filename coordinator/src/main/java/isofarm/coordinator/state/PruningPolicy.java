@@ -1,7 +1,9 @@
 package isofarm.coordinator.state;
 
+import isofarm.api.work.Verdict;
 import isofarm.coordinator.command.Pruning;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -21,9 +23,13 @@ import java.util.stream.Stream;
  * <p>For example, a group that failed in nights 1 to 40 and has been fixed since keeps night 1 (its
  * first), night 40 (its last failure) and night 41 (its fix).
  *
- * <p>A column keeps either all of its retests or none, because a part could give another verdict.
+ * <p>A column keeps either all of its decisive retests or none, because a part could give another
+ * verdict.
  */
 final class PruningPolicy {
+  /** A bug that stays for a year gets a case of each variant in every night. */
+  private static final int MAX_OPEN_CASES_PER_VARIANT = 16;
+
   private final FarmState state;
   private final VerdictMatrix matrix;
   private final Set<String> archivedIds;
@@ -48,6 +54,7 @@ final class PruningPolicy {
     policy.keepRetests(
         campaigns.stream().flatMap(campaign -> campaign.retests.values().stream()).toList());
     for (GroupHistory group : List.copyOf(policy.matrix.listGroups())) {
+      policy.keepOpenCases(group);
       policy.keepColumns(
           group, campaigns.stream().filter(group::hasColumn).map(group::getColumn).toList());
     }
@@ -104,6 +111,16 @@ final class PruningPolicy {
                     retest.isConfirmedAbsent())));
   }
 
+  private void keepOpenCases(GroupHistory group) {
+    Map<List<Object>, Integer> counts = new HashMap<>();
+    for (ScheduleRow row : RetestPolicy.listOpenCases(matrix, group, Integer.MAX_VALUE)) {
+      if (counts.merge(row.getVariantKey(), 1, Integer::sum) <= MAX_OPEN_CASES_PER_VARIANT) {
+        selectedFindings.add(row.finding());
+        keepRow(row);
+      }
+    }
+  }
+
   private void keepColumns(GroupHistory group, List<GroupHistory.Column> columns) {
     if (columns.isEmpty()) {
       return;
@@ -114,6 +131,7 @@ final class PruningPolicy {
       CampaignRecord campaign = columns.get(index).campaign();
       if (index == columns.size() - 1 || !archivedIds.contains(campaign.getId())) {
         GroupHistory.RegressionRange range = group.computeRange(campaign);
+        campaignIds.addAll(range.sourceIds());
         Stream.of(range.lastGood(), range.firstBad())
             .filter(Objects::nonNull)
             .forEach(build -> campaignIds.add(build.campaignId()));
@@ -126,13 +144,42 @@ final class PruningPolicy {
         .filter(column -> column.members().stream().anyMatch(GroupMember::isCase))
         .findFirst()
         .ifPresent(column -> campaignIds.add(column.campaign().getId()));
-    selectLastOfEachKind(columns, column -> classifyColumn(group, column))
+    selectLastOfEachKind(listStatusColumns(columns), column -> classifyColumn(group, column))
         .forEach(column -> campaignIds.add(column.campaign().getId()));
     for (GroupHistory.Column column : columns) {
       if (campaignIds.contains(column.campaign().getId())
           || column.retests().stream().anyMatch(keptRetests::contains)) {
         column.members().forEach(member -> keptFindings.add(member.finding()));
-        keptRetests.addAll(column.retests());
+        keepDecisiveRetests(column);
+      }
+    }
+  }
+
+  /** No status depends on a column before the last archived one with a reported case. */
+  private List<GroupHistory.Column> listStatusColumns(List<GroupHistory.Column> columns) {
+    int startIndex = 0;
+    for (int index = 0; index < columns.size(); index++) {
+      GroupHistory.Column column = columns.get(index);
+      if (archivedIds.contains(column.campaign().getId())
+          && column.members().stream().anyMatch(GroupMember::isCase)
+          && column.wasReportedFailing()) {
+        startIndex = index;
+      }
+    }
+    return columns.subList(startIndex, columns.size());
+  }
+
+  /** Of the equally absent schedules of one variant, one decides the column's verdict. */
+  private void keepDecisiveRetests(GroupHistory.Column column) {
+    Set<List<Object>> absenceKeys = new HashSet<>();
+    for (RetestRecord retest :
+        column.retests().stream()
+            .sorted(Comparator.comparing(each -> !keptRetests.contains(each)))
+            .toList()) {
+      ScheduleRow row = matrix.getRow(retest);
+      if (matrix.evaluateRetest(retest) != Verdict.ABSENT
+          || absenceKeys.add(List.of(row.isCase(), row.getVariantKey(), row.isFixed()))) {
+        keptRetests.add(retest);
       }
     }
   }
@@ -170,7 +217,7 @@ final class PruningPolicy {
     boolean isGivenByCause =
         member.findCause().isPresent() && groupId.equals(GroupRules.getGroupId(state, member));
     return new Pruning.KeptFinding(
-        isGivenByCause ? null : groupId, !member.isCase() && !selectedFindings.contains(finding));
+        isGivenByCause ? null : groupId, !selectedFindings.contains(finding));
   }
 
   private String getUnmovedGroupId(GroupMember member) {

@@ -27,7 +27,11 @@ final class RegroupingPolicy {
       return List.of();
     }
     VerdictMatrix matrix = new VerdictMatrix(state, campaign.getCampaign().name());
-    List<Command> edits = new ArrayList<>();
+    List<Command> edits = listEndedMutings(state, matrix, campaign);
+    // A split needs the verdicts of these retests.
+    if (edits.addAll(RetestPolicy.planFurtherRetests(state, matrix, campaign).stream().toList())) {
+      return edits;
+    }
     for (GroupHistory group : matrix.listGroups()) {
       List<String> caseIds =
           group.hasColumn(campaign) ? listFixedCaseIds(matrix, group, campaign) : List.of();
@@ -47,6 +51,25 @@ final class RegroupingPolicy {
     return edits;
   }
 
+  /** Unmutes the groups whose muting did not cover the latest ended campaign. */
+  private static List<Command> listEndedMutings(
+      FarmState state, VerdictMatrix matrix, CampaignRecord campaign) {
+    GroupSuccession succession = new GroupSuccession(state, campaign, matrix);
+    List<Command> edits = new ArrayList<>();
+    for (GroupHistory group : matrix.listGroups()) {
+      group.listColumnsBackFrom(campaign).stream()
+          .map(GroupHistory.Column::campaign)
+          .filter(earlier -> earlier.state.hasEnded() && !GroupRules.isProvisional(group.id))
+          .findFirst()
+          .flatMap(
+              earlier ->
+                  succession.findMuting(group).filter(scope -> !scope.coversCampaign(earlier)))
+          .ifPresent(
+              unused -> edits.add(new Command.EditGroup(group.id, new GroupEdit.Mute(false))));
+    }
+    return edits;
+  }
+
   /** Returns a value that changes with every result that can call for an edit. */
   private static List<Object> summarizeEvidence(FarmState state, CampaignRecord campaign) {
     Set<String> causeKeys = new HashSet<>();
@@ -57,6 +80,7 @@ final class RegroupingPolicy {
     return List.of(
         countResults(state, campaign),
         causeKeys,
+        campaign.retests.size(),
         campaign.caseIds.size(),
         campaign.grouping.baselineResults.size(),
         Map.copyOf(campaign.grouping.routes));

@@ -45,7 +45,7 @@ final class ResultRules {
     RangeSet counted =
         campaign.seeds.offlineNumbers.computeIfAbsent(result.workerId(), unused -> new RangeSet());
     if (counted.addValue(result.sequenceNumber())) {
-      countSeed(campaign, state.workers.get(result.workerId()), result.outcome());
+      countSeed(state, campaign, state.workers.get(result.workerId()), result.outcome());
     }
     return ResultStatus.RECORDED;
   }
@@ -104,7 +104,7 @@ final class ResultRules {
       WorkerRecord worker = state.getHolder(lease);
       campaign.seeds.completedCount++;
       worker.fuzzMillis += state.getNow() - lease.startMillis;
-      countSeed(campaign, worker, seed);
+      countSeed(state, campaign, worker, seed);
     } else if (task instanceof Task.Reduce reduce && outcome instanceof Outcome.Reduced reduced) {
       FindingRules.recordReduction(state, reduce, reduced);
     } else if (task instanceof Task.Confirm confirm
@@ -124,9 +124,18 @@ final class ResultRules {
   }
 
   private static void countSeed(
-      CampaignRecord campaign, @Nullable WorkerRecord worker, Outcome.Seed outcome) {
+      FarmState state,
+      CampaignRecord campaign,
+      @Nullable WorkerRecord worker,
+      Outcome.Seed outcome) {
     campaign.counters.addSeed(outcome);
     outcome.sightingCounts().forEach(campaign.sightings::addSightings);
+    if (!state.isEntryBeforeFormat4()) {
+      outcome
+          .sightingCounts()
+          .keySet()
+          .forEach(key -> campaign.sightings.runCounts.merge(key, 1L, Long::sum));
+    }
     campaign.sightings.replayedCount += outcome.replayedSightingCount();
     if (worker != null) {
       worker.seedCount++;

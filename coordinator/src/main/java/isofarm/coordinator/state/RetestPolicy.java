@@ -5,10 +5,14 @@ import isofarm.api.work.Task;
 import isofarm.api.work.Verdict;
 import isofarm.coordinator.command.CampaignPlan;
 import isofarm.coordinator.command.Command;
+import isofarm.history.finding.Cause;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 
@@ -26,8 +30,8 @@ final class RetestPolicy {
   /** An absent unreduced finding may have its own cause, but a flood leaves over 100 of one bug. */
   private static final int MAX_EXTRA_ABSENT_COUNT = 8;
 
-  private static final List<Verdict> PASSING_VERDICTS =
-      List.of(Verdict.ABSENT, Verdict.UNDECIDABLE);
+  static final List<Verdict> PASSING_VERDICTS =
+      List.of(Verdict.ABSENT, Verdict.UNDECIDABLE, Verdict.ALLOWED);
 
   private RetestPolicy() {}
 
@@ -62,7 +66,7 @@ final class RetestPolicy {
       for (GroupMember member : group.listMembers(campaignIndex)) {
         rows.add(matrix.getRow(member, campaignIndex));
       }
-      rows.removeIf(row -> row.finding().retired || (!row.isCase() && row.hasSuccessor(state)));
+      rows.removeIf(row -> !row.isCase() && (row.finding().retired || row.hasSuccessor(state)));
       rows.sort(REPRESENTATIVE_ORDER);
       for (Verdict verdict : PASSING_VERDICTS) {
         List<ScheduleRow> passedRows =
@@ -94,6 +98,59 @@ final class RetestPolicy {
     return selected;
   }
 
+  /**
+   * Returns the retests of the open cases of each variant whose retests have all passed. A fix can
+   * cover one case of a variant and miss another.
+   */
+  static Optional<Command> planFurtherRetests(
+      FarmState state, VerdictMatrix matrix, CampaignRecord campaign) {
+    List<Task.Retest> tasks = new ArrayList<>();
+    for (GroupHistory group : matrix.listGroups()) {
+      Map<List<Object>, Boolean> hasPassedByKey = new HashMap<>();
+      if (group.hasColumn(campaign)) {
+        for (RetestRecord retest : group.getColumn(campaign).retests()) {
+          hasPassedByKey.merge(
+              matrix.getRow(retest).getVariantKey(),
+              PASSING_VERDICTS.contains(matrix.evaluateRetest(retest)),
+              Boolean::logicalAnd);
+        }
+      }
+      listOpenCases(matrix, group, campaign.header.index()).stream()
+          .filter(row -> hasPassedByKey.getOrDefault(row.getVariantKey(), false))
+          .map(row -> createTask(state, campaign, row))
+          .filter(task -> !campaign.retests.containsKey(task.getJobId()))
+          .forEach(tasks::add);
+    }
+    return tasks.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            new Command.AddRetests(
+                campaign.getId(), new CampaignPlan(tasks, campaign.plannedFindingCount)));
+  }
+
+  /**
+   * Returns the distinct cases that have not passed since they last failed, the latest failure
+   * first.
+   */
+  static List<ScheduleRow> listOpenCases(
+      VerdictMatrix matrix, GroupHistory group, int campaignIndex) {
+    Map<List<Object>, ScheduleRow> distinctRows = new LinkedHashMap<>();
+    group.listMembers(campaignIndex).stream()
+        .filter(GroupMember::isCase)
+        .map(member -> matrix.getRow(member, campaignIndex))
+        .sorted(REPRESENTATIVE_ORDER)
+        .forEachOrdered(
+            row ->
+                distinctRows.putIfAbsent(
+                    List.of(
+                        row.getMember().getCase().schedule().hash(),
+                        row.finding().upload.origin().target().settings()),
+                    row));
+    return distinctRows.values().stream()
+        .filter(row -> !row.finding().retired && !row.hasPassed())
+        .toList();
+  }
+
   /** Returns the verdict of the last retest that passed or reproduced, or else {@code UNUSABLE}. */
   private static Verdict findLastVerdict(VerdictMatrix matrix, ScheduleRow row) {
     return row.retests().stream()
@@ -120,7 +177,11 @@ final class RetestPolicy {
         row.retained(),
         hasControl ? control.getId() : null,
         needsCause,
-        row.getMember().findRouteKey(state).orElse(null),
+        row.getMember()
+            .findCause()
+            .map(Cause::getPlainKey)
+            .filter(key -> !key.isEmpty())
+            .orElse(null),
         row.isCase() ? null : row.findControlReplays().orElse(null));
   }
 

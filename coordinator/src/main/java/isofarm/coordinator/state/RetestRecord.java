@@ -20,6 +20,10 @@ record RetestRecord(Task.Retest task, TaskResult.@Nullable Retested result) {
     return result != null && result.replays().runs() > 0;
   }
 
+  boolean hasControlRuns() {
+    return result != null && result.controlReplays() != null;
+  }
+
   /** Returns whether the schedule was absent, and reproduced on the control. */
   boolean isConfirmedAbsent() {
     return result != null

@@ -60,7 +60,12 @@ record ScheduleRow(FindingRecord finding, boolean retained, List<RetestRecord> r
   boolean hasPassed() {
     return streamSinceLastFailure()
         .map(RetestRecord::getVerdict)
-        .anyMatch(verdict -> verdict == Verdict.ABSENT || verdict == Verdict.UNDECIDABLE);
+        .anyMatch(RetestPolicy.PASSING_VERDICTS::contains);
+  }
+
+  /** Returns whether a retest since the last failure was absent. */
+  boolean wasAbsent() {
+    return streamSinceLastFailure().anyMatch(retest -> retest.getVerdict() == Verdict.ABSENT);
   }
 
   /** Returns whether a control has confirmed an absence since the last failure. */

@@ -22,6 +22,9 @@ final class SightingLedger {
   /** For each key whose findings are all deleted, its sightings until then. Later ones are lost. */
   final NavigableMap<String, Long> countsAtDeletion = new TreeMap<>();
 
+  /** The recorded seeds with at least one sighting. Empty for a campaign before format 4. */
+  final NavigableMap<String, Long> runCounts = new TreeMap<>();
+
   /** The sightings that workers have examined by replay. */
   long replayedCount;
 
@@ -59,6 +62,7 @@ final class SightingLedger {
     counts.keySet().retainAll(keys);
     storedCounts.keySet().retainAll(keys);
     countsAtDeletion.keySet().retainAll(keys);
+    runCounts.keySet().retainAll(keys);
     reduceMillis.clear();
   }
 

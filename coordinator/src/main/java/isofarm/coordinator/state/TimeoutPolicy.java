@@ -70,6 +70,7 @@ public final class TimeoutPolicy {
                 && regroupedIds.contains(change.campaignId()));
     List<String> expiredHashes =
         agreedTime == null ? List.of() : retention.listExpiredBundles(state, agreedTime);
+    decisions.addAll(Announcements.listDismissals(state));
     if (!expiredHashes.isEmpty()) {
       decisions.add(new Command.RemoveBundles(expiredHashes));
     }

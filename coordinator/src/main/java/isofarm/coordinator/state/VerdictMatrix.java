@@ -2,6 +2,9 @@ package isofarm.coordinator.state;
 
 import isofarm.api.report.BuildSummary;
 import isofarm.api.work.Verdict;
+import isofarm.config.Campaign;
+import isofarm.coordinator.command.Command;
+import isofarm.history.finding.CaseVerdict;
 import isofarm.history.proof.TargetFailure;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -11,13 +14,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * The findings and retests of the campaigns of one name, by schedule and by group. It is derived
  * from the stored facts whenever it is needed, and no rule that applies a command reads it.
  */
 final class VerdictMatrix {
-  private static final Set<String> TARGET_FAILURES =
+  static final Set<String> TARGET_FAILURES =
       Set.of(TargetFailure.Crash.NAME, TargetFailure.Hang.NAME, TargetFailure.ErrorReply.NAME);
 
   private final FarmState state;
@@ -36,6 +40,14 @@ final class VerdictMatrix {
         getGroup(member).getColumn(campaign).members().add(member);
       }
       campaign.retests.values().forEach(retest -> addRetest(campaign, retest));
+      campaign.grouping.deletedVerdicts.forEach(
+          (id, verdict) ->
+              findGroup(GroupRules.resolveMerges(state, id))
+                  .filter(
+                      group ->
+                          verdict != CaseVerdict.INCONCLUSIVE
+                              && !group.listColumnsBackFrom(campaign).isEmpty())
+                  .ifPresent(group -> group.getColumn(campaign)));
     }
   }
 
@@ -101,9 +113,16 @@ final class VerdictMatrix {
       // Its own build may not execute the trigger of such a schedule either.
       return Verdict.UNDECIDABLE;
     }
+    if (retest.getVerdict() == Verdict.UNDECIDABLE
+        && !retest.hasRuns()
+        && getRow(retest).wasAbsent()) {
+      // A feature that the schedule needs was retired after the fix.
+      return Verdict.ABSENT;
+    }
     String controlId = retest.task().controlCampaignId();
     boolean isRefuted =
         retest.getVerdict() == Verdict.ABSENT
+            && retest.hasControlRuns()
             && !retest.isConfirmedAbsent()
             && controlId != null
             && state.getCampaign(controlId).header.submission().bundleHash() != null
@@ -111,32 +130,31 @@ final class VerdictMatrix {
     return isRefuted ? Verdict.UNUSABLE : retest.getVerdict();
   }
 
-  /** Returns the sightings in {@code campaign} that share a fingerprint key with {@code group}. */
-  long countSightings(GroupHistory group, CampaignRecord campaign) {
-    return state.listFindings(campaign.findingIds).stream()
-        .filter(finding -> getGroupId(finding).equals(group.id))
-        .map(finding -> finding.upload.fingerprint().key())
-        .distinct()
-        .mapToLong(campaign.sightings::countSightings)
-        .sum();
+  /** Returns a lower bound of the runs of {@code campaign} that had a sighting of {@code group}. */
+  long countSightingRuns(GroupHistory group, CampaignRecord campaign) {
+    List<Command.AddFinding> uploads =
+        group.getColumn(campaign).members().stream()
+            .map(member -> member.finding().upload)
+            .toList();
+    // One run can have sightings of several keys, so their counts must not be added.
+    return uploads.stream()
+        .mapToLong(
+            upload -> campaign.sightings.runCounts.getOrDefault(upload.fingerprint().key(), 0L))
+        .reduce(
+            uploads.stream().map(upload -> upload.origin().seed()).distinct().count(), Math::max);
   }
 
   /**
-   * Returns the commits that were fuzzed after {@code first} and up to {@code last}, with at least
-   * the faults of {@code first}.
+   * Returns the commits that were fuzzed after {@code first} and up to {@code last}, by the
+   * campaigns whose search covers that of {@code sighting}.
    */
-  long countLaterCommits(CampaignRecord first, CampaignRecord last) {
+  long countLaterCommits(Campaign sighting, CampaignRecord first, CampaignRecord last) {
     return state.listCampaigns(first.getCampaign().name()).stream()
         .filter(
             each ->
                 first.header.index() < each.header.index()
                     && each.header.index() <= last.header.index())
-        .filter(
-            each ->
-                each.getCampaign()
-                    .target()
-                    .faults()
-                    .containsAll(first.getCampaign().target().faults()))
+        .filter(each -> SearchCoverage.coversCampaign(each.getCampaign(), sighting))
         .mapToLong(each -> each.counters.statistics.committedCount())
         .sum();
   }
@@ -175,8 +193,8 @@ final class VerdictMatrix {
         FindingRecord finding = state.getFinding(retest.task().findingId());
         FindingRecord successor = retest.findSuccessor(state).orElse(null);
         if (successor != null
-            && !new GroupMember(successor, false).isIntroduced(state)
-            && firstCaseIndexes.getOrDefault(getGroupId(finding), index) >= index) {
+            && firstCaseIndexes.getOrDefault(getGroupId(finding), index) >= index
+            && hasBugOf(finding, successor)) {
           if (firstCaseIndexes.getOrDefault(getGroupId(successor), index) >= index) {
             getGroup(successor).formerIds.add(getGroupId(finding));
           }
@@ -184,5 +202,45 @@ final class VerdictMatrix {
         }
       }
     }
+  }
+
+  /**
+   * Returns whether there is evidence that the build of {@code finding} has the bug of {@code
+   * successor}. A long history also fails through a bug that a later build has added.
+   */
+  private boolean hasBugOf(FindingRecord finding, FindingRecord successor) {
+    CampaignRecord earlier = state.getCampaign(finding);
+    CampaignRecord campaign = state.getCampaign(successor);
+    String groupId = getGroupId(successor);
+    GroupMember member = new GroupMember(successor, false);
+    if (campaign.seemsUnchangedSince(earlier) || GroupRules.isProvisional(groupId)) {
+      return true;
+    }
+    if (campaign.baselineId != null
+        && !member.isIntroduced(state)
+        && !wasAbsentBefore(finding, campaign)) {
+      return true;
+    }
+    return state.listCampaigns(campaign.getCampaign().name()).stream()
+        .filter(later -> later.header.index() >= campaign.header.index())
+        .flatMap(later -> state.listFindings(later.caseIds).stream())
+        .filter(published -> getGroupId(published).equals(groupId))
+        .flatMap(published -> Stream.ofNullable(published.backdating))
+        .anyMatch(
+            range ->
+                CampaignRecord.parseIndex(range.firstBadCampaignId()) <= earlier.header.index());
+  }
+
+  /** After an absence, the baseline of {@code campaign} says nothing about the finding's build. */
+  private boolean wasAbsentBefore(FindingRecord finding, CampaignRecord campaign) {
+    return state
+        .campaigns
+        .subList(state.getCampaign(finding).header.index(), campaign.header.index())
+        .stream()
+        .flatMap(each -> each.retests.values().stream())
+        .anyMatch(
+            retest ->
+                retest.getVerdict() == Verdict.ABSENT
+                    && retest.task().findingId().equals(finding.id));
   }
 }

@@ -128,7 +128,9 @@ class ArchiveSimulationTest {
         }
       }
       nights.startNight(bundleHash);
-      nights.listRetests().forEach(this::runRetest);
+      while (!nights.listRetests().isEmpty()) {
+        nights.listRetests().forEach(this::runRetest);
+      }
       for (int bug : enabledBugs) {
         for (int remaining = random.nextInt(4); remaining > 0; remaining--) {
           addFinding(new Trigger(bug, random.nextInt(2)));

@@ -4,6 +4,7 @@ import isofarm.api.campaign.CampaignState;
 import isofarm.api.campaign.GroupEdit;
 import isofarm.api.campaign.Identifier;
 import isofarm.api.report.CampaignReport;
+import isofarm.api.report.GroupSummary;
 import isofarm.api.work.BaselineResult;
 import isofarm.api.work.ResultStatus;
 import isofarm.api.work.Task;
@@ -19,6 +20,8 @@ import isofarm.history.finding.ReplayCounts;
 import isofarm.history.run.RunEvidence;
 import isofarm.history.run.RunStatistics;
 import isofarm.history.step.Verb;
+import isofarm.report.ci.FailOn;
+import isofarm.report.ci.ReportVerdict;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -32,6 +35,7 @@ final class NightDriver {
   final FarmDriver farm;
   String campaignId;
   String webhook;
+  String build = "build-1";
   Campaign campaign = Samples.createCampaign(Duration.ofHours(8));
 
   NightDriver() {
@@ -88,7 +92,7 @@ final class NightDriver {
             "worker",
             sequenceNumber,
             1,
-            new Outcome.Seed("build-1", statistics, sightingCounts, false)),
+            new Outcome.Seed(build, statistics, sightingCounts, false)),
         ResultStatus.class);
   }
 
@@ -173,5 +177,21 @@ final class NightDriver {
 
   List<String> listStatuses() {
     return getReport().groups().stream().map(group -> group.id() + " " + group.status()).toList();
+  }
+
+  /** Starts a night whose target answers BUILD with {@code buildName}. */
+  void startBuild(String buildName, boolean hasBundle) {
+    startNight(hasBundle ? farm.createHash() : null);
+    build = buildName;
+    recordSeed(0, Map.of());
+  }
+
+  GroupSummary getFirstGroup() {
+    return getReport().groups().get(0);
+  }
+
+  int computeExitCode(FailOn... failOn) {
+    finishNight();
+    return ReportVerdict.judgeReport(getReport(), List.of(failOn)).getExitCode();
   }
 }

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import isofarm.api.campaign.Identifier;
 import isofarm.api.report.CampaignReport;
-import isofarm.api.report.GroupStatus;
 import isofarm.api.work.Task;
 import isofarm.api.work.Verdict;
 import isofarm.coordinator.Samples;
@@ -67,16 +66,7 @@ class NightSimulationTest {
               .collect(Collectors.toSet());
       assertExitCode(sightedBugs.isEmpty() ? 0 : 1, FailOn.ANY);
       boolean hasNewBug = !previousBugs.containsAll(sightedBugs);
-      // A cause is new until an earlier, unclassified finding is shown to have it.
-      boolean mayRepeatAlarm =
-          nights.getReport().groups().stream()
-                  .anyMatch(
-                      group ->
-                          group.id().startsWith("u") && group.status() == GroupStatus.STILL_FAILING)
-              && nights.getReport().groups().stream()
-                  .anyMatch(
-                      group -> group.id().startsWith("g") && group.status() == GroupStatus.NEW);
-      if (!areBugsAlike && (hasNewBug || !mayRepeatAlarm)) {
+      if (!areBugsAlike) {
         assertExitCode(hasNewBug ? 1 : 0, FailOn.NEW, FailOn.REGRESSED);
       }
       previousBugs = sightedBugs;
@@ -85,7 +75,8 @@ class NightSimulationTest {
 
   private void runNight(String bundleHash) {
     nights.startNight(bundleHash);
-    for (Task.Retest task : nights.listRetests()) {
+    while (!nights.listRetests().isEmpty()) {
+      Task.Retest task = nights.listRetests().get(0);
       Trigger trigger = triggers.get(task.findingId());
       boolean fails = enabledBugs.contains(trigger.bug());
       nights.reportVerdict(

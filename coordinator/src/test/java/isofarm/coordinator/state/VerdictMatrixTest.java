@@ -296,6 +296,9 @@ class VerdictMatrixTest {
 
     startNight();
     nights.reportVerdict(nights.listRetests().get(0), ABSENT, null);
+    // The absence of g1's first case adds a retest of its second.
+    assertThat(nights.listRetests()).extracting(Task.Retest::retained).containsExactly(false, true);
+    nights.reportVerdict(nights.listRetests().get(0), ABSENT, null);
     assertThat(nights.listRetests().get(0).retained()).isTrue();
     nights
         .listRetests()

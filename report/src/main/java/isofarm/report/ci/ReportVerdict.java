@@ -75,9 +75,21 @@ public record ReportVerdict(Outcome outcome, String reason) {
     long lapsedCount =
         report.groups().stream()
             .filter(group -> group.status() == GroupStatus.LAPSED && !group.provisional())
+            .filter(group -> group.verdict() != Verdict.ALLOWED)
+            .count();
+    long allowedCount =
+        report.groups().stream()
+            .filter(group -> group.verdict() == Verdict.ALLOWED && !group.provisional())
             .count();
     return (fixedCount == 0 ? "" : " Fixed: " + formatCount(fixedCount, "group") + ".")
         + (lapsedCount == 0 ? "" : " Lapsed: " + formatCount(lapsedCount, "group") + ".")
+        + (allowedCount == 0
+            ? ""
+            : " Allowed by the model "
+                + report.summary().model()
+                + ": "
+                + formatCount(allowedCount, "group")
+                + ".")
         + (absentCount == 0
             ? ""
             : " Absent, with no old build to confirm the fix (target.bundle keeps it): "

@@ -57,7 +57,7 @@ public final class CaseFacts {
           switch (baseline.verdict()) {
             case ABSENT -> "Introduced: absent on the baseline";
             case REPRODUCED -> "Also fails on the baseline";
-            case OTHER_FAILURE, UNUSABLE, UNDECIDABLE -> "No evidence from the baseline";
+            case OTHER_FAILURE, UNUSABLE, UNDECIDABLE, ALLOWED -> "No evidence from the baseline";
           };
       facts.add(
           new Fact(

@@ -1,0 +1,204 @@
+package isofarm.coordinator.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import isofarm.api.campaign.Submission;
+import isofarm.api.report.GroupStatus;
+import isofarm.api.work.BaselineResult;
+import isofarm.api.work.FailureKind;
+import isofarm.api.work.Task;
+import isofarm.api.work.TaskResult;
+import isofarm.api.work.Verdict;
+import isofarm.coordinator.command.Outcome;
+import isofarm.history.finding.ReplayCounts;
+import isofarm.report.ci.FailOn;
+import isofarm.report.ci.ReportVerdict;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The evidence that a fix, a lapse, a build range and an announcement need. */
+class GroupEvidenceTest {
+  private final NightDriver nights = new NightDriver();
+  private final FarmDriver farm = nights.farm;
+
+  @ParameterizedTest
+  @CsvSource({"REPRODUCED,still-failing", "ABSENT,fixed"})
+  void groupIsFixedOnlyAfterEveryCaseOfAVariant(Verdict secondVerdict, String expected) {
+    publishFirstCase();
+    nights.startBuild("second", true);
+    nights.reportAllRetests(Verdict.REPRODUCED);
+    farm.publishCase("c2", "x", "key");
+    nights.startBuild("third", true);
+    nights.reportAllRetests(Verdict.ABSENT);
+    assertThat(nights.listStatuses()).containsExactly("g1 inconclusive");
+    nights.reportAllRetests(secondVerdict);
+    assertThat(nights.listStatuses()).containsExactly("g1 " + expected);
+  }
+
+  @Test
+  void retestOfIntroducedCaseGetsThePlainCauseKey() {
+    nights.startBuild("good", true);
+    publishFirstCase();
+    nights.reportAllComparisons(Verdict.ABSENT);
+    nights.startBuild("partly fixed", true);
+    assertThat(nights.listRetests()).extracting(Task.Retest::causeKey).containsExactly("key");
+  }
+
+  @Test
+  void allowedCaseDoesNotFailEvenTheSameBuild() {
+    String bundleHash = farm.createHash();
+    nights.startNight(bundleHash);
+    farm.publishCase("c1", "x", "key");
+    farm.addFinding("c1", "fingerprint");
+    nights.startNight(bundleHash);
+    nights.reportAllRetests(Verdict.ALLOWED);
+    assertThat(nights.computeExitCode(FailOn.ANY)).isZero();
+    assertThat(nights.getReport().pending()).isEmpty();
+    assertThat(ReportVerdict.judgeReport(nights.getReport(), List.of(FailOn.ANY)).reason())
+        .contains("Allowed by the model serializable: 1 group");
+  }
+
+  @Test
+  void fixedGroupStaysFixedAfterItsFeatureIsRetired() {
+    publishFirstCase();
+    nights.startBuild("fixed", true);
+    nights.reportAllRetests(Verdict.ABSENT);
+    nights.startBuild("without the task", true);
+    nights.reportResult(
+        nights.listRetests().get(0),
+        new TaskResult.Retested(Verdict.UNDECIDABLE, "", new ReplayCounts(0, 0), null, null));
+    assertThat(nights.listStatuses()).containsExactly("g1 fixed");
+  }
+
+  @Test
+  void absenceStandsIfTheControlDoesNotStart() {
+    publishFirstCase();
+    nights.startBuild("fixed", true);
+    nights.reportResult(
+        nights.listRetests().get(0),
+        new TaskResult.Retested(Verdict.ABSENT, "", NightDriver.NO_HIT, null, null));
+    assertThat(nights.computeExitCode(FailOn.ANY)).isZero();
+  }
+
+  @Test
+  void unfinishedRepetitionsOfAbsentFindingsDoNotFailACorrectBuild() {
+    nights.startBuild("flood", true);
+    IntStream.range(0, 30).forEach(index -> farm.addFinding("c1", "fingerprint" + index));
+    nights.startBuild("fixed", true);
+    nights.reportAllRetests(Verdict.ABSENT);
+    nights.startBuild("later", true);
+    nights.reportVerdict(nights.listRetests().get(0), Verdict.ABSENT, null);
+    assertThat(nights.computeExitCode(FailOn.ANY)).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4,false,LAPSED", "1,false,INCONCLUSIVE", "4,true,INCONCLUSIVE"})
+  void lapseCountsRunsAndOnlyFuzzingThatCanReachTheBug(
+      int sightingRunCount, boolean disablesScan, GroupStatus expected) {
+    nights.startNight(null);
+    farm.addFinding("c1", "fingerprint");
+    for (int index = 0; index < 4; index++) {
+      nights.recordSeed(index, index < sightingRunCount ? Map.of("fingerprint", 300) : Map.of());
+    }
+    if (disablesScan) {
+      nights.campaign =
+          nights.campaign.withSearch(
+              nights.campaign.search().withDisabledFeatures(List.of("scan")));
+    }
+    nights.startNight(null);
+    nights.reportAllRetests(Verdict.UNDECIDABLE);
+    IntStream.range(0, 4).forEach(index -> nights.recordSeed(index, Map.of()));
+    assertThat(nights.getFirstGroup().status()).isEqualTo(expected);
+  }
+
+  @Test
+  void rangeUsesTheReplaysOfACaseFromALaterNight() {
+    List.of("good", "bad-1", "bad-2").forEach(build -> nights.startBuild(build, true));
+    farm.addFinding("c3", "fingerprint");
+    nights.startBuild("bad-3", true);
+    nights.reportVerdict(
+        nights.listRetests().get(0), Verdict.REPRODUCED, farm.publishCase("c4", "x", "key"));
+    reportRange("c1", "c2", "");
+    assertThat(nights.getFirstGroup().firstBadBuild().name()).isEqualTo("bad-1");
+    assertThat(nights.getFirstGroup().lastGoodBuild().name()).isEqualTo("good");
+  }
+
+  @Test
+  void buildOnWhichANewCaseFailsIsNotTheLastGoodOne() {
+    publishFirstCase();
+    for (String build : List.of("fix", "later")) {
+      nights.startBuild(build, true);
+      nights.reportAllRetests(Verdict.ABSENT);
+    }
+    farm.publishCase("c3", "x", "key");
+    assertThat(nights.listBackdateTasks().get(0).earlierCampaignIds()).containsExactly("c2", "c1");
+    reportRange(null, "c1", "");
+    assertThat(nights.getFirstGroup().firstBadBuild().name()).isEqualTo("first");
+    assertThat(nights.getFirstGroup().lastGoodBuild()).isNull();
+  }
+
+  @Test
+  void baselineThatStartsTheTestedBuildDecidesNothing() {
+    nights.startBuild("good", true);
+    publishFirstCase();
+    reportRange(null, "c1", "first");
+    assertThat(nights.getFirstGroup().introduced()).isNull();
+    assertThat(nights.getFirstGroup().firstBadBuild().name()).isEqualTo("first");
+  }
+
+  @Test
+  void failedComparisonAppearsInTheReport() {
+    nights.startBuild("good", true);
+    publishFirstCase();
+    for (int attempt = 0; attempt < Backlog.MAX_FAILURE_COUNT; attempt++) {
+      farm.runTask(
+          nights.listBackdateTasks().get(0),
+          new Outcome.Failed(new TaskResult.Failed(FailureKind.ERROR, "closed pool"), true));
+    }
+    assertThat(nights.getReport().cases().get(0).baseline().reason()).contains("closed pool");
+    assertThat(nights.getFirstGroup().introduced()).isNull();
+  }
+
+  @Test
+  void groupThatALaterComparisonRemovesIsNotAnnounced() {
+    publishFirstCase();
+    nights.startBuild("fixed", true);
+    nights.reportAllRetests(Verdict.ABSENT);
+    nights.webhook = Submission.WEBHOOK_VARIABLE;
+    nights.startBuild("returned", true);
+    nights.reportAllRetests(Verdict.REPRODUCED);
+    farm.publishCase("c3", "x", "key");
+    nights.reportBaselineVerdict(nights.listBackdateTasks().get(1), Verdict.ABSENT);
+    assertThat(farm.machine.readState(StateView::listNotifications)).isEmpty();
+    nights.reportAllComparisons(Verdict.ABSENT);
+    nights.finishNight();
+    assertThat(farm.machine.readState(StateView::listNotifications)).containsOnlyKeys("g1");
+  }
+
+  @Test
+  void leaderWithoutTheWebhookUrlKeepsTheCall() {
+    nights.webhook = Submission.WEBHOOK_VARIABLE;
+    publishFirstCase();
+    farm.advanceSeconds(3);
+    assertThat(farm.machine.readState(StateView::listNotifications)).containsOnlyKeys("g1");
+  }
+
+  private void publishFirstCase() {
+    nights.startBuild("first", true);
+    farm.publishCase(nights.campaignId, "x", "key");
+  }
+
+  private void reportRange(String lastGoodId, String firstBadId, String baselineBuild) {
+    farm.runTask(
+        nights.listBackdateTasks().get(0),
+        new Outcome.Plain(
+            new TaskResult.Backdated(
+                lastGoodId,
+                firstBadId,
+                new BaselineResult(baselineBuild, Verdict.REPRODUCED, "", null))));
+  }
+}

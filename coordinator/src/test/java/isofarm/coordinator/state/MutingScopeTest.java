@@ -1,0 +1,175 @@
+package isofarm.coordinator.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import isofarm.api.campaign.GroupEdit;
+import isofarm.api.report.GroupStatus;
+import isofarm.api.report.GroupSummary;
+import isofarm.api.work.BaselineResult;
+import isofarm.api.work.TaskResult;
+import isofarm.api.work.Verdict;
+import isofarm.coordinator.command.Command;
+import isofarm.coordinator.command.Outcome;
+import isofarm.report.ci.FailOn;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Muting and history cover only what the user saw. */
+class MutingScopeTest {
+  private final NightDriver nights = new NightDriver();
+  private final FarmDriver farm = nights.farm;
+
+  @ParameterizedTest
+  @EnumSource(names = {"ABSENT", "UNUSABLE"})
+  void mutingEndsWhenTheBugReturns(Verdict verdictOnFix) {
+    muteFirstCase(true);
+    nights.startBuild("fixed", true);
+    nights.reportAllRetests(verdictOnFix);
+    for (int night = 0; night < 5; night++) {
+      nights.startBuild("returned", true);
+      nights.reportAllRetests(Verdict.REPRODUCED);
+      nights.reportAllComparisons(Verdict.ABSENT);
+      assertThat(nights.computeExitCode(FailOn.ANY)).isOne();
+    }
+    nights.editGroup("g1", new GroupEdit.Mute(true));
+    nights.startBuild("returned", true);
+    nights.reportAllRetests(Verdict.REPRODUCED);
+    assertThat(nights.computeExitCode(FailOn.ANY)).isZero();
+  }
+
+  @Test
+  void mutingEndsAlthoughTheFixedCaseWasDeleted() {
+    String caseId = muteFirstCase(false);
+    nights.startBuild("first", false);
+    nights.reportAllRetests(Verdict.ABSENT);
+    farm.apply(new Command.DeleteFinding(caseId), Boolean.class);
+    nights.startBuild("first", false);
+    farm.publishCase("c3", "get", "key");
+    assertThat(nights.computeExitCode(FailOn.ANY)).isOne();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "second,scan,false,1",
+    "second,get,false,0",
+    "first,scan,false,0",
+    "second,scan,true,0"
+  })
+  void newVariantIsMutedOnlyIfTheMutedBuildHasIt(
+      String build, String variant, boolean hasBundle, int expected) {
+    muteFirstCase(hasBundle);
+    nights.startBuild(build, hasBundle);
+    nights.reportAllRetests(Verdict.REPRODUCED);
+    farm.publishCase("c2", variant, "key");
+    nights.reportAllComparisons(Verdict.REPRODUCED);
+    assertThat(nights.computeExitCode(FailOn.ANY)).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"ABSENT", "UNUSABLE"})
+  void editsOfProvisionalGroupDoNotPassToALaterBug(Verdict verdictOnFix) {
+    nights.startBuild("first", true);
+    farm.addFinding("c1", "first bug");
+    nights.editGroup(nights.getFirstGroup().id(), new GroupEdit.Mute(true));
+    nights.editGroup(nights.getFirstGroup().id(), new GroupEdit.Annotate("ticket 42"));
+    nights.startBuild("second", true);
+    nights.reportAllRetests(verdictOnFix);
+    farm.addFinding("c2", "second bug");
+    assertThat(nights.computeExitCode(FailOn.ANY)).isOne();
+
+    nights.startBuild("third", true);
+    nights.reportVerdict(
+        nights.listRetests().get(1), Verdict.REPRODUCED, farm.publishCase("c3", "x", "key"));
+    assertThat(nights.computeExitCode(FailOn.ANY)).isOne();
+    assertThat(nights.getFirstGroup().note()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"second,false,new", "first,false,still-failing", "second,true,still-failing"})
+  void reproductionInheritsHistoryOnlyIfTheEarlierBuildHasItsBug(
+      String build, boolean hasBundle, String expected) {
+    nights.startBuild("first", hasBundle);
+    farm.addFinding("c1", "fingerprint");
+    nights.startBuild(build, hasBundle);
+    nights.reportVerdict(
+        nights.listRetests().get(0), Verdict.REPRODUCED, farm.publishCase("c2", "x", "key"));
+    assertThat(nights.listStatuses()).containsExactly("g1 " + expected);
+  }
+
+  @Test
+  void nightThatIsNoBaselinePassesOnItsMutingIfTheCaseFailsOnItsBuild() {
+    nights.startBuild("good", true);
+    nights.startBuild("bad-1", true);
+    farm.addFinding("c2", "fingerprint");
+    nights.editGroup(nights.getFirstGroup().id(), new GroupEdit.Mute(true));
+    nights.startBuild("bad-2", true);
+    nights.reportVerdict(
+        nights.listRetests().get(0), Verdict.REPRODUCED, farm.publishCase("c3", "x", "key"));
+    farm.runTask(
+        nights.listBackdateTasks().get(0),
+        new Outcome.Plain(
+            new TaskResult.Backdated(
+                "c1", "c2", new BaselineResult("", Verdict.ABSENT, "", null))));
+    farm.advanceSeconds(3);
+    assertThat(nights.getReport().groups())
+        .singleElement()
+        .extracting(GroupSummary::status, GroupSummary::introduced, GroupSummary::muted)
+        .containsExactly(GroupStatus.STILL_FAILING, true, true);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"second,1", "first,0"})
+  void unreducedCrashJoinsAnOlderCrashOnlyOnAnUnchangedBuild(String build, int expected) {
+    farm.anomaly = "crash";
+    muteFirstCase(false);
+    nights.startBuild(build, false);
+    nights.reportAllRetests(Verdict.REPRODUCED);
+    farm.addFinding("c2", "get");
+    assertThat(nights.computeExitCode(FailOn.ANY)).isEqualTo(expected);
+  }
+
+  @Test
+  void deletionOfTheRetestedCaseKeepsTheFix() {
+    nights.startBuild("first", true);
+    String firstId = farm.publishCase("c1", "x", "key");
+    nights.startBuild("second", true);
+    nights.reportAllRetests(Verdict.REPRODUCED);
+    farm.publishCase("c2", "x", "key");
+    nights.startBuild("fixed", true);
+    farm.runTask(
+        nights.listRetests().get(0),
+        new Outcome.Plain(
+            new TaskResult.Retested(
+                Verdict.ABSENT, "", NightDriver.NO_HIT, NightDriver.HIT, null)));
+    nights.endCampaign();
+    farm.apply(new Command.DeleteFinding(firstId), Boolean.class);
+    assertThat(nights.listStatuses()).containsExactly("g1 fixed");
+
+    nights.startBuild("returned", true);
+    nights.reportAllRetests(Verdict.REPRODUCED);
+    assertThat(nights.listStatuses()).containsExactly("g1 regressed");
+  }
+
+  @Test
+  void reportedBugIsNotNewIfFuzzingClassifiesItBeforeItsReproduction() {
+    nights.startBuild("first", true);
+    farm.addFinding("c1", "fingerprint");
+    nights.startBuild("second", true);
+    nights.reportVerdict(
+        nights.listRetests().get(0), Verdict.REPRODUCED, farm.addFinding("c2", "retest"));
+    farm.publishCase("c2", "fingerprint", "key");
+    assertThat(nights.listStatuses()).containsExactly("g1 still-failing");
+
+    nights.reportAllComparisons(Verdict.ABSENT);
+    assertThat(nights.computeExitCode(FailOn.NEW)).isOne();
+  }
+
+  private String muteFirstCase(boolean hasBundle) {
+    nights.startBuild("first", hasBundle);
+    String caseId = farm.publishCase("c1", "get", "key");
+    nights.editGroup("g1", new GroupEdit.Mute(true));
+    return caseId;
+  }
+}

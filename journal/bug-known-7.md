@@ -1,0 +1,7 @@
+# A reported bug was `new` again (known-7)
+
+- Found by: a model that read the journal and the manual.
+- Symptom: if fuzzing classified a bug before the reproduction of the previous night's finding was reduced, its group was `new` (6 of 600 simulated sequences).
+- Cause: the unreduced reproduction stayed in the provisional group, and so did the history.
+- Fix: `GroupMembers` puts the reproduction in the group that the campaign has found for the retested fingerprint key, unless that group is introduced. One bug can still have several groups.
+- Test: `MutingScopeTest.reportedBugIsNotNewIfFuzzingClassifiesItBeforeItsReproduction`; `NightSimulationTest` no longer permits the repeated alarm.
