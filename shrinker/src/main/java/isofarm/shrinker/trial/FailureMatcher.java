@@ -8,6 +8,7 @@ import isofarm.history.proof.Anomaly;
 import isofarm.history.proof.Failure;
 import isofarm.history.proof.Observation;
 import isofarm.history.proof.TargetFailure;
+import isofarm.history.step.TransactionMode;
 import isofarm.history.step.Transactions;
 import isofarm.shrinker.schedule.ProofMapping;
 import isofarm.shrinker.schedule.Recording;
@@ -61,13 +62,21 @@ public record FailureMatcher(ConsistencyModel model, Recording reference, Criter
     Schedule recorded = schedule.mapReplay(replay);
     List<Failure> failures = Failures.listFailures(replay.withSteps(recorded.getSteps()), model);
     Optional<Recording> match = chooseMatch(recorded, failures);
-    if (match.isEmpty() && !failures.isEmpty() && reference.failure() instanceof Anomaly anomaly) {
-      // The checker reports a sample of the anomalies, so others can displace the reference's.
+    if (match.isEmpty()
+        && reference.failure() instanceof Anomaly anomaly
+        && (!failures.isEmpty() || !hasWeakerTransaction(recorded))) {
+      // The checker's searches are bounded, and it reports only a sample of the anomalies.
       return chooseMatch(
           recorded,
           ProofMapping.mapProof(reference.schedule(), anomaly, recorded).stream().toList());
     }
     return match;
+  }
+
+  /** Only the checker, and not the verifier, excuses a cycle that a weaker writer explains. */
+  private static boolean hasWeakerTransaction(Schedule recorded) {
+    return recorded.getSteps().stream()
+        .anyMatch(step -> TransactionMode.findOwnModel(step) != null);
   }
 
   /** Returns whether {@code failure} is a crash, hang or error reply other than the reference's. */
