@@ -24,6 +24,7 @@ if MODE.endswith("-with-waits"):
     REPLIES["FEATURES"] = "*1\r\n$5\r\nwaits"
 commit_numbers = itertools.count(1)
 delete_numbers = itertools.count()
+valid_threads = set()
 mutex = threading.Lock()
 
 
@@ -38,6 +39,14 @@ def answer_request(verb, write_count):
         return "-UNKNOWN" if commit_number < 3 else os._exit(5)
     if MODE == "idle-timeout-with-waits" and verb == "GET":
         time.sleep(0.6)
+    if MODE == "slow-read-closes-others-with-waits":
+        if verb == "GET":
+            time.sleep(0.12)
+            valid_threads.clear()
+        if verb in ("BEGIN", "GET"):
+            valid_threads.add(threading.get_ident())
+        if verb == "PUT" and threading.get_ident() not in valid_threads:
+            return None
     if MODE == "garbage" and verb == "GET":
         return "$1000000\r\n" + "g" * 1000000
     if MODE == "full-disk" and verb == "COMMIT":

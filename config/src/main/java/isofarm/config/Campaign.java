@@ -29,6 +29,7 @@ public record Campaign(
     @Nullable TargetSpec baseline) {
   public static final Duration DEFAULT_DURATION = Duration.ofMinutes(10);
   public static final Duration DEFAULT_DRAIN_TIMEOUT = Duration.ofMinutes(30);
+  private static final Duration CLOCK_TOLERANCE = Duration.ofSeconds(10);
 
   /** Returns a campaign with default settings. */
   public static Campaign forTarget(
@@ -55,6 +56,14 @@ public record Campaign(
           "expected an http or https webhook URL with a valid host name, and with special"
               + " characters percent-encoded");
     }
+  }
+
+  /**
+   * Returns whether the duration, counted from {@code startTime}, reaches the deadline, as the
+   * default does. That default differs between two reads of one file.
+   */
+  public boolean fuzzesUntilDeadline(Instant startTime) {
+    return deadline != null && startTime.plus(duration).plus(CLOCK_TOLERANCE).isAfter(deadline);
   }
 
   /**

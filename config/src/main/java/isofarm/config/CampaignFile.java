@@ -86,6 +86,11 @@ public final class CampaignFile {
             .orElse(null));
   }
 
+  /** Returns the file that the key {@code baseline} of {@code file} names. */
+  public static Optional<Path> findBaselineFile(Path file) {
+    return YamlSection.readFile(file, KEYS).findValue("baseline", getDirectory(file)::resolve);
+  }
+
   /**
    * Reads only the target of {@code file}. It replays the schedules of {@code target}, with their
    * faults.

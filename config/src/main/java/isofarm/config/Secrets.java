@@ -36,16 +36,25 @@ public final class Secrets {
       "(?:password|passwd|passphrase|pwd|secret|token|credentials?|(?:access|api|license|private|secret)[-_]?key)";
   private static final Pattern CREDENTIAL_NAME = Pattern.compile("(?i)[\\w.-]*" + CREDENTIAL_WORD);
 
-  /** Matches {@code ://user:VALUE@} or {@code password=VALUE}, with the value in a group. */
+  /**
+   * Matches {@code ://user:VALUE@} or {@code password=VALUE}, with the value in a group. Only in a
+   * query does {@code &} end it, and elsewhere {@code ;}.
+   */
   private static final Pattern EMBEDDED_CREDENTIAL =
       Pattern.compile(
           "(?i)://[^/:@\\s]*:([^/\\s]+|(?!\\d+/)[^@{\\s]+(?:@[^/\\s]*)?)@|"
+              + "(?:[?&][\\w.-]*"
               + CREDENTIAL_WORD
-              + "=([^;&\\s]+)");
+              + "=([^&\\s]+))|"
+              + CREDENTIAL_WORD
+              + "=([^;\\s]+)");
 
-  /** Matches a whole word {@code --password=VALUE}, whose value can have any character. */
+  /**
+   * Matches a whole word {@code --password=VALUE} or {@code PASSWORD=VALUE}, whose value can have
+   * any character.
+   */
   private static final Pattern CREDENTIAL_OPTION =
-      Pattern.compile("(?is)(-[\\w.-]*" + CREDENTIAL_WORD + "=)(.*)");
+      Pattern.compile("(?is)([\\w.-]*" + CREDENTIAL_WORD + "=)(.*)");
 
   /**
    * A shorter value of {@code env} is more likely a flag than a secret, and occurs in logs by
@@ -185,14 +194,14 @@ public final class Secrets {
           : createNumberedReference(field.text());
     }
     Matcher option = CREDENTIAL_OPTION.matcher(field.text());
-    if (field.section().equals("command") && option.matches()) {
+    if (field.section().equals("command") && !field.name().equals("-c") && option.matches()) {
       return option.group(1) + createNumberedReference(option.group(2));
     }
     return EMBEDDED_CREDENTIAL
         .matcher(field.text())
         .replaceAll(
             match -> {
-              int group = match.start(1) < 0 ? 2 : 1;
+              int group = match.start(1) >= 0 ? 1 : match.start(2) >= 0 ? 2 : 3;
               return Matcher.quoteReplacement(
                   field.text().substring(match.start(), match.start(group))
                       + createNumberedReference(match.group(group))

@@ -80,6 +80,9 @@ class SecretsTest {
       strings = {
         "--password=k&hidden",
         "--token=z;hidden",
+        "DB_PASSWORD=k7&hidden",
+        "jdbc:db:file;password=k7&hidden;ssl=false",
+        "jdbc:db://host/kv?password=k7;hidden&ssl=false",
         "--passphrase=two hidden",
         "--url=db://user:hidden/x@host/db",
         "db://user:a/hidden@b@host/db"

@@ -10,15 +10,18 @@ import isofarm.api.work.Heartbeat;
 import isofarm.api.work.WorkerIdentity;
 import isofarm.base.Json;
 import isofarm.config.Campaign;
+import isofarm.config.CampaignFile;
 import isofarm.coordinator.setup.ClusterDirectory;
 import isofarm.coordinator.setup.Role;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -42,6 +45,26 @@ class RepeatedRequestTest {
             .hasMessageContaining("belongs to campaign " + id);
       }
       assertThat(cluster.admin.submitCampaign(createSubmission(CAMPAIGN))).isEqualTo(id);
+    }
+  }
+
+  @Test
+  void usedIdempotencyKeyAcceptsADurationThatFollowsFromTheDeadline() throws Exception {
+    Path file = root.resolve("nightly.yaml");
+    try (TestCluster cluster = new TestCluster(root, 1, false)) {
+      Files.writeString(
+          file,
+          "target: {command: [server, '{port}']}\nisolation: serializable\ndeadline: "
+              + Instant.now().plus(Duration.ofHours(8)).truncatedTo(ChronoUnit.SECONDS));
+      String id = cluster.admin.submitCampaign(createSubmission(CampaignFile.readCampaign(file)));
+      Campaign repeated = CampaignFile.readCampaign(file);
+
+      assertThat(cluster.admin.submitCampaign(createSubmission(repeated))).isEqualTo(id);
+      assertThatThrownBy(
+              () ->
+                  cluster.admin.submitCampaign(
+                      createSubmission(repeated.withDuration(Duration.ofHours(1)))))
+          .hasMessageContaining("belongs to campaign " + id);
     }
   }
 

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Counts the errors of valid statements, other than aborts, and collects the distinct ones in the
@@ -90,7 +91,14 @@ final class ErrorReplyLog {
     instance.checkDiskSpace(error.text());
     if (isUnknown) {
       unknownOutcomes.put(
-          failure, new UnknownOutcome(failure, session.stepIndex, stepCount, followsIdleTime));
+          failure,
+          new UnknownOutcome(
+              failure,
+              session.stepIndex,
+              stepCount,
+              followsIdleTime
+                  ? TimeUnit.NANOSECONDS.toMillis(session.releaseNanos - session.idleStartNanos)
+                  : 0));
     } else {
       instance.checkInterruptions();
       addFailure(failure, stepCount);

@@ -8,7 +8,8 @@ import isofarm.history.proof.TargetFailure;
  *
  * @param failure what the outcome is reported as, if it replays
  * @param stepCount the number of steps released when step {@code stepIndex} got its reply
- * @param followsIdleTime whether an idle timeout can have closed the connection
+ * @param idleMillis how long the closed connection had been idle; 0 if too short for an idle
+ *     timeout
  */
 public record UnknownOutcome(
-    TargetFailure failure, int stepIndex, int stepCount, boolean followsIdleTime) {}
+    TargetFailure failure, int stepIndex, int stepCount, long idleMillis) {}

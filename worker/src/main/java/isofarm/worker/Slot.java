@@ -10,6 +10,7 @@ import isofarm.api.work.TaskResult;
 import isofarm.base.InconclusiveException;
 import isofarm.base.InvalidInputException;
 import isofarm.base.TimeSource;
+import isofarm.base.UnattributedFailureException;
 import isofarm.worker.build.SlotBuilds;
 import isofarm.worker.load.SlotCores;
 import isofarm.worker.load.StartConcurrency;
@@ -156,7 +157,9 @@ final class Slot implements AutoCloseable {
       return new TaskResult.Failed(
           failure instanceof InvalidInputException
               ? FailureKind.INVALID_SETUP
-              : FailureKind.FAILED_SETUP,
+              : failure instanceof UnattributedFailureException
+                  ? FailureKind.UNATTRIBUTED
+                  : FailureKind.FAILED_SETUP,
           String.valueOf(failure.getMessage()));
     }
     LOGGER.error("a task failed", failure);

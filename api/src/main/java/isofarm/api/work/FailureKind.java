@@ -9,6 +9,11 @@ public enum FailureKind {
   INVALID_SETUP,
   /** The target or its bundle could not be started (exit code 3). */
   FAILED_SETUP,
+  /**
+   * The target failed, and isofarm may be the cause. A repetition could hide the failure, so the
+   * seed ends as failed (exit code 3).
+   */
+  UNATTRIBUTED,
   /** Any other error, which may be particular to the task. */
   ERROR;
 

@@ -32,12 +32,13 @@ final class CampaignOptions {
   private @Nullable Path baselineFile;
 
   private @Nullable Path campaignFile;
+  private @Nullable Path configuredBaselineFile;
 
   /**
    * Returns {@code outputDirectory} and the campaign files that were read, which can hold secrets.
    */
   Path[] listUnbundledPaths(Path outputDirectory) {
-    return Stream.of(outputDirectory, campaignFile, baselineFile)
+    return Stream.of(outputDirectory, campaignFile, baselineFile, configuredBaselineFile)
         .filter(Objects::nonNull)
         .toArray(Path[]::new);
   }
@@ -45,6 +46,9 @@ final class CampaignOptions {
   Campaign readCampaign(Path file) {
     campaignFile = file;
     Campaign campaign = readSearchCampaign(file);
+    if (campaign.baseline() != null) {
+      configuredBaselineFile = CampaignFile.findBaselineFile(file).orElse(null);
+    }
     if (baselineFile != null) {
       campaign = campaign.withBaseline(CampaignFile.readBaseline(baselineFile, campaign.target()));
     }

@@ -18,6 +18,7 @@ import isofarm.report.ReportWriter;
 import isofarm.report.table.ReplayCommand;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.Callable;
@@ -118,7 +119,7 @@ public final class SubmitCommand implements Callable<Integer> {
       for (CampaignSummary running : client.listCampaigns()) {
         if (!running.state().hasEnded()
             && Objects.equals(running.bundleHash(), bundleHash)
-            && running.duration().equals(campaign.duration())
+            && hasSameDuration(running, campaign)
             && client.getDefinition(running.id()).campaign().hasSameSubject(campaign)
             && (baselineHash == null
                 || baselineHash.equals(
@@ -143,6 +144,15 @@ public final class SubmitCommand implements Callable<Integer> {
             isQueued,
             false,
             baselineHash));
+  }
+
+  private static boolean hasSameDuration(CampaignSummary running, Campaign campaign) {
+    return running.duration().equals(campaign.duration())
+        || (Objects.equals(running.deadline(), campaign.deadline())
+            && campaign.fuzzesUntilDeadline(Instant.now())
+            && campaign
+                .withDuration(running.duration())
+                .fuzzesUntilDeadline(running.submittedAt()));
   }
 
   private int followCampaign(CoordinatorClient client, String campaignId)

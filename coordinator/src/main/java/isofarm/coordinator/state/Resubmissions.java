@@ -3,6 +3,7 @@ package isofarm.coordinator.state;
 import isofarm.api.ApiException;
 import isofarm.api.ErrorCode;
 import isofarm.api.campaign.Submission;
+import java.time.Instant;
 
 /** Decides whether a submission with a used idempotency key repeats the first one. */
 final class Resubmissions {
@@ -11,7 +12,8 @@ final class Resubmissions {
   static void requireSameSubmission(FarmState state, Submission given) {
     for (CampaignRecord campaign : state.campaigns) {
       Submission stored = campaign.header.submission();
-      if (stored.idempotencyKey().equals(given.idempotencyKey()) && !isRepetition(stored, given)) {
+      if (stored.idempotencyKey().equals(given.idempotencyKey())
+          && !isRepetition(stored, campaign.header.submittedAt(), given)) {
         throw new ApiException(
             ErrorCode.CONFLICT,
             "idempotency key '"
@@ -26,9 +28,12 @@ final class Resubmissions {
   /**
    * A repeated command draws another seed and computes another deadline. A resumption only drains.
    */
-  private static boolean isRepetition(Submission stored, Submission given) {
+  private static boolean isRepetition(Submission stored, Instant submittedAt, Submission given) {
     return stored.campaign().hasSameSubject(given.campaign())
         && stored.listBundleHashes().equals(given.listBundleHashes())
-        && (given.resume() || stored.campaign().duration().equals(given.campaign().duration()));
+        && (given.resume()
+            || stored.campaign().duration().equals(given.campaign().duration())
+            || (stored.campaign().fuzzesUntilDeadline(submittedAt)
+                && given.campaign().fuzzesUntilDeadline(Instant.now())));
   }
 }

@@ -65,6 +65,12 @@ final class ResultRules {
   }
 
   private static void recordFailure(FarmState state, Lease lease, Outcome.Failed failed) {
+    if (failed.failure().kind() == FailureKind.UNATTRIBUTED
+        && lease.getTask() instanceof Task.Fuzz) {
+      LeaseRules.revokeLease(state, lease, null);
+      abandonJob(state, new Command.AbandonJob(lease.getTask(), failed.failure().cause()));
+      return;
+    }
     if (failed.failure().kind() != FailureKind.ERROR) {
       CampaignRecord campaign = state.getCampaign(lease.getTask().campaignId());
       CampaignRecord.SetupFailure previous = campaign.setupFailures.get(lease.getWorkerId());

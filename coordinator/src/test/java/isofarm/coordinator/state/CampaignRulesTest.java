@@ -16,6 +16,7 @@ import isofarm.config.Campaign;
 import isofarm.config.TargetSpec;
 import isofarm.coordinator.Samples;
 import isofarm.coordinator.command.Command;
+import isofarm.coordinator.command.Outcome;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -112,6 +113,21 @@ class CampaignRulesTest {
     assertThat(farm.getSeeds(id).ranges())
         .extracting(range -> range.state().toString())
         .containsExactly("abandoned", "completed", "abandoned");
+  }
+
+  @Test
+  void seedWithAnUnattributedTargetFailureIsNotRepeated() {
+    String id = farm.submitCampaign(Duration.ofHours(1));
+    Task task = farm.leaseTasks("a", 1).get(0);
+
+    farm.reportOutcome(
+        "a",
+        task,
+        new Outcome.Failed(new TaskResult.Failed(FailureKind.UNATTRIBUTED, "EINTR"), false));
+
+    assertThat(farm.getSeeds(id).ranges())
+        .extracting(range -> range.state().toString())
+        .containsExactly("failed");
   }
 
   @Test

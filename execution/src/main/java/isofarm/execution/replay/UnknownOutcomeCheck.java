@@ -11,6 +11,7 @@ import isofarm.history.step.Verb;
 import isofarm.target.Instance;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
@@ -22,7 +23,7 @@ import java.util.Map;
  * test tells a defect from chance (journal/target-failures.md).
  *
  * <p>A repetition is a hit if the same step is the first to have the outcome. An outage that fails
- * every statement therefore gives misses, and so does a connection that was idle before it closed.
+ * every statement therefore gives misses, and so does a connection that an idle timeout has closed.
  */
 public final class UnknownOutcomeCheck {
   /** The hit rate of a defect, which is P3's, and the highest that counts as chance. */
@@ -64,6 +65,9 @@ public final class UnknownOutcomeCheck {
   private final Bounds bounds;
   private final Runnable progressListener;
   private Executor latestExecutor;
+
+  /** The longest idle time that a connection of a probe has survived. */
+  private long survivedIdleMillis;
 
   private UnknownOutcomeCheck(
       Instance instance, Executor executor, Bounds bounds, Runnable progressListener) {
@@ -116,15 +120,11 @@ public final class UnknownOutcomeCheck {
 
   private void checkOutcome(UnknownOutcome outcome) throws InterruptedException {
     Slice slice = createSlice(outcome.stepIndex(), outcome.stepCount());
+    survivedIdleMillis = 0;
     double ratio = 1;
     while (bounds.lower() <= ratio && ratio < bounds.upper()) {
       ratio *=
-          repeatSlice(slice).stream()
-                  .anyMatch(
-                      each ->
-                          each.failure().equals(outcome.failure())
-                              && each.stepIndex() == outcome.stepIndex()
-                              && !each.followsIdleTime())
+          repeatOutcome(slice, outcome)
               ? DEFECT_RATE / CHANCE_RATE
               : (1 - DEFECT_RATE) / (1 - CHANCE_RATE);
     }
@@ -133,6 +133,39 @@ public final class UnknownOutcomeCheck {
             slice, executor.getSteps().get(outcome.stepIndex()).request().verb())) {
       executor.addFailure(outcome.failure(), outcome.stepCount());
     }
+  }
+
+  /** Repeats {@code slice} once, and returns whether that is a hit. */
+  private boolean repeatOutcome(Slice slice, UnknownOutcome outcome) throws InterruptedException {
+    for (UnknownOutcome each : repeatSlice(slice)) {
+      if (each.failure().equals(outcome.failure()) && each.stepIndex() == outcome.stepIndex()) {
+        return each.idleMillis() <= survivedIdleMillis || survivesIdleTime(slice, each);
+      }
+    }
+    return false;
+  }
+
+  /** Repeats only the session of {@code outcome}, with a slightly longer idle time. */
+  private boolean survivesIdleTime(Slice slice, UnknownOutcome outcome)
+      throws InterruptedException {
+    Step closingStep = executor.getSteps().get(outcome.stepIndex());
+    int idleMillis = (int) (outcome.idleMillis() * 5 / 4);
+    List<Step> steps = new ArrayList<>();
+    for (int index : slice.runIndexes()) {
+      Step step = executor.getSteps().get(index);
+      if (index < outcome.stepIndex() && step.session() == closingStep.session()) {
+        steps.add(new Step(step.session(), step.action(), step.reply(), 0));
+      }
+    }
+    steps.add(new Step(closingStep.session(), new Action.Sleep(idleMillis), Reply.OK, 0));
+    steps.add(new Step(closingStep.session(), closingStep.action(), Reply.OK, 0));
+    Slice probe =
+        new Slice(steps, Collections.nCopies(steps.size(), outcome.stepIndex()), slice.endIndex());
+    if (!repeatSlice(probe).isEmpty() || !canRepeat()) {
+      return false;
+    }
+    survivedIdleMillis = idleMillis;
+    return true;
   }
 
   /**
@@ -229,7 +262,7 @@ public final class UnknownOutcomeCheck {
                     outcome.failure(),
                     slice.runIndexes().get(sliceIndexes[outcome.stepIndex()]),
                     slice.endIndex(),
-                    outcome.followsIdleTime()))
+                    outcome.idleMillis()))
         .toList();
   }
 }

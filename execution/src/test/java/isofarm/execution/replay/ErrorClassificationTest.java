@@ -194,4 +194,15 @@ class ErrorClassificationTest {
     assertThat(executor.getErrorCounts()).containsKey("CLOSED at PUT");
     assertThat(executor.listFailures()).isEmpty();
   }
+
+  @Test
+  void connectionThatASlowStatementClosesIsFailure() throws Exception {
+    startServer("slow-read-closes-others-with-waits", "");
+
+    Executor executor = executeRun("1 BEGIN\n2 BEGIN\n2 GET y\n2 COMMIT\n1 PUT x 1", Map.of());
+
+    assertThat(executor.listFailures())
+        .containsExactly(
+            new TargetFailure.ErrorReply("the target closed the connection at a valid put"));
+  }
 }

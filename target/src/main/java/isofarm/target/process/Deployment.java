@@ -143,7 +143,7 @@ public final class Deployment implements AutoCloseable {
           process.getSupervisor().getInterruptions().addServer(member.pid());
           if (spec.faults().contains(FaultType.CLOCK)) {
             WallClock.checkEffect(member);
-            process.getClock().checkSignalSafety(member);
+            process.getClock().checkSignalSafety(member, process.listProcesses());
           }
         }
       }

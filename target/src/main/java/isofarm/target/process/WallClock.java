@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileTime;
 import java.time.Instant;
+import java.util.Collection;
 import java.util.Locale;
 import java.util.Map;
 
@@ -132,10 +133,13 @@ public final class WallClock {
 
   /**
    * Throws {@link InvalidInputException} if reading this clock can corrupt the heap of {@code
-   * server}.
+   * server}, or of one of {@code members} that it has forked.
    */
-  void checkSignalSafety(ProcessStatus server) {
-    if (!isSignalSafe && (server.readHandledSignals() & TIMER_SIGNALS) != 0) {
+  void checkSignalSafety(ProcessStatus server, Collection<ProcessStatus> members) {
+    if (!isSignalSafe
+        && members.stream()
+            .filter(member -> member.pid() == server.pid() || member.parentPid() == server.pid())
+            .anyMatch(member -> (member.readHandledSignals() & TIMER_SIGNALS) != 0)) {
       throw new InvalidInputException(
           "faults: clock can crash a server that handles SIGALRM, SIGVTALRM or SIGPROF, since libfaketime allocates memory if the handler reads the time");
     }

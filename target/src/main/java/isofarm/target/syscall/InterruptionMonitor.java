@@ -1,6 +1,6 @@
 package isofarm.target.syscall;
 
-import isofarm.base.InconclusiveException;
+import isofarm.base.UnattributedFailureException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -90,10 +90,12 @@ public final class InterruptionMonitor implements CallHandler {
     expectedId = id + 1;
   }
 
-  /** Throws {@link InconclusiveException} if a call of a server may have failed with EINTR. */
+  /**
+   * Throws {@link UnattributedFailureException} if a call of a server may have failed with EINTR.
+   */
   public synchronized void checkCalls() {
     if (interruptingHandler != null) {
-      throw new InconclusiveException(
+      throw new UnattributedFailureException(
           "the target failed after a signal had interrupted an intercepted system call, which may have returned EINTR; let %s handle signal %d with SA_RESTART"
               .formatted(interruptingHandler.executable(), interruptingHandler.signal()));
     }

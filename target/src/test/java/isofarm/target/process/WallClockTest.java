@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import isofarm.base.InvalidInputException;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -98,9 +100,7 @@ class WallClockTest {
             clock, "import signal; signal.signal(signal.SIGALRM, print); print('ready'); input()");
     try {
       assertThat(process.inputReader(UTF_8).readLine()).isEqualTo("ready");
-      assertThatThrownBy(
-              () ->
-                  clock.checkSignalSafety(requireNonNull(ProcessStatus.readStatus(process.pid()))))
+      assertThatThrownBy(() -> checkSignalSafety(clock, process))
           .isInstanceOf(InvalidInputException.class)
           .hasMessageContaining("SIGALRM");
     } finally {
@@ -128,5 +128,29 @@ class WallClockTest {
       process.destroy();
       clock.removeSharedMemory(process.pid());
     }
+  }
+
+  @Test
+  void refusesProcessWhoseChildHandlesTimerSignal(@TempDir Path directory) throws Exception {
+    WallClock clock = new WallClock(directory.resolve("clock"));
+    Process process =
+        startWithClock(
+            clock,
+            "import os, signal; os.fork() or (signal.signal(signal.SIGALRM, print), print('ready')); input()");
+    try {
+      assertThat(process.inputReader(UTF_8).readLine()).isEqualTo("ready");
+      assertThatThrownBy(() -> checkSignalSafety(clock, process)).hasMessageContaining("SIGALRM");
+    } finally {
+      process.destroy();
+      clock.removeSharedMemory(process.pid());
+    }
+  }
+
+  private static void checkSignalSafety(WallClock clock, Process process) {
+    List<ProcessStatus> members =
+        Stream.concat(Stream.of(process.toHandle()), process.children())
+            .map(member -> requireNonNull(ProcessStatus.readStatus(member.pid())))
+            .toList();
+    clock.checkSignalSafety(members.get(0), members);
   }
 }
