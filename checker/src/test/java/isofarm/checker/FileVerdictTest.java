@@ -146,4 +146,25 @@ class FileVerdictTest {
         .isEmpty();
     assertThat(checkText(text.toString(), ConsistencyModel.REPEATABLE_READ).anomalies()).isEmpty();
   }
+
+  @Test
+  void skippedWriteMayExplainAReadOfACompositeKey() throws IOException {
+    CheckResult verdict =
+        checkLines(
+            formatOperation("txn", "[[:w [1 2] 5]]"),
+            formatOperation("delete", "[1 2]"),
+            formatOperation("txn", "[[:r [1 2] nil]]"));
+
+    assertThat(verdict.anomalies()).isEmpty();
+    assertThat(verdict.isConclusive()).isFalse();
+  }
+
+  @Test
+  void integerWithASignEqualsThePlainOne() throws IOException {
+    assertThat(
+            checkLines(
+                    formatOperation("txn", "[[:w :x +7]]"), formatOperation("txn", "[[:r :x 7]]"))
+                .anomalies())
+        .isEmpty();
+  }
 }

@@ -69,4 +69,15 @@ class ModelVerdictTest {
             ProofVerifier.verifyProof(Notation.parseSteps(text.replace("%s", "d")), model, anomaly))
         .isPresent();
   }
+
+  @Test
+  void deleteThatCountsARolledBackRowHasAVerifiedProof() {
+    List<Step> steps = Notation.parseSteps("1:w:x:1 2:d1:x 1:x 2:c");
+    ConsistencyModel model = ConsistencyModel.SERIALIZABLE;
+
+    assertThat(Checker.checkSteps(steps, model).anomalies())
+        .isNotEmpty()
+        .allSatisfy(
+            anomaly -> assertThat(ProofVerifier.verifyProof(steps, model, anomaly)).isEmpty());
+  }
 }

@@ -55,8 +55,11 @@ class UntrustedInputIT {
     Files.writeString(directory.resolve("server.key"), "a key of the target");
     Path campaign =
         IsofarmProcess.writeStandinCampaign(directory, "--engine serializable", "serializable");
+    Files.copy(campaign, directory.resolve("baseline.yaml"));
     Files.writeString(
-        campaign, Files.readString(campaign).replace("target:\n", "target:\n  bundle: .\n"));
+        campaign,
+        Files.readString(campaign)
+            .replace("target:\n", "baseline: baseline.yaml\ntarget:\n  bundle: .\n"));
 
     try (IsofarmProcess run = IsofarmProcess.startCampaign(directory, campaign, "3s", 1, 1)) {
       assertThat(run.waitForExit().exitCode()).isZero();
@@ -66,7 +69,12 @@ class UntrustedInputIT {
       assertThat(files.map(file -> file.getFileName().toString()))
           .contains("server.key")
           .doesNotContain(
-              "admin.token", "worker.token", "ca.key", "r1.key", campaign.getFileName().toString());
+              "admin.token",
+              "worker.token",
+              "ca.key",
+              "r1.key",
+              "baseline.yaml",
+              campaign.getFileName().toString());
     }
   }
 

@@ -389,4 +389,17 @@ class CoordinatorApiTest {
   private static String readToken(Role role) throws IOException {
     return ClusterDirectory.readToken(cluster.directory.getTokenFile(role));
   }
+
+  @Test
+  void lostBundleIsUploadedAgain(@TempDir Path directory) throws Exception {
+    Path file = Files.writeString(directory.resolve("bundle"), "lost content");
+    String hash = BlobHash.computeHash(Files.readAllBytes(file)).hex();
+    cluster.admin.uploadBundle(hash, file);
+    Files.delete(root.resolve("r1/blobs/" + hash));
+
+    cluster.admin.uploadBundle(hash, file);
+
+    cluster.worker.downloadBundle(hash, directory.resolve("copy"));
+    assertThat(directory.resolve("copy")).hasContent("lost content");
+  }
 }

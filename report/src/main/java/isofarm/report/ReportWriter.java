@@ -1,5 +1,6 @@
 package isofarm.report;
 
+import isofarm.api.ApiException;
 import isofarm.api.report.CampaignReport;
 import isofarm.api.report.CaseSummary;
 import isofarm.api.report.ReportSource;
@@ -100,7 +101,7 @@ public final class ReportWriter {
         new ReportFiles(source, context, report, includesHistories).listFiles();
     for (ReportFile file : files) {
       if (!file.version().equals(writtenVersions.get(file.path()))) {
-        DurableFiles.writeAtomically(resolvePath(file.path()), file.renderer().renderContent());
+        writeFile(file);
         writtenVersions.put(file.path(), file.version());
       }
     }
@@ -110,6 +111,19 @@ public final class ReportWriter {
     }
     if (includesHistories) {
       deleteOutdatedPages(files.stream().map(ReportFile::path).collect(Collectors.toSet()));
+    }
+  }
+
+  /** A lost history of an earlier campaign must not keep later ones from their verdicts. */
+  private void writeFile(ReportFile file) throws IOException, InterruptedException {
+    try {
+      DurableFiles.writeAtomically(resolvePath(file.path()), file.renderer().renderContent());
+    } catch (ApiException e) {
+      boolean isSummary = !file.path().contains("/");
+      if (isSummary || !e.isBlobLost()) {
+        throw e;
+      }
+      System.err.println("warning: the report omits " + file.path() + ": " + e.getMessage());
     }
   }
 

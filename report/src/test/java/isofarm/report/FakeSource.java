@@ -1,5 +1,7 @@
 package isofarm.report;
 
+import isofarm.api.ApiException;
+import isofarm.api.ErrorCode;
 import isofarm.api.campaign.CampaignState;
 import isofarm.api.finding.ScheduleSize;
 import isofarm.api.report.BuildSummary;
@@ -46,6 +48,7 @@ import java.util.stream.IntStream;
 
 /** A coordinator with one campaign, which is clean and finished until a test changes it. */
 public final class FakeSource implements ReportSource {
+  boolean hasLostHistories;
   public static final String CAMPAIGN_ID = "nightly-1";
 
   public final List<GroupSummary> groups = new ArrayList<>();
@@ -310,6 +313,9 @@ public final class FakeSource implements ReportSource {
 
   @Override
   public byte[] downloadFinding(String findingId) {
+    if (hasLostHistories) {
+      throw new ApiException(ErrorCode.NOT_FOUND, "no replica has blob 0 intact; restore a backup");
+    }
     Case stored = getCase(findingId);
     return FindingFormat.encodeFinding(new Finding(stored.origin(), stored.counterexample()));
   }

@@ -223,4 +223,13 @@ class ReportWriterTest {
     assertThat(actual.properties())
         .containsAll(Json.MAPPER.readTree(expected.replace('\'', '"')).properties());
   }
+
+  @Test
+  void lostHistoryIsOmitted() throws Exception {
+    source.publishCase(lostUpdate, GroupStatus.NEW, false);
+    source.hasLostHistories = true;
+
+    assertThat(updateReport().at("/verdict/exit_code").asInt()).isEqualTo(1);
+    assertThat(directory.resolve("cases/a.json")).exists();
+  }
 }

@@ -24,6 +24,7 @@ import java.util.UUID;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -327,5 +328,32 @@ class TargetLaunchTest {
             .formatted(file));
 
     assertThat(Files.deleteIfExists(file)).isFalse();
+  }
+
+  @Test
+  void sigtermThatAlsoStopsIsofarmIsNoCrash() throws Exception {
+    try (Target target = openWrapper("echo $$ > pids; exec \"$@\"");
+        Instance instance = target.startInstance()) {
+      long pid = Long.parseLong(Files.readString(scriptDirectory.resolve("pids")).strip());
+      ProcessHandle server = ProcessHandle.of(pid).orElseThrow();
+      server.destroy();
+      server.onExit().get();
+      FutureTask<Void> check =
+          new FutureTask<>(
+              () -> {
+                instance.getDriver().checkHealth();
+                return null;
+              });
+      Thread thread = new Thread(check);
+      thread.start();
+      while (thread.isAlive() && thread.getState() != Thread.State.TIMED_WAITING) {
+        Thread.onSpinWait();
+      }
+
+      // A worker's shutdown hook interrupts its slots.
+      thread.interrupt();
+
+      assertThatThrownBy(check::get).hasCauseInstanceOf(InterruptedException.class);
+    }
   }
 }

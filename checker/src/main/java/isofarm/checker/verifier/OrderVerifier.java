@@ -232,8 +232,9 @@ final class OrderVerifier {
         continue;
       }
       if (rowDeletes.contains(operation)
-          && locksReadRows(transaction)
-          && !getLatestRows().containsKey(operation.key())) {
+          && commits.stream()
+              .skip(locksReadRows(transaction) ? commits.size() - 1 : 0)
+              .noneMatch(commit -> commit.rows.containsKey(operation.key()))) {
         return Set.of();
       }
       ownWrites.add(operation);

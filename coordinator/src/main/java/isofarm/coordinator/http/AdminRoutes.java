@@ -74,9 +74,11 @@ final class AdminRoutes {
     router.addLeaderRoute(method, path, ROLES, action);
   }
 
-  private Object findBundle(Context context) {
-    return new Identifier(
-        services.state().readLocal(view -> view.requireBundle(context.pathParam("hash"))));
+  private Object findBundle(Context context) throws IOException {
+    String hash = services.state().readLocal(view -> view.requireBundle(context.pathParam("hash")));
+    // A lost blob gives 404, after which the client uploads it again.
+    var unused = services.state().fetchBlob(hash);
+    return new Identifier(hash);
   }
 
   private Object writeBackup(Context context) throws IOException {

@@ -121,7 +121,7 @@ public final class ReplicatedState {
     } catch (ReplicationException.BlobNotFound e) {
       if (e.isLost()) {
         // A retryable error would block the slot that needs the blob, and mark its worker offline.
-        throw new ApiException(ErrorCode.NOT_FOUND, e.getMessage() + " intact; restore a backup");
+        throw ApiException.forLostBlob(String.valueOf(e.getMessage()));
       }
       throw e;
     }

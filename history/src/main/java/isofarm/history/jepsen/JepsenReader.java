@@ -15,6 +15,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * of its completion. Real-time order is the order of operations in the file.
  */
 public final class JepsenReader {
+  private static final Pattern COMPOSITE_KEY = Pattern.compile("#?[\\[{] ");
   private static final long NO_PROCESS = -1;
   private static final long NEMESIS_PROCESS = -2;
 
@@ -45,6 +47,7 @@ public final class JepsenReader {
 
   private boolean hasInvocation;
   private boolean hasUnpairedCommit;
+  private boolean hasIgnoredComposite;
 
   /** The scalars in the values of the ignored operations that may have written. */
   private final IntSet ignoredTokens = new IntOpenHashSet();
@@ -130,6 +133,11 @@ public final class JepsenReader {
           .map(history.getSymbols()::findKey)
           .filter(key -> key != NONE)
           .forEach(keys::set);
+      for (int key = 0; hasIgnoredComposite && key < history.getSymbols().getKeyCount(); key++) {
+        if (COMPOSITE_KEY.matcher(history.getSymbols().formatKey(key)).lookingAt()) {
+          keys.set(key);
+        }
+      }
       history.markSkippedWrites(keys);
     }
     if (hasUnpairedCommit) {
@@ -234,6 +242,7 @@ public final class JepsenReader {
       hasIgnoredData |= operation.value.hasData() || operation.function.equals("read");
       if (!operation.function.equals("read")) {
         ignoredTokens.addAll(operation.value.getUnparsedTokens());
+        hasIgnoredComposite |= operation.value.isComposite();
       }
       return;
     }

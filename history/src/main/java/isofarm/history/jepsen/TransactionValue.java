@@ -55,6 +55,7 @@ final class TransactionValue {
   private @Nullable String defect = "the operation has no :value";
   private int depth;
   private boolean hasData;
+  private boolean isComposite;
   private boolean hasReadWithoutResult;
   private @Nullable IntList unparsedTokens;
 
@@ -77,6 +78,11 @@ final class TransactionValue {
   /** Returns whether a read has the form {@code [:r key]}. */
   boolean hasReadWithoutResult() {
     return hasReadWithoutResult;
+  }
+
+  /** Returns whether the value is a collection, which can be or contain a composite key. */
+  boolean isComposite() {
+    return isComposite;
   }
 
   int getOperationCount() {
@@ -122,6 +128,7 @@ final class TransactionValue {
   private @Nullable String readMicroOperations() throws IOException {
     long first = readToken();
     hasData = first != Token.NIL;
+    isComposite = Token.isStart(first);
     if (first != Token.SEQUENCE_START) {
       addUnparsedToken(first);
       return "expected a vector of micro-operations as :value";
@@ -195,6 +202,11 @@ final class TransactionValue {
 
   private int internText(long first, boolean isElement) throws IOException {
     String text = readForm(first);
+    if (first == Token.OTHER
+        && text.matches("[0-9]{1,10}")
+        && Long.parseLong(text) <= Integer.MAX_VALUE) {
+      return Integer.parseInt(text);
+    }
     String terminator = String.valueOf(Request.ELEMENT_TERMINATOR);
     return symbols.internText(isElement ? text.replace(terminator, "\\x2c") + terminator : text);
   }

@@ -19,6 +19,7 @@ import java.util.function.UnaryOperator;
 
 /** Starts the processes of one target, none of which outlives this launcher. Thread-safe. */
 public final class ProcessLauncher implements AutoCloseable {
+  private static final long STOP_SIGNAL_DELAY_MILLIS = 500;
   private static final int MAX_START_ATTEMPTS = 5;
 
   private static volatile CompletableFuture<?> shutdownBarrier =
@@ -213,6 +214,15 @@ public final class ProcessLauncher implements AutoCloseable {
   private void stopProcessesAtShutdown() {
     shutdownBarrier.join();
     stopProcesses();
+  }
+
+  /**
+   * A service manager can signal isofarm and its targets together, and a target can exit before the
+   * JVM's shutdown hooks run.
+   */
+  void awaitOwnStop() throws InterruptedException {
+    Thread.sleep(STOP_SIGNAL_DELAY_MILLIS);
+    checkOpen();
   }
 
   private void stopProcesses() {

@@ -44,6 +44,10 @@ public final class TargetProcess implements AutoCloseable {
           .orElse("setsid");
 
   private static final int SIGNAL_EXIT_BASE = 128;
+
+  /** An orderly exit, and those by SIGHUP, SIGINT and SIGTERM. */
+  private static final Set<Integer> STOP_EXIT_CODES = Set.of(0, 129, 130, 143);
+
   private static final int MESSAGE_LOG_LINES = 15;
   private static final String RESTART_NOTE = "[restarted by isofarm]";
 
@@ -311,7 +315,11 @@ public final class TargetProcess implements AutoCloseable {
 
   /** Returns the failure of a server that no longer accepts connections. */
   public TargetFailureException diagnoseCrash() throws InterruptedException {
-    return awaitExit(EXIT_DELAY).isPresent()
+    OptionalInt exitCode = awaitExit(EXIT_DELAY);
+    if (exitCode.isPresent() && STOP_EXIT_CODES.contains(exitCode.getAsInt())) {
+      launcher.awaitOwnStop();
+    }
+    return exitCode.isPresent()
         ? new TargetFailureException(new TargetFailure.Crash("the target " + describeExit()))
         : TargetFailureException.forRefusedConnection();
   }
