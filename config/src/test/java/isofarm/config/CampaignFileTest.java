@@ -133,6 +133,15 @@ class CampaignFileTest {
         .isEqualTo(campaign);
   }
 
+  @Test
+  void relocatesAbsolutePathIfTheBundleContainsTheCampaignFile() throws IOException {
+    String program = Files.createFile(directory.resolve("server")).toString();
+    String text = "isolation: serializable\ntarget:\n  command: [" + program + ", \"{port}\"]\n";
+
+    assertThat(readText(text + "  bundle: .\n").target().command()).startsWith("./server");
+    assertThat(readText(text).target().command()).startsWith(program);
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"./server", "./out/server"})
   void resolvesCommandInsideBundle(String program) throws IOException {

@@ -3,6 +3,7 @@ package isofarm.execution;
 import isofarm.config.FaultType;
 import isofarm.config.TargetSpec;
 import isofarm.history.step.Action;
+import isofarm.history.step.Step;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -10,6 +11,11 @@ import org.jspecify.annotations.Nullable;
 /** Decides whether a target has the nodes and faults that an action needs. */
 public final class ActionSupport {
   private ActionSupport() {}
+
+  /** Returns why {@code spec} does not allow one of {@code steps}. */
+  public static Optional<String> findProblem(TargetSpec spec, List<Step> steps) {
+    return steps.stream().flatMap(step -> findProblem(spec, step.action()).stream()).findFirst();
+  }
 
   /** Returns why {@code spec} does not allow {@code action}. */
   public static Optional<String> findProblem(TargetSpec spec, Action action) {

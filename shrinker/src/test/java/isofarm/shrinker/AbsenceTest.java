@@ -2,26 +2,37 @@ package isofarm.shrinker;
 
 import static isofarm.shrinker.Scripts.LOST_UPDATE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import isofarm.base.InconclusiveException;
+import isofarm.execution.replay.Replay;
 import isofarm.execution.replay.Replayer;
 import isofarm.history.finding.Case;
 import isofarm.history.finding.CaseVerdict;
+import isofarm.history.finding.Counterexample;
 import isofarm.history.finding.Finding;
 import isofarm.history.finding.Label;
 import isofarm.history.finding.ReplayCounts;
+import isofarm.history.proof.TargetFailure;
+import isofarm.history.run.ReplayMode;
 import isofarm.history.step.Action;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Step;
 import isofarm.history.step.Verb;
+import isofarm.shrinker.retest.ReplayReport;
 import isofarm.shrinker.retest.Retest;
 import isofarm.shrinker.retest.RetestResult;
 import isofarm.standin.engine.Bug;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Builds that pass the stored schedule although they may still have its bug. */
 class AbsenceTest {
@@ -140,5 +151,111 @@ class AbsenceTest {
     assertThat(rare.verdict()).isEqualTo(CaseVerdict.ABSENT);
     assertThat(rare.stored().runs()).isGreaterThan(250);
     assertThat(createRetest(lostUpdate, 1, fixedBuild).decideVerdict().undecidable()).isTrue();
+  }
+
+  /** The build crashes once, in the first schedule with {@code key}. */
+  @ParameterizedTest
+  @ValueSource(strings = {"row0_1", "original"})
+  void crashInAVariantIsAnotherFailure(String key) throws Exception {
+    Finding finding = oldBuild.recordFinding(Scripts.createFiller("row", 2) + LOST_UPDATE);
+    Finding original = oldBuild.recordFinding(LOST_UPDATE.replace("account", "original"));
+    AtomicBoolean hasCrashed = new AtomicBoolean();
+    Replayer build =
+        new SynchronousReplayer(
+            (schedule, mode) ->
+                (Scripts.formatScript(schedule).contains(key) && !hasCrashed.getAndSet(true)
+                        ? SynchronousReplayer.createCrashing()
+                        : fixedBuild)
+                    .replaySchedule(schedule, mode)
+                    .join());
+
+    ReplayReport report =
+        createRetest(finding, 20, build).withOriginal(original.counterexample()).replayCase(null);
+
+    assertThat(report.outcome()).isEqualTo(ReplayReport.Outcome.DIVERGED);
+    assertThat(report.otherFailures())
+        .singleElement()
+        .matches(other -> other.failure() instanceof TargetFailure.Crash);
+  }
+
+  @Test
+  void failedStartDoesNotDiscardAnEarlierFailure() throws Exception {
+    AtomicBoolean hasStarted = new AtomicBoolean();
+    Replayer build =
+        new Replayer() {
+          @Override
+          public CompletableFuture<Replay> replaySchedule(List<Step> schedule, ReplayMode mode) {
+            return hasStarted.getAndSet(true)
+                ? CompletableFuture.failedFuture(new InconclusiveException("connection refused"))
+                : oldBuild.replaySchedule(schedule, mode);
+          }
+
+          @Override
+          public int getParallelism() {
+            return 1;
+          }
+        };
+
+    assertThat(createRetest(lostUpdate, 20, build).replayCase(3).outcome())
+        .isEqualTo(ReplayReport.Outcome.REPRODUCED);
+    assertThatThrownBy(() -> createRetest(lostUpdate, 20, build).replayCase(3))
+        .isInstanceOf(InconclusiveException.class);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"PUT, 64", "PUT, 32768", "COMMIT, 1000", "COMMIT, 32768"})
+  void thresholdWithinTheSizesOfTheSearchStillFails(Verb countedVerb, int threshold)
+      throws Exception {
+    String setUp =
+        countedVerb == Verb.PUT
+            ? "3 PUT a 1; 3 PUT b 1; 3 PUT c 1; 3 COMMIT;"
+            : "3 PUT a 1; 3 COMMIT; 3 PUT a 2; 3 COMMIT;";
+    Replayer build =
+        createBuildThatFailsIf(
+            schedule -> {
+              var counted =
+                  schedule.stream()
+                      .filter(step -> step.hasVerb(countedVerb))
+                      .map(step -> step.request().first());
+              return (countedVerb == Verb.PUT ? counted.distinct() : counted).count() > threshold;
+            });
+
+    assertThat(
+            createRetest(oldBuild.recordFinding(setUp + LOST_UPDATE), 20, build)
+                .decideVerdict()
+                .verdict())
+        .isEqualTo(CaseVerdict.STILL_FAILING);
+  }
+
+  @Test
+  void raisedThresholdOfOpenTransactionsStillFails() throws Exception {
+    Finding finding = oldBuild.recordFinding("3 GET a; 4 PUT b 1;" + LOST_UPDATE);
+    Replayer build =
+        createBuildThatFailsIf(
+            schedule -> schedule.stream().map(Step::session).distinct().count() > 256);
+
+    assertThat(createRetest(finding, 20, build).decideVerdict().verdict())
+        .isEqualTo(CaseVerdict.STILL_FAILING);
+    assertThat(createRetest(finding, 20, fixedBuild).replayCase(null).outcome())
+        .isEqualTo(ReplayReport.Outcome.ABSENT);
+  }
+
+  @Test
+  void longerTimerStillFails() throws Exception {
+    List<Step> steps = new ArrayList<>(lostUpdate.counterexample().steps());
+    steps.add(new Step(0, new Action.Sleep(100), Reply.OK, 0));
+    Finding finding =
+        oldBuild.createFinding(new Counterexample(steps, lostUpdate.counterexample().failure()));
+    Replayer build =
+        createBuildThatFailsIf(
+            schedule ->
+                schedule.stream()
+                    .anyMatch(
+                        step ->
+                            step.action() instanceof Action.Sleep sleep
+                                && sleep.millis() > 30_000));
+
+    assertThat(createRetest(finding, 20, build).decideVerdict().verdict())
+        .isEqualTo(CaseVerdict.STILL_FAILING);
   }
 }

@@ -11,6 +11,7 @@ import isofarm.history.finding.ReplayCounts;
 import isofarm.history.run.ReplayMode;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Step;
+import isofarm.history.step.Verb;
 import isofarm.shrinker.retest.BuildComparison;
 import isofarm.shrinker.retest.ReplayReport.Outcome;
 import isofarm.standin.engine.Bug;
@@ -18,6 +19,9 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BuildComparisonTest {
   private final InMemoryBuild ownBuild = InMemoryBuild.withBugs(Bug.LOST_UPDATE);
@@ -90,5 +94,80 @@ class BuildComparisonTest {
         null,
         0,
         "");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 0.2, CONFIRMED", "1, 0.5, CONFIRMED", "0.7, 0.1, FLAKY"})
+  void muchHigherRateIsIntroduced(double testedRate, double olderRate, Label label)
+      throws Exception {
+    Replayer tested = createFlakyBuild(testedRate);
+    Replayer older = createFlakyBuild(olderRate);
+    for (int index = 0; index < 20; index++) {
+      BuildComparison result =
+          BuildComparison.compareBuilds(createCase(label, (int) (20 * testedRate)), tested, older);
+
+      assertThat(result.outcome()).isEqualTo(Outcome.ABSENT);
+      assertThat(result.firstDifference().actual().reply()).isInstanceOf(Reply.Failure.class);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {0.3, 0.5, 0.8, 0.95, 1})
+  void caseIsReproducedOnAnEqualBuild(double failureRate) throws Exception {
+    Replayer build = createFlakyBuild(failureRate);
+    for (int index = 0; index < 50; index++) {
+      assertThat(
+              BuildComparison.compareBuilds(
+                      createCase(Label.FLAKY, (int) (20 * failureRate)), build, build)
+                  .outcome())
+          .isEqualTo(Outcome.REPRODUCED);
+    }
+  }
+
+  @Test
+  void anotherAnomalyOnTheOlderBuildIsNoReproduction() throws Exception {
+    Replayer correct = ownBuild.withoutBugs();
+    Replayer older =
+        new SynchronousReplayer(
+            (schedule, mode) ->
+                correct
+                    .replaySchedule(schedule, mode)
+                    .join()
+                    .mapSteps(
+                        steps ->
+                            steps.stream()
+                                .map(
+                                    step ->
+                                        step.hasVerb(Verb.GET)
+                                            ? new Step(
+                                                step.session(),
+                                                step.action(),
+                                                new Reply.Value("garbage"),
+                                                0)
+                                            : step)
+                                .toList()));
+
+    assertThat(
+            BuildComparison.compareBuilds(createCase(Label.CONFIRMED, 20), ownBuild, older)
+                .outcome())
+        .isEqualTo(Outcome.DIVERGED);
+  }
+
+  @Test
+  void oldBugInTheSerialRunDoesNotHideTheAddedBug() throws Exception {
+    Replayer correct = ownBuild.withoutBugs();
+    Replayer older =
+        new SynchronousReplayer(
+            (schedule, mode) ->
+                (schedule.stream().allMatch(step -> step.session() == 1)
+                        ? SynchronousReplayer.createCrashing()
+                        : correct)
+                    .replaySchedule(schedule, mode)
+                    .join());
+
+    assertThat(
+            BuildComparison.compareBuilds(createCase(Label.CONFIRMED, 20), ownBuild, older)
+                .outcome())
+        .isEqualTo(Outcome.ABSENT);
   }
 }

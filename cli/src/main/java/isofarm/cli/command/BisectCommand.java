@@ -5,10 +5,12 @@ import static isofarm.report.table.ControlCharacters.escapeLog;
 import isofarm.base.InconclusiveException;
 import isofarm.base.InvalidInputException;
 import isofarm.cli.replay.LocalTarget;
+import isofarm.config.Campaign;
 import isofarm.config.CampaignFile;
 import isofarm.config.TargetSpec;
 import isofarm.history.finding.Case;
 import isofarm.history.finding.Counterexample;
+import isofarm.history.proof.Anomaly;
 import isofarm.report.table.Formats;
 import isofarm.shrinker.retest.RetestResult;
 import java.io.IOException;
@@ -63,13 +65,11 @@ public final class BisectCommand implements Callable<Integer> {
       if (!Files.exists(campaignFile)) {
         return reportVerdict("abort", "--campaign " + campaignFile + " does not exist", ABORT);
       }
-      TargetSpec spec =
-          CampaignFile.readCampaign(campaignFile)
-              .target()
-              .withListedSettingsOf(stored.origin().target());
+      Campaign campaign = CampaignFile.readCampaign(campaignFile);
+      TargetSpec spec = campaign.target().withListedSettingsOf(stored.origin().target());
       try (LocalTarget target = LocalTarget.openTemporary(spec, slots.count, 0);
           LocalTarget control = ControlOption.openTarget(controlSpec, stored)) {
-        result = target.retestCase(stored, original, control);
+        result = target.retestCase(stored, campaign, original, control);
       }
     } catch (InvalidInputException | InconclusiveException e) {
       return reportVerdict("skip", String.valueOf(e.getMessage()), SKIP);
@@ -77,8 +77,20 @@ public final class BisectCommand implements Callable<Integer> {
     String reason = result.reason() + " (" + Formats.formatReplays(result.stored()) + " replays)";
     return switch (result.verdict()) {
       case STILL_FAILING -> reportVerdict("bad", reason, BAD);
-      case ABSENT, FIXED ->
-          reportVerdict("good", "absent in " + result.stored().runs() + " replays", GOOD);
+      case ABSENT, FIXED -> {
+        Counterexample other = result.reproduction();
+        if (other == null) {
+          yield reportVerdict("good", "absent in " + result.stored().runs() + " replays", GOOD);
+        }
+        // An anomaly of the case's type is another bug only if the control has shown its cause to
+        // differ.
+        boolean hasOtherCause =
+            other.failure() instanceof Anomaly
+                && other.failure().anomaly().equals(stored.counterexample().failure().anomaly());
+        yield hasOtherCause
+            ? reportVerdict("good", reason, GOOD)
+            : reportVerdict("skip", reason, SKIP);
+      }
       case INCONCLUSIVE -> reportVerdict("skip", reason, SKIP);
     };
   }

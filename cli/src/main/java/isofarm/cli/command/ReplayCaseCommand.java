@@ -9,6 +9,7 @@ import isofarm.cli.replay.LocalTarget;
 import isofarm.cli.replay.ReplayOutput;
 import isofarm.cli.replay.SteppingReplayer;
 import isofarm.cli.replay.Terminal;
+import isofarm.config.Campaign;
 import isofarm.config.CampaignFile;
 import isofarm.config.TargetSpec;
 import isofarm.execution.replay.Replayer;
@@ -18,6 +19,7 @@ import isofarm.shrinker.retest.ReplayReport;
 import isofarm.shrinker.retest.ReplayReport.Outcome;
 import isofarm.shrinker.retest.ReplaySeries;
 import isofarm.shrinker.retest.Retest;
+import isofarm.shrinker.retest.VisibilityTimeout;
 import isofarm.target.Targets;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -129,15 +131,22 @@ public final class ReplayCaseCommand implements Callable<Integer> {
   private ReplayReport replayCase(Case stored, LocalTarget target)
       throws IOException, InterruptedException {
     Replayer replayer = isStepping ? new SteppingReplayer(target) : target.getReplayer();
+    Campaign campaign = campaignFile == null ? null : CampaignFile.readCampaign(campaignFile);
     if (!isRepeatable()) {
-      Finding finding = new Finding(stored.origin(), stored.counterexample());
+      TargetSpec spec = campaign == null ? stored.origin().target() : campaign.target();
+      Finding finding =
+          new Finding(
+              stored.origin(),
+              new VisibilityTimeout(spec.statementTimeout())
+                  .extendQuietPeriods(stored.counterexample()));
       return new ReplaySeries(finding, null, replayer).replayOnce();
     }
     try (LocalTarget control = ControlOption.openTarget(controlOption.readTarget(), stored)) {
       ReplayReport report =
-          new Retest(stored, replayer)
+          (campaign == null ? new Retest(stored, replayer) : new Retest(stored, replayer, campaign))
               .withOriginal(caseArgument.loadOriginal())
               .withControl(control == null ? null : control.getReplayer())
+              .withNeighbors(control == null ? null : target.readInfo(), null)
               .replayCase(runCount);
       if (attachedAddress != null
           && report.outcome() == Outcome.ABSENT

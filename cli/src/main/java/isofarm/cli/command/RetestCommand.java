@@ -6,8 +6,11 @@ import isofarm.cli.replay.LocalTarget;
 import isofarm.cli.replay.ReportCases;
 import isofarm.cli.replay.RetestOutput;
 import isofarm.cli.replay.Terminal;
+import isofarm.config.Campaign;
 import isofarm.config.CampaignFile;
+import isofarm.config.Secrets;
 import isofarm.config.TargetSpec;
+import isofarm.execution.ActionSupport;
 import isofarm.history.finding.Case;
 import isofarm.shrinker.retest.RetestResult;
 import isofarm.target.Instance;
@@ -17,6 +20,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -56,7 +60,8 @@ public final class RetestCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    TargetSpec spec = CampaignFile.readCampaign(campaignFile).target();
+    Campaign campaign = CampaignFile.readCampaign(campaignFile);
+    TargetSpec spec = campaign.target();
     TargetSpec controlSpec = controlOption.readTarget();
     ReportCases.Content report = ReportCases.readDirectory(reportDirectory);
     if (controlSpec == null && usesStoredControl) {
@@ -76,7 +81,8 @@ public final class RetestCommand implements Callable<Integer> {
       for (Case each : report.cases()) {
         statusLine.showStatus(
             "retesting case " + (entries.size() + 1) + " of " + report.cases().size());
-        entries.add(new RetestOutput.Entry(each, retestCase(each, newBuild, controlSpec)));
+        entries.add(
+            new RetestOutput.Entry(each, retestCase(each, campaign, newBuild, controlSpec)));
       }
       output = new RetestOutput(build, entries, report.pendingCount(), report.skippedCount());
     } finally {
@@ -86,10 +92,20 @@ public final class RetestCommand implements Callable<Integer> {
     return output.getExitCode();
   }
 
-  private RetestResult retestCase(Case retested, Target newBuild, @Nullable TargetSpec controlSpec)
+  private RetestResult retestCase(
+      Case retested, Campaign campaign, Target newBuild, @Nullable TargetSpec controlSpec)
       throws InterruptedException {
+    TargetSpec stored = retested.origin().target();
+    // After a rebuild in place, the stored command starts the new build, which is no control.
     TargetSpec spec =
-        controlSpec == null && usesStoredControl ? retested.origin().target() : controlSpec;
+        controlSpec == null && usesStoredControl && !startsSameProgram(stored, campaign.target())
+            ? stored
+            : controlSpec;
+    Optional<String> problem =
+        ActionSupport.findProblem(campaign.target(), retested.counterexample().steps());
+    if (problem.isPresent()) {
+      return RetestResult.forUnusableBuild(problem.get());
+    }
     Target configured;
     try {
       configured =
@@ -98,10 +114,15 @@ public final class RetestCommand implements Callable<Integer> {
     } catch (InconclusiveException e) {
       return RetestResult.forUnusableBuild(String.valueOf(e.getMessage()));
     }
-    try (LocalTarget target = new LocalTarget(configured, slots.count, slots.count);
+    try (LocalTarget target = new LocalTarget(configured, slots.count, 0);
         LocalTarget control = ControlOption.openTarget(spec, retested)) {
       return target.retestCase(
-          retested, ReportCases.findOriginal(reportDirectory, retested.id()), control);
+          retested, campaign, ReportCases.findOriginal(reportDirectory, retested.id()), control);
     }
+  }
+
+  private static boolean startsSameProgram(TargetSpec stored, TargetSpec tested) {
+    return stored.command().equals(tested.command())
+        && stored.equals(Secrets.hideSecrets(tested.withSettingsOf(stored)));
   }
 }

@@ -1,5 +1,6 @@
 package isofarm.cli.replay;
 
+import isofarm.config.Campaign;
 import isofarm.config.TargetSpec;
 import isofarm.execution.replay.LocalReplayer;
 import isofarm.execution.replay.Replayer;
@@ -60,9 +61,12 @@ public final class LocalTarget implements AutoCloseable {
   }
 
   public RetestResult retestCase(
-      Case stored, @Nullable Counterexample original, @Nullable LocalTarget control)
+      Case stored,
+      Campaign campaign,
+      @Nullable Counterexample original,
+      @Nullable LocalTarget control)
       throws InterruptedException {
-    return new Retest(stored, replayer)
+    return new Retest(stored, replayer, campaign)
         .withOriginal(original)
         .withControl(control == null ? null : control.replayer)
         .withNeighbors(readInfo(), null)

@@ -31,4 +31,17 @@ public record Case(
         0,
         targetLog);
   }
+
+  public Case withCounterexample(RunOrigin newOrigin, Counterexample newCounterexample) {
+    return new Case(
+        id,
+        group,
+        newOrigin,
+        newCounterexample,
+        label,
+        replays,
+        minimality,
+        publishedAfterSeconds,
+        targetLog);
+  }
 }

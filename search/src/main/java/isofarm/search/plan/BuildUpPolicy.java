@@ -1,5 +1,7 @@
 package isofarm.search.plan;
 
+import static isofarm.config.BuildUpLimits.MAXIMUM_SIZE;
+
 import isofarm.search.dispatch.Progress;
 import isofarm.search.swarm.Parameter;
 import isofarm.search.swarm.Settings;
@@ -12,9 +14,6 @@ final class BuildUpPolicy {
   private static final int MINIMUM_SIZE = 128;
 
   private static final int MINIMUM_OPEN_TRANSACTIONS = 32;
-
-  /** Above 2^15, so that a threshold at that power of two is crossed. */
-  private static final int MAXIMUM_SIZE = 45_000;
 
   /** A build-up starts only while the earlier ones have cost at most one step in this many. */
   private static final int STEPS_PER_BULK_STATEMENT = 6;

@@ -10,6 +10,7 @@ import isofarm.shrinker.schedule.Recording;
 import isofarm.shrinker.schedule.Schedule;
 import isofarm.shrinker.schedule.Unit;
 import isofarm.shrinker.schedule.UnitTree;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -36,25 +37,67 @@ final class Amplification {
     boolean sleeps =
         schedule.getSteps().stream().anyMatch(step -> step.action() instanceof Action.Sleep);
     return Stream.of(
-            insertCopies(
+            multiplyKeys(
                 schedule,
                 uncited.stream().filter(unit -> isKeyOperation(schedule, unit)).toList(),
-                Amplification::changeKey),
-            insertCopies(
+                FACTOR),
+            multiplyTransactions(
                 schedule,
                 uncited.stream().filter(unit -> isUninterrupted(schedule, unit)).toList(),
-                Amplification::changeValue),
+                FACTOR),
             sleeps ? FaultEdits.scaleWaits(schedule, FACTOR) : schedule)
         .filter(amplified -> amplified.hashActions() != schedule.hashActions())
         .toList();
   }
 
-  private static boolean isKeyOperation(Schedule schedule, Unit unit) {
+  static String formatName(int factor) {
+    return "the schedule with " + factor + " times its counts";
+  }
+
+  static Schedule multiplyKeys(Schedule schedule, List<Unit> operations, int factor) {
+    return insertCopies(
+        schedule,
+        operations.stream().map(Unit::stepIndexes).toList(),
+        factor,
+        (source, copyNumber) ->
+            new Step(source.session(), changeKey(source.request(), copyNumber), Reply.OK, 0));
+  }
+
+  static Schedule multiplyTransactions(Schedule schedule, List<Unit> transactions, int factor) {
+    return insertCopies(
+        schedule,
+        transactions.stream().map(Unit::stepIndexes).toList(),
+        factor,
+        (source, copyNumber) ->
+            new Step(source.session(), changeValue(source.request(), copyNumber), Reply.OK, 0));
+  }
+
+  /** Copies each step to new sessions. The copies lock other keys, so that none waits. */
+  static Schedule multiplySessions(Schedule schedule, List<Unit> transactions, int factor) {
+    int sessionOffset = schedule.findUnusedSession();
+    return insertCopies(
+        schedule,
+        transactions.stream()
+            .flatMapToInt(unit -> unit.stepIndexes().intStream())
+            .mapToObj(IntList::of)
+            .toList(),
+        factor,
+        (source, copyNumber) -> {
+          boolean locks = source.request().verb().isWrite() || source.hasVerb(Verb.GETFORUPDATE);
+          return new Step(
+              source.session() + copyNumber * sessionOffset,
+              locks ? changeKey(source.request(), copyNumber) : source.request(),
+              Reply.OK,
+              0);
+        });
+  }
+
+  static boolean isKeyOperation(Schedule schedule, Unit unit) {
     return unit.kind() == Unit.Kind.OPERATION
         && !schedule.getStep(unit.getFirstIndex()).hasVerb(Verb.SCAN);
   }
 
-  private static boolean isUninterrupted(Schedule schedule, Unit unit) {
+  static boolean isUninterrupted(Schedule schedule, Unit unit) {
     Step last = schedule.getStep(unit.getLastIndex());
     return unit.kind() == Unit.Kind.TRANSACTION
         && unit.getLastIndex() - unit.getFirstIndex() < unit.stepIndexes().size()
@@ -77,23 +120,21 @@ final class Amplification {
 
   /** Inserts the copies of each unit before it. Each reply stays after the same step as before. */
   private static Schedule insertCopies(
-      Schedule schedule, List<Unit> units, BiFunction<Request, Integer, Request> copyRequest) {
-    Map<Integer, Unit> unitsByIndex = new HashMap<>();
-    units.forEach(unit -> unitsByIndex.put(unit.getFirstIndex(), unit));
+      Schedule schedule,
+      List<IntList> units,
+      int factor,
+      BiFunction<Step, Integer, Step> copyStep) {
+    Map<Integer, IntList> unitsByIndex = new HashMap<>();
+    units.forEach(unit -> unitsByIndex.put(unit.getInt(0), unit));
     List<Step> steps = new ArrayList<>();
     int[] newIndexes = new int[schedule.countSteps()];
     for (int index = 0; index < newIndexes.length; index++) {
-      Unit unit = unitsByIndex.get(index);
-      for (int copyNumber = 1; unit != null && copyNumber < FACTOR; copyNumber++) {
-        for (int sourceIndex : unit.stepIndexes()) {
+      IntList unit = unitsByIndex.get(index);
+      for (int copyNumber = 1; unit != null && copyNumber < factor; copyNumber++) {
+        for (int sourceIndex : unit) {
           Step source = schedule.getStep(sourceIndex);
           if (source.isRequest() && !source.hasVerb(Verb.RESUME)) {
-            steps.add(
-                new Step(
-                    source.session(),
-                    copyRequest.apply(source.request(), copyNumber),
-                    Reply.OK,
-                    0));
+            steps.add(copyStep.apply(source, copyNumber));
           }
         }
       }

@@ -4,14 +4,13 @@ import isofarm.execution.replay.Replayer;
 import isofarm.history.finding.Case;
 import isofarm.history.finding.Finding;
 import isofarm.history.finding.Label;
-import isofarm.history.proof.Anomaly;
-import isofarm.history.proof.Failure;
 import isofarm.shrinker.retest.ReplayReport.Outcome;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Whether a case that fails on its own build fails on an older build too.
+ * Whether a case that fails on its own build has the same failure on an older build, at a
+ * comparable rate.
  *
  * @param outcome on the older build; {@code DIVERGED} if the replays decide nothing
  * @param reason one sentence that justifies {@code outcome}
@@ -38,9 +37,21 @@ public record BuildComparison(
     int runCount = 0;
     int hitCount = 0;
     for (int round = 0; round < MAX_ROUND_COUNT && (round == 0 || hitCount > 0); round++) {
-      ReplayReport report = createSeries(stored, otherBuild).replayUntilDecided();
-      if (report.outcome() != Outcome.ABSENT) {
-        return describeFailure(stored, report);
+      ReplaySeries other = createSeries(stored, otherBuild);
+      ReplayReport report = other.replayUntilDecided();
+      if (report.doubt() != null) {
+        return new BuildComparison(Outcome.DIVERGED, report.doubt(), null);
+      } else if (report.outcome() != Outcome.ABSENT) {
+        VisibilityTimeout timeout =
+            new VisibilityTimeout(stored.origin().target().statementTimeout());
+        Case extended =
+            stored.withCounterexample(
+                stored.origin(), timeout.extendQuietPeriods(stored.counterexample()));
+        if (timeout.needsConfirmation(other.getOwnFailure())
+            && createSeries(extended, otherBuild).replayOnce().reproduction() == null) {
+          return compareBuilds(extended, ownBuild, otherBuild);
+        }
+        return compareRates(stored, ownBuild, other);
       }
       runCount += report.runs().size();
       boolean isReliable =
@@ -68,22 +79,21 @@ public record BuildComparison(
         null);
   }
 
-  private static BuildComparison describeFailure(Case stored, ReplayReport report) {
-    if (report.reproduction() != null) {
-      return new BuildComparison(Outcome.REPRODUCED, "a replay gave the same failure", null);
-    } else if (report.otherFailures().isEmpty()) {
-      return new BuildComparison(Outcome.DIVERGED, String.valueOf(report.doubt()), null);
-    }
-    // One bug gives anomalies of several names. A failure of the serial run is not one of the case.
-    Failure other = report.otherFailures().get(0).failure();
-    boolean failsOnBoth =
-        other instanceof Anomaly
-            && stored.counterexample().failure() instanceof Anomaly
-            && report.countRuns(Outcome.DIVERGED) > 0;
+  private static BuildComparison compareRates(Case stored, Replayer ownBuild, ReplaySeries other)
+      throws InterruptedException {
+    RateComparison rates =
+        RateComparison.measureRates(createSeries(stored, ownBuild), other, ownBuild);
+    Outcome outcome = rates.decideOutcome(stored.counterexample());
+    ReplayReport report = other.extendRuns(0);
+    String otherFailure =
+        report.otherFailures().stream()
+            .findFirst()
+            .map(each -> "; a replay gave " + each.failure().anomaly())
+            .orElse("");
     return new BuildComparison(
-        failsOnBoth ? Outcome.REPRODUCED : Outcome.DIVERGED,
-        "a replay gave " + other.anomaly(),
-        null);
+        outcome,
+        rates.describeCounts() + otherFailure,
+        outcome == Outcome.ABSENT ? findDifference(report) : null);
   }
 
   private static ReplayReport.@Nullable Divergence findDifference(ReplayReport report) {

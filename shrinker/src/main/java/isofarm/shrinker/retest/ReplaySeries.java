@@ -3,6 +3,7 @@ package isofarm.shrinker.retest;
 import static isofarm.history.finding.AbsenceRule.MAXIMUM_RUN_COUNT;
 import static isofarm.history.finding.AbsenceRule.MINIMUM_RUN_COUNT;
 
+import isofarm.base.InconclusiveException;
 import isofarm.config.ConsistencyModel;
 import isofarm.execution.replay.Repetitions;
 import isofarm.execution.replay.Replay;
@@ -27,6 +28,7 @@ import isofarm.shrinker.trial.FailureMatcher;
 import isofarm.shrinker.trial.FailureMatcher.Criterion;
 import isofarm.shrinker.trial.Failures;
 import isofarm.shrinker.trial.ReplayEvaluator;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -49,7 +51,8 @@ public final class ReplaySeries {
   private final Recording stored;
   private final ReplayEvaluator evaluator;
   private final TriggerCheck triggerCheck;
-  private final SerialRun serial;
+  private final Duration statementTimeout;
+  private SerialRun serial;
   private final List<Run> runs = new ArrayList<>();
   private final List<TriggerCheck.Result> triggerResults = new ArrayList<>();
   private final SortedMap<String, Counterexample> otherFailures = new TreeMap<>();
@@ -66,11 +69,20 @@ public final class ReplaySeries {
    * {@code storedSeries} holds the schedule's earlier hit rate, without which it is never absent.
    */
   public ReplaySeries(Finding finding, @Nullable ReplayCounts storedSeries, Replayer replayer) {
+    this(finding, storedSeries, replayer, finding.origin().target().statementTimeout());
+  }
+
+  ReplaySeries(
+      Finding finding,
+      @Nullable ReplayCounts storedSeries,
+      Replayer replayer,
+      Duration statementTimeout) {
+    this.statementTimeout = statementTimeout;
     model = finding.origin().model();
     stored = Recording.fromCounterexample(finding.counterexample());
     evaluator = new ReplayEvaluator(replayer);
     triggerCheck = new TriggerCheck(stored);
-    serial = new SerialRun(stored);
+    serial = new SerialRun(stored, 0);
     measuredCounts = storedSeries == null ? new ReplayCounts(0, 0) : storedSeries;
   }
 
@@ -90,9 +102,24 @@ public final class ReplaySeries {
    * Reports {@code runCount} runs. The further runs that absence needs are reported if one fails.
    */
   public ReplayReport replayRuns(int runCount) throws InterruptedException {
-    addRuns(runCount - runs.size());
+    try {
+      addRuns(runCount - runs.size());
+    } catch (InconclusiveException e) {
+      // An attached server that a run has crashed cannot serve the next run.
+      if (!hasFailed()) {
+        throw e;
+      }
+    }
     String doubt = findDoubt();
     return createReport(hasFailed() ? runs.size() : runCount, doubt);
+  }
+
+  /**
+   * Replays the stored schedule until the series has {@code runCount} runs, and reports all runs.
+   */
+  ReplayReport extendRuns(int runCount) throws InterruptedException {
+    addRuns(runCount - runs.size());
+    return createReport(runs.size(), "absence was not tested");
   }
 
   /** Replays on a control until it has confirmed a known hit rate, or measured an unknown one. */
@@ -144,6 +171,9 @@ public final class ReplaySeries {
     if (!hasFailed() && serial.getRunCount() == 0 && countRuns(Status.NOT_EXECUTED) < runs.size()) {
       replayBatched();
       replaySerially();
+      if (!hasFailed() && serial.hasMissedCommit()) {
+        replayWithLag();
+      }
       // Random aborts in the serial runs have lowered the floor.
       addRequiredRuns();
     }
@@ -186,9 +216,21 @@ public final class ReplaySeries {
     }
   }
 
+  /** The model permits the stale read of the serial run, if the commit becomes visible later. */
+  private void replayWithLag() throws InterruptedException {
+    LagProbe probe = new LagProbe(serial.getSchedule(), statementTimeout);
+    Replay replay = evaluator.runReplay(probe.getSchedule(), ReplayMode.FRESH);
+    recordFailures(probe.getSchedule(), replay);
+    int lagMillis = probe.estimateLagMillis(replay);
+    if (lagMillis > 0) {
+      serial = new SerialRun(stored, lagMillis);
+      replaySerially();
+    }
+  }
+
   /** One serial run of a long schedule already checks many commits. */
   private void replaySerially() throws InterruptedException {
-    int count = stored.schedule().isShort() ? MINIMUM_RUN_COUNT : 1;
+    int count = stored.schedule().isShort() ? serial.countPlannedRuns() : 1;
     while (!hasFailed()
         && !serial.hasMissedCommit()
         && serial.getRunCount() < MINIMUM_RUN_COUNT
@@ -237,17 +279,20 @@ public final class ReplaySeries {
   }
 
   private void addRuns(int count) throws InterruptedException {
-    for (Replay replay : evaluator.collectFreshReplays(stored.schedule(), count)) {
-      Outcome outcome = recordFailures(stored.schedule(), replay);
-      if (outcome == Outcome.ABSENT) {
-        TriggerCheck.Result result = triggerCheck.checkReplay(replay);
-        triggerResults.add(result);
-        boolean canBeEvidence = result.status().compareTo(Status.ENDED_BY_FAULT) <= 0;
-        outcome = canBeEvidence ? Outcome.ABSENT : Outcome.DIVERGED;
-      }
-      TargetFailure failure = replay.failure();
-      runs.add(new Run(outcome, findDivergence(replay), failure == null ? null : failure.cause()));
+    evaluator.consumeFreshReplays(
+        stored.schedule(), count, replay -> runs.add(judgeReplay(replay)));
+  }
+
+  private Run judgeReplay(Replay replay) {
+    Outcome outcome = recordFailures(stored.schedule(), replay);
+    if (outcome == Outcome.ABSENT) {
+      TriggerCheck.Result result = triggerCheck.checkReplay(replay);
+      triggerResults.add(result);
+      boolean canBeEvidence = result.status().compareTo(Status.ENDED_BY_FAULT) <= 0;
+      outcome = canBeEvidence ? Outcome.ABSENT : Outcome.DIVERGED;
     }
+    TargetFailure failure = replay.failure();
+    return new Run(outcome, findDivergence(replay), failure == null ? null : failure.cause());
   }
 
   /**

@@ -1,6 +1,8 @@
 package isofarm.shrinker.retest;
 
 import isofarm.base.InconclusiveException;
+import isofarm.base.InvalidInputException;
+import isofarm.config.Campaign;
 import isofarm.execution.replay.Replayer;
 import isofarm.history.finding.AbsenceRule;
 import isofarm.history.finding.Case;
@@ -9,10 +11,12 @@ import isofarm.history.finding.Counterexample;
 import isofarm.history.finding.Finding;
 import isofarm.history.finding.ReplayCounts;
 import isofarm.history.finding.RunOrigin;
+import isofarm.history.proof.TargetFailure;
 import isofarm.shrinker.ShrinkListener;
 import isofarm.shrinker.Shrinker;
 import isofarm.shrinker.cause.CauseClassifier;
 import isofarm.shrinker.retest.VariantSearch.Variant;
+import isofarm.shrinker.schedule.Recording;
 import isofarm.target.TargetInfo;
 import java.util.List;
 import java.util.Optional;
@@ -25,12 +29,14 @@ import org.jspecify.annotations.Nullable;
 public final class Retest {
   private final Case storedCase;
   private final Replayer build;
+  private final Campaign campaign;
   private final ReplaySeries series;
   private ReplayCounts measuredCounts;
   private @Nullable Replayer control;
   private @Nullable Counterexample original;
   private @Nullable TargetInfo target;
   private @Nullable String causeKey;
+  private boolean includesNeighbors;
 
   private ReplayCounts variantCounts = new ReplayCounts(0, 0);
   private @Nullable ReplayCounts controlCounts;
@@ -38,7 +44,23 @@ public final class Retest {
   private @Nullable Variant failingVariant;
   private @Nullable Counterexample reproduction;
 
+  /** Assumes a campaign with the case's target and default durations. */
   public Retest(Case storedCase, Replayer build) {
+    this(
+        storedCase,
+        build,
+        Campaign.forTarget(
+            "",
+            storedCase.origin().target(),
+            storedCase.origin().isolation(),
+            storedCase.origin().model()));
+  }
+
+  /**
+   * {@code campaign} gives the statement timeout of {@code build} and the sizes of the variants.
+   */
+  public Retest(Case storedCase, Replayer build, Campaign campaign) {
+    this.campaign = campaign;
     this.storedCase = storedCase;
     this.build = build;
     measuredCounts = storedCase.replays();
@@ -68,16 +90,45 @@ public final class Retest {
    * Adds the neighbors of the case. A failing neighbor or original finding is then classified, and
    * counts only if it has the case's cause.
    *
+   * @param buildInfo null to classify nothing
    * @param storedCauseKey null to classify the case on the control; without one, every cause counts
    */
-  public Retest withNeighbors(TargetInfo buildInfo, @Nullable String storedCauseKey) {
+  public Retest withNeighbors(@Nullable TargetInfo buildInfo, @Nullable String storedCauseKey) {
+    includesNeighbors = true;
     target = buildInfo;
     causeKey = storedCauseKey;
     return this;
   }
 
   public RetestResult decideVerdict() throws InterruptedException {
-    return judgeReport(replayStored(null));
+    return confirmLoss(judgeReport(replayStored(null)));
+  }
+
+  /** Repeats the retest with longer quiet periods if {@code result} may rest on a late write. */
+  private RetestResult confirmLoss(RetestResult result) throws InterruptedException {
+    VisibilityTimeout timeout = new VisibilityTimeout(campaign.target().statementTimeout());
+    if (!timeout.needsConfirmation(result.reproduction())) {
+      return result;
+    }
+    Retest extended =
+        new Retest(
+                storedCase.withCounterexample(
+                    storedCase.origin(), timeout.extendQuietPeriods(storedCase.counterexample())),
+                build,
+                campaign)
+            .withControl(control)
+            .withMeasuredCounts(measuredCounts)
+            .withOriginal(original == null ? null : timeout.extendQuietPeriods(original));
+    if (includesNeighbors) {
+      extended.withNeighbors(target, causeKey);
+    }
+    RetestResult confirmation = extended.judgeReport(extended.replayStored(null));
+    if (confirmation.verdict() == result.verdict() && confirmation.reproduction() != null) {
+      return result;
+    }
+    failingVariant = extended.failingVariant;
+    reproduction = extended.reproduction;
+    return confirmation;
   }
 
   /**
@@ -86,7 +137,20 @@ public final class Retest {
    * @param runCount as for {@link ReplaySeries#replayRuns}; null to stop at the first failure
    */
   public ReplayReport replayCase(@Nullable Integer runCount) throws InterruptedException {
-    ReplayReport report = judgeReport(replayStored(runCount)).report();
+    ReplayReport report = confirmLoss(judgeReport(replayStored(runCount))).report();
+    if (failingVariant == null
+        && reproduction != null
+        && report.reproduction() == null
+        && report.otherFailures().isEmpty()) {
+      return new ReplayReport(
+          ReplayReport.Outcome.DIVERGED,
+          report.runs(),
+          null,
+          List.of(reproduction),
+          null,
+          null,
+          null);
+    }
     return failingVariant == null
         ? report
         : new ReplayReport(
@@ -122,7 +186,7 @@ public final class Retest {
             storedCase,
             build,
             report.doubt() == null ? series.getFloor() : AbsenceRule.HIGHEST_FLOOR);
-    failingVariant = findFailingVariant(search).orElse(null);
+    failingVariant = findFailingVariant(search, report.doubt() == null).orElse(null);
     variantCounts = search.getCounts();
     if (failingVariant != null) {
       return createResult(
@@ -162,23 +226,50 @@ public final class Retest {
   }
 
   /** Leaves the failure of the returned variant in {@link #reproduction}, or else another bug's. */
-  private Optional<Variant> findFailingVariant(VariantSearch search) throws InterruptedException {
-    for (Variant variant : search.listEquivalentVariants()) {
-      reproduction = search.findFailure(variant).orElse(null);
-      if (reproduction != null) {
-        return Optional.of(variant);
-      }
-    }
-    for (Variant variant : search.listRelatedVariants(original, target != null)) {
-      Optional<Counterexample> failure = search.findFailure(variant);
-      if (failure.isPresent()) {
-        reproduction = failure.get();
-        if (!isOtherBug(failure.get())) {
+  private Optional<Variant> findFailingVariant(VariantSearch search, boolean mayBeAbsent) throws InterruptedException {
+    try {
+      for (Variant variant : search.listEquivalentVariants()) {
+        if (showsOwnBug(search, variant, /* isRelated= */ false)) {
           return Optional.of(variant);
         }
       }
+      for (Variant variant : search.listRelatedVariants(original, includesNeighbors)) {
+        if (showsOwnBug(search, variant, /* isRelated= */ true)) {
+          return Optional.of(variant);
+        }
+      }
+      Recording stored = Recording.fromCounterexample(storedCase.counterexample());
+      // Only a published case needs all of its units.
+      if (mayBeAbsent && storedCase.replays().runs() > 0 && !stored.isRepeated()) {
+        return new ThresholdSearch(
+                stored,
+                campaign,
+                search,
+                build,
+                variant -> showsOwnBug(search, variant, /* isRelated= */ false))
+            .findFailingVariant();
+      }
+    } catch (InconclusiveException e) {
+      // An attached server that a variant has crashed cannot serve the next variant.
+      if (reproduction == null) {
+        throw e;
+      }
     }
     return Optional.empty();
+  }
+
+  private boolean showsOwnBug(VariantSearch search, Variant variant, boolean isRelated)
+      throws InterruptedException {
+    Counterexample failure = search.findFailure(variant).orElse(null);
+    boolean isOwn =
+        failure != null && variant.expectsFailure(failure) && !(isRelated && isOtherBug(failure));
+    // A crash, hang or error reply takes precedence over another bug's anomaly.
+    if (isOwn
+        || reproduction == null
+        || (failure != null && failure.failure() instanceof TargetFailure)) {
+      reproduction = failure;
+    }
+    return isOwn;
   }
 
   /** Compares the causes if both can be found, and otherwise the types of the failures. */
@@ -214,7 +305,7 @@ public final class Retest {
     if (control != null && controlCounts == null && controlError == null) {
       try {
         controlCounts = createSeries(control).measureHits();
-      } catch (InconclusiveException e) {
+      } catch (InconclusiveException | InvalidInputException e) {
         controlError = String.valueOf(e.getMessage());
       }
     }
@@ -222,7 +313,10 @@ public final class Retest {
 
   private ReplaySeries createSeries(Replayer replayer) {
     return new ReplaySeries(
-        new Finding(storedCase.origin(), storedCase.counterexample()), measuredCounts, replayer);
+        new Finding(storedCase.origin(), storedCase.counterexample()),
+        measuredCounts,
+        replayer,
+        campaign.target().statementTimeout());
   }
 
   private RetestResult createResult(CaseVerdict verdict, String reason, ReplayReport report) {

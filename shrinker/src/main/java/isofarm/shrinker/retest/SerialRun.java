@@ -3,6 +3,7 @@ package isofarm.shrinker.retest;
 import isofarm.checker.Checker;
 import isofarm.config.ConsistencyModel;
 import isofarm.execution.replay.Replay;
+import isofarm.history.finding.AbsenceRule;
 import isofarm.history.step.Action;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
@@ -12,6 +13,7 @@ import isofarm.history.step.Transaction;
 import isofarm.history.step.TransactionMode;
 import isofarm.history.step.Transactions;
 import isofarm.history.step.Verb;
+import isofarm.shrinker.schedule.FaultEdits;
 import isofarm.shrinker.schedule.Recording;
 import isofarm.shrinker.schedule.Schedule;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
@@ -43,6 +45,12 @@ final class SerialRun {
    */
   private static final Request MARKER = new Request(Verb.PUT, "marker", "1");
 
+  /** With sleeps, only the failure's transactions and so many last ones keep their operations. */
+  private static final int SLEEPING_TRANSACTION_LIMIT = 8;
+
+  /** The sleeps of all runs together. */
+  private static final int SLEEP_BUDGET_MILLIS = 30_000;
+
   private final Schedule serial;
 
   /** The transactions of {@link #serial} that stand for those of the failure. */
@@ -56,8 +64,9 @@ final class SerialRun {
   private int correctRunCount;
   private boolean hasMissedCommit;
 
-  SerialRun(Recording stored) {
-    serial = createSchedule(stored.schedule());
+  /** Each transaction that writes is followed by a sleep of {@code lagMillis}. */
+  SerialRun(Recording stored, int lagMillis) {
+    serial = createSchedule(stored, lagMillis);
     List<Transaction> transactions =
         Transactions.splitSteps(stored.schedule().getSteps()).listTransactions();
     List<Transaction> serialTransactions =
@@ -81,11 +90,20 @@ final class SerialRun {
   }
 
   /** Every transaction commits, and a last one reads the written keys after the faults, if any. */
-  private static Schedule createSchedule(Schedule schedule) {
-    List<Step> steps = schedule.getSteps();
+  private static Schedule createSchedule(Recording stored, int lagMillis) {
+    List<Step> steps = stored.schedule().getSteps();
     List<List<Request>> bodies = new ArrayList<>(List.of(List.of(MARKER)));
-    for (Transaction transaction : Transactions.splitSteps(steps).listTransactions()) {
-      bodies.add(transaction.operations().stream().map(Statement::request).toList());
+    List<Transaction> transactions = Transactions.splitSteps(steps).listTransactions();
+    List<Long> coreIds = stored.failure().proof().listCoreTransactions();
+    for (Transaction transaction : transactions) {
+      boolean isOmitted =
+          lagMillis > 0
+              && bodies.size() + SLEEPING_TRANSACTION_LIMIT <= transactions.size()
+              && !coreIds.contains((long) transaction.id());
+      bodies.add(
+          isOmitted
+              ? List.of()
+              : transaction.operations().stream().map(Statement::request).toList());
     }
     bodies.add(
         bodies.stream()
@@ -104,6 +122,9 @@ final class SerialRun {
         Stream.of(List.of(begin), bodies.get(index), List.of(Request.COMMIT))
             .flatMap(List::stream)
             .forEach(request -> serial.add(new Step(session, request, Reply.OK, 0)));
+        if (lagMillis > 0 && bodies.get(index).stream().anyMatch(each -> each.verb().isWrite())) {
+          serial.add(new Step(0, new Action.Sleep(lagMillis), Reply.OK, 0));
+        }
       }
     }
     return Schedule.fromSteps(serial);
@@ -144,6 +165,12 @@ final class SerialRun {
         }
       }
     }
+  }
+
+  /** Returns the number of runs for a short schedule. */
+  int countPlannedRuns() {
+    long affordableCount = SLEEP_BUDGET_MILLIS / Math.max(1, FaultEdits.countSleepMillis(serial));
+    return (int) Math.max(1, Math.min(AbsenceRule.MINIMUM_RUN_COUNT, affordableCount));
   }
 
   int getRunCount() {

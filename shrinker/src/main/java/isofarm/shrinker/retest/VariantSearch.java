@@ -8,6 +8,7 @@ import isofarm.execution.replay.Replayer;
 import isofarm.history.finding.Case;
 import isofarm.history.finding.Counterexample;
 import isofarm.history.finding.ReplayCounts;
+import isofarm.history.proof.Anomaly;
 import isofarm.history.run.ReplayMode;
 import isofarm.history.step.Action;
 import isofarm.history.step.Step;
@@ -17,6 +18,7 @@ import isofarm.shrinker.schedule.Schedule;
 import isofarm.shrinker.statistics.SequentialTest;
 import isofarm.shrinker.trial.FailureMatcher;
 import isofarm.shrinker.trial.FailureMatcher.Criterion;
+import isofarm.shrinker.trial.Oracle;
 import isofarm.shrinker.trial.ReplayEvaluator;
 import isofarm.shrinker.trial.Trial;
 import java.util.ArrayList;
@@ -34,7 +36,15 @@ final class VariantSearch {
   private static final int MAXIMUM_NEIGHBOR_COUNT = 32;
 
   /** {@code name} is a noun phrase for messages. */
-  record Variant(String name, Schedule schedule, FailureMatcher matcher) {}
+  record Variant(String name, Schedule schedule, FailureMatcher matcher, Oracle oracle) {
+    Variant(String name, Schedule schedule, FailureMatcher matcher) {
+      this(name, schedule, matcher, new VariantOracle(matcher));
+    }
+
+    boolean expectsFailure(Counterexample actual) {
+      return ReplaySeries.haveSameType(actual.failure(), matcher.reference().failure());
+    }
+  }
 
   private final Case storedCase;
   private final Recording stored;
@@ -56,8 +66,7 @@ final class VariantSearch {
     if (isWorthEditing()) {
       variants.addAll(
           createVariants(
-              "the schedule with " + Amplification.FACTOR + " times its counts",
-              Amplification.listSchedules(stored)));
+              Amplification.formatName(Amplification.FACTOR), Amplification.listSchedules(stored)));
     }
     return variants;
   }
@@ -113,20 +122,35 @@ final class VariantSearch {
   }
 
   private List<Variant> createVariants(String name, List<Schedule> schedules) {
-    FailureMatcher matcher = new FailureMatcher(storedCase.origin().model(), stored, Criterion.ANY);
     return new ArrayList<>(
-        schedules.stream().map(schedule -> new Variant(name, schedule, matcher)).toList());
+        schedules.stream().map(schedule -> createVariant(name, schedule)).toList());
   }
 
-  /** Returns a failure of the expected type. Only a hit on a fresh instance counts. */
+  Variant createVariant(String name, Schedule schedule) {
+    return new Variant(
+        name, schedule, new FailureMatcher(storedCase.origin().model(), stored, Criterion.ANY));
+  }
+
+  /** Ignores other kinds of failure, because a correct target may refuse the connections. */
+  Variant createVariantWithExtraSessions(String name, Schedule schedule) {
+    FailureMatcher matcher =
+        new FailureMatcher(
+            storedCase.origin().model(),
+            stored,
+            stored.failure() instanceof Anomaly ? Criterion.SAME_KIND : Criterion.SIGNATURE);
+    return new Variant(name, schedule, matcher, matcher);
+  }
+
+  /** Returns a failure of any type. An anomaly counts only on a fresh instance. */
   Optional<Counterexample> findFailure(Variant variant) throws InterruptedException {
     // A long schedule needs accumulated state, which a reset may not clear.
     boolean canReuseProcess = variant.schedule().isShort() && !variant.schedule().hasFault();
     try {
       Optional<Counterexample> failure =
-          canReuseProcess && runTrial(variant, ReplayMode.ACCELERATED).isEmpty()
-              ? Optional.empty()
-              : runTrial(variant, ReplayMode.FRESH);
+          runTrial(variant, canReuseProcess ? ReplayMode.ACCELERATED : ReplayMode.FRESH);
+      if (canReuseProcess && failure.isPresent() && failure.get().failure() instanceof Anomaly) {
+        failure = runTrial(variant, ReplayMode.FRESH);
+      }
       hitCount += failure.isPresent() ? 1 : 0;
       return failure;
     } catch (InvalidInputException e) {
@@ -139,11 +163,8 @@ final class VariantSearch {
       throws InterruptedException {
     return evaluator
         .runTrial(
-            new Trial(variant.schedule(), variant.matcher(), test, test.countMissesToLow(0, 0)),
+            new Trial(variant.schedule(), variant.oracle(), test, test.countMissesToLow(0, 0)),
             mode)
-        .filter(
-            hit ->
-                ReplaySeries.haveSameType(hit.failure(), variant.matcher().reference().failure()))
         .map(Recording::toCounterexample);
   }
 

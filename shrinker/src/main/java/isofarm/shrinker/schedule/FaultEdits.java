@@ -94,6 +94,12 @@ public final class FaultEdits {
         });
   }
 
+  public static long countSleepMillis(Schedule schedule) {
+    return schedule.getSteps().stream()
+        .mapToLong(step -> step.action() instanceof Action.Sleep sleep ? sleep.millis() : 0)
+        .sum();
+  }
+
   /** Sleeps before the first transaction that begins after a fault or its end. */
   public static Schedule sleepAfterFaults(Schedule schedule, int millis) {
     Schedule.Builder builder = schedule.createBuilder();

@@ -36,10 +36,7 @@ record RetestTask(TaskRunner runner, Task.Retest task, SlotInstances instances) 
       return createUnusableResult(String.valueOf(e.getMessage()));
     }
     runner.builds().selectSettings(stored.origin().target());
-    Optional<String> problem =
-        stored.counterexample().steps().stream()
-            .flatMap(step -> ActionSupport.findProblem(target, step.action()).stream())
-            .findFirst();
+    Optional<String> problem = ActionSupport.findProblem(target, stored.counterexample().steps());
     if (problem.isPresent()) {
       return createUnusableResult(problem.get());
     }
@@ -49,7 +46,7 @@ record RetestTask(TaskRunner runner, Task.Retest task, SlotInstances instances) 
     try (SpreadReplayer control =
         controlId == null ? null : runner.openOtherBuild(controlId, held)) {
       result =
-          new Retest(stored, replayer)
+          new Retest(stored, replayer, instances.getCampaign())
               .withControl(control)
               .withMeasuredCounts(task.measuredReplays())
               .withOriginal(FindingFormat.decodeFinding(original).counterexample())

@@ -1,0 +1,8 @@
+# An absolute path made the baseline start the tested build
+
+- **Found by:** an independent model tester of sequences of nights
+- **Symptom:** With `bundle: .` and an absolute path in `command`, an added bug was `introduced: false`.
+- **Cause:** `TargetSection.relocatePath` changed no path if the campaign file was in the top directory of its bundle.
+- **Fix:** Absolute paths into the bundle are relocated there too. For paths that isofarm cannot see, a comparison is unusable if
+  the baseline answers `BUILD` like the tested build instead of as recorded.
+- **Test:** `CampaignFileTest.relocatesAbsolutePathIfTheBundleContainsTheCampaignFile`

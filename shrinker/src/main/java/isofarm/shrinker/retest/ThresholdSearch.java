@@ -1,0 +1,186 @@
+package isofarm.shrinker.retest;
+
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+
+import isofarm.config.BuildUpLimits;
+import isofarm.config.Campaign;
+import isofarm.config.ExtraSessions;
+import isofarm.config.Limit;
+import isofarm.execution.replay.Replayer;
+import isofarm.history.step.Step;
+import isofarm.history.step.Verb;
+import isofarm.shrinker.retest.VariantSearch.Variant;
+import isofarm.shrinker.schedule.FaultEdits;
+import isofarm.shrinker.schedule.Recording;
+import isofarm.shrinker.schedule.Schedule;
+import isofarm.shrinker.schedule.Unit;
+import isofarm.shrinker.schedule.UnitTree;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BiPredicate;
+import java.util.function.IntFunction;
+import java.util.stream.Stream;
+
+/**
+ * Multiplies the counts of a case beyond {@link Amplification#FACTOR}, up to the sizes that the
+ * search of {@code campaign} generates.
+ *
+ * @param clock measures the time of the replays
+ */
+record ThresholdSearch(
+    Recording stored, Campaign campaign, VariantSearch search, Replayer clock, VariantCheck check) {
+  /** Like the length of a run, this gives a slow target smaller sizes. */
+  private static final Duration MAXIMUM_VARIANT_TIME = Duration.ofSeconds(30);
+
+  private static final int CAMPAIGN_TO_VARIANT_RATIO = 4;
+
+  /** Bounds the memory of a variant's steps, as estimated by the length of their text. */
+  private static final int MAXIMUM_CHARACTER_COUNT = 48 << 20;
+
+  /** The reads of a list grow with the square of its length. */
+  private static final int MAXIMUM_APPEND_COUNT = 2_500;
+
+  /** Most cases need one uncited unit, such as an earlier write, which suggests no threshold. */
+  private static final int MAXIMUM_FACTOR_OF_ONE_UNIT = 1_100;
+
+  /** Replays a variant. */
+  interface VariantCheck {
+    boolean showsOwnBug(Variant variant) throws InterruptedException;
+  }
+
+  Optional<Variant> findFailingVariant() throws InterruptedException {
+    Schedule schedule = stored.schedule();
+    List<Unit> operations = listUncitedUnits(Amplification::isKeyOperation);
+    Optional<Variant> failing =
+        searchFactors(
+            computeMaximumFactor(operations, BuildUpLimits.MAXIMUM_SIZE),
+            factor ->
+                createVariant(factor, Amplification.multiplyKeys(schedule, operations, factor)));
+    if (failing.isEmpty()) {
+      List<Unit> transactions = listUncitedUnits(Amplification::isUninterrupted);
+      boolean appends =
+          transactions.stream()
+              .flatMap(this::streamSteps)
+              .anyMatch(step -> step.hasVerb(Verb.APPEND));
+      failing =
+          searchFactors(
+              computeMaximumFactor(
+                  transactions, appends ? MAXIMUM_APPEND_COUNT : BuildUpLimits.MAXIMUM_SIZE),
+              factor ->
+                  createVariant(
+                      factor, Amplification.multiplyTransactions(schedule, transactions, factor)));
+    }
+    for (Variant variant :
+        Stream.concat(multiplyOpenTransactions().stream(), multiplySleeps().stream()).toList()) {
+      if (failing.isEmpty() && check.showsOwnBug(variant)) {
+        failing = Optional.of(variant);
+      }
+    }
+    return failing;
+  }
+
+  /** The factor grows in steps, since a target may refuse the largest size or take too long. */
+  private Optional<Variant> searchFactors(int maximumFactor, IntFunction<Variant> createVariant)
+      throws InterruptedException {
+    long budgetNanos =
+        Collections.min(
+                List.of(
+                    MAXIMUM_VARIANT_TIME,
+                    campaign
+                        .duration()
+                        .plus(campaign.drainTimeout())
+                        .dividedBy(CAMPAIGN_TO_VARIANT_RATIO)))
+            .toNanos();
+    long shortestNanos = Long.MAX_VALUE;
+    long predictedNanos = 0;
+    for (int factor = Amplification.FACTOR;
+        factor < maximumFactor && predictedNanos <= budgetNanos; ) {
+      factor = Math.min(maximumFactor, factor * Amplification.FACTOR);
+      Variant variant = createVariant.apply(factor);
+      long startNanos = clock.getNanos();
+      if (check.showsOwnBug(variant)) {
+        return Optional.of(variant);
+      }
+      long nanos = clock.getNanos() - startNanos;
+      // The shortest replay stands for the start of an instance, which does not grow.
+      shortestNanos = Math.min(shortestNanos, nanos);
+      predictedNanos =
+          (nanos - shortestNanos) / factor * Math.min(maximumFactor, factor * Amplification.FACTOR);
+    }
+    return Optional.empty();
+  }
+
+  private Optional<Variant> multiplyOpenTransactions() {
+    List<Unit> open =
+        listUncitedUnits(
+            (schedule, unit) ->
+                unit.kind() == Unit.Kind.TRANSACTION
+                    && !Amplification.isUninterrupted(schedule, unit));
+    long extraCount =
+        Stream.of(Limit.CONNECTIONS, Limit.OPEN_TRANSACTIONS)
+            .mapToLong(
+                limit ->
+                    campaign.target().limits().getOrDefault(limit, Long.MAX_VALUE)
+                        - stored.schedule().findUnusedSession())
+            .reduce(ExtraSessions.countSessions(campaign), Math::min);
+    int factor = open.isEmpty() ? 0 : 1 + (int) extraCount / open.size();
+    return factor < 2
+        ? Optional.empty()
+        : Optional.of(
+            search.createVariantWithExtraSessions(
+                "the schedule with " + factor + " times its open transactions",
+                Amplification.multiplySessions(stored.schedule(), open, factor)));
+  }
+
+  /**
+   * The search derives the length of a fault from the target's timeouts, and not from a build-up.
+   */
+  private Optional<Variant> multiplySleeps() {
+    long sleepMillis = FaultEdits.countSleepMillis(stored.schedule());
+    double factor =
+        (double) BuildUpLimits.computeMaximumSleepMillis(campaign.duration()) / sleepMillis;
+    return sleepMillis == 0 || factor <= Amplification.FACTOR || stored.schedule().hasFault()
+        ? Optional.empty()
+        : Optional.of(
+            createVariant((int) factor, FaultEdits.scaleWaits(stored.schedule(), factor)));
+  }
+
+  private Variant createVariant(int factor, Schedule schedule) {
+    return search.createVariant(Amplification.formatName(factor), schedule);
+  }
+
+  /** The most frequent sequence of verbs among {@code units} is taken for the counted one. */
+  private int computeMaximumFactor(List<Unit> units, int maximumCount) {
+    if (units.isEmpty()) {
+      return 0;
+    }
+    long count =
+        Collections.max(
+            units.stream()
+                .collect(
+                    groupingBy(
+                        unit ->
+                            streamSteps(unit)
+                                .filter(Step::isRequest)
+                                .map(step -> step.request().verb())
+                                .toList(),
+                        counting()))
+                .values());
+    long characterCount =
+        units.stream().flatMap(this::streamSteps).mapToLong(step -> step.toString().length()).sum();
+    return (int) Math.min(count == 1 ? MAXIMUM_FACTOR_OF_ONE_UNIT : maximumCount / count + 1, MAXIMUM_CHARACTER_COUNT / characterCount);
+  }
+
+  private List<Unit> listUncitedUnits(BiPredicate<Schedule, Unit> isSelected) {
+    return UnitTree.listUnits(stored).stream()
+        .filter(unit -> !unit.isCited() && isSelected.test(stored.schedule(), unit))
+        .toList();
+  }
+
+  private Stream<Step> streamSteps(Unit unit) {
+    return unit.stepIndexes().intStream().mapToObj(stored.schedule()::getStep);
+  }
+}
