@@ -37,7 +37,10 @@ public final class InMemoryDriver implements Driver {
     this.isTimerAbortDue = isTimerAbortDue;
     control = database.openSession(controlReplies::add);
     control.handleRequest(List.of("TASKS"));
-    tasks = ((Reply.Rows) convertReply(controlReplies.remove(0))).keysAndValues();
+    tasks =
+        convertReply(controlReplies.remove(0)) instanceof Reply.Rows rows
+            ? rows.keysAndValues()
+            : List.of();
   }
 
   @Override

@@ -28,6 +28,7 @@ import isofarm.standin.engine.Bug;
 import isofarm.standin.engine.EngineKind;
 import isofarm.standin.server.Database;
 import isofarm.target.Instance;
+import isofarm.target.InstanceFactory;
 import isofarm.target.Target;
 import isofarm.worker.load.SlotCores;
 import isofarm.worker.load.StartConcurrency;
@@ -75,11 +76,11 @@ final class SimulatedFarm implements TimeSource, AutoCloseable {
 
   private final Path directory;
   private final Random random;
-  private final Set<Bug> bugs;
+  private final Map<String, InstanceFactory> factoriesByProgram = new HashMap<>();
   private final Thread driver = Thread.currentThread();
   private final Set<String> storedKeys = new HashSet<>();
   private final Map<Long, Task> tasks = new TreeMap<>();
-  private final String campaignId;
+  private String campaignId;
   private long outageEndNanos;
 
   /** Unwinds the step of a worker that is killed. */
@@ -92,7 +93,7 @@ final class SimulatedFarm implements TimeSource, AutoCloseable {
   SimulatedFarm(Path directory, long seed, Set<Bug> bugs, Duration duration, int workerCount)
       throws IOException {
     this.directory = directory;
-    this.bugs = bugs;
+    addProgram("in-memory", () -> startInstance(bugs, EnumSet.allOf(Feature.class)));
     random = new Random(seed);
     coordinator = new InMemoryCoordinator(Files.createDirectory(directory.resolve("blobs")));
     Path file =
@@ -110,6 +111,36 @@ final class SimulatedFarm implements TimeSource, AutoCloseable {
     for (int index = 0; index < workerCount; index++) {
       workers.add(startWorker(Files.createTempDirectory(directory, "worker")));
     }
+  }
+
+  /** Makes {@code factory} start the targets whose command is {@code program}. */
+  void addProgram(String program, InstanceFactory factory) {
+    factoriesByProgram.put(program, factory);
+  }
+
+  /** Submits a further campaign of the same name, which becomes the current one. */
+  void submitCampaign(String program, String isolation, String model) throws IOException {
+    Path file =
+        Files.writeString(
+            directory.resolve("campaign.yaml"),
+            """
+            target:
+              command: [%s, "{port}"]
+            isolation: %s
+            model: %s
+            operations: 3000
+            duration: 3s
+            """
+                .formatted(program, isolation, model));
+    campaignId =
+        coordinator.submitCampaign(
+            new Submission(
+                "after-" + campaignId,
+                CampaignFile.readCampaign(file),
+                (long) random.nextInt(1 << 30) << 20,
+                null,
+                false,
+                false));
   }
 
   CampaignReport getReport() {
@@ -176,7 +207,15 @@ final class SimulatedFarm implements TimeSource, AutoCloseable {
                 TrafficLog.DISABLED,
                 this,
                 random,
-                (spec, unused) -> new Target(spec, this::startInstance, () -> {})));
+                (spec, unused) ->
+                    new Target(
+                        spec,
+                        () ->
+                            factoriesByProgram
+                                .getOrDefault(
+                                    spec.command().get(0), factoriesByProgram.get("in-memory"))
+                                .startInstance(),
+                        () -> {})));
     List<Slot> slots =
         IntStream.range(0, SLOT_COUNT)
             .mapToObj(
@@ -190,12 +229,11 @@ final class SimulatedFarm implements TimeSource, AutoCloseable {
     return new SimulatedWorker(workerDirectory, context, slots);
   }
 
-  private Instance startInstance() {
+  Instance startInstance(Set<Bug> bugs, EnumSet<Feature> features) {
     SplittableRandom engineRandom = new SplittableRandom(startCount.incrementAndGet());
     return new Instance(
         new InMemoryDriver(
-            new Database(
-                EngineKind.SNAPSHOT, bugs, EnumSet.allOf(Feature.class), "in-memory", engineRandom),
+            new Database(EngineKind.SNAPSHOT, bugs, features, "in-memory", engineRandom),
             () -> false));
   }
 

@@ -1,5 +1,6 @@
 package isofarm.api.work;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import isofarm.history.finding.Cause;
@@ -36,6 +37,7 @@ public sealed interface TaskResult {
    * @param endedByFailure whether a crash or a hang of the target ended the run
    * @param replayedSightingCount the sightings, of this or an earlier run, that the task has
    *     replayed
+   * @param lacksBaseline whether the task examined sightings while the baseline was unavailable
    */
   record Fuzzed(
       String build,
@@ -43,11 +45,37 @@ public sealed interface TaskResult {
       RunFeedback feedback,
       Map<String, Integer> sightingCounts,
       boolean endedByFailure,
-      int replayedSightingCount)
-      implements TaskResult {}
+      int replayedSightingCount,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean lacksBaseline)
+      implements TaskResult {
+    public Fuzzed(
+        String build,
+        RunStatistics statistics,
+        RunFeedback feedback,
+        Map<String, Integer> sightingCounts,
+        boolean endedByFailure,
+        int replayedSightingCount) {
+      this(
+          build,
+          statistics,
+          feedback,
+          sightingCounts,
+          endedByFailure,
+          replayedSightingCount,
+          false);
+    }
+  }
 
   /** The result of a reduce task. {@code reduced} need not have run on a fresh instance. */
-  record Reduced(Counterexample reduced, Cause cause) implements TaskResult {}
+  record Reduced(
+      Counterexample reduced,
+      Cause cause,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean lacksBaseline)
+      implements TaskResult {
+    public Reduced(Counterexample reduced, Cause cause) {
+      this(reduced, cause, false);
+    }
+  }
 
   /**
    * The result of a publish task.

@@ -1,5 +1,6 @@
 package isofarm.coordinator.command;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import isofarm.api.work.TaskResult;
@@ -24,7 +25,8 @@ public sealed interface Outcome {
       RunStatistics statistics,
       Map<String, Integer> sightingCounts,
       boolean endedByFailure,
-      int replayedSightingCount)
+      int replayedSightingCount,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean lacksBaseline)
       implements Outcome {
     public Seed(
         String build,
@@ -33,10 +35,27 @@ public sealed interface Outcome {
         boolean endedByFailure) {
       this(build, statistics, sightingCounts, endedByFailure, 0);
     }
+
+    public Seed(
+        String build,
+        RunStatistics statistics,
+        Map<String, Integer> sightingCounts,
+        boolean endedByFailure,
+        int replayedSightingCount) {
+      this(build, statistics, sightingCounts, endedByFailure, replayedSightingCount, false);
+    }
   }
 
   /** The result of a reduce task. */
-  record Reduced(ScheduleRef schedule, Cause cause) implements Outcome {}
+  record Reduced(
+      ScheduleRef schedule,
+      Cause cause,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean lacksBaseline)
+      implements Outcome {
+    public Reduced(ScheduleRef schedule, Cause cause) {
+      this(schedule, cause, false);
+    }
+  }
 
   /** The result of a publish task. */
   record Shrunk(

@@ -174,7 +174,10 @@ public final class FindingIntake {
       throws IOException {
     Inputs.validateCause(result.cause());
     verifyProof(result.reduced(), model);
-    return new Outcome.Reduced(schedules.stageSchedule(result.reduced(), null, ""), result.cause());
+    return new Outcome.Reduced(
+        schedules.stageSchedule(result.reduced(), null, ""),
+        result.cause(),
+        result.lacksBaseline());
   }
 
   /** A failure of the target has no proof: the worker observed it directly. */

@@ -99,7 +99,8 @@ public final class ResultIntake {
         result.statistics(),
         result.sightingCounts(),
         result.endedByFailure(),
-        result.replayedSightingCount());
+        result.replayedSightingCount(),
+        result.lacksBaseline());
   }
 
   /** Appends the blobs that it stages to {@code blobs}. */

@@ -171,7 +171,9 @@ final class Backdating {
     if (cases.stream().anyMatch(this::isAbsentOnBaseline)) {
       return true;
     } else if (isBuildUnchanged
-        || (!cases.isEmpty() && cases.stream().allMatch(this::failsOnBaseline))) {
+        || (!campaign.grouping.hasAbandonedComparison
+            && !cases.isEmpty()
+            && cases.stream().allMatch(this::failsOnBaseline))) {
       return false;
     }
     return null;

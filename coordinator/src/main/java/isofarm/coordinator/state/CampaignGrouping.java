@@ -1,5 +1,6 @@
 package isofarm.coordinator.state;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import isofarm.api.work.BaselineResult;
 import isofarm.history.finding.CaseVerdict;
 import java.util.NavigableMap;
@@ -24,4 +25,11 @@ final class CampaignGrouping {
    * all did, and otherwise {@code INCONCLUSIVE}.
    */
   final NavigableMap<String, CaseVerdict> deletedVerdicts = new TreeMap<>();
+
+  /**
+   * Whether a worker examined a sighting or a finding while it could not use the baseline. An added
+   * bug may then have been taken for an old one.
+   */
+  @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+  boolean hasAbandonedComparison;
 }

@@ -112,6 +112,8 @@ final class ResultRules {
       worker.fuzzMillis += state.getNow() - lease.startMillis;
       countSeed(state, campaign, worker, seed);
     } else if (task instanceof Task.Reduce reduce && outcome instanceof Outcome.Reduced reduced) {
+      state.getCampaign(task.campaignId()).grouping.hasAbandonedComparison |=
+          reduced.lacksBaseline();
       FindingRules.recordReduction(state, reduce, reduced);
     } else if (task instanceof Task.Confirm confirm
         && plain instanceof TaskResult.Replayed replayed) {
@@ -142,6 +144,7 @@ final class ResultRules {
           .keySet()
           .forEach(key -> campaign.sightings.runCounts.merge(key, 1L, Long::sum));
     }
+    campaign.grouping.hasAbandonedComparison |= outcome.lacksBaseline();
     campaign.sightings.replayedCount += outcome.replayedSightingCount();
     if (worker != null) {
       worker.seedCount++;

@@ -6,11 +6,14 @@ import isofarm.api.campaign.Submission;
 import isofarm.api.report.GroupStatus;
 import isofarm.api.work.BaselineResult;
 import isofarm.api.work.FailureKind;
+import isofarm.api.work.ResultStatus;
 import isofarm.api.work.Task;
 import isofarm.api.work.TaskResult;
 import isofarm.api.work.Verdict;
+import isofarm.coordinator.command.Command;
 import isofarm.coordinator.command.Outcome;
 import isofarm.history.finding.ReplayCounts;
+import isofarm.history.run.RunStatistics;
 import isofarm.report.ci.FailOn;
 import isofarm.report.ci.ReportVerdict;
 import java.util.List;
@@ -148,6 +151,22 @@ class GroupEvidenceTest {
     reportRange(null, "c1", "first");
     assertThat(nights.getFirstGroup().introduced()).isNull();
     assertThat(nights.getFirstGroup().firstBadBuild().name()).isEqualTo("first");
+  }
+
+  @Test
+  void abandonedComparisonLeavesIntroducedUnknown() {
+    nights.startBuild("old", true);
+    publishFirstCase();
+    nights.reportAllComparisons(Verdict.REPRODUCED);
+    assertThat(nights.getFirstGroup().introduced()).isFalse();
+
+    Outcome.Seed seed =
+        new Outcome.Seed(nights.build, RunStatistics.ZERO, Map.of(), false, 1, true);
+    farm.apply(
+        new Command.RecordOffline(nights.campaignId, "worker", 1, 1, seed), ResultStatus.class);
+
+    assertThat(nights.getFirstGroup().introduced()).isNull();
+    assertThat(nights.computeExitCode(FailOn.INTRODUCED)).isEqualTo(3);
   }
 
   @Test

@@ -226,7 +226,8 @@ public final class Retest {
   }
 
   /** Leaves the failure of the returned variant in {@link #reproduction}, or else another bug's. */
-  private Optional<Variant> findFailingVariant(VariantSearch search, boolean mayBeAbsent) throws InterruptedException {
+  private Optional<Variant> findFailingVariant(VariantSearch search, boolean mayBeAbsent)
+      throws InterruptedException {
     try {
       for (Variant variant : search.listEquivalentVariants()) {
         if (showsOwnBug(search, variant, /* isRelated= */ false)) {

@@ -171,7 +171,10 @@ record ThresholdSearch(
                 .values());
     long characterCount =
         units.stream().flatMap(this::streamSteps).mapToLong(step -> step.toString().length()).sum();
-    return (int) Math.min(count == 1 ? MAXIMUM_FACTOR_OF_ONE_UNIT : maximumCount / count + 1, MAXIMUM_CHARACTER_COUNT / characterCount);
+    return (int)
+        Math.min(
+            count == 1 ? MAXIMUM_FACTOR_OF_ONE_UNIT : maximumCount / count + 1,
+            MAXIMUM_CHARACTER_COUNT / characterCount);
   }
 
   private List<Unit> listUncitedUnits(BiPredicate<Schedule, Unit> isSelected) {

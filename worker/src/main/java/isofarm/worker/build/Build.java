@@ -1,6 +1,7 @@
 package isofarm.worker.build;
 
 import isofarm.api.campaign.CampaignDefinition;
+import isofarm.base.TimeSource;
 import isofarm.config.Campaign;
 import isofarm.execution.doctor.Preflight;
 import isofarm.shrinker.cause.CauseClassifier;
@@ -9,6 +10,7 @@ import isofarm.target.InstancePool;
 import isofarm.target.Target;
 import isofarm.target.TargetInfo;
 import isofarm.worker.triage.Triage;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -24,6 +26,11 @@ public final class Build {
   private static final Logger LOGGER = LoggerFactory.getLogger(Build.class);
   private static final int CORE_COUNT = CpuAffinity.listAllowedCores().size();
 
+  /** Keeps the failed starts of a baseline to about a tenth of the time. */
+  private static final int BACKOFF_FACTOR = 10;
+
+  private static final Duration MINIMUM_BACKOFF = Duration.ofSeconds(5);
+
   /** Bounds the memory of the classifiers' caches. An evicted one repeats its experiments. */
   private static final int MAX_PROFILE_COUNT = 16;
 
@@ -37,6 +44,7 @@ public final class Build {
   private final Target target;
   private final Triage triage;
   private volatile boolean ignoresBaseline;
+  private volatile @Nullable Long baselineRetryNanos;
 
   /** By the target's settings, least recently used first. */
   private final Map<Map<String, String>, Profile> profiles = new LinkedHashMap<>(4, 1, true);
@@ -108,11 +116,22 @@ public final class Build {
     return ignoresBaseline;
   }
 
-  /**
-   * Makes triage go on without the baseline. The jobs that decide {@code introduced} still try it.
-   */
-  void ignoreBaseline(String cause) {
-    LOGGER.info("the triage of campaign {} does not use its baseline: {}", definition.id(), cause);
+  /** Records that the baseline is this build, so that there is nothing to compare. */
+  void ignoreBaseline() {
     ignoresBaseline = true;
+  }
+
+  /** Returns whether triage should go on without the baseline. Jobs still try it. */
+  public boolean isBaselineSuspended(TimeSource clock) {
+    Long retryNanos = baselineRetryNanos;
+    return retryNanos != null && clock.getNanos() - retryNanos < 0;
+  }
+
+  /** Backs off from a baseline whose attempts since {@code startNanos} have all failed. */
+  void suspendBaseline(Exception cause, long startNanos, TimeSource clock) {
+    LOGGER.warn("campaign {} cannot use its baseline: {}", definition.id(), cause.toString());
+    long nowNanos = clock.getNanos();
+    baselineRetryNanos =
+        nowNanos + Math.max(MINIMUM_BACKOFF.toNanos(), BACKOFF_FACTOR * (nowNanos - startNanos));
   }
 }

@@ -2,6 +2,7 @@ package isofarm.worker.build;
 
 import static java.util.Objects.requireNonNull;
 
+import isofarm.base.TimeSource;
 import isofarm.config.TargetSpec;
 import isofarm.worker.load.SlotCores;
 import isofarm.worker.load.StartConcurrency;
@@ -84,20 +85,22 @@ public final class SlotBuilds implements AutoCloseable {
    * Returns the instances of the baseline of {@code instances}, or null if there is no other usable
    * build.
    */
-  public @Nullable SlotInstances findBaseline(SlotInstances instances) throws InterruptedException {
+  public @Nullable SlotInstances findBaseline(SlotInstances instances, TimeSource clock)
+      throws InterruptedException {
     Build build = instances.getBuild();
     String baselineId = build.getDefinition().baselineId();
     if (baselineId == null || build.ignoresBaseline()) {
       return null;
     }
+    long startNanos = clock.getNanos();
     try {
       SlotInstances baseline = getInstances(baselineId);
       if (!baseline.getBuild().getDefinition().hasSameBuild(build.getDefinition())) {
         return baseline;
       }
-      build.ignoreBaseline("it is the same build");
+      build.ignoreBaseline();
     } catch (IOException | RuntimeException e) {
-      build.ignoreBaseline(e.toString());
+      build.suspendBaseline(e, startNanos, clock);
     }
     return null;
   }

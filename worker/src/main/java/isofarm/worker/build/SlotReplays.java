@@ -1,7 +1,6 @@
 package isofarm.worker.build;
 
 import isofarm.base.InconclusiveException;
-import isofarm.base.InvalidInputException;
 import isofarm.base.TimeSource;
 import isofarm.config.TargetSpec;
 import isofarm.execution.replay.Replay;
@@ -23,16 +22,28 @@ import org.jspecify.annotations.Nullable;
 
 /** Replays on one slot's instances of a build and of its baseline, on the calling thread. */
 public final class SlotReplays {
+  private static final int BASELINE_ATTEMPT_COUNT = 3;
+
   private final SlotInstances instances;
   private final @Nullable Replayer baseline;
   private final TimeSource clock;
   private final Runnable onReplayed;
+  private boolean hasBaselineFailed;
   private long budgetStartNanos;
   private long budgetNanos = Long.MAX_VALUE;
 
   /** Ends the shrinker's call that has requested a replay beyond the budget. */
   public static final class BudgetExhaustedException extends RuntimeException {
     private static final long serialVersionUID = 1;
+  }
+
+  /** Fails a task, without counting as a failed set-up of the tested build. */
+  private static final class BaselineUnavailableException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    BaselineUnavailableException(@Nullable Exception cause) {
+      super("this worker cannot open or start the baseline", cause);
+    }
   }
 
   public SlotReplays(
@@ -83,20 +94,56 @@ public final class SlotReplays {
   }
 
   public boolean hasBaseline() {
-    return baseline != null && !instances.getBuild().ignoresBaseline();
+    return baseline != null && !hasBaselineFailed;
+  }
+
+  /** Returns whether the campaign has a baseline that this object could not open or start. */
+  public boolean lacksBaseline() {
+    Build build = instances.getBuild();
+    return hasBaselineFailed
+        || (baseline == null
+            && build.getDefinition().baselineId() != null
+            && !build.ignoresBaseline());
   }
 
   /** Returns whether {@code slice}, which fails on the tested build, passes on the baseline. */
   public boolean isIntroduced(Shrinker shrinker, Counterexample slice) throws InterruptedException {
-    return baseline != null
-        && hasBaseline()
-        && shrinker.compareWithBaseline(slice, baseline) == BaselineComparison.INTRODUCED;
+    try {
+      return baseline != null
+          && hasBaseline()
+          && shrinker.compareWithBaseline(slice, baseline) == BaselineComparison.INTRODUCED;
+    } catch (BaselineUnavailableException e) {
+      return false;
+    }
   }
 
-  /** Makes {@code shrinker} accept only schedules that pass on the baseline, if there is one. */
+  /**
+   * Makes {@code shrinker} accept only schedules that pass on the baseline, if there is one.
+   *
+   * @throws BaselineUnavailableException if {@link #lacksBaseline}, since the search could then
+   *     reach an old bug
+   */
   public void requirePassOnBaseline(Shrinker shrinker) {
-    if (baseline != null && hasBaseline()) {
+    if (lacksBaseline()) {
+      throw new BaselineUnavailableException(null);
+    } else if (baseline != null) {
       shrinker.requirePassOn(baseline);
+    }
+  }
+
+  private Replay replayOnBaseline(SlotInstances destination, List<Step> schedule, ReplayMode mode)
+      throws InterruptedException {
+    long startNanos = clock.getNanos();
+    for (int attemptCount = 1; ; attemptCount++) {
+      try {
+        return destination.replaySchedule(schedule, mode);
+      } catch (InconclusiveException e) {
+        if (attemptCount == BASELINE_ATTEMPT_COUNT) {
+          hasBaselineFailed = true;
+          instances.getBuild().suspendBaseline(e, startNanos, clock);
+          throw new BaselineUnavailableException(e);
+        }
+      }
     }
   }
 
@@ -118,17 +165,15 @@ public final class SlotReplays {
         throw new BudgetExhaustedException();
       }
       try {
-        Replay replay = destination.replaySchedule(schedule, mode);
+        Replay replay =
+            destination.equals(instances)
+                ? destination.replaySchedule(schedule, mode)
+                : replayOnBaseline(destination, schedule, mode);
         onReplayed.run();
         return CompletableFuture.completedFuture(replay);
       } catch (InterruptedException e) {
         Thread.currentThread().interrupt();
         throw new CancellationException("the replay was interrupted");
-      } catch (InconclusiveException | InvalidInputException e) {
-        if (!destination.equals(instances)) {
-          instances.getBuild().ignoreBaseline(e.toString());
-        }
-        throw e;
       }
     }
 

@@ -46,7 +46,10 @@ record FindingTasks(CoordinatorLink link, SlotReplays replays, Replayer replayer
       return createResult(
           task,
           shrinker,
-          reduced.map(each -> new TaskResult.Reduced(each.counterexample(), each.cause())));
+          reduced.map(
+              each ->
+                  new TaskResult.Reduced(
+                      each.counterexample(), each.cause(), replays.lacksBaseline())));
     }
   }
 

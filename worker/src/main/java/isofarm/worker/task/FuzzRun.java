@@ -96,13 +96,14 @@ final class FuzzRun implements RunListener {
         && !runner.clock().hasElapsed(startNanos, task.timeLimit());
   }
 
-  TaskResult.Fuzzed createResult(RunResult run, int replayedSightingCount) {
+  TaskResult.Fuzzed createResult(RunResult run, int replayedSightingCount, boolean lacksBaseline) {
     return new TaskResult.Fuzzed(
         origin.build(),
         run.statistics(),
         run.feedback(),
         sightingCounts,
         run.failure() != null && TargetFailure.FATAL_NAMES.contains(run.failure().anomaly()),
-        replayedSightingCount);
+        replayedSightingCount,
+        lacksBaseline);
   }
 }

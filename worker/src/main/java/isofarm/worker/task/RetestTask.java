@@ -5,8 +5,11 @@ import isofarm.api.work.Task;
 import isofarm.api.work.TaskResult;
 import isofarm.api.work.Verdict;
 import isofarm.base.InconclusiveException;
+import isofarm.base.InvalidInputException;
+import isofarm.config.Campaign;
 import isofarm.config.TargetSpec;
 import isofarm.execution.ActionSupport;
+import isofarm.execution.FeatureSupport;
 import isofarm.execution.replay.Replayer;
 import isofarm.history.finding.Case;
 import isofarm.history.finding.Counterexample;
@@ -15,42 +18,64 @@ import isofarm.history.finding.Fingerprint;
 import isofarm.history.finding.ReplayCounts;
 import isofarm.history.finding.RunOrigin;
 import isofarm.history.format.FindingFormat;
+import isofarm.history.step.Step;
+import isofarm.shrinker.retest.CaseMigration;
 import isofarm.shrinker.retest.Retest;
 import isofarm.shrinker.retest.RetestResult;
+import isofarm.target.TargetInfo;
 import isofarm.worker.build.SlotInstances;
 import isofarm.worker.replay.SpreadReplayer;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Replays an earlier campaign's schedule on the build of {@code instances}. */
 record RetestTask(TaskRunner runner, Task.Retest task, SlotInstances instances) {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RetestTask.class);
 
   TaskResult retestCase(Replayer replayer, HeldTask held) throws IOException, InterruptedException {
-    Case stored =
-        runner.link().awaitCall(api -> api.getRetestCase(task.findingId(), task.retained()));
+    Campaign campaign = instances.getCampaign();
+    CaseMigration migration =
+        new CaseMigration(
+            runner.link().awaitCall(api -> api.getRetestCase(task.findingId(), task.retained())),
+            campaign.isolation(),
+            campaign.model());
+    Optional<String> allowedReason = migration.findAllowedReason();
+    if (allowedReason.isPresent()) {
+      return createResultWithoutRuns(Verdict.ALLOWED, allowedReason.get());
+    }
+    Case stored = migration.migrateCase();
     TargetSpec target;
     try {
-      target = instances.getCampaign().target().withSettingsOf(stored.origin().target());
+      target = campaign.target().withSettingsOf(stored.origin().target());
     } catch (InconclusiveException e) {
-      return createUnusableResult(String.valueOf(e.getMessage()));
+      return createResultWithoutRuns(Verdict.UNDECIDABLE, String.valueOf(e.getMessage()));
     }
     runner.builds().selectSettings(stored.origin().target());
-    Optional<String> problem = ActionSupport.findProblem(target, stored.counterexample().steps());
+    TargetInfo info = instances.fetchTargetInfo();
+    List<Step> steps = stored.counterexample().steps();
+    Optional<String> problem =
+        ActionSupport.findProblem(target, steps).or(() -> FeatureSupport.findProblem(info, steps));
     if (problem.isPresent()) {
-      return createUnusableResult(problem.get());
+      return createResultWithoutRuns(Verdict.UNDECIDABLE, problem.get());
     }
-    byte[] original = runner.link().awaitCall(api -> api.downloadFinding(task.findingId()));
+    Counterexample original =
+        migration.migrateSchedule(
+            FindingFormat.decodeFinding(
+                    runner.link().awaitCall(api -> api.downloadFinding(task.findingId())))
+                .counterexample());
     RetestResult result;
-    String controlId = task.controlCampaignId();
-    try (SpreadReplayer control =
-        controlId == null ? null : runner.openOtherBuild(controlId, held)) {
+    try (SpreadReplayer control = openControl(held)) {
       result =
-          new Retest(stored, replayer, instances.getCampaign())
+          new Retest(stored, replayer, campaign)
               .withControl(control)
               .withMeasuredCounts(task.measuredReplays())
-              .withOriginal(FindingFormat.decodeFinding(original).counterexample())
-              .withNeighbors(instances.fetchTargetInfo(), task.causeKey())
+              .withOriginal(
+                  FeatureSupport.findProblem(info, original.steps()).isEmpty() ? original : null)
+              .withNeighbors(info, task.causeKey())
               .decideVerdict();
     }
     Verdict verdict = convertVerdict(result);
@@ -61,12 +86,35 @@ record RetestTask(TaskRunner runner, Task.Retest task, SlotInstances instances) 
                 stored.origin().withTarget(target, instances.fetchTargetInfo().build()),
                 reproduction)
             : null;
+    // A control that passes at another level or model does not refute the absence.
+    ReplayCounts controlCounts = result.control();
+    boolean ignoresControl =
+        verdict == Verdict.ABSENT
+            && migration.changesLevelOrModel()
+            && controlCounts != null
+            && controlCounts.hits() == 0;
     return new TaskResult.Retested(
-        verdict, result.reason(), result.stored(), result.control(), findingId);
+        verdict,
+        result.reason(),
+        result.stored(),
+        ignoresControl ? null : controlCounts,
+        findingId);
   }
 
-  private static TaskResult createUnusableResult(String reason) {
-    return new TaskResult.Retested(Verdict.UNUSABLE, reason, new ReplayCounts(0, 0), null, null);
+  /** Returns null if the task has no control, or this worker cannot open it. */
+  private @Nullable SpreadReplayer openControl(HeldTask held)
+      throws IOException, InterruptedException {
+    String controlId = task.controlCampaignId();
+    try {
+      return controlId == null ? null : runner.openOtherBuild(controlId, held);
+    } catch (InconclusiveException | InvalidInputException e) {
+      LOGGER.warn("{} cannot open its control {}: {}", task.getJobId(), controlId, e.getMessage());
+      return null;
+    }
+  }
+
+  private static TaskResult createResultWithoutRuns(Verdict verdict, String reason) {
+    return new TaskResult.Retested(verdict, reason, new ReplayCounts(0, 0), null, null);
   }
 
   /** The coordinator judges the control's replays itself. */
@@ -80,9 +128,7 @@ record RetestTask(TaskRunner runner, Task.Retest task, SlotInstances instances) 
         } else if (result.undecidable()) {
           yield Verdict.UNDECIDABLE;
         }
-        yield result.report().doubt() != null || result.control() == null
-            ? Verdict.UNUSABLE
-            : Verdict.ABSENT;
+        yield result.report().doubt() != null ? Verdict.UNUSABLE : Verdict.ABSENT;
       }
     };
   }

@@ -39,7 +39,7 @@ public record TaskRunner(
     // Other tasks open a second build of their own, which would close the baseline.
     SlotInstances baseline =
         task instanceof Task.Reduce || task instanceof Task.Publish
-            ? builds.findBaseline(instances)
+            ? builds.findBaseline(instances, clock)
             : null;
     held.allowInterrupts();
     try (SpreadReplayer replayer =
@@ -100,23 +100,29 @@ public record TaskRunner(
         .getBuild()
         .getTriage()
         .addRun(clock.getNanos() - startNanos, result.statistics().statementCount());
-    return run.createResult(result, examineSightings(task.campaignId(), held, instances));
+    Triage triage = instances.getBuild().getTriage();
+    if (held.isEnding() || !triage.hasWork()) {
+      return run.createResult(result, 0, /* lacksBaseline= */ false);
+    }
+    SlotInstances baseline =
+        instances.getBuild().isBaselineSuspended(clock)
+            ? null
+            : builds.findBaseline(instances, clock);
+    SlotReplays replays = new SlotReplays(instances, baseline, clock, held::recordProgress);
+    int replayedCount = examineSightings(task.campaignId(), held, triage, replays);
+    return run.createResult(result, replayedCount, replays.lacksBaseline());
   }
 
   /**
    * Returns the number of replayed sightings. The end of the lease ends triage, but keeps the run's
    * result.
    */
-  private int examineSightings(String campaignId, HeldTask held, SlotInstances instances)
+  private int examineSightings(String campaignId, HeldTask held, Triage triage, SlotReplays replays)
       throws InterruptedException {
-    Triage triage = instances.getBuild().getTriage();
-    if (held.isEnding() || !triage.hasWork()) {
-      return 0;
-    }
     SightingExaminer examiner =
         new SightingExaminer(
             triage,
-            new SlotReplays(instances, builds.findBaseline(instances), clock, held::recordProgress),
+            replays,
             candidate -> outbox.addCandidate(builds.qualifyId(campaignId), candidate));
     held.allowInterrupts();
     try {

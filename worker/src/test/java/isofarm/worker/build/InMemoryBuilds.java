@@ -25,6 +25,12 @@ public final class InMemoryBuilds {
   private InMemoryBuilds() {}
 
   public static SlotInstances openInstances(long seed, EnumSet<Feature> features, Bug... bugs) {
+    return openInstances(seed, features, () -> {}, bugs);
+  }
+
+  /** {@code onStart} runs before each start of an instance, and may throw. */
+  public static SlotInstances openInstances(
+      long seed, EnumSet<Feature> features, Runnable onStart, Bug... bugs) {
     Campaign campaign =
         Campaign.forTarget(
             "test",
@@ -35,12 +41,13 @@ public final class InMemoryBuilds {
     Target target =
         new Target(
             campaign.target(),
-            () ->
-                new Instance(
-                    new InMemoryDriver(
-                        new Database(
-                            EngineKind.SNAPSHOT, Set.of(bugs), features, "", random.split()),
-                        () -> false)),
+            () -> {
+              onStart.run();
+              return new Instance(
+                  new InMemoryDriver(
+                      new Database(EngineKind.SNAPSHOT, Set.of(bugs), features, "", random.split()),
+                      () -> false));
+            },
             () -> {});
     return new SlotInstances(
         new Build(new CampaignDefinition("c1", "uid", campaign, null, null), target),

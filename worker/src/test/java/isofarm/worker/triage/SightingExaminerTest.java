@@ -3,6 +3,8 @@ package isofarm.worker.triage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import isofarm.base.InconclusiveException;
+import isofarm.base.InvalidInputException;
 import isofarm.base.Json;
 import isofarm.base.TimeSource;
 import isofarm.checker.Checker;
@@ -31,10 +33,12 @@ import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Triage of real runs on in-process builds. Only replays advance the clock. */
 class SightingExaminerTest implements TimeSource {
@@ -44,6 +48,7 @@ class SightingExaminerTest implements TimeSource {
   private Duration replayTime = Duration.ofMillis(1);
   private long nanos;
   private int sightingCount;
+  private SlotReplays replays;
 
   @AfterEach
   void closeBuilds() {
@@ -76,6 +81,51 @@ class SightingExaminerTest implements TimeSource {
         .filteredOn(each -> each.cause().isIntroduced())
         .isNotEmpty()
         .noneMatch(each -> failsOn(each, Bug.LAST_SHARD_UNCHECKED));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void oneFailedReplayDoesNotEndTheComparisons(boolean isUnsupportedSchedule) throws Exception {
+    AtomicBoolean hasFailed = new AtomicBoolean();
+    SlotInstances baseline =
+        openBaseline(
+            () -> {
+              if (!hasFailed.getAndSet(true)) {
+                throw isUnsupportedSchedule
+                    ? new InvalidInputException("no such fault")
+                    : new InconclusiveException("no start");
+              }
+            });
+
+    examineFlood(openBuild(Bug.LOST_UPDATE), baseline, 600);
+
+    assertThat(listReductions()).anyMatch(each -> each.cause().isIntroduced());
+    assertThat(replays.lacksBaseline()).isFalse();
+  }
+
+  @Test
+  void baselineThatDoesNotStartIsReportedAndTriedAgainLater() throws Exception {
+    SlotInstances build = openBuild(Bug.LOST_UPDATE);
+
+    examineFlood(
+        build,
+        openBaseline(
+            () -> {
+              throw new InconclusiveException("no start");
+            }),
+        600);
+
+    assertThat(listReductions()).isNotEmpty();
+    assertThat(replays.lacksBaseline()).isTrue();
+    assertThat(build.getBuild().isBaselineSuspended(this)).isTrue();
+    nanos += Duration.ofMinutes(1).toNanos();
+    assertThat(build.getBuild().isBaselineSuspended(this)).isFalse();
+  }
+
+  private SlotInstances openBaseline(Runnable onStart) {
+    SlotInstances baseline = InMemoryBuilds.openInstances(0, features, onStart);
+    openBuilds.add(baseline);
+    return baseline;
   }
 
   @Test
@@ -130,11 +180,8 @@ class SightingExaminerTest implements TimeSource {
       build.returnInstance(instance, true);
     }
     triage.addRun(fuzzingReplayCount * replayTime.toNanos(), 10L * fuzzingReplayCount);
-    SightingExaminer examiner =
-        new SightingExaminer(
-            triage,
-            new SlotReplays(build, baseline, this, () -> nanos += replayTime.toNanos()),
-            candidates::add);
+    replays = new SlotReplays(build, baseline, this, () -> nanos += replayTime.toNanos());
+    SightingExaminer examiner = new SightingExaminer(triage, replays, candidates::add);
     examiner.examineSightings();
     return examiner.getReplayedCount();
   }

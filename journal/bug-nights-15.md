@@ -1,0 +1,8 @@
+# A retired task kept correct builds at exit code 3
+
+- **Found by:** an independent model tester of sequences of nights
+- **Symptom:** A fixed group was `inconclusive` in every night after its task had been renamed, or its command or fault removed.
+- **Cause:** The retest sent requests that the target no longer offered, and `unusable` never lapses.
+- **Fix:** `FeatureSupport` compares the schedule with `FEATURES` and `TASKS`. A schedule that the target or the campaign excludes
+  is `undecidable` without a replay, and keeps an earlier absence. A retired level is replaced by the campaign's.
+- **Test:** `ChangedCampaignTest.groupStaysFixedAfterItsTaskIsRetired`

@@ -1,0 +1,91 @@
+package isofarm.shrinker.retest;
+
+import isofarm.checker.verifier.ProofVerifier;
+import isofarm.config.ConsistencyModel;
+import isofarm.config.IsolationLevel;
+import isofarm.history.finding.Case;
+import isofarm.history.finding.Counterexample;
+import isofarm.history.finding.RunOrigin;
+import isofarm.history.proof.Anomaly;
+import isofarm.history.step.Step;
+import isofarm.history.step.TransactionMode;
+import isofarm.history.step.Verb;
+import isofarm.shrinker.schedule.Recording;
+import isofarm.shrinker.trial.FailureMatcher;
+import java.util.Optional;
+
+/** Converts the case of an earlier campaign to the level and the model of a later one. */
+public record CaseMigration(Case stored, IsolationLevel isolation, ConsistencyModel model) {
+  public boolean changesLevelOrModel() {
+    return stored.origin().isolation() != isolation || stored.origin().model() != model;
+  }
+
+  public Case migrateCase() {
+    RunOrigin origin = stored.origin();
+    return stored.withCounterexample(
+        new RunOrigin(
+            origin.seed(), origin.parameters(), origin.build(), origin.target(), isolation, model),
+        migrateSchedule(stored.counterexample()));
+  }
+
+  /** Replaces a proof that {@code model} rejects, if the recorded history has another anomaly. */
+  public Counterexample migrateSchedule(Counterexample counterexample) {
+    Recording recorded = Recording.fromCounterexample(counterexample);
+    Recording migrated =
+        new Recording(recorded.schedule().mapSteps(this::migrateStep), recorded.failure());
+    return (findRejection(migrated.toCounterexample(), model).isEmpty()
+            ? migrated
+            : FailureMatcher.renameFailure(model, migrated))
+        .toCounterexample();
+  }
+
+  /** Returns why the recorded history is no failure under {@code model}. */
+  public Optional<String> findAllowedReason() {
+    if (findRejection(migrateSchedule(stored.counterexample()), model).isEmpty()) {
+      return Optional.empty();
+    }
+    String anomaly = stored.counterexample().failure().anomaly();
+    return findRejection(
+            Recording.fromCounterexample(stored.counterexample()).toCounterexample(),
+            stored.origin().model())
+        .map(
+            rejection ->
+                "a corrected rule of the checker rejects the stored proof of "
+                    + anomaly
+                    + ": "
+                    + rejection)
+        .or(() -> Optional.of("the model " + model + " allows the recorded " + anomaly));
+  }
+
+  private static Optional<String> findRejection(
+      Counterexample recorded, ConsistencyModel checkedModel) {
+    return recorded.failure() instanceof Anomaly anomaly
+        ? ProofVerifier.verifyProof(recorded.steps(), checkedModel, anomaly)
+        : Optional.empty();
+  }
+
+  /**
+   * A transaction below the run's level keeps its level if that is still below {@code isolation}.
+   */
+  private Step migrateStep(Step step) {
+    if (!changesLevelOrModel() || !step.hasVerb(Verb.BEGIN)) {
+      return step;
+    }
+    TransactionMode mode = TransactionMode.fromRequest(step.request());
+    ConsistencyModel ownModel = mode.ownModel();
+    TransactionMode migrated =
+        ownModel != null && IsolationLevel.parseName(mode.level()).compareTo(isolation) < 0
+            ? new TransactionMode(
+                mode.level(),
+                mode.isReadOnly(),
+                model.implies(ownModel) ? ownModel : ConsistencyModel.READ_COMMITTED)
+            : new TransactionMode(isolation.toString(), mode.isReadOnly(), null);
+    return new Step(
+        step.session(),
+        migrated.toRequest().withForm(step.request().form()),
+        step.reply(),
+        step.delay(),
+        step.raced(),
+        null);
+  }
+}
