@@ -155,7 +155,14 @@ public final class ReadSources {
     }
     return !(rules.includesProcessOrder() && history.precedesInSession(first, second))
         && !(rules.includesRealTimeOrder() && history.precedesInRealTime(first, second))
-        && !followsObservation(source, write);
+        && !followsObservation(source, write)
+        && !(hasQuietPeriodBetween(source, write) && isFirstOfSession(second));
+  }
+
+  /** A session that was in use earlier may have drawn its timestamp then. */
+  private boolean isFirstOfSession(int transaction) {
+    return IntStream.iterate(transaction - 1, each -> each >= 0, each -> each - 1)
+        .noneMatch(each -> history.getSession(each) == history.getSession(transaction));
   }
 
   /**

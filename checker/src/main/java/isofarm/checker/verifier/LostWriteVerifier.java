@@ -139,7 +139,9 @@ final class LostWriteVerifier {
       boolean isHarmless =
           isList
               ? other.end() <= writer.end() || other.start() > writer.end()
-              : other.precedesUnder(model, writer) || wasReadByWriter(source);
+              : other.precedesUnder(model, writer)
+                  || wasReadByWriter(source)
+                  || (isVisibleToWriter(other) && isWriterFirstOfSession());
       require(isHarmless, "transaction " + source.transaction() + " may have superseded the write");
     }
   }
@@ -182,6 +184,16 @@ final class LostWriteVerifier {
                             each ->
                                 each.transaction() == source.transaction()
                                     && isOnlySource(each, sources)));
+  }
+
+  private boolean isWriterFirstOfSession() {
+    for (int id = 0; id < write.transaction(); id++) {
+      Summary earlier = history.findTransaction(id);
+      if (earlier != null && earlier.session() == getSummary(write).session()) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private boolean isVisibleToWriter(Summary other) {

@@ -91,6 +91,17 @@ public final class AuditScript implements StatementSource {
     return session;
   }
 
+  /** Makes the next transaction on {@code node} the first one of a new session. */
+  void addReconnection(int node) {
+    addInstruction(
+        () -> {
+          Integer session = sessionsByNode.remove(node);
+          if (session != null) {
+            releases.add(new Release(session, new Action.Disconnect()));
+          }
+        });
+  }
+
   private void disconnectSessions() {
     sessionsByNode.values().forEach(each -> addAction(each, new Action.Disconnect()));
   }

@@ -132,12 +132,40 @@ public final class WriteAudit {
     script.addInstruction(
         () -> addConfirmation(script, sample.stream().map(MissingWrite::getKey).toList()));
     suspectedWrites.forEach(write -> script.addInstruction(() -> addRepetition(script, write)));
+    suspectedWrites.forEach(
+        write -> script.addInstruction(() -> addWriteOnlyRepetition(script, write)));
     return script;
   }
 
+  /** Only a proof has a quiet period, and each further proof costs another statement_timeout. */
+  private boolean lacksProof() {
+    return history.get().stream().noneMatch(step -> step.action() instanceof Action.Quiesce);
+  }
+
+  private void addWriteOnlyRepetition(AuditScript script, SuspectedWrite write) {
+    if (lacksProof()) {
+      String key = limits.createKeyPrefix(write.key(), ++confirmationCount) + 1;
+      int firstIndex = history.get().size();
+      new WriteOnlyRepetition(
+              script,
+              new VisibilityWait(statementTimeout, sleeper),
+              write,
+              key,
+              () -> hasSuspectedWrite(firstIndex),
+              () -> addConfirmation(script, List.of(key)))
+          .addInstructions();
+    }
+  }
+
+  private boolean hasSuspectedWrite(int firstIndex) {
+    List<Step> steps = history.get();
+    return !SuspectedWrite.findSuspectedWrites(
+            StepTabulator.tabulateSteps(steps.subList(firstIndex, steps.size())), key -> true)
+        .isEmpty();
+  }
+
   private void addRepetition(AuditScript script, SuspectedWrite write) {
-    // Only a proof has a quiet period, and each further proof costs another statement_timeout.
-    if (history.get().stream().noneMatch(step -> step.action() instanceof Action.Quiesce)) {
+    if (lacksProof()) {
       new OrderedRepetition(
               script,
               new VisibilityWait(statementTimeout, sleeper),

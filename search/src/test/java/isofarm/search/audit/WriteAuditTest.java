@@ -36,6 +36,8 @@ class WriteAuditTest {
   enum Behavior {
     HIDES_CHANGES_UNTIL_THE_TIMEOUT(false),
     ORDERS_WRITE_ONLY_TRANSACTIONS_FIRST(false),
+    DROPS_WRITE_ONLY_OVERWRITES(true),
+    ORDERS_EARLY_SESSIONS_FIRST(false),
     DROPS_BLIND_OVERWRITES(true),
     DROPS_PUTS_AFTER_A_DELETE(true),
     DROPS_BLIND_DELETES(true),
@@ -75,7 +77,7 @@ class WriteAuditTest {
         .isEqualTo(behavior.losesWrites ? List.of("lost-commit") : List.of());
     anomalies.forEach(
         anomaly -> assertThat(ProofVerifier.verifyProof(steps, MODEL, anomaly)).isEmpty());
-    assertThat(nowMillis == 0).isEqualTo(behavior == Behavior.ORDERS_WRITE_ONLY_TRANSACTIONS_FIRST);
+    assertThat(nowMillis == 0).isEqualTo(behavior == Behavior.ORDERS_EARLY_SESSIONS_FIRST);
   }
 
   @ParameterizedTest
@@ -157,7 +159,13 @@ class WriteAuditTest {
     boolean isDropped =
         !versions.isEmpty()
             && switch (behavior) {
-              case ORDERS_WRITE_ONLY_TRANSACTIONS_FIRST -> readKeys.isEmpty();
+              case ORDERS_WRITE_ONLY_TRANSACTIONS_FIRST ->
+                  readKeys.isEmpty()
+                      && nowMillis
+                          < versions.get(versions.size() - 1).visibleMillis
+                              + STATEMENT_TIMEOUT.toMillis();
+              case DROPS_WRITE_ONLY_OVERWRITES -> readKeys.isEmpty();
+              case ORDERS_EARLY_SESSIONS_FIRST -> readKeys.isEmpty() && lastSession <= 5;
               case DROPS_BLIND_OVERWRITES -> !isDelete && !readKeys.contains(write.first());
               case DROPS_BLIND_DELETES -> isDelete && !readKeys.contains(write.first());
               case DROPS_PUTS_AFTER_A_DELETE -> versions.get(versions.size() - 1).value == null;
