@@ -97,6 +97,17 @@ class DeploymentTest(unittest.TestCase):
         self.assertEqual(self.read_reply(2), "buffered")
         self.assertFalse(self.deployment.has_fault())
 
+    def test_faults_reach_a_server_in_another_session(self) -> None:
+        wrapper = ["sh", "-c", 'setsid --wait timeout 120 "$@"; exit', "sh"]
+        command = [sys.executable, "-S", NODE_PROGRAM, "{port}", "{port:peer}", "{proxy:peer}"]
+        self.deployment = Deployment(wrapper + command, 1)
+        self.addCleanup(self.deployment.close)
+        self.deployment.end_faults()
+        self.clients[1] = self.connect_client(1)
+        self.call_node(1, "address")
+        self.deployment.apply_action("kill", 1)
+        self.assertEqual(self.read_reply(1), "")
+
     def test_paused_node_can_be_killed_and_restarted(self) -> None:
         for action in "pause", "kill", "start":
             self.deployment.apply_action(action, 2)

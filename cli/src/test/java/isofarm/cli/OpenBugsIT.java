@@ -8,9 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs the scripts of the README's known issues. A script exits 1 if it shows its bug. */
 class OpenBugsIT {
@@ -18,19 +16,7 @@ class OpenBugsIT {
 
   @TempDir Path directory;
 
-  @Test
-  @ExpectedToFail(value = "clients-26", withExceptions = AssertionError.class)
-  void pythonExportSkipsRepair() throws Exception {
-    runScript("clients/python-export-skips-repair");
-  }
-
-  @Test
-  @ExpectedToFail(value = "clients-33", withExceptions = AssertionError.class)
-  void javaExportReportsSetupFailure() throws Exception {
-    runScript("clients/java-export-set-up");
-  }
-
-  private void runScript(String name, String... arguments) throws Exception {
+  void runScript(String name, String... arguments) throws Exception {
     Path script = SCRIPTS.resolve(name);
     Path log = directory.resolve("script.log");
     // SIGINT lets a script stop its own processes.

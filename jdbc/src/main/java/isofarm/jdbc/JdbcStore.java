@@ -47,11 +47,33 @@ final class JdbcStore implements Store {
         levels.add(level.getKey());
       }
     }
+    boolean isSetUp = trySetUpControl();
     if (!hasTable()) {
       options.executeScript(control, "create");
     }
+    if (!isSetUp) {
+      setUpControl();
+    }
     for (String name : JdbcSession.STATEMENT_NAMES) {
       checkStatement(name);
+    }
+  }
+
+  /** Returns false if {@code connect} fails, as it may before {@code create} has run. */
+  private boolean trySetUpControl() {
+    try {
+      setUpControl();
+      return true;
+    } catch (SQLException e) {
+      return false;
+    }
+  }
+
+  private void setUpControl() throws SQLException {
+    try {
+      options.executeScript(control, "connect");
+    } finally {
+      control.setAutoCommit(true);
     }
   }
 
@@ -142,6 +164,7 @@ final class JdbcStore implements Store {
     if (!options.isEmbedded() && !control.isValid(0)) {
       control.close();
       control = options.openConnection();
+      setUpControl();
     }
     options.executeScript(control, "reset");
   }

@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs embedded engines through {@code protocol: jdbc}. */
 class JdbcTargetIT {
@@ -174,6 +175,28 @@ class JdbcTargetIT {
     assertThat(new String(process.getInputStream().readAllBytes(), UTF_8))
         .endsWith("\nREPRODUCED\n");
     assertThat(process.waitFor()).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "connect: SET SCHEMA app, create: 'CREATE SCHEMA app; CREATE TABLE app.",
+        "connect: 'CREATE SCHEMA IF NOT EXISTS app; SET SCHEMA app', create: 'CREATE TABLE "
+      })
+  void connectRunsForCreateTasksAndReset(String statements)
+      throws IOException, InterruptedException {
+    Campaign campaign =
+        readWithKeys(
+            SqlExample.HSQLDB,
+            "statements: {maintain: DELETE FROM isofarm_kv WHERE 1 = 0, "
+                + statements
+                + "isofarm_kv (k VARCHAR(9) PRIMARY KEY, v VARCHAR(9), write_id INT)'}");
+    try (Target target = Targets.openTarget(campaign.target(), directory);
+        Instance instance = target.startInstance()) {
+      assertThat(Schedules.runSchedule(instance, "1 MAINTAIN maintain").get(0).reply())
+          .isEqualTo(Reply.OK);
+      assertThat(instance.resetData()).isTrue();
+    }
   }
 
   private Campaign readWithKeys(SqlExample example, String targetKeys) throws IOException {

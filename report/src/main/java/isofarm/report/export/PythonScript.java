@@ -6,19 +6,14 @@ import isofarm.config.TargetSpec;
 import isofarm.history.finding.AbsenceRule;
 import isofarm.history.finding.Case;
 import isofarm.history.finding.Counterexample;
-import isofarm.history.proof.Anomaly;
-import isofarm.history.proof.Proof;
+import isofarm.history.proof.TargetFailure;
 import isofarm.history.step.Action;
-import isofarm.history.step.Outcome;
 import isofarm.history.step.RaceBlock;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Step;
-import isofarm.history.step.Transaction;
 import isofarm.history.step.Transactions;
-import isofarm.history.step.Verb;
 import isofarm.report.table.Resources;
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -54,21 +49,24 @@ public final class PythonScript {
     return fillTemplate(
         header
             + formatAbsenceRule(exportedCase)
+            + formatCriteria(
+                !target.limits().isEmpty(),
+                ReproductionCriteria.needsCommitOrder(counterexample),
+                ReproductionCriteria.findErrorIndex(counterexample))
             + formatSettings(
                 counterexample.failure().anomaly(),
                 target.statementTimeout(),
                 target.startTimeout()),
         target.nodes(),
         counterexample.steps(),
-        counterexample.failure() instanceof Anomaly
-            ? findDecisiveSteps(counterexample, Transactions.splitSteps(counterexample.steps()))
-            : Set.of());
+        ReproductionCriteria.findDecisiveSteps(counterexample));
   }
 
   /** Renders a run that ended in a target failure, as a script that detects a crash or a hang. */
   public static String renderFailureScript(List<Step> steps) {
     return fillTemplate(
         formatAbsenceRule(AbsenceRule.MINIMUM_RUN_COUNT, "")
+            + formatCriteria(false, false, -1)
             + formatSettings(
                 "crash or hang",
                 TargetSpec.DEFAULT_STATEMENT_TIMEOUT,
@@ -88,6 +86,12 @@ public final class PythonScript {
           "only `isofarm replay` can ensure that the server has the recorded settings");
     }
     Counterexample counterexample = exportedCase.counterexample();
+    if (counterexample.failure() instanceof TargetFailure.ErrorReply error
+        && error.cause().startsWith("the target sent an invalid reply")) {
+      return formatAbsenceRule(
+          runCount.orElse(AbsenceRule.MINIMUM_RUN_COUNT),
+          "only `isofarm replay` detects every invalid or unsolicited reply");
+    }
     int citedCount = counterexample.failure().proof().listEvidence().size();
     // A lock wait needs two operations, the waiter's and the holder's, which supply no count.
     long waitCount =
@@ -107,6 +111,12 @@ public final class PythonScript {
 
   private static String formatAbsenceRule(int runCount, String obstacle) {
     return "RUN_COUNT = " + runCount + "\nABSENCE_OBSTACLE = " + quoteString(obstacle) + "\n";
+  }
+
+  private static String formatCriteria(
+      boolean hasLimits, boolean needsCommitOrder, int errorIndex) {
+    return "HAS_LIMITS = %s\nNEEDS_COMMIT_ORDER = %s\nERROR_INDEX = %s\n"
+        .formatted(hasLimits ? "True" : "False", needsCommitOrder ? "True" : "False", errorIndex);
   }
 
   /** Returns whether another session runs while the statement at {@code index} is paused. */
@@ -160,7 +170,7 @@ public final class PythonScript {
                     + "\nCORE_COUNT = "
                     + block.map(RaceBlock::coreCount).orElse(1)
                     + "\nHAS_UNSUPPORTED_STEP = "
-                    + (hasUnsupportedStep ? "True" : "False")
+                    + (hasUnsupportedStep || (emptiesStore && block.isEmpty()) ? "True" : "False")
                     + "\nEMPTIES_STORE = "
                     + (emptiesStore ? "True" : "False")
                     + "\nSTEPS = [\n");
@@ -179,40 +189,6 @@ public final class PythonScript {
               staysPaused(steps, index)));
     }
     return DATA_BLOCK.matcher(TEMPLATE).replaceFirst(Matcher.quoteReplacement(data + "]\n"));
-  }
-
-  /**
-   * Returns the steps whose results imply the anomaly: the cited reads, and the writes and outcomes
-   * of the cited transactions. Transactions that delete count too, since a delete that took effect
-   * could explain an absent key.
-   */
-  private static Set<Integer> findDecisiveSteps(
-      Counterexample counterexample, Transactions transactions) {
-    Proof proof = counterexample.failure().proof();
-    Set<Long> citedIds = Set.copyOf(proof.listTransactions());
-    Set<Integer> decisiveSteps = new HashSet<>();
-    proof
-        .listEvidence()
-        .forEach(
-            observation -> decisiveSteps.add(transactions.getStatement(observation).stepIndex()));
-    for (Transaction transaction : transactions.listTransactions()) {
-      if (citedIds.contains((long) transaction.id())
-          || transaction.operations().stream()
-              .anyMatch(each -> each.request().verb() == Verb.DELETE)) {
-        transaction
-            .stepIndexes()
-            .intStream()
-            .filter(index -> isWriteOrSettledCommit(counterexample.steps().get(index), transaction))
-            .forEach(decisiveSteps::add);
-      }
-    }
-    return decisiveSteps;
-  }
-
-  /** A proof holds for every outcome of a commit that it does not know. */
-  private static boolean isWriteOrSettledCommit(Step step, Transaction transaction) {
-    return step.request().verb().isWrite()
-        || (step.hasVerb(Verb.COMMIT) && transaction.outcome() != Outcome.UNKNOWN);
   }
 
   private static String formatStep(

@@ -20,6 +20,8 @@ PLACEHOLDER = re.compile(
 )
 PROCESS_ACTIONS = ("start", "kill", "pause", "resume")
 LINK_ACTIONS = ("stall", "heal", "reset")
+# The processes of a node inherit this environment variable, also if they leave its session.
+NODE_VARIABLE = "ISOFARM_EXPORT_NODE"
 
 
 class Link:
@@ -165,7 +167,10 @@ class Deployment:
             raise ValueError(f"this script cannot run the step {name}; use `isofarm replay`")
         if name == "start" and node not in self.processes:
             self.processes[node] = subprocess.Popen(
-                self.commands[node], stdout=sys.stderr, start_new_session=True
+                self.commands[node],
+                stdout=sys.stderr,
+                start_new_session=True,
+                env={**os.environ, NODE_VARIABLE: self.directories[node - 1]},
             )
         elif name == "kill" and node in self.processes:
             self.signal_node(node, signal.SIGKILL)
@@ -184,8 +189,23 @@ class Deployment:
             self.links[node, to].reset_connections()
 
     def signal_node(self, node: int, signal_number: int) -> None:
+        process_ids = self.list_processes(node)
         with contextlib.suppress(ProcessLookupError):
             os.killpg(self.processes[node].pid, signal_number)
+        for process_id in process_ids:
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(process_id, signal_number)
+
+    def list_processes(self, node: int) -> list[int]:
+        """Returns the processes of node, which a wrapper can move to other groups. Needs Linux."""
+        marker = os.fsencode(f"{NODE_VARIABLE}={self.directories[node - 1]}\0")
+        process_ids = []
+        for directory in Path("/proc").glob("[0-9]*"):
+            with contextlib.suppress(OSError):
+                is_in_session = os.getsid(int(directory.name)) == self.processes[node].pid
+                if is_in_session or marker in (directory / "environ").read_bytes():
+                    process_ids.append(int(directory.name))
+        return process_ids
 
     def is_running(self, node: int) -> bool:
         """Returns whether node is neither killed nor paused."""

@@ -2,10 +2,11 @@
 """Replays an anomaly, a crash or a hang on a RESP target. Needs only Python 3.8 or later.
 
   python3 SCRIPT --port 6380                 uses a running server, which must be empty
+  python3 SCRIPT --port 6380 --reset         also removes all of its keys before each run
   python3 SCRIPT -- ./server --port {port} --data-dir {data_dir}     starts a fresh server
 
-A case with faults, a race or several nodes needs the second form, which takes the placeholders of a
-campaign.
+A case with faults, a race or several nodes needs the last form, which takes the placeholders of a
+campaign. With --port alone, only the first run has the recorded keys, which cannot show absence.
 
 Exit status: 1 if the recorded anomaly recurs, or the server crashes, hangs, answers a valid
 statement with an error or returns a value that no live transaction wrote; 0 if none of that
@@ -18,11 +19,12 @@ from __future__ import annotations
 
 import argparse
 import contextlib
-import itertools
+import re
 import select
 import socket
 import sys
 import time
+import traceback
 from dataclasses import dataclass, replace
 from typing import List, Union
 
@@ -38,6 +40,23 @@ WRITE_VERBS = ("PUT", "APPEND", "DELETE")
 SERIAL_ATTEMPT_COUNT = 10
 # In a race, a statement counts as blocked after this many seconds.
 RACE_BLOCK_TIMEOUT = 0.01
+# Without WAITS, the same applies after this many seconds once a replay has diverged.
+DIVERGED_BLOCK_TIMEOUT = 1.0
+# The seconds that a commit or rollback may take for each statement of its transaction.
+TIMEOUT_PER_STATEMENT = 0.01
+FEATURES_BY_VERB = {
+    "APPEND": b"append",
+    "DELETE": b"delete",
+    "SCAN": b"scan",
+    "GETFORUPDATE": b"lock",
+    "MAINTAIN": b"maintain",
+}
+LIMIT_ERROR = re.compile(
+    r"(?i)too[ _-]?(large|long|big|many|old)|transaction.{0,20}(expired|timed[ _-]?out)"
+    r"|(exceed|reach|than).{0,40}(limit|max|quota)|(limit|max|quota).{0,40}(exceed|reach)"
+)
+# The key and the value by which the script recognizes a server that it has used before.
+USE_MARKER = "!used"
 
 
 @dataclass
@@ -67,13 +86,16 @@ REPEAT_COUNT = 0
 CORE_COUNT = 1
 HAS_UNSUPPORTED_STEP = False
 EMPTIES_STORE = False
+HAS_LIMITS = False  # the campaign declares limits, beyond which any error is valid
+NEEDS_COMMIT_ORDER = False  # the proof does not hold if a commit completes later than recorded
+ERROR_INDEX = -1  # the step whose error reply is the failure
 STEPS: list[Step] = []
 # END CASE
 HAS_FAULTS = any(step.action for step in STEPS)
 # Whether the failure is a commit with an unknown outcome, or a connection that the server closes.
-IS_UNKNOWN_OUTCOME = ANOMALY == "error-reply" and not any(
-    str(step.reply).startswith("-ERR") for step in STEPS
-)
+IS_UNKNOWN_OUTCOME = ANOMALY == "error-reply" and ERROR_INDEX < 0
+# Whether a correct server may refuse statements, because of a fault or because it is no leader.
+MAY_BE_UNAVAILABLE = HAS_FAULTS or (NODE_TOTAL > 1 and HAS_UNSUPPORTED_STEP)
 
 
 class ScheduleBlocked(Exception):
@@ -103,11 +125,13 @@ class Connection:
 
     def read_reply(self) -> Reply:
         line = self.stream.readline()
-        if not line:
+        if not line.endswith(b"\n"):
             raise ConnectionError("the server closed a connection")
         kind, text = line[:1], line[1:-2]
         if kind in b"+-":
             return line[:-2].decode("latin-1")
+        if kind not in b":$*" or not re.fullmatch(rb"-?\d+", text):
+            raise ServerFailure(f"a malformed reply, {abbreviate_value(line)}")
         number = int(text)
         if kind == b":":
             return number
@@ -136,6 +160,9 @@ class Session:
     paused: bool = False
     last_reply: Reply = None
     aborted: bool = False  # the rest of the transaction is skipped
+    is_in_transaction: bool = False
+    is_blocked: bool = False  # the reply is overdue, so the session's later steps are deferred
+    is_rolling_back: bool = False  # the outstanding request is a ROLLBACK that is not in STEPS
 
 
 class Replay:
@@ -145,22 +172,44 @@ class Replay:
         # A listed waiter may still be woken by deadlock resolution, so the full timeout applies.
         self.trust_waits = False
         self.missed_pause: str | None = None
+        self.unjudged_error: str | None = None
+        self.accepted_levels: set[str] = set()
+        self.latest_index = -1
+        self.pending_indexes: list[int] = []
+        self.late_indexes: set[int] = set()  # the statements that completed later than recorded
         self.lines: list[str] = []
         self.deployment = deployment
         self.port = deployment.get_port(1)
-        self.timeout: float = options.timeout
+        statement_count = max(map(len, list_transactions()), default=0)
+        self.timeout: float = options.timeout + TIMEOUT_PER_STATEMENT * statement_count
         self.block_timeout: float = options.block_timeout
         self.start_timeout: float = options.start_timeout
         self.control = Connection(self.port, self.timeout)
         features = self.control.call_command("FEATURES")
+        self.check_features(features if isinstance(features, list) else [])
         # WAITS shows neither a wait behind a fault nor one on another node.
         self.has_waits = NODE_TOTAL == 1 and not HAS_FAULTS
         self.has_waits &= isinstance(features, list) and b"waits" in features
         self.sessions: dict[int, Session] = {}
         self.results: dict[int, Reply] = {}
-        for step in itertools.takewhile(lambda each: not each.action, STEPS):
+        # Sessions that follow a closed one connect later, because connections may be limited.
+        for step in STEPS:
             if step.request and step.session not in self.sessions:
                 self.open_session(step)
+            if step.action or (step.closes and not REPEAT_COUNT):
+                break
+
+    def check_features(self, features: list[Reply]) -> None:
+        """Raises ValueError if the server lacks a feature or a task that a step needs."""
+        for request in (step.request for step in STEPS if step.request):
+            is_read_only = request[0] == "BEGIN" and "read-only" in request[2:]
+            feature = b"read-only" if is_read_only else FEATURES_BY_VERB.get(request[0])
+            if feature and feature not in features:
+                raise ValueError(f"the server lacks the feature {feature.decode()}")
+            if request[0] == "MAINTAIN":
+                tasks = self.control.call_command("TASKS")
+                if not isinstance(tasks, list) or request[1].encode("latin-1") not in tasks:
+                    raise ValueError(f"the server lacks the task {abbreviate_value(request[1])}")
 
     def open_session(self, step: Step) -> None:
         connection = Connection(self.deployment.get_port(step.node), self.timeout)
@@ -177,23 +226,95 @@ class Replay:
                     raise
             return
         self.deployment.apply_action(step.action, *step.arguments)
+        if step.action in ("kill", "pause"):
+            self.check_node_stopped(node, step.action)
         if step.action == "start":
             wait_until_ready(self.deployment, node, self.start_timeout, needs_pong=False)
         for session in self.sessions.values():
             if step.action == "kill" and session.node == node:
-                self.receive_reply(session)
+                with contextlib.suppress(ScheduleBlocked):
+                    self.receive_reply(session)
                 self.close_session(session)
 
+    def check_node_stopped(self, node: int, action: str) -> None:
+        """Raises ValueError if the signal of action has missed the server, as in a container."""
+        deadline = time.monotonic() + self.timeout
+        while is_ready(self.deployment.get_port(node), action == "pause", self.block_timeout):
+            if time.monotonic() > deadline:
+                raise ValueError(f"node {node} still runs after {action}; use `isofarm replay`")
+            time.sleep(0.01)
+
     def run_steps(self) -> None:
-        for index, step in enumerate(STEPS):
-            self.release_step(index, step)
-            if not step.raced:
-                self.settle_sessions(index)
-            paused = self.sessions.get(step.session) if step.pause else None
-            if paused and not paused.aborted and paused.last_reply != step.pause:
+        for index in range(len(STEPS)):
+            self.latest_index = index
+            self.pending_indexes.append(index)
+            self.release_pending_steps()
+        while True:
+            for session in self.sessions.values():
+                with contextlib.suppress(ScheduleBlocked):
+                    self.finish_statement(session)
+            if self.release_pending_steps():
+                continue
+            if not any(map(is_busy, self.sessions.values())):
+                return
+            self.resolve_stall()
+
+    def release_pending_steps(self) -> bool:
+        """Runs the pending steps of the sessions that are not blocked. Returns whether any ran."""
+        pending_count = len(self.pending_indexes)
+        while True:
+            blocked = {number for number, session in self.sessions.items() if session.is_blocked}
+            ready = (each for each in self.pending_indexes if STEPS[each].session not in blocked)
+            index = next(ready, None)
+            if index is None:
+                return len(self.pending_indexes) < pending_count
+            with contextlib.suppress(ScheduleBlocked):
+                self.run_step(index, STEPS[index])
+
+    def run_step(self, index: int, step: Step) -> None:
+        self.release_step(index, step)
+        self.pending_indexes.remove(index)
+        session = self.sessions.get(step.session)
+        if session and index < self.latest_index:
+            self.late_indexes.add(session.statement_index)
+        if not step.raced:
+            self.settle_sessions(self.latest_index)
+        if session and step.pause and not session.aborted and not session.is_blocked:
+            if session.last_reply != step.pause:
                 self.missed_pause = f"step {index + 1} did not pause with {step.pause}"
-        for session in self.sessions.values():
-            self.finish_statement(session)
+
+    def resolve_stall(self) -> None:
+        """Ends what the blocked sessions may wait for. Raises TimeoutError if nothing is left."""
+        waiters = sorted(filter(is_busy, self.sessions.values()), key=lambda each: each.statement_index)
+        holders = [each for each in self.sessions.values() if each.is_in_transaction and not is_busy(each)]
+        if self.deployment.has_fault():
+            if ANOMALY == "hang":
+                self.unjudged_error = "a statement got no reply while a fault was active"
+            cancelled = waiters
+        elif holders:
+            for holder in holders:
+                self.send_rollback(holder)
+            return
+        else:
+            timeout = self.timeout + self.start_timeout * MAY_BE_UNAVAILABLE
+            if select.select([each.connection.socket for each in waiters], [], [], timeout)[0]:
+                return
+            if len(waiters) == 1:
+                step_number = waiters[0].statement_index + 1
+                raise TimeoutError(f"step {step_number} got no reply in {timeout:g} s")
+            cancelled = waiters[1:]  # A server may leave a deadlock to its clients.
+        for session in cancelled:
+            self.close_session(session)
+
+    def send_request(self, session: Session, index: int, words: list[str]) -> None:
+        # receive_reply handles a connection that the server has closed.
+        with contextlib.suppress(ConnectionError):
+            session.connection.send_request(words)
+        session.outstanding_index = index
+
+    def send_rollback(self, session: Session) -> None:
+        self.send_request(session, session.statement_index, ["ROLLBACK"])
+        session.aborted = session.is_rolling_back = True
 
     def release_step(self, index: int, step: Step) -> None:
         if step.action:
@@ -205,7 +326,7 @@ class Replay:
                 self.close_session(self.sessions[step.session])
             return
         if step.session not in self.sessions:
-            if step.node not in self.deployment.processes:
+            if HAS_FAULTS and step.node not in self.deployment.processes:
                 return
             self.open_session(step)
         session = self.sessions[step.session]
@@ -215,13 +336,15 @@ class Replay:
                 return
         else:
             self.finish_statement(session)
+            if session.is_in_transaction and step.request[0] in ("BEGIN", "MAINTAIN"):
+                self.send_rollback(session)
+                self.receive_reply(session)
             if session.connection.stream.closed:
                 return
             if session.aborted and step.request[0] in (*READ_VERBS, *WRITE_VERBS, "COMMIT"):
                 return
             session.statement_index = index
-        session.connection.send_request(add_prefix(step.request, self.prefix))
-        session.outstanding_index = index
+        self.send_request(session, index, add_prefix(step.request, self.prefix))
         if step.delay > 0 and not step.raced:
             self.wait_for_reply(session, self.timeout if self.has_waits else self.block_timeout)
 
@@ -235,24 +358,29 @@ class Replay:
             if is_cancelled(sent_index):
                 self.close_session(session)
             else:
-                due_sessions.append(session)
-        for session in due_sessions:
-            self.receive_reply(session)
+                due_sessions.append((STEPS[sent_index], session))
+        # A recorded abort comes first, because the other sessions may wait for its locks.
+        for step, session in sorted(due_sessions, key=lambda each: not is_error(each[0].reply)):
+            try:
+                while is_busy(session):
+                    self.receive_reply(session)
+            except ScheduleBlocked:
+                if step.closes and index + 1 < len(STEPS):
+                    self.close_session(session)
 
     def close_session(self, session: Session) -> None:
         session.connection.close()
-        if session.outstanding_index is not None or session.paused:
+        if (is_busy(session) and not session.is_rolling_back) or session.paused:
             self.record_result(session.statement_index, CLOSED)
         session.outstanding_index = None
-        session.paused = False
+        session.paused = session.is_in_transaction = session.is_blocked = False
 
     def finish_statement(self, session: Session) -> None:
         if session.outstanding_index is not None and is_cancelled(session.outstanding_index):
             self.close_session(session)
-        self.receive_reply(session)
-        while session.paused:
-            session.connection.send_request(["RESUME"])
-            session.outstanding_index = session.statement_index
+        while is_busy(session) or session.paused:
+            if not is_busy(session):
+                self.send_request(session, session.statement_index, ["RESUME"])
             self.receive_reply(session)
 
     def wait_for_reply(self, session: Session, timeout: float, trust_waits: bool = True) -> bool:
@@ -270,13 +398,23 @@ class Replay:
     def receive_reply(self, session: Session) -> None:
         if session.outstanding_index is None:
             return
-        if not self.wait_for_reply(session, self.timeout, self.trust_waits):
+        if session.is_blocked and not session.connection.poll_reply(RACE_BLOCK_TIMEOUT):
+            raise ScheduleBlocked(f"step {session.outstanding_index + 1} is still blocked")
+        start_time = time.monotonic()
+        has_diverged = bool(self.late_indexes)
+        timeout = DIVERGED_BLOCK_TIMEOUT if has_diverged and not self.has_waits else self.timeout
+        if not self.wait_for_reply(session, timeout, self.trust_waits or has_diverged):
             step_number = session.outstanding_index + 1
+            # A listed waiter may have been woken just now.
             if self.has_waits and not self.is_waiting(session):
-                raise TimeoutError(f"step {step_number} got no reply in {self.timeout} s")
+                if time.monotonic() - start_time >= timeout:
+                    raise TimeoutError(f"step {step_number} got no reply in {timeout:g} s")
             if not HAS_FAULTS:
                 self.control.call_command("PING")
-            raise ScheduleBlocked(f"step {step_number} is blocked, unlike in the recording")
+            session.is_blocked = True
+            self.late_indexes.add(session.statement_index)
+            self.lines.append(f"step {step_number} is blocked, unlike in the recording")
+            raise ScheduleBlocked(self.lines[-1])
         try:
             reply = session.connection.read_reply()
         except ConnectionError:
@@ -285,11 +423,28 @@ class Replay:
             self.close_session(session)
             return
         session.outstanding_index = None
+        session.is_blocked = False
+        if session.is_rolling_back:
+            session.is_rolling_back = session.is_in_transaction = False
+            return
         session.last_reply = reply
         session.paused = isinstance(reply, str) and reply.startswith("+YIELD")
         if not session.paused:
-            session.aborted = isinstance(reply, str) and reply.startswith("-")
-            self.record_result(session.statement_index, remove_prefix(reply, self.prefix))
+            self.complete_statement(session, remove_prefix(reply, self.prefix))
+
+    def complete_statement(self, session: Session, reply: Reply) -> None:
+        step = STEPS[session.statement_index]
+        verb = step.request[0]
+        session.aborted = is_error(reply)
+        self.record_result(session.statement_index, normalize_reply(verb, reply))
+        if verb == "BEGIN" and not is_error(reply):
+            session.is_in_transaction = True
+            self.accepted_levels.add(step.request[1])
+        elif verb == "ROLLBACK" or is_transaction_outcome(verb, reply):
+            session.is_in_transaction = False
+        # A transaction that failed in the recording must release its locks at the same step.
+        if session.is_in_transaction and (is_error(reply) or is_error(step.reply)):
+            self.send_rollback(session)
 
     def record_result(self, index: int, reply: Reply) -> None:
         self.results[index] = reply
@@ -299,9 +454,41 @@ class Replay:
         if not are_equivalent(reply, step.reply):
             line += f"  (recorded: {abbreviate_value(step.reply)})"
         self.lines.append(line)
-        is_error = are_equivalent(reply, "-ERR") and step.request[0] != "YIELDS"
-        if is_error and (not HAS_FAULTS or ANOMALY == "error-reply"):
-            raise ServerFailure(f"step {index + 1} got {abbreviate_value(reply)}")
+        verb = step.request[0]
+        description = f"step {index + 1} got {abbreviate_value(reply)}"
+        if not has_valid_type(verb, reply):
+            raise ServerFailure(description)
+        if is_error(reply) and verb != "YIELDS" and not is_transaction_outcome(verb, reply):
+            self.check_error(index, str(reply), description)
+
+    def check_error(self, index: int, text: str, description: str) -> None:
+        """Raises ServerFailure unless a correct server could answer step index with text."""
+        step = STEPS[index]
+        is_recorded = mask_numbers(text.replace(self.prefix, "")) == mask_numbers(str(step.reply))
+        has_other_keys = bool(self.prefix) and not REPEAT_COUNT
+        may_be_valid = (
+            MAY_BE_UNAVAILABLE
+            or HAS_LIMITS
+            or LIMIT_ERROR.search(text)
+            or (step.request[0] == "BEGIN" and step.request[1] not in self.accepted_levels)
+        )
+        if not has_other_keys and (not may_be_valid or (is_recorded and index == ERROR_INDEX)):
+            raise ServerFailure(description)
+        if index == ERROR_INDEX or not (is_recorded or MAY_BE_UNAVAILABLE):
+            self.unjudged_error = description + ", which only `isofarm replay` can judge"
+
+    def has_failed_node(self) -> bool:
+        """Returns whether a node that should be running closes connections or does not answer."""
+        for node in filter(self.deployment.is_running, self.deployment.nodes):
+            try:
+                with contextlib.closing(Connection(self.deployment.get_port(node), self.timeout)) as probe:
+                    probe.call_command("PING")
+            except ConnectionError:
+                return True
+            except socket.timeout:
+                if not self.deployment.has_fault():
+                    return True
+        return False
 
     def check_reads(self) -> None:
         """Raises ServerFailure if a read returned a value that it cannot have seen."""
@@ -313,11 +500,15 @@ class Replay:
             and not are_equivalent(self.results.get(indexes[-1], "-ABORTED"), "-ABORTED")
             for write in list_writes(indexes)
         }
+        # An APPEND to a value without a final comma joins two elements.
+        requests = [step.request for step in STEPS if step.request[:1] in (["PUT"], ["APPEND"])]
+        joined_keys = {key for verb, key, _ in requests if verb == "APPEND"}
+        joined_keys &= {key for _, key, value in requests if value and not value.endswith(",")}
         for indexes in transactions:
             own_writes = list_writes(indexes)
             for index in indexes:
                 for row in list_elements(STEPS[index].request, self.results.get(index)):
-                    if row not in live_writes and row not in own_writes:
+                    if row not in live_writes and row not in own_writes and row[0] not in joined_keys:
                         raise ServerFailure(f"step {index + 1} read a value that no commit wrote")
 
     def repeats_unknown_outcome(self) -> bool:
@@ -343,7 +534,11 @@ class Replay:
             index + 1
             for index, step in enumerate(STEPS)
             if step.decisive
-            and not (index in self.results and are_equivalent(self.results[index], step.reply))
+            and (
+                index not in self.results
+                or not are_equivalent(self.results[index], step.reply)
+                or (NEEDS_COMMIT_ORDER and step.request == ["COMMIT"] and index in self.late_indexes)
+            )
         ]
 
 
@@ -356,6 +551,7 @@ class RaceReplay(Replay):
             for repetition in range(REPEAT_COUNT):
                 self.prefix = f"_{repetition}_"
                 self.lines, self.results = [f"repetition {repetition + 1}"], {}
+                self.late_indexes.clear()
                 if EMPTIES_STORE:
                     self.control.call_command("RESET")
                 self.run_repetition(timer)
@@ -366,12 +562,16 @@ class RaceReplay(Replay):
                 timer.end_repetition(str(differences))
                 for session in self.sessions.values():
                     session.connection.call_command("ROLLBACK")
+                    session.is_in_transaction = False
 
     def run_repetition(self, timer: RaceTimer) -> None:
         remaining = [(index, step) for index, step in enumerate(STEPS) if step.request]
         while remaining or any(map(is_busy, self.sessions.values())):
             ready = [each for each in remaining if not is_busy(self.sessions[each[1].session])]
             if ready:
+                # A commit that a later BEGIN overtakes is late.
+                if ready[0][1].request[0] == "BEGIN":
+                    self.late_indexes.update(self.list_overdue_indexes(remaining, ready[0][0]))
                 remaining.remove(ready[0])
                 self.release_racing_step(timer, *ready[0])
             if not ready or not ready[0][1].raced:
@@ -379,6 +579,12 @@ class RaceReplay(Replay):
                 if not self.collect_replies(RACE_BLOCK_TIMEOUT if ready else self.timeout):
                     if not ready:
                         raise TimeoutError(f"no statement got a reply in {self.timeout} s")
+
+    def list_overdue_indexes(self, remaining: list[tuple[int, Step]], index: int) -> list[int]:
+        """Returns the incomplete steps that the recording completes before step index."""
+        indexes = [each.statement_index for each in self.sessions.values() if is_busy(each)]
+        indexes += [each for each, _ in remaining]
+        return [each for each in indexes if each + STEPS[each].delay < index]
 
     def release_racing_step(self, timer: RaceTimer, index: int, step: Step) -> None:
         session = self.sessions[step.session]
@@ -403,6 +609,38 @@ class RaceReplay(Replay):
 
 def is_busy(session: Session) -> bool:
     return session.outstanding_index is not None
+
+
+def is_error(reply: Reply) -> bool:
+    return isinstance(reply, str) and reply.startswith("-")
+
+
+def is_transaction_outcome(verb: str, reply: Reply) -> bool:
+    """Returns whether reply is one of the ways in which a correct server ends a transaction."""
+    if verb == "COMMIT" and (not is_error(reply) or str(reply).startswith("-UNKNOWN")):
+        return True
+    return reply == CLOSED or str(reply).startswith("-ABORTED")
+
+
+def normalize_reply(verb: str, reply: Reply) -> Reply:
+    """An integer is a value, and an unexpected reply to COMMIT is an unknown outcome."""
+    if verb == "COMMIT" and reply != "+OK" and not is_error(reply):
+        return "-UNKNOWN"
+    return str(reply).encode() if isinstance(reply, int) else reply
+
+
+def has_valid_type(verb: str, reply: Reply) -> bool:
+    if is_error(reply):
+        return True
+    if verb == "SCAN":
+        return isinstance(reply, list) and len(reply) % 2 == 0
+    if verb in READ_VERBS:
+        return reply is None or isinstance(reply, bytes)
+    return reply == "+OK" or (verb in ("PUT", "DELETE") and reply in ("+OK 0 rows", "+OK 1 row"))
+
+
+def mask_numbers(text: str) -> str:
+    return re.sub(r"\S+", lambda word: "?" if re.search(r"[\d/]", word[0]) else word[0], text)
 
 
 def is_unknown_outcome(index: int) -> bool:
@@ -505,7 +743,8 @@ def find_serial_difference(
                 reply = remove_prefix(connection.call_command(*add_prefix(request, prefix)), prefix)
                 if are_equivalent(reply, "-ABORTED") and attempt < SERIAL_ATTEMPT_COUNT:
                     break
-                if reply != compute_reply(request, rows):
+                is_write = request[0] in WRITE_VERBS and str(reply).startswith("+OK ")
+                if compute_reply(request, rows) != ("+OK" if is_write else reply):
                     difference = f"without concurrency, {request[0]} got {abbreviate_value(reply)}"
                     if isinstance(reply, str):
                         return difference
@@ -520,6 +759,9 @@ def find_serial_difference(
 def are_equivalent(actual: Reply, recorded: Reply) -> bool:
     """Compares replies, ignoring the free-form reason of an error."""
     if isinstance(actual, str) and isinstance(recorded, str):
+        if actual.startswith("+OK") and recorded.startswith("+OK"):
+            # A proof can cite a row count.
+            return actual == recorded or (actual, recorded) == ("+OK 1 row", "+OK")
         return actual.split(" ")[0] == recorded.split(" ")[0]
     return actual == recorded
 
@@ -529,8 +771,8 @@ def abbreviate_value(value: Reply) -> str:
     return text if len(text) <= 72 else f"{text[:32]}...{text[-32:]}"
 
 
-def is_ready(port: int, needs_pong: bool = True) -> bool:
-    with contextlib.suppress(OSError), contextlib.closing(Connection(port, 1)) as connection:
+def is_ready(port: int, needs_pong: bool = True, timeout: float = 1) -> bool:
+    with contextlib.suppress(OSError), contextlib.closing(Connection(port, timeout)) as connection:
         return not needs_pong or connection.call_command("PING") == "+PONG"
     return False
 
@@ -558,6 +800,9 @@ def parse_arguments() -> argparse.Namespace:
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
     parser.add_argument("--port", type=int, help="the port of a running server on 127.0.0.1")
+    parser.add_argument(
+        "--reset", action="store_true", help="with --port, remove all keys before each run"
+    )
     parser.add_argument("--timeout", type=float, default=TIMEOUT, help="seconds for each reply")
     parser.add_argument(
         "--start-timeout", type=float, default=START_TIMEOUT, help="seconds for start-up"
@@ -575,6 +820,8 @@ def parse_arguments() -> argparse.Namespace:
         parser.error("expected either --port or a server command after --")
     if arguments.port and (HAS_FAULTS or REPEAT_COUNT or NODE_TOTAL > 1):
         parser.error("a case with faults, a race or several nodes needs a server command after --")
+    if arguments.reset and not arguments.port:
+        parser.error("--reset needs --port")
     if arguments.runs < 1:
         parser.error(f"--runs must be at least 1, got {arguments.runs}")
     return arguments
@@ -598,16 +845,14 @@ def judge_replay(replay: Replay, serial_prefix: str, writes_marker: bool) -> str
     transactions = list_serial_transactions()
     rows: dict[bytes, bytes] = {}
     try:
-        if writes_marker and transactions:
+        scans = (step.request for step in STEPS if step.request[:1] == ["SCAN"])
+        is_scanned = any(start <= serial_prefix + "marker" < end for _, start, end in scans)
+        if writes_marker and transactions and not is_scanned:
             begin = transactions[0][0]
             write = [[begin, ["PUT", "marker", "1"]]]
             if find_serial_difference(replay.control, serial_prefix, write, rows) is None:
                 transactions.append([begin, ["GET", "marker"]])
-        try:
-            replay.run_steps()
-        except ScheduleBlocked as blocked:
-            replay.lines.append(str(blocked))
-            replay.trust_waits = True
+        replay.run_steps()
         if any(step.decisive for step in STEPS) and not replay.list_differences():
             raise ServerFailure(ANOMALY)
         replay.check_reads()
@@ -615,20 +860,50 @@ def judge_replay(replay: Replay, serial_prefix: str, writes_marker: bool) -> str
         start_all_nodes(replay.deployment, replay.start_timeout)
         with contextlib.closing(Connection(replay.port, replay.timeout)) as connection:
             difference = find_serial_difference(connection, serial_prefix, transactions, rows)
-        return replay.missed_pause or replay.find_unknown_outcome() or difference
-    except OSError as error:
-        if isinstance(error, ConnectionError) and is_ready(replay.port):
+        problem = replay.missed_pause or replay.unjudged_error or replay.find_unknown_outcome()
+        return problem or difference
+    except ScheduleBlocked as blocked:
+        return str(blocked)
+    except (ConnectionError, TimeoutError, socket.timeout) as error:
+        if isinstance(error, ConnectionError) and not replay.has_failed_node():
             return str(error)
         raise ServerFailure(f"a crash or a hang: {error}") from error
 
 
+def reset_server(port: int, timeout: float) -> None:
+    with contextlib.closing(Connection(port, timeout)) as connection:
+        reply = connection.call_command("RESET")
+    if reply != "+OK":
+        raise ValueError(f"--reset needs the feature reset; RESET got {abbreviate_value(reply)}")
+
+
+def mark_server_used(port: int, timeout: float) -> None:
+    """Raises ValueError if an earlier execution has left its keys on the server.
+
+    It follows a run, so that the run starts on an untouched server.
+    """
+    begin = next((step.request for step in STEPS if step.request[:1] == ["BEGIN"]), None)
+    if begin is None:
+        return
+    with contextlib.suppress(OSError), contextlib.closing(Connection(port, timeout)) as connection:
+        for request in begin[:2], ["GET", USE_MARKER], ["PUT", USE_MARKER, USE_MARKER], ["COMMIT"]:
+            reply = connection.call_command(*request)
+            if reply == USE_MARKER.encode():
+                raise ValueError("the server is not empty; restart it without data, or use --reset")
+            if is_error(reply):
+                return
+
+
 def replay_case(arguments: argparse.Namespace) -> int:
-    problems = []
+    problems: list[str] = []
     mismatches = []
     was_blocked = False
     reserves_ports = True
     unknown_run_count = 0
-    for run_index in range(arguments.runs):
+    reuses_data = bool(arguments.port) and not arguments.reset
+    run_index = 0
+    # A run with a problem is no evidence of absence, so another one replaces it.
+    while run_index < arguments.runs + len(problems) * (2 * len(problems) < arguments.runs):
         with contextlib.ExitStack() as resources:
             deployment = Deployment(arguments.command, NODE_TOTAL, arguments.port)
             resources.callback(deployment.close)
@@ -643,7 +918,11 @@ def replay_case(arguments: argparse.Namespace) -> int:
                 for node in deployment.nodes:
                     deployment.apply_action("kill", node)
                 start_all_nodes(deployment, arguments.start_timeout)
-            prefix = f"!{run_index}:" if arguments.port and run_index else ""
+            if arguments.reset:
+                reset_server(arguments.port, arguments.timeout)
+            if arguments.reset or (reuses_data and run_index == 0):
+                resources.callback(mark_server_used, arguments.port, arguments.timeout)
+            prefix = f"!{run_index}:" if reuses_data and run_index else ""
             replay = (RaceReplay if REPEAT_COUNT else Replay)(deployment, arguments, prefix)
             resources.callback(replay.close)
             replay.trust_waits = was_blocked
@@ -655,17 +934,20 @@ def replay_case(arguments: argparse.Namespace) -> int:
             except SerialReadMismatch as mismatch:
                 problem = str(mismatch)
                 mismatches.append(problem)
-            was_blocked = replay.trust_waits
+            was_blocked |= bool(replay.late_indexes)
             unknown_run_count += replay.repeats_unknown_outcome()
             if run_index == 0:
                 print(*replay.lines, sep="\n")
             if problem:
                 problems.append(problem)
         rotate_nodes()
+        run_index += 1
     # A correct server may abort or time out now and then.
-    if 2 * unknown_run_count > arguments.runs:
-        print(f"reproduced: an unknown outcome in {unknown_run_count} of {arguments.runs} runs")
+    if 2 * unknown_run_count > run_index:
+        print(f"reproduced: an unknown outcome in {unknown_run_count} of {run_index} runs")
         return 1
+    if 20 * unknown_run_count > run_index:
+        mismatches.append(f"an unknown outcome in {unknown_run_count} of {run_index} runs")
     if mismatches or 2 * len(problems) >= arguments.runs:
         print(f"inconclusive: {(mismatches or problems)[0]}", file=sys.stderr)
         return 3
@@ -679,6 +961,9 @@ def replay_case(arguments: argparse.Namespace) -> int:
     if ABSENCE_OBSTACLE:
         print(f"inconclusive: {ABSENCE_OBSTACLE}", file=sys.stderr)
         return 3
+    if reuses_data:
+        print("inconclusive: not reproduced, but absence needs --reset or a command", file=sys.stderr)
+        return 3
     print(f"not reproduced: no {ANOMALY} in {arguments.runs} runs")
     return 0
 
@@ -686,9 +971,11 @@ def replay_case(arguments: argparse.Namespace) -> int:
 def main() -> int:
     try:
         return replay_case(parse_arguments())
-    except (OSError, ValueError) as error:
+    except (OSError, ValueError, ServerFailure) as error:
         print(f"inconclusive: {error}", file=sys.stderr)
-        return 3
+    except Exception:  # Python's own exit status for an exception is that of a reproduction.
+        traceback.print_exc()
+    return 3
 
 
 if __name__ == "__main__":
