@@ -17,6 +17,7 @@ import isofarm.shrinker.reduction.Reduction;
 import isofarm.shrinker.reduction.SearchContext;
 import isofarm.shrinker.reduction.Stabilizer;
 import isofarm.shrinker.schedule.Recording;
+import isofarm.shrinker.schedule.ScheduleOrder;
 import isofarm.shrinker.slice.FailingSlice;
 import isofarm.shrinker.slice.SliceSearch;
 import isofarm.shrinker.trial.BaselineCheck;
@@ -195,11 +196,16 @@ public final class Shrinker {
     evaluator.setSkipsQuietPeriods(false);
     Recording own = Recording.fromCounterexample(reduced.counterexample());
     Publisher publisher = new Publisher(context, classifier, own, reduced.cause(), progress);
-    Optional<Recording> candidate =
+    // Only the checkpoint is known to fail on a fresh instance, but the smaller schedule goes
+    // first.
+    boolean isOwnFirst =
         checkpoint == null
-            ? Optional.empty()
-            : publisher.findCandidate(Recording.fromCounterexample(checkpoint));
-    if (candidate.isEmpty()) {
+            || ScheduleOrder.isSmaller(own.schedule().getSteps(), checkpoint.steps());
+    Optional<Recording> candidate = isOwnFirst ? publisher.findCandidate(own) : Optional.empty();
+    if (candidate.isEmpty() && checkpoint != null) {
+      candidate = publisher.resumeFromCheckpoint(Recording.fromCounterexample(checkpoint));
+    }
+    if (candidate.isEmpty() && !isOwnFirst) {
       candidate = publisher.findCandidate(own);
     }
     if (candidate.isEmpty()) {

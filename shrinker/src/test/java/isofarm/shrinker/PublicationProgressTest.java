@@ -126,6 +126,36 @@ class PublicationProgressTest {
     assertThat(shrinker.getReproductionCounts().hits()).isZero();
   }
 
+  @Test
+  void fewMissesOfACheckpointDoNotRestartFromTheFinding() throws Exception {
+    Finding finding = buggy.recordFinding("1 GET a; 1 GET onlyInFinding;" + LOST_UPDATE);
+    Counterexample checkpoint = buggy.recordFinding("1 GET a;" + LOST_UPDATE).counterexample();
+    Counterexample reduced = buggy.recordFinding(LOST_UPDATE).counterexample();
+    AtomicInteger runCount = new AtomicInteger();
+    Replayer replayer =
+        buggy.failWhen(
+            (schedule, mode) -> {
+              assertThat(schedule)
+                  .noneMatch(
+                      step ->
+                          step.hasVerb(Verb.GET) && step.request().first().equals("onlyInFinding"));
+              return mode == ReplayMode.FRESH
+                  && countOperations(schedule) > 4
+                  && runCount.incrementAndGet() > 8;
+            });
+
+    MinimalCase result =
+        Shrunk.createShrinker(finding, replayer, ShrinkListener.NONE)
+            .publishCase(
+                finding.counterexample(),
+                new ReducedFinding(reduced, CauseClassifier.guessCause(reduced)),
+                checkpoint,
+                0)
+            .orElseThrow();
+
+    assertThat(result.schedule().counterexample().countOperations()).isEqualTo(5);
+  }
+
   /** Aborts 10% of the commits that directly follow a read of their session. */
   private List<Step> abortReadOnlyCommits(List<Step> steps) {
     return IntStream.range(0, steps.size())

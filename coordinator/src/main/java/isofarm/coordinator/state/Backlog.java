@@ -45,6 +45,9 @@ final class Backlog {
 
   private static final int MAX_RETRY_DOUBLINGS = 12;
 
+  /** The delay after {@link #MAX_FAILURE_COUNT} lost workers. Each further loss doubles it. */
+  private static final long FIRST_LOSS_DELAY_MILLIS = 10_000;
+
   private final FarmState state;
   private final CampaignRecord campaign;
   private final Map<String, Integer> indexesByFindingId = new HashMap<>();
@@ -226,7 +229,10 @@ final class Backlog {
       getWaitingJobs(job.jobClass()).remove(job);
     }
     partition.jobs =
-        jobs.stream().map(job -> job.isRequired() ? job : adjustOptionalJob(job)).toList();
+        jobs.stream()
+            .map(job -> job.isRequired() ? job : adjustOptionalJob(job))
+            .map(this::delayAfterLostWorkers)
+            .toList();
     for (Job job : partition.jobs) {
       JobRecord attempts = campaign.getJob(job.getId());
       jobsById.put(job.getId(), job);
@@ -251,6 +257,24 @@ final class Backlog {
         isRequired ? Urgency.REQUIRED : Urgency.OPTIONAL,
         job.rank(),
         isRequired || attempts.missCount == 0 ? 0 : attempts.lastMissMillis + delayMillis);
+  }
+
+  /** The job itself can be what ends its workers, for example by their memory. */
+  private Job delayAfterLostWorkers(Job job) {
+    JobRecord attempts = campaign.getJob(job.getId());
+    int doublingCount = Math.min(attempts.lostWorkerCount - MAX_FAILURE_COUNT, MAX_RETRY_DOUBLINGS);
+    if (doublingCount < 0) {
+      return job;
+    }
+    return new Job(
+        job.campaignId(),
+        job.task(),
+        job.jobClass(),
+        job.urgency(),
+        job.rank(),
+        Math.max(
+            job.earliestMillis(),
+            attempts.lastLossMillis + (FIRST_LOSS_DELAY_MILLIS << doublingCount)));
   }
 
   private static Partition getPartition(Map<String, Partition> partitions, String key) {

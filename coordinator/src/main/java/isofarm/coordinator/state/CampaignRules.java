@@ -133,7 +133,7 @@ final class CampaignRules {
   private static void resumeCampaign(
       FarmState state, CampaignRecord campaign, Duration drainTimeout, boolean reopens) {
     state.listLeases(campaign).forEach(lease -> LeaseRules.revokeLease(state, lease, null));
-    campaign.jobs.values().forEach(job -> job.failureCount = 0);
+    campaign.jobs.values().forEach(JobRecord::resetFailures);
     campaign.usedSlots.clear();
     campaign.backlog = null;
     campaign.drainEndMillis = state.getNow() + drainTimeout.toMillis();

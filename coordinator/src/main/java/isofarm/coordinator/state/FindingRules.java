@@ -51,8 +51,8 @@ final class FindingRules {
       finding.offerCheckpoint(checkpoint.schedule(), checkpoint.taskId());
       Lease lease = state.leases.get(checkpoint.taskId());
       if (lease != null && finding.checkpointCount > previousCount) {
-        // A job that advances outlasts any number of lost workers (P5).
-        campaign.getJob(lease.getTask().getJobId()).failureCount = 0;
+        // A job that advances outlasts any number of failed attempts (P5).
+        campaign.getJob(lease.getTask().getJobId()).resetFailures();
       }
       if (checkpoint.confirmation() != null) {
         finding.offerConfirmed(

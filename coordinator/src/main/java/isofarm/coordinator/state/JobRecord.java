@@ -9,8 +9,16 @@ final class JobRecord {
   /** The current leases. There are several while a holder is silent. */
   final NavigableSet<Long> taskIds = new TreeSet<>();
 
-  /** The leases since the last checkpoint that ended in an error or with the loss of the worker. */
+  /**
+   * The leases since the last checkpoint that ended in an error or, unless {@link #lostWorkerCount}
+   * counts them, with the loss of the worker.
+   */
   int failureCount;
+
+  /** The workers that a reduction or a publication has lost since its last checkpoint. */
+  int lostWorkerCount;
+
+  long lastLossMillis;
 
   String lastFailureCause = "";
 
@@ -27,6 +35,11 @@ final class JobRecord {
 
   /** The age of the lease that the campaign's end revoked, or 0. */
   long interruptedMillis;
+
+  void resetFailures() {
+    failureCount = 0;
+    lostWorkerCount = 0;
+  }
 
   String describeFailures() {
     return failureCount + " attempts failed; the last: " + lastFailureCause;

@@ -106,7 +106,18 @@ final class LeaseRules {
       return;
     }
     for (long taskId : List.copyOf(worker.taskIds)) {
-      revokeLease(state, state.getLease(taskId), failureCause);
+      Lease lease = state.getLease(taskId);
+      Task task = lease.getTask();
+      boolean delaysShrink =
+          failureCause != null
+              && !state.isEntryBeforeFormat4()
+              && (task instanceof Task.Reduce || task instanceof Task.Publish);
+      if (delaysShrink) {
+        JobRecord job = state.getCampaign(task.campaignId()).getJob(task.getJobId());
+        job.lostWorkerCount++;
+        job.lastLossMillis = state.getNow();
+      }
+      revokeLease(state, lease, delaysShrink ? null : failureCause);
     }
     setLive(state, worker, false);
     for (CampaignRecord campaign : state.listActiveCampaigns()) {

@@ -42,11 +42,18 @@ final class PublicationJobs {
   /** The publications that gave neither a case nor a masked case of this cause. */
   private int missCount;
 
+  /** The attempts without a result, summed over the candidates of each variant. */
+  private final Map<String, Integer> missCountsByVariant = new HashMap<>();
+
+  /** The findings of this cause whose cases got another, and that have no masked case. */
+  private int slippedCount;
+
   /** The anomalies of the findings whose cases got another cause. Others of that name would too. */
   private final Set<String> slippedAnomalies = new HashSet<>();
 
   /** A reduced finding without a case. */
   private record Candidate(int index, FindingRecord finding, Cause cause, JobRecord attempts) {
+    /** Returns whether the checkpoint is the smallest schedule of {@code finding}. */
     boolean hasCheckpoint() {
       return finding.checkpoint != null
           && (finding.reduced == null || !finding.reduced.isSmallerThan(finding.checkpoint));
@@ -61,6 +68,7 @@ final class PublicationJobs {
 
   /** The reasons for which a drain waits for a further case. Each applies to one job at a time. */
   private enum Improvement {
+    FIRST_CASE,
     RELIABLE_CASE,
     CASE_WITH_CYCLE,
     CASE_WITHOUT_CYCLE,
@@ -80,11 +88,20 @@ final class PublicationJobs {
         JobRecord attempts = campaign.getJob(Task.Publish.formatJobId(finding.id));
         candidates.add(new Candidate(entry.getKey(), finding, finding.cause, attempts));
         missCount += attempts.missCount + (Backlog.hasFailed(attempts) ? 1 : 0);
+        missCountsByVariant.merge(finding.cause.variant(), attempts.missCount, Integer::sum);
       }
     }
     candidates.sort(
         Comparator.comparing((Candidate each) -> each.attempts.taskIds.isEmpty())
-            .thenComparingInt(each -> each.attempts.missCount)
+            .thenComparingInt(this::countVariantMisses)
+            // The first attempts use different findings, and the later ones continue with one.
+            .thenComparingInt(
+                each ->
+                    countVariantMisses(each) < FIRST_CASE_ATTEMPT_COUNT
+                        ? each.attempts.missCount
+                        : -each.attempts.missCount)
+            .thenComparing(each -> !each.attempts.wasReproduced)
+            .thenComparing(each -> each.finding.checkpoint == null)
             .thenComparing(each -> !each.hasCheckpoint())
             .thenComparing(each -> -measureDissimilarity(each.cause))
             .thenComparing(each -> slippedAnomalies.contains(each.finding.upload.anomaly()))
@@ -102,6 +119,17 @@ final class PublicationJobs {
     }
   }
 
+  private int countVariantMisses(Candidate candidate) {
+    return missCountsByVariant.getOrDefault(candidate.cause.variant(), 0);
+  }
+
+  /** The misses of duplicates raise the effort up to that of the last required attempt. */
+  private int computeEffort(Candidate candidate) {
+    return Math.max(
+        candidate.attempts.missCount,
+        Math.min(countVariantMisses(candidate), Backlog.REQUIRED_ATTEMPT_COUNT - 1));
+  }
+
   private void addPublishedFinding(String causeKey, FindingRecord finding, Cause caseCause) {
     boolean hasOwnCase = caseCause.key().equals(causeKey);
     if (hasOwnCase) {
@@ -116,6 +144,7 @@ final class PublicationJobs {
       addCase(finding, servingCase, cause);
     } else {
       missCount++;
+      slippedCount++;
       slippedAnomalies.add(finding.upload.anomaly());
     }
   }
@@ -155,8 +184,8 @@ final class PublicationJobs {
             finding.upload.campaignId(),
             finding.id,
             candidate.cause,
-            candidate.hasCheckpoint(),
-            attempts.missCount);
+            finding.checkpoint != null,
+            computeEffort(candidate));
     Job.Rank rank =
         new Job.Rank(
             candidate.cause.isIntroduced(),
@@ -168,7 +197,7 @@ final class PublicationJobs {
     boolean isRequired =
         attempts.missCount == 0
             ? findImprovement(candidate).filter(plannedImprovements::add).isPresent()
-            : !attempts.wasReproduced && attempts.missCount < Backlog.REQUIRED_ATTEMPT_COUNT;
+            : attempts.missCount < Backlog.REQUIRED_ATTEMPT_COUNT;
     // A further variant can be another bug, so its first attempt precedes all repeated ones.
     JobClass jobClass = attempts.missCount == 0 ? JobClass.REDUCTION : JobClass.BACKGROUND;
     return Job.forTask(task, jobClass, isRequired ? Urgency.REQUIRED : Urgency.OPTIONAL, rank);
@@ -176,7 +205,11 @@ final class PublicationJobs {
 
   private Optional<Improvement> findImprovement(Candidate candidate) {
     boolean hasOneCase = labelsByCaseId.size() == 1;
-    if (missCount >= FIRST_CASE_ATTEMPT_COUNT) {
+    if (labelsByCaseId.isEmpty()
+        && jobs.stream().noneMatch(Job::isRequired)
+        && slippedCount < FIRST_CASE_ATTEMPT_COUNT) {
+      return Optional.of(Improvement.FIRST_CASE);
+    } else if (missCount >= FIRST_CASE_ATTEMPT_COUNT) {
       return Optional.empty();
     } else if (hasOneCase && missCount == 0 && reliableVariants.isEmpty()) {
       return Optional.of(Improvement.RELIABLE_CASE);

@@ -133,6 +133,17 @@ public final class Publisher {
     return candidate;
   }
 
+  /**
+   * Like {@link #findCandidate}, whose few replays often miss an intermittent {@code checkpoint}.
+   */
+  public Optional<Recording> resumeFromCheckpoint(Recording checkpoint)
+      throws InterruptedException {
+    Optional<Recording> candidate = findCandidate(checkpoint);
+    return candidate.isPresent()
+        ? candidate
+        : context.withEffort(context.effort() + 2).verifyRecording(checkpoint);
+  }
+
   private LabelSeries labelAndStabilize(Recording recording) throws InterruptedException {
     LabelSeries series = labelRecording(recording);
     if (series.isPassed() || isStabilizationTried) {

@@ -1,0 +1,97 @@
+package isofarm.coordinator.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import isofarm.api.campaign.CampaignState;
+import isofarm.api.report.FindingState;
+import isofarm.api.work.FailureKind;
+import isofarm.api.work.Task;
+import isofarm.api.work.TaskResult;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** A drain waits for the first case of a cause, and each attempt keeps the earlier work (P5). */
+class FirstCaseTest {
+  private final FarmDriver farm = new FarmDriver();
+  private final String campaignId = farm.submitCampaign(Duration.ofSeconds(15));
+
+  /** Adds {@code findingCount} reduced findings of one variant, and ends the fuzzing. */
+  private void startDrain(int findingCount) {
+    Task seed = farm.leaseTask("a");
+    farm.reportOutcome("a", seed, FarmDriver.SEED_OUTCOME);
+    IntStream.range(0, findingCount).forEach(index -> farm.addReducedFinding(campaignId, "v", "g"));
+    farm.advanceSeconds(30, "a");
+  }
+
+  /** Reports {@code result} for each task, and returns the tasks up to the campaign's end. */
+  private List<Task.Publish> finishDrain(TaskResult result) {
+    List<Task.Publish> tasks = new ArrayList<>();
+    while (farm.getSummary(campaignId).state() == CampaignState.DRAINING) {
+      Task.Publish task = (Task.Publish) farm.leaseTask("a");
+      tasks.add(task);
+      farm.reportResult("a", task, result);
+      farm.advanceSeconds(10, "a");
+    }
+    return tasks;
+  }
+
+  @Test
+  void effortRisesAcrossDuplicatesUntilOneFindingHadFourAttempts() {
+    startDrain(14);
+
+    List<Task.Publish> tasks = finishDrain(FarmDriver.NOT_REPRODUCED);
+
+    assertThat(tasks).extracting(Task.Publish::missCount).containsExactly(0, 1, 2, 3, 3, 3);
+    assertThat(
+            tasks.stream()
+                .collect(Collectors.groupingBy(Task.Publish::findingId, Collectors.counting()))
+                .values())
+        .containsExactlyInAnyOrder(1L, 1L, 4L);
+    assertThat(farm.getReport(campaignId).pending())
+        .singleElement()
+        .matches(finding -> finding.state() == FindingState.NOT_REPRODUCED);
+  }
+
+  @Test
+  void drainWaitsForADuplicateOfFailedFindings() {
+    startDrain(5);
+
+    List<Task.Publish> tasks = finishDrain(new TaskResult.Failed(FailureKind.ERROR, "error"));
+
+    assertThat(tasks.stream().map(Task.Publish::findingId).distinct()).hasSize(5);
+  }
+
+  @Test
+  void publicationIsOfferedACheckpointThatIsLargerThanItsReducedSchedule() {
+    startDrain(1);
+    Task.Publish first = (Task.Publish) farm.leaseTask("a");
+    farm.saveCheckpoint(first.findingId(), first.taskId(), 400, null);
+
+    farm.advanceSeconds(70, "b");
+
+    assertThat(((Task.Publish) farm.leaseTask("b")).hasCheckpoint()).isTrue();
+  }
+
+  @Test
+  void lostWorkersDelayAPublicationButDoNotEndIt() {
+    startDrain(1);
+    List<Integer> delaySeconds = new ArrayList<>();
+
+    for (int index = 0; index < 9; index++) {
+      int seconds = 0;
+      for (; farm.leaseTask("w" + index) == null; seconds++) {
+        assertThat(farm.getSummary(campaignId).state()).isEqualTo(CampaignState.DRAINING);
+        farm.advanceSeconds(1, "w" + index);
+      }
+      delaySeconds.add(seconds);
+      farm.advanceSeconds(62, "w" + (index + 1));
+    }
+
+    assertThat(delaySeconds).startsWith(0, 0, 0, 0, 0).isSorted();
+    assertThat(delaySeconds.get(8)).isBetween(70, 80);
+  }
+}
