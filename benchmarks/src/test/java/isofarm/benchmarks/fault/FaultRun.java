@@ -8,7 +8,6 @@ import isofarm.api.TrafficLog;
 import isofarm.api.campaign.CampaignState;
 import isofarm.api.campaign.Submission;
 import isofarm.api.report.CampaignSummary;
-import isofarm.api.report.FindingState;
 import isofarm.api.report.FindingSummary;
 import isofarm.api.status.WorkerSummary;
 import isofarm.benchmarks.fault.check.RecordChecker;
@@ -45,8 +44,6 @@ final class FaultRun implements AutoCloseable {
   private static final int PROGRESS_UPLOAD_COUNT = 5;
   private static final Duration UPLOAD_INTERVAL = Duration.ofMillis(100);
   private static final Duration OBSERVATION_INTERVAL = Duration.ofSeconds(1);
-  private static final Set<FindingState> RETRIED_STATES =
-      Set.of(FindingState.NOT_REPRODUCED, FindingState.NOT_MINIMAL);
 
   private final Path recordDirectory;
   private final FaultCampaigns campaigns;
@@ -274,9 +271,7 @@ final class FaultRun implements AutoCloseable {
     }
     awaitDrains();
     for (String id : resumptionsById.keySet()) {
-      if (resumedIds.contains(id)
-          || client.listFindings(id).stream()
-              .anyMatch(finding -> RETRIED_STATES.contains(finding.state()))) {
+      if (resumedIds.contains(id)) {
         resumeCampaign(id);
         awaitDrains();
       }

@@ -32,13 +32,14 @@ final class CompletionCheck {
             .toList();
     checkAccounting(findings, finalReport.reply());
     JsonNode summary = finalReport.reply().path("summary");
-    if (summary.path("state").asText().equals("finished")
-        && summary.path("unfinished_task_count").asInt() == 0) {
+    String state = summary.path("state").asText();
+    if (!state.equals("cancelled")) {
       checkDrained(findings);
       if (isResumed(campaignId)) {
         findings.forEach(this::checkResumed);
       }
-    } else {
+    }
+    if (!state.equals("finished") || summary.path("unfinished_task_count").asInt() > 0) {
       verdict.countEvents(RecordChecker.UNDRAINED_CAMPAIGNS, 1);
     }
   }
@@ -64,7 +65,9 @@ final class CompletionCheck {
           "P5 at most one reduction of a finding is recorded",
           countRecorded(id, "reduced") <= 1,
           id);
-      verdict.countEvents("attempts without a result", countRecorded(id, "not-reproduced"));
+      verdict.countEvents(
+          "attempts without a result",
+          countRecorded(id, "not-reproduced") + countRecorded(id, "not-minimal"));
     }
   }
 

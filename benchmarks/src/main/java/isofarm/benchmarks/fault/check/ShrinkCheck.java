@@ -8,9 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.BinaryOperator;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /** P5: a finding's best schedule never grows, and a published case stays. */
 final class ShrinkCheck {
@@ -36,7 +34,6 @@ final class ShrinkCheck {
   void checkShrinks(List<RecordedLease> leases) {
     Map<String, List<RecordedCall>> checkpoints = groupReplies(RecordedCall.CHECKPOINT);
     Map<String, List<RecordedCall>> downloads = groupReplies(RecordedCall.GET_BEST);
-    Map<String, JsonNode> reducedSizes = listUploadedSizes();
     for (RecordedCall call : record.listReplies(RecordedCall.CHECKPOINT)) {
       addSize(call.id(), call, call.reply(), true);
       verdict.checkRule(
@@ -65,13 +62,8 @@ final class ShrinkCheck {
                       report.result().at("/shrunk_case/counterexample/size"),
                       false));
       String findingId = lease.getFindingId();
-      lease
-          .findPossiblyRecorded("reduced")
-          .map(report -> report.result().at("/reduced/size"))
-          .ifPresent(size -> reducedSizes.merge(findingId, size, BinaryOperator.minBy(SIZE_ORDER)));
       if (lease.isShrink()) {
-        checkResumption(
-            lease, checkpoints.getOrDefault(findingId, List.of()), reducedSizes.get(findingId));
+        checkResumption(lease, checkpoints.getOrDefault(findingId, List.of()));
         checkDownload(lease, downloads.getOrDefault(findingId, List.of()));
       }
     }
@@ -79,38 +71,18 @@ final class ShrinkCheck {
     sizeReplies.forEach(this::checkSizes);
   }
 
-  /** Returns by finding id the size of the reduced schedule that was uploaded with the finding. */
-  private Map<String, JsonNode> listUploadedSizes() {
-    UploadedReductions uploaded = new UploadedReductions(record);
-    Map<String, JsonNode> sizes = new HashMap<>();
-    for (String id : finalFindings.keySet()) {
-      for (JsonNode reduction : uploaded.listReductions(id)) {
-        sizes.merge(id, reduction.at("/reduced/size"), BinaryOperator.minBy(SIZE_ORDER));
-      }
-    }
-    return sizes;
-  }
-
   private Map<String, List<RecordedCall>> groupReplies(String route) {
     return record.listReplies(route).stream().collect(Collectors.groupingBy(RecordedCall::id));
   }
 
-  /** A publication starts from the reduced schedule if that is smaller than every checkpoint. */
-  private void checkResumption(
-      RecordedLease lease, List<RecordedCall> checkpoints, @Nullable JsonNode reducedSize) {
-    checkpoints.stream()
-        .filter(call -> record.isBefore(call.repliedMicros(), lease.grant().sentMicros()))
-        .map(RecordedCall::reply)
-        .min(SIZE_ORDER)
-        .ifPresent(
-            size ->
-                verdict.checkRuleOnCompleteRecord(
-                    "P5 a reassigned shrink resumes from the checkpoint, or a smaller schedule",
-                    lease.getTask().path("has_checkpoint").asBoolean()
-                        || (lease.getType().equals("publish")
-                            && reducedSize != null
-                            && SIZE_ORDER.compare(reducedSize, size) < 0),
-                    lease.getTask()));
+  private void checkResumption(RecordedLease lease, List<RecordedCall> checkpoints) {
+    if (checkpoints.stream()
+        .anyMatch(call -> record.isBefore(call.repliedMicros(), lease.grant().sentMicros()))) {
+      verdict.checkRuleOnCompleteRecord(
+          "P5 a reassigned shrink resumes from the checkpoint",
+          lease.getTask().path("has_checkpoint").asBoolean(),
+          lease.getTask());
+    }
   }
 
   private void checkDownload(RecordedLease lease, List<RecordedCall> downloads) {

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A small correct record passes, and each change that breaks a guarantee is reported. */
 class RecordCheckerTest {
@@ -55,9 +56,9 @@ class RecordCheckerTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"5, 0", "6, 1"})
-  void acceptsPublicationWithoutCheckpointOnlyAfterSmallerReduction(
-      int operationCount, int expectedViolationCount) throws IOException {
+  @ValueSource(ints = {5, 6})
+  void rejectsPublicationWithoutCheckpointEvenAfterSmallerReduction(int operationCount)
+      throws IOException {
     String reduction =
         """
         c | 6 | POST /v1/leases | {} | {task:{type:'reduce',task_id:0,campaign_id:'c1',finding_id:'f',has_checkpoint:true}}
@@ -66,8 +67,21 @@ class RecordCheckerTest {
         """
             .formatted(operationCount);
 
-    assertThat(findViolations(reduction + CALLS.replace(",has_checkpoint:true", "")))
-        .hasSize(expectedViolationCount);
+    assertThat(findViolations(reduction + CALLS.replace(",has_checkpoint:true", ""))).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"state:'finished',unfinished_task_count:1", "state:'draining'"})
+  void unfinishedDrainIsNotExemptFromTheCompletionRules(String summary) throws IOException {
+    String calls =
+        CALLS
+            .replace("state:'finished'", summary)
+            .replace("state:'duplicate'", "state:'not-reproduced'")
+            .replace("'v',key:'k'", "'v',key:'l'");
+
+    assertThat(findViolations(calls))
+        .anyMatch(violation -> violation.startsWith("P5 no shrink ends without a result"))
+        .anyMatch(violation -> violation.startsWith("P5 a drained campaign has a case of every"));
   }
 
   @ParameterizedTest(name = "{2}")
