@@ -10,7 +10,7 @@ public enum FindingState {
   PUBLISHED,
   /** The proof holds, but replays do not show the anomaly, so the finding is flaky. */
   NOT_REPRODUCED,
-  /** Shrunk, but replays diverged too often to show that the best schedule is 1-minimal. */
+  /** Fresh replays failed in the last attempt, but it showed no schedule to be 1-minimal. */
   NOT_MINIMAL,
   /** Reduced, but another finding has its cause and variant. Reports omit it. */
   DUPLICATE,

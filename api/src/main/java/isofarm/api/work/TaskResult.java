@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = TaskResult.Shrunk.class, name = "shrunk"),
   @JsonSubTypes.Type(value = TaskResult.ReplayOutput.class, name = "replay-output"),
   @JsonSubTypes.Type(value = TaskResult.NotReproduced.class, name = "not-reproduced"),
+  @JsonSubTypes.Type(value = TaskResult.NotMinimal.class, name = "not-minimal"),
   @JsonSubTypes.Type(value = TaskResult.Replayed.class, name = "replayed"),
   @JsonSubTypes.Type(value = TaskResult.Retested.class, name = "retested"),
   @JsonSubTypes.Type(value = TaskResult.Backdated.class, name = "backdated"),
@@ -97,6 +98,14 @@ public sealed interface TaskResult {
 
   /** The finding of a reduce or publish task did not reproduce. It is tried again later. */
   record NotReproduced(ReplayCounts replays) implements TaskResult {}
+
+  /**
+   * Fresh replays of a reduce or publish task failed, but it has no result. It is tried again
+   * later.
+   *
+   * @param replays the fresh replays of all schedules that the task tried
+   */
+  record NotMinimal(ReplayCounts replays) implements TaskResult {}
 
   /** The result of a confirm task. */
   record Replayed(Label label, ReplayCounts replays) implements TaskResult {}

@@ -91,9 +91,10 @@ final class ResultRules {
   private static void recordAttempt(
       FarmState state, Lease lease, Outcome outcome, @Nullable TaskResult plain) {
     Task task = lease.getTask();
-    if (plain instanceof TaskResult.NotReproduced
+    boolean wasReproduced = plain instanceof TaskResult.NotMinimal;
+    if ((wasReproduced || plain instanceof TaskResult.NotReproduced)
         && (task instanceof Task.Reduce || task instanceof Task.Publish)) {
-      LeaseRules.recordMiss(state, lease, false);
+      LeaseRules.recordMiss(state, lease, wasReproduced);
     } else if (task instanceof Task.Publish && outcome instanceof Outcome.Shrunk shrunk) {
       FindingRules.recordCase(state, lease, shrunk);
     } else {

@@ -7,6 +7,7 @@ import isofarm.api.report.FindingState;
 import isofarm.api.work.FailureKind;
 import isofarm.api.work.Task;
 import isofarm.api.work.TaskResult;
+import isofarm.history.finding.ReplayCounts;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -54,6 +55,17 @@ class FirstCaseTest {
     assertThat(farm.getReport(campaignId).pending())
         .singleElement()
         .matches(finding -> finding.state() == FindingState.NOT_REPRODUCED);
+  }
+
+  @Test
+  void findingThatReproducesWithoutACaseIsNotMinimalAfterFourAttempts() {
+    startDrain(1);
+
+    assertThat(finishDrain(new TaskResult.NotMinimal(new ReplayCounts(40, 9)))).hasSize(4);
+
+    assertThat(farm.getReport(campaignId).pending())
+        .singleElement()
+        .matches(finding -> finding.state() == FindingState.NOT_MINIMAL);
   }
 
   @Test

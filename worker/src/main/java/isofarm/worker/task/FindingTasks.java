@@ -81,10 +81,11 @@ record FindingTasks(CoordinatorLink link, SlotReplays replays, Replayer replayer
   private static TaskResult createResult(
       Task task, Shrinker shrinker, Optional<TaskResult> success) {
     LOGGER.debug("{}: {}", task.getJobId(), shrinker.getCost());
-    return success.orElseGet(
-        () ->
-            new TaskResult.NotReproduced(
-                new ReplayCounts((int) shrinker.getCost().freshReplayCount(), 0)));
+    ReplayCounts counts = shrinker.getReproductionCounts();
+    return success.orElse(
+        counts.hits() > 0
+            ? new TaskResult.NotMinimal(counts)
+            : new TaskResult.NotReproduced(counts));
   }
 
   private static TaskResult convertCase(MinimalCase minimal) {
