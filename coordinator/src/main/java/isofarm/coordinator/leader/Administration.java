@@ -61,7 +61,7 @@ public final class Administration {
   private void requireSameSubmission(Submission submission) {
     state.readLocal(
         view -> {
-          view.requireSameSubmission(submission);
+          view.requireSameSubmission(submission, state.getClock().getWallTime());
           return true;
         });
   }

@@ -3,6 +3,7 @@ package isofarm.coordinator.state;
 import static java.util.Objects.requireNonNull;
 
 import isofarm.api.campaign.CampaignState;
+import isofarm.api.work.FailureKind;
 import isofarm.api.work.Task;
 import isofarm.api.work.TaskResult;
 import isofarm.coordinator.command.Command;
@@ -13,6 +14,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -50,7 +52,11 @@ final class PhasePolicy {
         changes.add(ExtensionPolicy.createExtension(state, campaign));
       } else if (phase != campaign.state) {
         TaskResult.Failed failure =
-            phase.hasEnded() ? SetupPolicy.findFailure(campaign).orElse(null) : null;
+            phase.hasEnded()
+                ? SetupPolicy.findFailure(campaign)
+                    .or(() -> findDisconnection(state, campaign))
+                    .orElse(null)
+                : null;
         // A finding that is committed after this decision must keep the campaign draining.
         Integer findingCount =
             phase.hasEnded() && !hasRequiredWork(state, campaign)
@@ -66,6 +72,34 @@ final class PhasePolicy {
       }
     }
     return changes;
+  }
+
+  /**
+   * A silent worker may be dead, or may have spooled a finding. One such worker must not fail a
+   * night, but the result is unknown if more seeds lack a worker than slots are connected.
+   */
+  private static Optional<TaskResult.Failed> findDisconnection(
+      FarmState state, CampaignRecord campaign) {
+    long seedCount = campaign.seeds.pending.size();
+    long slotCount = 0;
+    for (WorkerRecord worker : state.workers.values()) {
+      if (state.getNow() - worker.heardMillis < SPOOL_TIMEOUT_MILLIS) {
+        slotCount += worker.identity.slotCount();
+      } else {
+        seedCount +=
+            worker.taskIds.stream()
+                .map(taskId -> state.getLease(taskId).getTask())
+                .filter(
+                    task -> task instanceof Task.Fuzz && task.campaignId().equals(campaign.getId()))
+                .count();
+      }
+    }
+    return seedCount <= slotCount
+        ? Optional.empty()
+        : Optional.of(
+            new TaskResult.Failed(
+                FailureKind.ERROR,
+                "most of its workers were disconnected at its end, so their spools may hold findings"));
   }
 
   /** Returns whether a drain of {@code campaign} has a seed or another job to wait for. */

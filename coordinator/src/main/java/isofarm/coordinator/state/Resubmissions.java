@@ -9,11 +9,11 @@ import java.time.Instant;
 final class Resubmissions {
   private Resubmissions() {}
 
-  static void requireSameSubmission(FarmState state, Submission given) {
+  static void requireSameSubmission(FarmState state, Submission given, Instant now) {
     for (CampaignRecord campaign : state.campaigns) {
       Submission stored = campaign.header.submission();
       if (stored.idempotencyKey().equals(given.idempotencyKey())
-          && !isRepetition(stored, campaign.header.submittedAt(), given)) {
+          && !isRepetition(stored, campaign.header.submittedAt(), given, now)) {
         throw new ApiException(
             ErrorCode.CONFLICT,
             "idempotency key '"
@@ -28,12 +28,13 @@ final class Resubmissions {
   /**
    * A repeated command draws another seed and computes another deadline. A resumption only drains.
    */
-  private static boolean isRepetition(Submission stored, Instant submittedAt, Submission given) {
+  private static boolean isRepetition(
+      Submission stored, Instant submittedAt, Submission given, Instant now) {
     return stored.campaign().hasSameSubject(given.campaign())
         && stored.listBundleHashes().equals(given.listBundleHashes())
         && (given.resume()
             || stored.campaign().duration().equals(given.campaign().duration())
             || (stored.campaign().fuzzesUntilDeadline(submittedAt)
-                && given.campaign().fuzzesUntilDeadline(Instant.now())));
+                && given.campaign().fuzzesUntilDeadline(now)));
   }
 }

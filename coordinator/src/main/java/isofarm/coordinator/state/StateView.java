@@ -138,8 +138,8 @@ public final class StateView {
   }
 
   /** Throws if the idempotency key of {@code submission} belongs to a different campaign. */
-  public void requireSameSubmission(Submission submission) {
-    Resubmissions.requireSameSubmission(state, submission);
+  public void requireSameSubmission(Submission submission, Instant now) {
+    Resubmissions.requireSameSubmission(state, submission, now);
   }
 
   /** Returns the id of the campaign's finding with this history, if there is one. */

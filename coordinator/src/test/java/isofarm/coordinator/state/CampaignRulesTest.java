@@ -261,6 +261,24 @@ class CampaignRulesTest {
     assertThat(getState(id)).isEqualTo(CampaignState.FUZZING);
   }
 
+  @ParameterizedTest
+  @CsvSource({"true, FAILED", "false, FINISHED"})
+  void deadlineFailsACampaignWhoseWorkersAreDisconnected(
+      boolean isDisconnected, CampaignState expected) {
+    String id = startCampaignWithDeadlineIn200Seconds();
+    assertThat(farm.leaseTask("b")).isInstanceOf(Task.Fuzz.class);
+    for (int second = 0; second < 175; second++) {
+      farm.advanceSeconds(1, "a", "b");
+    }
+
+    // Worker b is silent in both cases.
+    for (int second = 0; second < 30; second++) {
+      farm.advanceSeconds(1, isDisconnected ? new String[0] : new String[] {"a"});
+    }
+
+    assertThat(getState(id)).isEqualTo(expected);
+  }
+
   @Test
   void outagesCountTowardsTheDeadline() {
     String id = startCampaignWithDeadlineIn200Seconds();

@@ -1,0 +1,8 @@
+# core-27: a campaign whose workers are disconnected at its deadline passes
+
+- **Found by:** an independent model tester of the core.
+- **Symptom:** The only worker lost the coordinator 20 s before the deadline and spooled 11 findings. The campaign exited 0.
+- **Cause:** The deadline ended the campaign whatever its workers held, and 20% of the seeds may be abandoned.
+- **Fix:** The campaign fails, with exit code 3, if more of its seeds lack a connected worker than slots are connected. For a minority no
+  fix exists: a disconnected worker looks like a dead one, which must not fail a night. Its findings are `new` on the next night.
+- **Test:** `CampaignRulesTest.deadlineFailsACampaignWhoseWorkersAreDisconnected`.
