@@ -96,6 +96,11 @@ public final class Checker {
       TimedCycles.findAnomalies(history, inference, model, invalidTransactions)
           .forEach(collector::acceptAnomaly);
     }
+    List<Anomaly> anomalies = collector.buildAnomalies(inference, keepsEveryClass);
+    if (!anomalies.isEmpty()) {
+      return anomalies;
+    }
+    ExactCheck.checkWholeHistory(history, inference, model).forEach(collector::acceptAnomaly);
     return collector.buildAnomalies(inference, keepsEveryClass);
   }
 
@@ -214,7 +219,11 @@ public final class Checker {
       collectDerivedAnomalies(satisfiedModels);
     }
     List<Anomaly> anomalies = completeCheck(true);
-    anomalies.forEach(
+    List<Anomaly> violations = new ArrayList<>(anomalies);
+    if (ExactCheck.canCheckWholeHistory(history)) {
+      satisfiedModels.forEach(other -> violations.addAll(findAnomalies(history, other)));
+    }
+    violations.forEach(
         anomaly ->
             satisfiedModels.removeIf(other -> other.implies(anomaly.weakestViolatedModel())));
     return buildResult(anomalies, satisfiedModels, listOmissions(anomalies.isEmpty()));

@@ -75,6 +75,9 @@ class OracleTest {
           settledMissCount,
           100.0 * passedCount / invalidCount);
       assertThat(missedCount).as("missed under %s", model).isLessThan(invalidCount / 4);
+      if (workload == Workload.LIST_APPEND) {
+        assertThat(settledMissCount).as("missed with known outcomes under %s", model).isZero();
+      }
     }
   }
 }

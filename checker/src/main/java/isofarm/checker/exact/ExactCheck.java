@@ -14,6 +14,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Checks the neighborhood of each read that the edges do not explain. */
@@ -54,6 +55,32 @@ public final class ExactCheck {
     return anomalies;
   }
 
+  /**
+   * Returns the anomaly of a history that is as small as one neighborhood, by a search of all its
+   * accesses. The 1-minimality of a short case then does not depend on where a search starts.
+   */
+  public static List<Anomaly> checkWholeHistory(
+      History history, Inference inference, ConsistencyModel model) {
+    List<Anomaly> anomalies = new ArrayList<>();
+    if (canCheckWholeHistory(history)) {
+      ExactCheck check = new ExactCheck(history, inference, model);
+      Part part = new Part(history, check.contributors, inference.getMixingRule());
+      IntStream.range(0, history.getAccessCount())
+          .filter(access -> check.contributors.isSmallKey(history.getKey(access)))
+          .forEach(part::addAccess);
+      if (part.violates(model)) {
+        check.addProof(part, model, new BitSet(), anomalies);
+      }
+    }
+    return anomalies;
+  }
+
+  /** A write that a parser skipped can explain any read, so the history must have no omissions. */
+  public static boolean canCheckWholeHistory(History history) {
+    return history.getTransactionCount() <= Neighborhood.MAXIMUM_SIZE
+        && history.listOmissions().isEmpty();
+  }
+
   /** Searches around each of {@code reads}. A delete reads whether its row exists. */
   private void addAnomalies(
       BitSet reads, ConsistencyModel model, BitSet invalidTransactions, List<Anomaly> anomalies) {
@@ -62,17 +89,20 @@ public final class ExactCheck {
         read = reads.nextSetBit(read + 1)) {
       Part part = findUnexplainedPart(read, invalidTransactions);
       if (part != null && part.violates(model)) {
-        ConsistencyModel weakest = findWeakestViolatedModel(part, model);
-        Part minimal = minimizePart(part, weakest);
-        // The verifier tries every order, so it needs a small proof.
-        if (minimal.getTransactions().size() <= Neighborhood.MAXIMUM_SIZE) {
-          anomalies.add(describeAnomaly(minimal, weakest));
-        }
-        minimal
-            .getTransactions()
-            .forEach((int transaction) -> invalidTransactions.set(transaction));
+        addProof(part, model, invalidTransactions, anomalies);
       }
     }
+  }
+
+  private void addProof(
+      Part part, ConsistencyModel model, BitSet invalidTransactions, List<Anomaly> anomalies) {
+    ConsistencyModel weakest = findWeakestViolatedModel(part, model);
+    Part minimal = minimizePart(part, weakest);
+    // The verifier tries every order, so it needs a small proof.
+    if (minimal.getTransactions().size() <= Neighborhood.MAXIMUM_SIZE) {
+      anomalies.add(describeAnomaly(minimal, weakest));
+    }
+    minimal.getTransactions().forEach((int transaction) -> invalidTransactions.set(transaction));
   }
 
   /** Returns the part around {@code read}, or null if it needs no search. */
