@@ -19,6 +19,12 @@ public interface ShrinkListener {
    */
   default void acceptReduction(Counterexample reduction) {}
 
+  /**
+   * Receives the finding's finished reduction, before a publication whose checkpoints can show
+   * another bug.
+   */
+  default void acceptReducedFinding(Counterexample reduced) {}
+
   /** Is called after every replay, so it must be cheap. */
   default void acceptProgress(ShrinkProgress progress) {}
 }

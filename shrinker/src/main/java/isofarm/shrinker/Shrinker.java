@@ -27,6 +27,7 @@ import isofarm.shrinker.trial.ReplayCache;
 import isofarm.shrinker.trial.ReplayCost;
 import isofarm.shrinker.trial.ReplayEvaluator;
 import isofarm.shrinker.trial.ReproductionCounter;
+import isofarm.shrinker.trial.VaryingErrorText;
 import isofarm.target.TargetInfo;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -50,6 +51,7 @@ public final class Shrinker {
   private final ReplayEvaluator evaluator;
   private final ReproductionCounter reproductions;
   private @Nullable BaselineCheck baseline;
+  private int flakyCaseCount;
 
   /** All shrinkers of one build should share {@code classifier}, which holds the build's cache. */
   public Shrinker(
@@ -74,6 +76,14 @@ public final class Shrinker {
    */
   public void requirePassOn(Replayer baselineReplayer) {
     baseline = new BaselineCheck(baselineReplayer);
+  }
+
+  /**
+   * Sets the number of flaky cases that the finding's cause already has. Each makes a label take
+   * more hits, so that repeated publications cannot earn one by chance.
+   */
+  public void setFlakyCaseCount(int count) {
+    flakyCaseCount = count;
   }
 
   /** Returns the cost of the replays on the tested build so far. */
@@ -194,8 +204,14 @@ public final class Shrinker {
     // The cause is checked with replays of its own, because the cached ones gave that cause.
     evaluator.setCache(new ReplayCache());
     evaluator.setSkipsQuietPeriods(false);
-    Recording own = Recording.fromCounterexample(reduced.counterexample());
-    Publisher publisher = new Publisher(context, classifier, own, reduced.cause(), progress);
+    // A reduction on the finding's own process cannot see that a word of an error varies.
+    Recording own = maskVaryingWords(Recording.fromCounterexample(reduced.counterexample()));
+    Cause cause =
+        own.failure().equals(reduced.counterexample().failure())
+            ? reduced.cause()
+            : CauseClassifier.guessCause(own.toCounterexample());
+    Publisher publisher =
+        new Publisher(context, classifier, own, cause, progress, flakyCaseCount + effort);
     // Only the checkpoint is known to fail on a fresh instance, but the smaller schedule goes
     // first.
     boolean isOwnFirst =
@@ -218,6 +234,7 @@ public final class Shrinker {
         return Optional.empty();
       }
       own = fresh.get();
+      progress.reportReducedFinding(own.toCounterexample());
       candidate = publisher.findCandidate(own);
     }
     try {
@@ -232,17 +249,52 @@ public final class Shrinker {
   /** Runs both jobs with their retries, resuming from {@code checkpoint} if that reproduces. */
   public Optional<MinimalCase> shrinkFinding(
       Counterexample finding, @Nullable Counterexample checkpoint) throws InterruptedException {
+    return shrinkFinding(finding, null, checkpoint);
+  }
+
+  /**
+   * Runs both jobs with their retries.
+   *
+   * @param storedReduction the last argument of {@link ShrinkListener#acceptReducedFinding} in an
+   *     earlier shrink. From then on, {@code checkpoint} can show another bug than {@code finding}
+   */
+  public Optional<MinimalCase> shrinkFinding(
+      Counterexample finding,
+      @Nullable Counterexample storedReduction,
+      @Nullable Counterexample checkpoint)
+      throws InterruptedException {
+    Counterexample start = storedReduction;
+    if (checkpoint != null) {
+      progress.recordStored(checkpoint);
+      if (start == null && checkpoint.failure().anomaly().equals(finding.failure().anomaly())) {
+        start = checkpoint;
+      }
+    }
     Optional<ReducedFinding> reduced = Optional.empty();
     for (int effort = 0; effort < ATTEMPT_COUNT && reduced.isEmpty(); effort++) {
-      reduced = resumeReduction(finding, checkpoint, effort);
+      reduced = resumeReduction(finding, start, effort);
     }
+    if (reduced.isEmpty()) {
+      return checkpoint == null || checkpoint.equals(start)
+          ? Optional.empty()
+          : shrinkFinding(checkpoint, null);
+    }
+    progress.reportReducedFinding(reduced.get().counterexample());
+    Counterexample publicationStart =
+        checkpoint != null && !checkpoint.equals(start) ? checkpoint : null;
     Optional<MinimalCase> result = Optional.empty();
-    for (int effort = 0;
-        effort < ATTEMPT_COUNT && reduced.isPresent() && result.isEmpty();
-        effort++) {
-      result = publishCase(finding, reduced.get(), null, effort);
+    for (int effort = 0; effort < ATTEMPT_COUNT && result.isEmpty(); effort++) {
+      result = publishCase(finding, reduced.get(), publicationStart, effort);
     }
     return result;
+  }
+
+  private Recording maskVaryingWords(Recording recording) throws InterruptedException {
+    Recording masked = VaryingErrorText.maskWords(evaluator, recording);
+    if (!masked.equals(recording)) {
+      reproductions.setFinding(masked.toCounterexample());
+    }
+    return masked;
   }
 
   private SearchContext createContext(int effort) {
@@ -267,7 +319,11 @@ public final class Shrinker {
       SearchContext context, Recording finding, List<ReplayMode> modes)
       throws InterruptedException {
     progress.enterStage(ShrinkProgress.Stage.REDUCING);
-    SliceSearch search = new SliceSearch(context, finding, slice -> reduceSlice(context, slice));
+    SliceSearch search =
+        new SliceSearch(
+            context,
+            context.effort() == 0 ? finding : maskVaryingWords(finding),
+            slice -> reduceSlice(context, slice));
     Optional<ReplayMode> knownMode =
         classifier
             .getCache()

@@ -19,7 +19,9 @@ import isofarm.shrinker.cause.CauseClassifier;
 import isofarm.shrinker.publication.LabelSeries;
 import isofarm.shrinker.retest.ReplaySeries;
 import isofarm.standin.engine.Bug;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -28,6 +30,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The rules for labels, absence and 1-minimality, on targets with scripted misses. */
 class ClaimsTest {
@@ -123,9 +126,10 @@ class ClaimsTest {
     assertThat(reducibleCount).isLessThan(3);
   }
 
-  @Test
-  void removalWithAnotherAnomalyTypeBecomesTheCaseAndTheLargerScheduleIsRetained()
-      throws Exception {
+  @ParameterizedTest
+  @CsvSource({"false, false", "true, false", "true, true"})
+  void removalWithAnotherAnomalyTypeBecomesTheCaseAndTheLargerScheduleIsRetained(
+      boolean hasCheckpoint, boolean hasReduction) throws Exception {
     InMemoryBuild skewed = InMemoryBuild.withBugs(Bug.READ_SKEW);
     String script =
         "1 GET y; 2 GET x; 2 PUT x 1; 2 PUT y 2; 2 COMMIT; 1 GET x; 1 PUT x 3; 1 COMMIT";
@@ -138,7 +142,32 @@ class ClaimsTest {
                     .replaySchedule(schedule, mode)
                     .join());
 
-    Shrunk result = shrinkFinding(larger, replayer);
+    Deque<Counterexample> checkpoints = new ArrayDeque<>();
+    Deque<Counterexample> reductions = new ArrayDeque<>();
+    ShrinkListener listener =
+        new ShrinkListener() {
+          @Override
+          public void acceptCheckpoint(Counterexample checkpoint) {
+            checkpoints.add(checkpoint);
+          }
+
+          @Override
+          public void acceptReducedFinding(Counterexample reduced) {
+            reductions.add(reduced);
+          }
+        };
+
+    Shrunk result = shrinkFinding(larger, null, replayer, listener);
+    if (hasCheckpoint) {
+      Shrinker resumed = Shrunk.createShrinker(larger, replayer, ShrinkListener.NONE);
+      Counterexample reduction = hasReduction ? reductions.getLast() : null;
+      result =
+          new Shrunk(
+              resumed
+                  .shrinkFinding(larger.counterexample(), reduction, checkpoints.getLast())
+                  .orElseThrow(),
+              resumed.getCost());
+    }
 
     assertThat(result.counterexample().failure().anomaly()).isEqualTo("read-skew");
     ShrinkerTest.assertMinimalFailure(skewed, result);
@@ -172,7 +201,8 @@ class ClaimsTest {
     assertThat(result.counterexample().countOperations()).isEqualTo(4);
     assertThat(result.label()).isEqualTo(Label.FLAKY);
     assertThat(result.minimal().confirmed().counterexample().countOperations()).isEqualTo(5);
-    assertThat(result.minimal().confirmed().replays()).isEqualTo(new ReplayCounts(20, 20));
+    // The series follows a failed one, so it has a smaller share of the error bound.
+    assertThat(result.minimal().confirmed().replays()).isEqualTo(new ReplayCounts(46, 46));
   }
 
   @Test
@@ -279,5 +309,79 @@ class ClaimsTest {
                         schedule, counter.incrementAndGet()));
 
     assertThat(Shrunk.tryShrink(buggy.recordFinding(WITH_EXTRA_READ), replayer)).isEmpty();
+  }
+
+  @Test
+  void seriesWithSixMissesInSixtyRunsDoesNotPassYet() throws Exception {
+    // Passing at 54 of 60 would raise the error at a rate of 80% to 4.7%.
+    Replayer replayer =
+        buggy.failWhen(
+            (schedule, mode) ->
+                mode == ReplayMode.ACCELERATED
+                    || schedule.size() < 8
+                    || (schedule.size() == 8 && counter.getAndIncrement() % 10 != 1));
+
+    Shrunk result = shrinkFinding(finding, replayer);
+
+    assertThat(result.label()).isEqualTo(Label.FLAKY);
+    assertThat(result.replays()).isEqualTo(new ReplayCounts(61, 54));
+  }
+
+  @Test
+  void allSeriesOfAFlakyBugShareOneErrorBound() throws Exception {
+    ReducedFinding reduced =
+        buggy.createShrinker().reduceFinding(finding.counterexample(), 0).orElseThrow();
+    SplittableRandom random = new SplittableRandom(1);
+    Replayer replayer =
+        buggy.failWhen(
+            (schedule, mode) -> mode == ReplayMode.ACCELERATED || random.nextDouble() < 0.8);
+    int confirmedCount = 0;
+
+    for (int campaign = 0; campaign < 40; campaign++) {
+      boolean isConfirmed = false;
+      for (int flakyCaseCount = 0; flakyCaseCount < 10 && !isConfirmed; flakyCaseCount++) {
+        Shrinker shrinker = Shrunk.createShrinker(finding, replayer, ShrinkListener.NONE);
+        shrinker.setFlakyCaseCount(flakyCaseCount);
+        MinimalCase result =
+            shrinker.publishCase(finding.counterexample(), reduced, null, 0).orElseThrow();
+        isConfirmed = result.schedule().label() != Label.FLAKY || result.confirmed() != null;
+      }
+      confirmedCount += isConfirmed ? 1 : 0;
+    }
+
+    // At the bound of 4%, seven or more occur once in 1,000 seeds.
+    assertThat(confirmedCount).isLessThan(7);
+  }
+
+  @Test
+  void reliableScheduleIsConfirmedAfterManyFlakyCases() throws Exception {
+    Shrinker shrinker = buggy.createShrinker();
+    shrinker.setFlakyCaseCount(100);
+
+    MinimalCase result = shrinker.shrinkFinding(finding.counterexample(), null).orElseThrow();
+
+    assertThat(result.schedule().label()).isEqualTo(Label.CONFIRMED);
+    assertThat(result.schedule().replays()).isEqualTo(new ReplayCounts(89, 89));
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {0.3, 0.5})
+  void maintenanceStepWhoseRemovalSometimesFailsIsOnlyInTheConfirmedSchedule(double rate)
+      throws Exception {
+    Finding withTask = buggy.recordFinding("3 MAINTAIN gc; " + LOST_UPDATE);
+    SplittableRandom random = new SplittableRandom(1);
+    Replayer replayer =
+        buggy.failWhen(
+            (schedule, mode) ->
+                schedule.stream().anyMatch(step -> step.hasVerb(Verb.MAINTAIN))
+                    || random.nextDouble() < rate);
+
+    for (int trial = 0; trial < 10; trial++) {
+      Shrunk result = shrinkFinding(withTask, replayer);
+
+      assertThat(result.counterexample().steps()).noneMatch(step -> step.hasVerb(Verb.MAINTAIN));
+      assertThat(result.label()).isEqualTo(Label.FLAKY);
+      assertThat(result.minimal().confirmed().label()).isEqualTo(Label.CONFIRMED);
+    }
   }
 }

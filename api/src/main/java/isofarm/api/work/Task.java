@@ -1,5 +1,6 @@
 package isofarm.api.work;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import isofarm.history.finding.Cause;
@@ -87,6 +88,7 @@ public sealed interface Task {
    * @param hasCheckpoint whether the best schedule is at most as large as the reduced one, and so
    *     is the starting point
    * @param missCount the earlier attempts that gave no case
+   * @param flakyCaseCount the flaky cases of {@code cause}, each of which makes a label stricter
    */
   record Publish(
       long taskId,
@@ -94,8 +96,19 @@ public sealed interface Task {
       String findingId,
       Cause cause,
       boolean hasCheckpoint,
-      int missCount)
+      int missCount,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) int flakyCaseCount)
       implements FindingTask {
+    public Publish(
+        long taskId,
+        String campaignId,
+        String findingId,
+        Cause cause,
+        boolean hasCheckpoint,
+        int missCount) {
+      this(taskId, campaignId, findingId, cause, hasCheckpoint, missCount, 0);
+    }
+
     @Override
     public String getJobId() {
       return formatJobId(findingId);
@@ -107,7 +120,8 @@ public sealed interface Task {
 
     @Override
     public Publish withTaskId(long newTaskId) {
-      return new Publish(newTaskId, campaignId, findingId, cause, hasCheckpoint, missCount);
+      return new Publish(
+          newTaskId, campaignId, findingId, cause, hasCheckpoint, missCount, flakyCaseCount);
     }
   }
 

@@ -79,7 +79,9 @@ public final class ShrinkCommand implements Callable<Integer> {
       Shrinker shrinker = target.createShrinker(origin, createListener(directory, origin));
       Optional<MinimalCase> result;
       try {
-        result = shrinker.shrinkFinding(stored.counterexample(), directory.readCheckpoint());
+        result =
+            shrinker.shrinkFinding(
+                stored.counterexample(), directory.readReduction(), directory.readCheckpoint());
       } finally {
         statusLine.eraseStatus();
       }
@@ -146,6 +148,15 @@ public final class ShrinkCommand implements Callable<Integer> {
       public void acceptCheckpoint(Counterexample checkpoint) {
         try {
           directory.writeCheckpoint(origin, checkpoint);
+        } catch (IOException e) {
+          throw new UncheckedIOException(e);
+        }
+      }
+
+      @Override
+      public void acceptReducedFinding(Counterexample reduced) {
+        try {
+          directory.writeReduction(origin, reduced);
         } catch (IOException e) {
           throw new UncheckedIOException(e);
         }

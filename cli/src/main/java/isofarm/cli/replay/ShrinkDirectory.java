@@ -29,11 +29,13 @@ public final class ShrinkDirectory {
   private final Path directory;
   private final String caseId;
   private final Path checkpointFile;
+  private final Path reductionFile;
 
   public ShrinkDirectory(Path directory, String caseId) {
     this.directory = directory;
     this.caseId = caseId;
     checkpointFile = directory.resolve(ReportPaths.getPendingFile(caseId));
+    reductionFile = checkpointFile.resolveSibling(caseId + ".reduced");
   }
 
   public Path getCheckpointFile() {
@@ -42,9 +44,20 @@ public final class ShrinkDirectory {
 
   /** Returns the checkpoint that an interrupted shrink of the same finding left, or null. */
   public @Nullable Counterexample readCheckpoint() {
-    return Files.exists(checkpointFile)
-        ? FindingFormat.readFinding(checkpointFile).counterexample()
-        : null;
+    return readCounterexample(checkpointFile);
+  }
+
+  /** Returns the reduced finding that an interrupted shrink left, or null. */
+  public @Nullable Counterexample readReduction() {
+    return readCounterexample(reductionFile);
+  }
+
+  private static @Nullable Counterexample readCounterexample(Path file) {
+    return Files.exists(file) ? FindingFormat.readFinding(file).counterexample() : null;
+  }
+
+  public void writeReduction(RunOrigin origin, Counterexample reduced) throws IOException {
+    FindingFormat.writeFinding(reductionFile, new Finding(origin, reduced));
   }
 
   public void writeCheckpoint(RunOrigin origin, Counterexample checkpoint) throws IOException {
@@ -75,6 +88,7 @@ public final class ShrinkDirectory {
       addToReport(published, retained, campaignName);
     }
     Files.deleteIfExists(checkpointFile);
+    Files.deleteIfExists(reductionFile);
   }
 
   private void addToReport(Case published, @Nullable Case retained, String campaignName)

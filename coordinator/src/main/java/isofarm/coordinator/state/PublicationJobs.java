@@ -9,6 +9,7 @@ import isofarm.coordinator.queue.Urgency;
 import isofarm.history.finding.Cause;
 import isofarm.history.finding.Label;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.HashMap;
@@ -185,7 +186,8 @@ final class PublicationJobs {
             finding.id,
             candidate.cause,
             finding.checkpoint != null,
-            computeEffort(candidate));
+            computeEffort(candidate),
+            Collections.frequency(labelsByCaseId.values(), Label.FLAKY));
     Job.Rank rank =
         new Job.Rank(
             candidate.cause.isIntroduced(),

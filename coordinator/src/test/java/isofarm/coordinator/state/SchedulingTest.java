@@ -145,6 +145,20 @@ class SchedulingTest {
   }
 
   @Test
+  void publicationAfterFlakyCasesIsToldTheirNumber() {
+    var cause = FarmDriver.createCause("g", "first");
+    for (int index = 0; index < 2; index++) {
+      String findingId = farm.addReducedFinding(campaignId, "first", "g");
+      farm.runTask(
+          new Task.Publish(0, campaignId, findingId, cause, false, 0),
+          farm.createCase(4, Label.FLAKY, cause));
+    }
+    farm.addReducedFinding(campaignId, "first", "g");
+
+    assertThat(((Task.Publish) farm.leaseTask("a")).flakyCaseCount()).isEqualTo(2);
+  }
+
+  @Test
   void drainGivesEverySlotToRequiredJobsAndRevokesOptionalOnes() {
     farm.publishCase(campaignId, "first", "g");
     farm.addReducedFinding(campaignId, "second", "g");

@@ -15,6 +15,7 @@ import isofarm.shrinker.trial.FailureMatcher;
 import isofarm.shrinker.trial.FailureMatcher.Criterion;
 import isofarm.shrinker.trial.ReplayEvaluator;
 import isofarm.shrinker.trial.Trial;
+import isofarm.shrinker.trial.VaryingErrorText;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -25,12 +26,15 @@ public final class LabelSeries {
    * Separates rates on either side of the promised 9 in 10. It passes at 20 hits of 20, 28 of 29,
    * 36 of 38 and so on.
    */
-  static final SequentialTest LABEL_TEST = new SequentialTest(0.8, 0.95, 0.035, 0.005);
+  private static final SequentialTest LABEL_TEST = new SequentialTest(0.8, 0.95, 0.035, 0.005);
 
   /** Passes at 5 hits of 5. A hang is never labeled confirmed, and each hit costs a timeout. */
   private static final SequentialTest HANG_TEST = new SequentialTest(0.5, 0.95, 0.05, 0.05);
 
-  /** At this length an undecided series is judged by its share of hits. */
+  /** All series of a bug after its first share this probability of a false pass. */
+  private static final double FURTHER_SERIES_ERROR_PROBABILITY = 0.005;
+
+  /** From this length on, a series continues only while it has the promised share of hits. */
   private static final int MAXIMUM_RUN_COUNT = 60;
 
   private static final double PROMISED_RATE = 0.9;
@@ -50,8 +54,8 @@ public final class LabelSeries {
    */
   private int plainHitCount;
 
-  private LabelSeries(ConsistencyModel model, Recording recording) {
-    test = recording.isHang() ? HANG_TEST : LABEL_TEST;
+  private LabelSeries(ConsistencyModel model, Recording recording, SequentialTest labelTest) {
+    test = recording.isHang() ? HANG_TEST : labelTest;
     trial =
         new Trial(
             recording.schedule(),
@@ -61,10 +65,33 @@ public final class LabelSeries {
     typicalRecording = recording;
   }
 
+  /**
+   * Returns the test for a series that follows {@code publicationCount} publications without a
+   * reliable case, and {@code failedSeriesCount} series of its own publication. The probabilities
+   * of a false pass add up to less than 0.04 over all pairs of arguments.
+   */
+  static SequentialTest createTest(int publicationCount, long failedSeriesCount) {
+    if (publicationCount == 0 && failedSeriesCount == 0) {
+      return LABEL_TEST;
+    }
+    return new SequentialTest(
+        LABEL_TEST.lowRate(),
+        LABEL_TEST.highRate(),
+        FURTHER_SERIES_ERROR_PROBABILITY
+            * computeErrorShare(publicationCount)
+            * computeErrorShare(failedSeriesCount),
+        LABEL_TEST.falseLowProbability());
+  }
+
+  /** Returns 1/2, 1/6, 1/12 and so on, whose sum is 1. */
+  private static double computeErrorShare(long index) {
+    return 1 / ((index + 1.0) * (index + 2));
+  }
+
   static LabelSeries runSeries(
-      ReplayEvaluator evaluator, ConsistencyModel model, Recording recording)
+      ReplayEvaluator evaluator, ConsistencyModel model, Recording recording, SequentialTest test)
       throws InterruptedException {
-    LabelSeries series = new LabelSeries(model, recording);
+    LabelSeries series = new LabelSeries(model, recording, test);
     for (int count = series.countNextRuns(); count > 0; count = series.countNextRuns()) {
       // A series passes only with a whole batch, so the order of completion cannot earn a label.
       evaluator.consumeFreshReplays(
@@ -81,9 +108,11 @@ public final class LabelSeries {
   /** Labels the whole history of {@code finding}, by the promise's own 9 of 10 replays. */
   public static LabeledSchedule labelFinding(Finding finding, Replayer replayer)
       throws InterruptedException {
-    Recording recording = Recording.fromCounterexample(finding.counterexample());
-    LabelSeries series = new LabelSeries(finding.origin().model(), recording);
     ReplayEvaluator evaluator = new ReplayEvaluator(replayer);
+    Recording recording =
+        VaryingErrorText.maskWords(
+            evaluator, Recording.fromCounterexample(finding.counterexample()));
+    LabelSeries series = new LabelSeries(finding.origin().model(), recording, LABEL_TEST);
     // One replay of a long history at a time bounds the memory.
     while (series.runCount < FINDING_RUN_COUNT) {
       evaluator.collectFreshReplays(recording.schedule(), 1).forEach(series::addReplay);
@@ -94,13 +123,14 @@ public final class LabelSeries {
   /** A series without a hit continues, because a published case must have failed. */
   private int countNextRuns() {
     int missCount = runCount - plainHitCount;
-    boolean canPass = MAXIMUM_RUN_COUNT - missCount >= PROMISED_RATE * MAXIMUM_RUN_COUNT;
-    if (hasHit() && (!canPass || test.decide(plainHitCount, missCount) != Decision.UNDECIDED)) {
-      return 0;
-    }
-    int count =
+    int batchSize =
         Math.min(test.countHitsToHigh(plainHitCount, missCount), test.countHitsToHigh(0, 0));
-    return Math.min(count, MAXIMUM_RUN_COUNT - runCount);
+    if (!hasHit()) {
+      return Math.min(batchSize, MAXIMUM_RUN_COUNT - runCount);
+    }
+    int judgedCount = Math.max(MAXIMUM_RUN_COUNT, runCount);
+    boolean canPass = judgedCount - missCount >= PROMISED_RATE * judgedCount;
+    return canPass && test.decide(plainHitCount, missCount) == Decision.UNDECIDED ? batchSize : 0;
   }
 
   private void addReplay(Replay replay) {

@@ -63,6 +63,10 @@ public final class ProgressTracker {
     listener.acceptReduction(gain.toCounterexample());
   }
 
+  public void reportReducedFinding(Counterexample reduced) {
+    listener.acceptReducedFinding(reduced);
+  }
+
   public void reportCost(ReplayCost cost) {
     listener.acceptProgress(new ShrinkProgress(stage, operationCount, cost));
   }

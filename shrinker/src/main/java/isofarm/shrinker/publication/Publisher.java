@@ -10,11 +10,13 @@ import isofarm.shrinker.cause.CauseFormatter;
 import isofarm.shrinker.reduction.SearchContext;
 import isofarm.shrinker.schedule.Recording;
 import isofarm.shrinker.schedule.ScheduleOrder;
+import isofarm.shrinker.schedule.Unit;
 import isofarm.shrinker.schedule.UnitTree;
 import isofarm.shrinker.trial.BudgetExceededException;
 import isofarm.shrinker.trial.FailureMatcher;
 import isofarm.shrinker.trial.ReplayCost;
 import isofarm.shrinker.trial.Trial;
+import isofarm.shrinker.trial.VaryingErrorText;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -39,15 +41,23 @@ public final class Publisher {
   /** Every series so far, by the hash of its schedule, since no schedule gets a second one. */
   private final Map<Long, LabelSeries> seriesByHash = new LinkedHashMap<>();
 
+  private final int earlierPublicationCount;
   private boolean isStabilizationTried;
 
-  /** {@code cause} is what an earlier job found for {@code reduced}. */
+  /**
+   * Creates the publisher of one attempt.
+   *
+   * @param cause what an earlier job found for {@code reduced}
+   * @param earlierPublicationCount the attempts at this cause that gave no case or a flaky one
+   */
   public Publisher(
       SearchContext context,
       CauseClassifier classifier,
       Recording reduced,
       Cause cause,
-      ProgressTracker progress) {
+      ProgressTracker progress,
+      int earlierPublicationCount) {
+    this.earlierPublicationCount = earlierPublicationCount;
     this.context = context;
     causes = new CaseCauses(context, classifier, reduced, cause);
     this.progress = progress;
@@ -86,7 +96,7 @@ public final class Publisher {
           return Optional.empty();
         }
         series = null;
-        current = reduceRemoval(removal.get());
+        current = reduceRemoval(VaryingErrorText.maskWords(context.evaluator(), removal.get()));
       } else {
         passedChecks.add(check);
         series = labelAndStabilize(current);
@@ -159,11 +169,21 @@ public final class Publisher {
     } catch (BudgetExceededException e) {
       return series;
     }
+    // The schedule is known to fail without an added step, so the variant is not 1-minimal.
+    if (series.hasHit() && countBackgroundUnits(variant) > countBackgroundUnits(recording)) {
+      return series;
+    }
     // A step is added only to earn a label, since chance alone can make one rate exceed another.
     boolean isBetterAndNoLonger =
         stabilized.getUndisturbedRate() > series.getUndisturbedRate()
             && variant.schedule().countSteps() <= recording.schedule().countSteps();
     return stabilized.isPassed() || isBetterAndNoLonger ? stabilized : series;
+  }
+
+  private static long countBackgroundUnits(Recording recording) {
+    return UnitTree.listUnits(recording).stream()
+        .filter(unit -> unit.kind() == Unit.Kind.BACKGROUND)
+        .count();
   }
 
   /**
@@ -181,7 +201,10 @@ public final class Publisher {
         LabelSeries.runSeries(
             context.evaluator(),
             context.model(),
-            FailureMatcher.renameFailure(context.model(), recording));
+            FailureMatcher.renameFailure(context.model(), recording),
+            LabelSeries.createTest(
+                earlierPublicationCount,
+                seriesByHash.values().stream().filter(each -> !each.isPassed()).count()));
     seriesByHash.put(hash, series);
     return labelRecording(series.getTypicalRecording());
   }

@@ -49,9 +49,6 @@ final class RemovalCheck {
   /** The floor of an intermittent schedule follows its rate down to this one: 25 replays. */
   private static final double LOWEST_FLOOR = 0.25;
 
-  /** The hits in a row that show the label's rate for a schedule without a background step. */
-  private static final int STABILITY_RUN_COUNT = 18;
-
   /** The rate of a removal that exposes a race. Screening looks for it in every removal. */
   private static final double RACE_RATE = 0.5;
 
@@ -141,14 +138,30 @@ final class RemovalCheck {
             : UNCITED_RUN_COUNT;
     long affordableCount =
         Math.max(1, context.evaluator().countAffordableReplays(ReplayMode.FRESH));
-    double sharedFloor =
-        1
-            - Math.pow(
-                ERROR_PROBABILITY,
-                uncitedCount / Math.min(sharedRunCount, (double) affordableCount));
-    double uncitedFloor = Math.min(floor, Math.max(RACE_RATE, sharedFloor));
+    double uncitedFloor =
+        Math.max(
+            RACE_RATE,
+            computeSharedFloor(uncitedCount, Math.min(sharedRunCount, (double) affordableCount)));
+    // Without RESET, screening has seen only other keys.
+    double citedFloor =
+        context.target().features().contains(Feature.RESET)
+            ? floor
+            : Math.max(RACE_RATE, computeSharedFloor(units.size(), (double) affordableCount));
+    // A timer of the target can take the place of a background step at any rate.
+    long backgroundCount =
+        units.stream().filter(unit -> unit.kind() == Unit.Kind.BACKGROUND).count();
+    double backgroundFloor =
+        Math.max(
+            LOWEST_FLOOR,
+            computeSharedFloor(
+                backgroundCount, Math.max(UNCITED_RUN_COUNT / 2, (double) affordableCount)));
     Function<Unit, SequentialTest> chooseTest =
-        unit -> SequentialTest.forAbsence(unit.isCited() ? floor : uncitedFloor, ERROR_PROBABILITY);
+        unit -> {
+          double unitFloor = unit.isCited() ? citedFloor : uncitedFloor;
+          return SequentialTest.forAbsence(
+              Math.min(floor, unit.kind() == Unit.Kind.BACKGROUND ? backgroundFloor : unitFloor),
+              ERROR_PROBABILITY);
+        };
     List<Unit> bulk = listBulkUnits();
     List<Unit> others = new ArrayList<>(units);
     others.removeAll(Set.copyOf(bulk));
@@ -163,6 +176,11 @@ final class RemovalCheck {
                     .isEmpty()
                 && failsAfterReset());
     return isDecided ? unrejected : evaluator.rejectTrials(createTrials(bulk, chooseTest));
+  }
+
+  /** Returns the floor that {@code runCount} replays reach for {@code unitCount} removals. */
+  private static double computeSharedFloor(long unitCount, double runCount) {
+    return 1 - Math.pow(ERROR_PROBABILITY, unitCount / runCount);
   }
 
   /** Returns the uncited operations and transactions of a long case, except an even sample. */
@@ -214,9 +232,7 @@ final class RemovalCheck {
                             new Trial(
                                 removal,
                                 matcher,
-                                isStabilizing(unit)
-                                    ? createStabilityTest()
-                                    : chooseTest.apply(unit),
+                                chooseTest.apply(unit),
                                 UNCOUNTED_RUN_LIMIT * context.getEffortFactor())))
         .map(trial -> trial.ignoreErrors(harmlessErrors))
         .filter(
@@ -245,24 +261,5 @@ final class RemovalCheck {
                         || step.hasVerb(Verb.DELETE)
                         || step.sql() != null
                         || Reply.isRowCount(step.reply()));
-  }
-
-  /**
-   * A timer can always take the place of a background step by chance. Such a step therefore stays
-   * in a reliable schedule unless the schedule is reliable without it.
-   */
-  private boolean isStabilizing(Unit unit) {
-    return unit.kind() == Unit.Kind.BACKGROUND && rate == 1 && !recording.isHang();
-  }
-
-  /** With costly replays, six hits in a row remove the step. */
-  private SequentialTest createStabilityTest() {
-    boolean isAffordable =
-        context.evaluator().countAffordableReplays(ReplayMode.FRESH) >= STABILITY_RUN_COUNT;
-    return new SequentialTest(
-        isAffordable ? LabelSeries.LABEL_TEST.lowRate() : RACE_RATE,
-        SHORT_FLOOR,
-        LabelSeries.LABEL_TEST.falseHighProbability(),
-        ERROR_PROBABILITY);
   }
 }

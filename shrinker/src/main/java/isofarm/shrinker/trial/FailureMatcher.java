@@ -97,6 +97,7 @@ public record FailureMatcher(ConsistencyModel model, Recording reference, Criter
   private Optional<Recording> chooseMatch(Schedule recorded, List<? extends Failure> failures) {
     boolean isAnomalyExpected = reference.failure() instanceof Anomaly;
     return failures.stream()
+        .map(failure -> VaryingErrorText.applyWildcards(reference.failure(), failure))
         .filter(failure -> isMatch(recorded, failure))
         .sorted(
             Comparator.comparing(

@@ -61,6 +61,7 @@ record FindingTasks(CoordinatorLink link, SlotReplays replays, Replayer replayer
     Counterexample checkpoint = task.hasCheckpoint() ? downloadCheckpoint(task) : null;
     try (CheckpointSender sender = new CheckpointSender(link, task)) {
       Shrinker shrinker = replays.createShrinker(sender, replayer);
+      shrinker.setFlakyCaseCount(task.flakyCaseCount());
       if (task.cause().isIntroduced()) {
         replays.requirePassOnBaseline(shrinker);
       }

@@ -1,0 +1,114 @@
+package isofarm.shrinker.trial;
+
+import isofarm.execution.replay.Replay;
+import isofarm.history.proof.Failure;
+import isofarm.history.proof.TargetFailure.ErrorReply;
+import isofarm.history.run.ReplayMode;
+import isofarm.shrinker.schedule.Recording;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Finds the words of an error reply that differ in every run, such as a process id. By its form
+ * alone, such a word cannot be told from an error code.
+ */
+public final class VaryingErrorText {
+  /** Matches one word or, at the end of a text, all remaining characters. */
+  private static final String WILDCARD = "{any}";
+
+  private static final String WORD = "[\\w?]+";
+  private static final Pattern TOKEN = Pattern.compile(WORD + "|.");
+  private static final int MAXIMUM_VARYING_COUNT = 3;
+
+  /** A longer text may be truncated, at a word that depends on the length of the varying ones. */
+  private static final int COMPARED_LENGTH = 140;
+
+  /** A second replay tells a word that varies from the constant code of another error. */
+  private static final int REPLAY_COUNT = 2;
+
+  private VaryingErrorText() {}
+
+  /**
+   * Returns {@code recording} with a wildcard for each varying word of its error reply, if every
+   * fresh replay gives another text of the same form. Otherwise it returns {@code recording}.
+   */
+  public static Recording maskWords(ReplayEvaluator evaluator, Recording recording)
+      throws InterruptedException {
+    if (!(recording.failure() instanceof ErrorReply recorded)
+        || recorded.cause().contains(WILDCARD)) {
+      return recording;
+    }
+    List<String> texts = new ArrayList<>(List.of(recorded.cause()));
+    for (int count = 0; count < REPLAY_COUNT; count++) {
+      List<String> replayed =
+          listErrorTexts(evaluator.runReplay(recording.schedule(), ReplayMode.FRESH));
+      Optional<String> similar =
+          replayed.stream()
+              .filter(text -> mergeTexts(List.of(recorded.cause(), text)).isPresent())
+              .findFirst();
+      if (similar.isEmpty() || replayed.stream().anyMatch(texts::contains)) {
+        return recording;
+      }
+      texts.add(similar.get());
+    }
+    return mergeTexts(texts)
+        .map(template -> new Recording(recording.schedule(), new ErrorReply(template)))
+        .orElse(recording);
+  }
+
+  /** Returns {@code reference} if its wildcards match {@code failure}, or else {@code failure}. */
+  static Failure applyWildcards(Failure reference, Failure failure) {
+    if (!(reference instanceof ErrorReply template
+        && failure instanceof ErrorReply error
+        && template.cause().contains(WILDCARD))) {
+      return failure;
+    }
+    String regex =
+        Stream.of(template.cause().split(Pattern.quote(WILDCARD), -1))
+            .map(Pattern::quote)
+            .collect(Collectors.joining(WORD, "", template.cause().endsWith(WILDCARD) ? ".*" : ""));
+    return error.cause().matches(regex) ? reference : failure;
+  }
+
+  private static List<String> listErrorTexts(Replay replay) {
+    return replay.listTraces().stream()
+        .flatMap(trace -> trace.replay().failures().stream())
+        .filter(ErrorReply.class::isInstance)
+        .map(failure -> failure.cause())
+        .toList();
+  }
+
+  /** Returns the template of {@code texts}, if they differ only in a few words. */
+  private static Optional<String> mergeTexts(List<String> texts) {
+    List<List<String>> tokenLists =
+        texts.stream()
+            .map(text -> TOKEN.matcher(text).results().map(MatchResult::group).toList())
+            .toList();
+    int tokenCount = tokenLists.stream().mapToInt(List::size).max().orElseThrow();
+    StringBuilder template = new StringBuilder();
+    int varyingCount = 0;
+    for (int index = 0; index < tokenCount; index++) {
+      List<String> variants = listDistinctTokens(tokenLists, index);
+      boolean isWord = variants.stream().allMatch(token -> token.matches(WORD));
+      if (isWord && template.length() >= COMPARED_LENGTH && varyingCount > 0) {
+        return Optional.of(template + WILDCARD);
+      } else if (variants.size() > 1 && (!isWord || ++varyingCount > MAXIMUM_VARYING_COUNT)) {
+        return Optional.empty();
+      }
+      template.append(variants.size() > 1 ? WILDCARD : variants.get(0));
+    }
+    return Optional.of(template.toString());
+  }
+
+  private static List<String> listDistinctTokens(List<List<String>> tokenLists, int index) {
+    return tokenLists.stream()
+        .map(tokens -> index < tokens.size() ? tokens.get(index) : "")
+        .distinct()
+        .toList();
+  }
+}

@@ -1,0 +1,110 @@
+package isofarm.shrinker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import isofarm.execution.replay.Replay;
+import isofarm.execution.replay.Replayer;
+import isofarm.history.finding.Counterexample;
+import isofarm.history.finding.Finding;
+import isofarm.history.finding.Label;
+import isofarm.history.proof.TargetFailure;
+import isofarm.history.run.ReplayMode;
+import isofarm.history.step.Reply;
+import isofarm.history.step.Step;
+import isofarm.history.step.Verb;
+import isofarm.shrinker.publication.LabelSeries;
+import isofarm.standin.engine.Bug;
+import isofarm.target.ErrorTexts;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+
+/** Error replies with a word that the static masking keeps, but that differs in every run. */
+class VaryingErrorTextTest {
+  private final InMemoryBuild correct = InMemoryBuild.withBugs(Bug.LOST_UPDATE).withoutBugs();
+  private int processId = 4000;
+  private int replyCount;
+
+  /** Returns a build that answers each DELETE with an error. */
+  private Replayer failDeletes(Supplier<String> getText) {
+    return new SynchronousReplayer(
+        (schedule, mode) -> {
+          processId += mode == ReplayMode.FRESH ? 1 : 0;
+          Replay replay = correct.replaySchedule(schedule, mode).join();
+          List<Step> steps = new ArrayList<>();
+          List<TargetFailure> failures = new ArrayList<>();
+          for (Step step : replay.steps()) {
+            if (step.hasVerb(Verb.DELETE)) {
+              String text = getText.get();
+              steps.add(new Step(step.session(), step.action(), new Reply.Failure(text), 0));
+              failures.add(new TargetFailure.ErrorReply("reply -" + ErrorTexts.maskValues(text)));
+            } else {
+              steps.add(step);
+            }
+          }
+          return new Replay(steps, replay.sourceIndexes(), -1, failures, true, "");
+        });
+  }
+
+  private Finding recordFinding(Replayer replayer) {
+    List<Step> schedule =
+        Scripts.parseScript(Scripts.createFiller("key", 3) + "1 DELETE k", correct.getIsolation());
+    Replay replay = replayer.replaySchedule(schedule, ReplayMode.FRESH).join();
+    return correct.createFinding(new Counterexample(replay.steps(), replay.failures().get(0)));
+  }
+
+  private static void assertMaskedCase(Shrunk result, String expectedSuffix) {
+    assertThat(result.counterexample().countOperations()).isEqualTo(1);
+    assertThat(result.label()).isEqualTo(Label.WITNESSED);
+    assertThat(result.counterexample().failure().signature()).endsWith(expectedSuffix);
+  }
+
+  @Test
+  void errorsThatStartWithTheProcessIdGetCasesOfOneCause() throws Exception {
+    Replayer replayer = failDeletes(() -> "ERR [" + processId + "] write buffer is corrupt");
+
+    Shrunk first = Shrunk.shrinkFinding(recordFinding(replayer), replayer);
+    Shrunk second = Shrunk.shrinkFinding(recordFinding(replayer), replayer);
+
+    assertMaskedCase(first, "-ERR [{any}] write buffer is corrupt");
+    assertThat(second.minimal().cause().key()).isEqualTo(first.minimal().cause().key());
+  }
+
+  @Test
+  void errorWithATraceIdOfLettersGetsACase() throws Exception {
+    Replayer replayer = failDeletes(() -> "ERR trace " + createTraceId() + ": no write buffer");
+
+    Shrunk result = Shrunk.shrinkFinding(recordFinding(replayer), replayer);
+
+    assertMaskedCase(result, "-ERR trace {any}: no write buffer");
+  }
+
+  @Test
+  void truncatedErrorWithATraceIdOfVaryingLengthGetsACase() throws Exception {
+    Replayer replayer = failDeletes(() -> "ERR " + createTraceId() + " in the buffer".repeat(20));
+
+    assertMaskedCase(Shrunk.shrinkFinding(recordFinding(replayer), replayer), "{any}");
+  }
+
+  private String createTraceId() {
+    StringBuilder letters = new StringBuilder("x".repeat(++replyCount % 7));
+    Integer.toString(replyCount).chars().forEach(digit -> letters.append((char) (digit + 49)));
+    return letters.toString();
+  }
+
+  @Test
+  void findingWithAProcessIdIsWitnessed() throws Exception {
+    Replayer replayer = failDeletes(() -> "ERR [" + processId + "] write buffer is corrupt");
+
+    assertThat(LabelSeries.labelFinding(recordFinding(replayer), replayer).label())
+        .isEqualTo(Label.WITNESSED);
+  }
+
+  @Test
+  void anotherConstantErrorCodeIsNoReproduction() throws Exception {
+    Finding finding = recordFinding(failDeletes(() -> "ERR [1020] internal error"));
+
+    assertThat(Shrunk.tryShrink(finding, failDeletes(() -> "ERR [1021] internal error"))).isEmpty();
+  }
+}
