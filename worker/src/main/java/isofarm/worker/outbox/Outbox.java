@@ -17,6 +17,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -51,7 +52,12 @@ public final class Outbox {
    */
   private final List<QueuedResult> deferredResults = new ArrayList<>();
 
-  private long offlineResultCount;
+  private final OfflineResultSpool resultSpool;
+
+  /** The offline results that are not on disk yet, because their sightings may not be. */
+  private final Queue<OfflineResultSpool.Entry> unsavedResults = new LinkedBlockingQueue<>();
+
+  private final AtomicLong offlineResultCount = new AtomicLong();
   private volatile String cacheEpoch = "";
   private String flushedCacheEpoch = "";
 
@@ -68,6 +74,10 @@ public final class Outbox {
     this.spoolLimit = spoolLimit;
     spool = new Spool(spoolDirectory);
     spool.listEntries().forEach(entry -> getSender(entry.campaignId()));
+    resultSpool =
+        new OfflineResultSpool(
+            spoolDirectory.resolveSibling(spoolDirectory.getFileName() + "-results"));
+    resultSpool.readEntries().forEach(this::queueOfflineResult);
   }
 
   /** Adds {@code candidate} to the campaign's sample, without I/O. */
@@ -93,14 +103,28 @@ public final class Outbox {
 
   /** Queues the result of a seed without a lease behind its sightings. */
   public void queueOfflineResult(String campaignId, long seed, TaskResult.Fuzzed result) {
-    Runnable onSettled =
-        () -> {
-          OfflineResult offline = new OfflineResult(workerId, offlineResultCount++, seed, result);
-          results.add(
-              new QueuedResult(
-                  api -> api.reportOfflineResult(campaignId, offline), () -> {}, campaignId));
-        };
-    finishedRuns.add(new FinishedRun(campaignId, result, onSettled));
+    OfflineResultSpool.Entry entry =
+        new OfflineResultSpool.Entry(
+            campaignId,
+            new OfflineResult(workerId, offlineResultCount.getAndIncrement(), seed, result));
+    unsavedResults.add(entry);
+    queueOfflineResult(entry);
+  }
+
+  private void queueOfflineResult(OfflineResultSpool.Entry entry) {
+    QueuedResult queued =
+        new QueuedResult(
+            api -> api.reportOfflineResult(entry.campaignId(), entry.result()),
+            () -> resultSpool.deleteEntry(entry),
+            entry.campaignId());
+    finishedRuns.add(
+        new FinishedRun(entry.campaignId(), entry.result().result(), () -> results.add(queued)));
+  }
+
+  private void saveOfflineResults(int count) {
+    for (int index = 0; index < count; index++) {
+      resultSpool.writeEntry(unsavedResults.remove());
+    }
   }
 
   /** Returns whether the slots must pause. */
@@ -139,9 +163,12 @@ public final class Outbox {
     }
   }
 
-  /** Saves the unsent sightings of a worker whose other threads have stopped. */
+  /**
+   * Saves the unsent sightings and offline results of a worker whose other threads have stopped.
+   */
   public void spoolSamples() {
     senders.values().forEach(SightingSender::spoolSample);
+    saveOfflineResults(unsavedResults.size());
   }
 
   /**
@@ -164,6 +191,7 @@ public final class Outbox {
     }
     // A run that finishes later can have sightings that this flush does not offer.
     int finishedCount = finishedRuns.size();
+    int unsavedCount = unsavedResults.size();
     for (SightingSender sender : senders.values()) {
       try {
         sender.sendSpool();
@@ -172,6 +200,7 @@ public final class Outbox {
       }
       sender.sendSample();
     }
+    saveOfflineResults(unsavedCount);
     for (int index = 0; index < finishedCount; index++) {
       FinishedRun run = finishedRuns.remove();
       if (run.result().sightingCounts().keySet().stream()

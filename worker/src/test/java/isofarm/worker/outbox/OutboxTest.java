@@ -2,6 +2,7 @@ package isofarm.worker.outbox;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import isofarm.api.CoordinatorUnavailableException;
 import isofarm.api.TrafficLog;
 import isofarm.api.campaign.Submission;
 import isofarm.api.finding.FindingUpload;
@@ -61,6 +62,31 @@ class OutboxTest {
     assertThat(spool.listEntries())
         .extracting(Spool.Entry::sampleKey)
         .containsExactly("undecided", "key");
+  }
+
+  @Test
+  void offlineResultSurvivesARestartAndIsCountedOnce(@TempDir Path workerDirectory)
+      throws Exception {
+    Path spool = workerDirectory.resolve("spool");
+    CoordinatorLink offline = new CoordinatorLink(coordinator, TrafficLog.DISABLED);
+    offline.tryCommand(
+        api -> {
+          throw new CoordinatorUnavailableException("no leader");
+        });
+    Outbox killed = new Outbox(offline, "first", spool, 1 << 20);
+    killed.queueOfflineResult("c1", 7, Samples.createSeedResult());
+    killed.queueOfflineResult("c1", 8, Samples.createSeedResult());
+    killed.flushOutbox();
+
+    CoordinatorLink online = new CoordinatorLink(coordinator, TrafficLog.DISABLED);
+    Outbox restarted = new Outbox(online, "second", spool, 1 << 20);
+    // As after a kill between the delivery of the results and the deletion of their files.
+    Outbox restartedAgain = new Outbox(online, "third", spool, 1 << 20);
+    restarted.flushOutbox();
+    restartedAgain.flushOutbox();
+
+    assertThat(coordinator.getReport("c1").summary().totals().offlineSeedCount()).isEqualTo(2);
+    assertThat(new Outbox(online, "fourth", spool, 1 << 20).listUnsentCampaignIds()).isEmpty();
   }
 
   private void assertQuarantinedAndLost() throws Exception {

@@ -1,0 +1,16 @@
+# known-25: Shrinks and seeds could be given up for good
+
+- **Found by** a model's review of the manual and the journal.
+- **Symptom.** Five lost workers in a row ended a shrink as `failed`. The results of seeds that a worker drew during an outage vanished with its process.
+- **Cause.** A lost worker counted like an error of the job, and offline results waited only in memory.
+- **Fix.** Lost workers no longer count against a reduction or a publication. Since the job itself can be what ends them, its next lease waits 10 s after
+  the fifth loss, and twice as long after each further one. Log entries before format 4 apply as before. `OfflineResultSpool` stores each offline
+  result after its sightings, and the next process on that directory delivers it.
+- **Test.** `FirstCaseTest.lostWorkersDelayAPublicationButDoNotEndIt`, `OutboxTest.offlineResultSurvivesARestartAndIsCountedOnce`.
+- **Cost.** One synced file for each offline seed. A finding that ends every worker holds the drain until its timeout.
+- **Unchanged.**
+  - Five errors in a row still end a shrink, because an error that always recurs would otherwise hold every drain. A duplicate then takes over,
+    and `resume` restarts the count.
+  - Further variants of a cause with a case can stay pending, because a flood has more than any drain can publish. They are reported and retested.
+  - An archived campaign cannot be resumed, because its findings have left the leader's memory. They can be downloaded and given to `isofarm shrink`.
+  - H2's error 90143 was not shrunk again.
