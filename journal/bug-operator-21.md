@@ -6,6 +6,7 @@
 
 **Cause.** The backup listed its blobs once, and garbage collection deleted those that the state released later.
 
-**Fix.** `Replica.retainBlobs` keeps them until the backup ends. See also [operator-1](bug-operator-1.md).
+**Fix.** `Replica.retainBlobs` keeps them until the backup ends. The body is always chunked, so that a client with
+`Connection: close` also notices an abort (`CoordinatorApiTest.backupIsChunkedOnAConnectionThatCloses`). See also [operator-1](bug-operator-1.md).
 
 **Tests.** `BlobFilesTest.retainedBlobSurvivesAnyNumberOfEpochs`.

@@ -5,4 +5,4 @@
   `submit --wait` with exit code 2.
 - **Cause:** The bundle's query looked only at the state, and the report needed every file.
 - **Fix:** The query fetches the blob. The report omits a file whose blob is lost, with a warning.
-- **Test:** `CoordinatorApiTest.lostBundleIsUploadedAgain`, `ReportWriterTest.lostHistoryIsOmitted`.
+- **Test:** `CoordinatorApiTest.lostBundleIsUploadedAgain`, `ReportWriterTest.lostHistoryIsOmitted` and `lostCaseAndCheckpointAreOmitted`.

@@ -37,10 +37,12 @@ import isofarm.replication.BlobHash;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -401,5 +403,23 @@ class CoordinatorApiTest {
 
     cluster.worker.downloadBundle(hash, directory.resolve("copy"));
     assertThat(directory.resolve("copy")).hasContent("lost content");
+  }
+
+  /** A body that ends with its connection looks complete after an abort. */
+  @Test
+  void backupIsChunkedOnAConnectionThatCloses() throws Exception {
+    int port = cluster.directory.readConfig().members().get(0).apiPort();
+    String token = ClusterDirectory.readToken(cluster.directory.getTokenFile(Role.ADMIN));
+    String request =
+        "GET /v1/backup?allow_missing_blobs=true HTTP/1.1\r\nHost: 127.0.0.1:%d\r\nAuthorization: Bearer %s\r\nConnection: close\r\n\r\n";
+    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
+      socket
+          .getOutputStream()
+          .write(request.formatted(port, token).getBytes(StandardCharsets.UTF_8));
+
+      assertThat(new String(socket.getInputStream().readAllBytes(), StandardCharsets.ISO_8859_1))
+          .contains("Transfer-Encoding: chunked")
+          .endsWith("\r\n0\r\n\r\n");
+    }
   }
 }

@@ -72,7 +72,15 @@ final class ReportFiles {
       for (CaseSummary summary : row.cases()) {
         Protocol protocol = protocolsByCampaign.get(summary.campaignId());
         if (protocol == null) {
-          protocol = context.schedules().getCase(summary).origin().target().protocol();
+          protocol =
+              context
+                  .schedules()
+                  .findCase(summary)
+                  .map(stored -> stored.origin().target().protocol())
+                  .orElse(null);
+          if (protocol == null) {
+            continue;
+          }
           protocolsByCampaign.put(summary.campaignId(), protocol);
         }
         addCaseFiles(summary, row, protocol);
@@ -224,7 +232,10 @@ final class ReportFiles {
     List<CaseView> bestCases = new ArrayList<>();
     for (GroupRow row : listInlineGroups()) {
       CaseSummary best = row.findBestCase().orElseThrow();
-      bestCases.add(views.viewCase(context.schedules().getCase(best), best, row));
+      context
+          .schedules()
+          .findCase(best)
+          .ifPresent(stored -> bestCases.add(views.viewCase(stored, best, row)));
     }
     return context
         .pages()
@@ -241,7 +252,11 @@ final class ReportFiles {
       String command = commands.get(commands.size() - 1).value();
       textsByGroup.put(
           row.group().id(),
-          CaseText.renderBestCase(context.schedules().getCase(best), row, command));
+          context
+              .schedules()
+              .findCase(best)
+              .map(stored -> CaseText.renderBestCase(stored, row, command))
+              .orElse("No replica has case " + best.id() + "."));
     }
     return textsByGroup;
   }

@@ -1,5 +1,6 @@
 package isofarm.report;
 
+import isofarm.api.ApiException;
 import isofarm.api.report.CaseSummary;
 import isofarm.api.report.FindingSummary;
 import isofarm.api.report.ReportSource;
@@ -37,7 +38,25 @@ final class ScheduleCache {
       return Optional.empty();
     }
     String key = finding.id() + "/" + finding.bestVersion();
-    return Optional.of(getOrFetch(schedules, key, () -> source.getBestSchedule(finding.id())));
+    return fetchUnlessLost(
+        () -> getOrFetch(schedules, key, () -> source.getBestSchedule(finding.id())));
+  }
+
+  /** Returns nothing if no replica has the case's blob. */
+  Optional<Case> findCase(CaseSummary summary) throws IOException, InterruptedException {
+    return fetchUnlessLost(() -> getCase(summary));
+  }
+
+  private static <T> Optional<T> fetchUnlessLost(ReportFile.Renderer<T> fetcher)
+      throws IOException, InterruptedException {
+    try {
+      return Optional.of(fetcher.renderContent());
+    } catch (ApiException e) {
+      if (!e.isBlobLost()) {
+        throw e;
+      }
+      return Optional.empty();
+    }
   }
 
   private static <T> T getOrFetch(Map<String, T> cache, String key, ReportFile.Renderer<T> fetcher)

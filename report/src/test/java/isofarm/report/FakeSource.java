@@ -1,7 +1,6 @@
 package isofarm.report;
 
 import isofarm.api.ApiException;
-import isofarm.api.ErrorCode;
 import isofarm.api.campaign.CampaignState;
 import isofarm.api.finding.ScheduleSize;
 import isofarm.api.report.BuildSummary;
@@ -49,6 +48,7 @@ import java.util.stream.IntStream;
 /** A coordinator with one campaign, which is clean and finished until a test changes it. */
 public final class FakeSource implements ReportSource {
   boolean hasLostHistories;
+  boolean hasLostSchedules;
   public static final String CAMPAIGN_ID = "nightly-1";
 
   public final List<GroupSummary> groups = new ArrayList<>();
@@ -291,6 +291,7 @@ public final class FakeSource implements ReportSource {
 
   @Override
   public Case getCase(String caseId) {
+    requireBlob(hasLostSchedules);
     caseFetchCount++;
     downloadCount++;
     return cases.get(caseId);
@@ -308,14 +309,13 @@ public final class FakeSource implements ReportSource {
 
   @Override
   public Counterexample getBestSchedule(String findingId) {
+    requireBlob(hasLostSchedules);
     return getCase(findingId).counterexample();
   }
 
   @Override
   public byte[] downloadFinding(String findingId) {
-    if (hasLostHistories) {
-      throw new ApiException(ErrorCode.NOT_FOUND, "no replica has blob 0 intact; restore a backup");
-    }
+    requireBlob(hasLostHistories);
     Case stored = getCase(findingId);
     return FindingFormat.encodeFinding(new Finding(stored.origin(), stored.counterexample()));
   }
@@ -323,5 +323,11 @@ public final class FakeSource implements ReportSource {
   @Override
   public byte[] downloadTargetFailure(String campaignId, int index) {
     return StepCodec.encodeSteps(Cases.parseSteps(Cases.WRITE_SKEW));
+  }
+
+  private static void requireBlob(boolean isLost) {
+    if (isLost) {
+      throw ApiException.forLostBlob("no replica has blob 0");
+    }
   }
 }

@@ -232,4 +232,14 @@ class ReportWriterTest {
     assertThat(updateReport().at("/verdict/exit_code").asInt()).isEqualTo(1);
     assertThat(directory.resolve("cases/a.json")).exists();
   }
+
+  @Test
+  void lostCaseAndCheckpointAreOmitted() throws Exception {
+    source.publishCase(lostUpdate, GroupStatus.NEW, false);
+    source.addPendingGroup(Cases.createCase("b", Cases.WRITE_SKEW), GroupStatus.NEW, false);
+    source.hasLostSchedules = true;
+
+    assertThat(updateReport().at("/verdict/exit_code").asInt()).isEqualTo(1);
+    assertThat(directory.resolve("index.html")).exists();
+  }
 }

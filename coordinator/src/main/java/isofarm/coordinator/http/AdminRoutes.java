@@ -84,6 +84,8 @@ final class AdminRoutes {
   private Object writeBackup(Context context) throws IOException {
     services.state().awaitReadBarrier();
     context.contentType("application/zip");
+    // With "Connection: close", an aborted body would otherwise look complete.
+    context.header("Transfer-Encoding", "chunked");
     BackupArchive.writeBackup(
         services.state(),
         context.res().getOutputStream(),

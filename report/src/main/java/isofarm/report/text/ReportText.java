@@ -2,6 +2,7 @@ package isofarm.report.text;
 
 import static isofarm.report.table.ControlCharacters.escapeLine;
 
+import isofarm.api.ApiException;
 import isofarm.api.report.CampaignReport;
 import isofarm.api.report.CampaignSummary;
 import isofarm.api.report.CaseSummary;
@@ -35,7 +36,15 @@ public final class ReportText {
     for (GroupRow row : rows) {
       CaseSummary summary = row.findBestCase().orElseThrow();
       String command = replayCommand.formatForCase(summary.id());
-      text.append(CaseText.renderBestCase(source.getCase(summary.id()), row, command)).append('\n');
+      try {
+        text.append(CaseText.renderBestCase(source.getCase(summary.id()), row, command));
+      } catch (ApiException e) {
+        if (!e.isBlobLost()) {
+          throw e;
+        }
+        text.append(escapeLine(summary.id() + ": " + e.getMessage()));
+      }
+      text.append('\n');
     }
     return text.toString();
   }
