@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.annotation.JsonIgnoreType;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.JsonSerializer;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.SerializerProvider;
@@ -13,6 +14,8 @@ import isofarm.api.campaign.QualifiedIds;
 import isofarm.api.finding.ScheduleSize;
 import isofarm.base.InvalidInputException;
 import isofarm.base.Json;
+import isofarm.config.Campaign;
+import isofarm.config.Secrets;
 import isofarm.history.finding.Counterexample;
 import isofarm.history.run.RunFeedback;
 import isofarm.history.run.RunParameters;
@@ -78,9 +81,14 @@ public final class TrafficLog implements Closeable {
             .addMixIn(RunFeedback.class, Omitted.class)
             .registerModule(
                 new SimpleModule()
+                    .addSerializer(Campaign.class, createSerializer(Digests::hideSecrets))
                     .addSerializer(byte[].class, createSerializer(Digests::digestBytes))
                     .addSerializer(
                         Counterexample.class, createSerializer(Digests::digestSchedule)));
+
+    private static JsonNode hideSecrets(Campaign campaign) {
+      return Json.MAPPER.valueToTree(Secrets.hideCampaignSecrets(campaign).withWebhook(null));
+    }
 
     private static BytesDigest digestBytes(byte[] bytes) {
       return new BytesDigest(bytes.length, DigestUtils.sha256Hex(bytes));

@@ -6,6 +6,7 @@ import isofarm.base.InconclusiveException;
 import isofarm.base.InvalidInputException;
 import isofarm.config.ConsistencyModel;
 import isofarm.config.IsolationLevel;
+import isofarm.report.table.ControlCharacters;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
@@ -80,7 +81,7 @@ public final class CommandRunner {
     boolean isInvalidInput =
         failure instanceof InvalidInputException || failure instanceof ApiException;
     if (isInvalidInput || failure instanceof InconclusiveException) {
-      System.err.println("isofarm: " + failure.getMessage());
+      System.err.println(ControlCharacters.escapeLog("isofarm: " + failure.getMessage()));
     } else if (failure instanceof InterruptedException
         || failure instanceof CancellationException) {
       System.err.println("isofarm: interrupted");

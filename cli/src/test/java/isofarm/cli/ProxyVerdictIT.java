@@ -15,11 +15,14 @@ import java.net.Socket;
 import java.nio.channels.Channels;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The proxy's verdict and recording with idle clients, reconnections and signals. */
 class ProxyVerdictIT {
@@ -203,5 +206,68 @@ class ProxyVerdictIT {
           .content()
           .containsSubsequence("COMMIT", "disconnect", "BEGIN");
     }
+  }
+
+  @Test
+  void signalEndsRunWithStatementThatAlwaysYields() throws Exception {
+    try (IsofarmProcess proxy = startProxy("livelock=1");
+        Connection client = new Connection(proxy)) {
+      assertThat(client.callCommands("YIELDS ON", BEGIN, "PUT x 1", "COMMIT"))
+          .isEqualTo("+YIELD retry");
+      proxy.getHandle().destroy();
+
+      assertThat(proxy.getHandle().onExit()).succeedsWithin(Duration.ofSeconds(40));
+      assertExit(proxy, 3, " 0 sightings");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"locking=1", "graceful=1"})
+  void signalToProxyAndTargetIsNoCrash(String option) throws Exception {
+    try (IsofarmProcess proxy = startProxy(option);
+        Connection client = new Connection(proxy)) {
+      assertThat(client.callCommands(BEGIN, "GET x")).isEqualTo("$-1");
+      ProcessHandle server = findServer(proxy);
+      server.destroy();
+      // The order that is hardest to tell from a crash: the run has seen the shutdown already.
+      while (option.equals("graceful=1") && client.callCommands("GET x").equals("$-1")) {
+        Thread.onSpinWait();
+      }
+      proxy.getHandle().destroy();
+
+      assertExit(proxy, 3, " 0 sightings");
+    }
+  }
+
+  @Test
+  void signalDoesNotHideKilledTarget() throws Exception {
+    try (IsofarmProcess proxy = startProxy();
+        Connection client = new Connection(proxy)) {
+      assertThat(client.callCommands(BEGIN, "GET x")).isEqualTo("$-1");
+      findServer(proxy).destroyForcibly();
+      proxy.getHandle().destroy();
+
+      assertExit(proxy, 1, "crash");
+    }
+  }
+
+  @Test
+  void signalDoesNotHideErrorOfRunningTarget() throws Exception {
+    try (IsofarmProcess proxy = startProxy("put=-ERR corrupt");
+        Connection client = new Connection(proxy)) {
+      assertThat(client.callCommands(BEGIN, "PUT x 1")).isEqualTo("-ERR corrupt");
+      proxy.getHandle().destroy();
+
+      assertExit(proxy, 1, "error-reply");
+    }
+  }
+
+  private static ProcessHandle findServer(IsofarmProcess proxy) {
+    return proxy
+        .getHandle()
+        .descendants()
+        .filter(process -> process.info().command().orElse("").contains("python"))
+        .findFirst()
+        .orElseThrow();
   }
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import isofarm.base.Json;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.Stream;
@@ -76,6 +77,47 @@ class UntrustedInputIT {
               "baseline.yaml",
               campaign.getFileName().toString());
     }
+  }
+
+  @Test
+  void passwordOfClientCommandReachesOnlyTheClient() throws Exception {
+    Path campaign =
+        IsofarmProcess.writeStandinCampaign(directory, "--engine serializable", "serializable");
+    Files.writeString(
+        campaign,
+        Files.readString(campaign)
+            + "\nclient_command: [sh, -c, 'echo $1 | tee -a received; exit 1', '{port}', --password=Marker6666]\n");
+
+    try (IsofarmProcess run = IsofarmProcess.startCampaign(directory, campaign, "15s", 1, 1)) {
+      IsofarmProcess.Result result = run.waitForExit();
+      assertThat(result.exitCode()).isEqualTo(3);
+      assertThat(result.stdout() + result.stderr()).doesNotContain("Marker6666");
+    }
+
+    assertThat(directory.resolve("received")).content().contains("--password=Marker6666");
+    try (Stream<Path> files = Files.walk(directory.resolve("out"))) {
+      assertThat(files.filter(Files::isRegularFile))
+          .allSatisfy(
+              file ->
+                  assertThat(file)
+                      .content(StandardCharsets.ISO_8859_1)
+                      .doesNotContain("Marker6666"));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"doctor a.yaml", "run a.yaml --slots 1 --out out"})
+  void escapeSequenceInTargetLogIsPrintedAsText(String arguments) throws Exception {
+    Files.writeString(directory.resolve("server.sh"), "printf '\\033]0;marker\\007\\n'; exit 1");
+    Files.writeString(
+        directory.resolve("a.yaml"),
+        "target: {command: [sh, server.sh, '{port}']}\nisolation: serializable\n");
+
+    IsofarmProcess.Result result = runIsofarm(directory, (Object[]) arguments.split(" "));
+
+    assertThat(result.stdout() + result.stderr())
+        .contains("\\x1b]0;marker")
+        .doesNotContain("\u001b");
   }
 
   private Path writeCase(String targetFields) throws IOException {

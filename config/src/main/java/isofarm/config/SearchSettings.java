@@ -30,4 +30,8 @@ public record SearchSettings(
         Stream.concat(disabledFeatures.stream(), features.stream()).distinct().toList();
     return new SearchSettings(sessions, strategy, raceShare, operations, union, clientCommand);
   }
+
+  SearchSettings withClientCommand(List<String> command) {
+    return new SearchSettings(sessions, strategy, raceShare, operations, disabledFeatures, command);
+  }
 }

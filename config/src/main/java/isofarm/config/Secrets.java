@@ -3,13 +3,14 @@ package isofarm.config;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import isofarm.base.InvalidInputException;
 import isofarm.base.Json;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
 import java.util.regex.MatchResult;
@@ -37,8 +38,8 @@ public final class Secrets {
   private static final Pattern CREDENTIAL_NAME = Pattern.compile("(?i)[\\w.-]*" + CREDENTIAL_WORD);
 
   /**
-   * Matches {@code ://user:VALUE@} or {@code password=VALUE}, with the value in a group. Only in a
-   * query does {@code &} end it, and elsewhere {@code ;}.
+   * Matches {@code ://user:VALUE@}, {@code password=VALUE} or {@code --password VALUE}, with the
+   * value in a group. Only in a query does {@code &} end it, and elsewhere {@code ;}.
    */
   private static final Pattern EMBEDDED_CREDENTIAL =
       Pattern.compile(
@@ -46,8 +47,12 @@ public final class Secrets {
               + "(?:[?&][\\w.-]*"
               + CREDENTIAL_WORD
               + "=([^&\\s]+))|"
+              + "(?:"
               + CREDENTIAL_WORD
-              + "=([^;\\s]+)");
+              + "=|--[\\w.-]*"
+              + CREDENTIAL_WORD
+              + " +(?!--))"
+              + "((?:'[^']*'|\"[^\"]*\")?[^;\\s]*)");
 
   /**
    * Matches a whole word {@code --password=VALUE} or {@code PASSWORD=VALUE}, whose value can have
@@ -97,6 +102,28 @@ public final class Secrets {
     return hidden;
   }
 
+  /** Returns {@code campaign} without the secrets of its target, baseline and client command. */
+  public static Campaign hideCampaignSecrets(Campaign campaign) {
+    TargetSpec baseline = campaign.baseline();
+    return moveClientCredentials(campaign, new HashMap<>())
+        .withTarget(hideSecrets(campaign.target()))
+        .withBaseline(baseline == null ? null : hideSecrets(baseline));
+  }
+
+  /** Like {@link #moveCredentials}, for the client command of {@code campaign}. */
+  public static Campaign moveClientCredentials(Campaign campaign, Map<String, String> environment) {
+    Secrets secrets = new Secrets("CLIENT_");
+    List<String> command = mapCommand(campaign.search().clientCommand(), secrets::hideCredentials);
+    environment.putAll(secrets.values);
+    return campaign.withSearch(campaign.search().withClientCommand(command));
+  }
+
+  /** Replaces the references in a client command. The result must only be used to start it. */
+  public static List<String> resolveClientCommand(
+      List<String> command, Map<String, String> environment) {
+    return mapCommand(command, field -> resolveText("client_command", field.text(), environment));
+  }
+
   /** Returns {@code url} without its credentials, for a message. */
   static String hideUrlCredentials(String url) {
     return new Secrets("").hideCredentials(new Field("url", "", url));
@@ -112,20 +139,22 @@ public final class Secrets {
   /** Replaces the references in {@code spec}. The result must only be used to start the target. */
   public static TargetSpec resolveReferences(TargetSpec spec, Map<String, String> environment) {
     return mapFields(
-        spec,
-        field ->
-            REFERENCE
-                .matcher(field.text())
-                .replaceAll(
-                    reference -> {
-                      String value = environment.get(reference.group(1));
-                      if (value == null) {
-                        throw new InvalidInputException(
-                            "target.%s contains %s, but the environment variable %s is not set"
-                                .formatted(field.section(), reference.group(), reference.group(1)));
-                      }
-                      return Matcher.quoteReplacement(value);
-                    }));
+        spec, field -> resolveText("target." + field.section(), field.text(), environment));
+  }
+
+  private static String resolveText(String key, String text, Map<String, String> environment) {
+    return REFERENCE
+        .matcher(text)
+        .replaceAll(
+            reference -> {
+              String value = environment.get(reference.group(1));
+              if (value == null) {
+                throw new InvalidInputException(
+                    "%s contains %s, but the environment variable %s is not set"
+                        .formatted(key, reference.group(), reference.group(1)));
+              }
+              return Matcher.quoteReplacement(value);
+            });
   }
 
   /** Returns a function that replaces the secrets of {@code spec} in a log by their references. */
@@ -160,6 +189,15 @@ public final class Secrets {
               .filter(part -> part.length() >= MIN_MASKED_LENGTH)
               .forEach(part -> replacements.putIfAbsent(part, reference));
         });
+    // A word that starts with PASSWORD= may be a shell script, whose values end early or are
+    // quoted.
+    Secrets embedded = new Secrets("");
+    mapFields(spec, embedded::hideEmbeddedCredentials);
+    embedded.values.forEach(
+        (name, value) ->
+            replacements.putIfAbsent(
+                value.replaceAll("^['\"]|['\"]$", ""),
+                replacements.getOrDefault(value, "{secret:" + name + "}")));
     replacements.remove("");
     if (replacements.isEmpty()) {
       return UnaryOperator.identity();
@@ -194,9 +232,15 @@ public final class Secrets {
           : createNumberedReference(field.text());
     }
     Matcher option = CREDENTIAL_OPTION.matcher(field.text());
-    if (field.section().equals("command") && !field.name().equals("-c") && option.matches()) {
+    if (field.section().equals("command")
+        && !field.name().matches("-[a-z]*c")
+        && option.matches()) {
       return option.group(1) + createNumberedReference(option.group(2));
     }
+    return hideEmbeddedCredentials(field);
+  }
+
+  private String hideEmbeddedCredentials(Field field) {
     return EMBEDDED_CREDENTIAL
         .matcher(field.text())
         .replaceAll(
@@ -238,13 +282,7 @@ public final class Secrets {
   /** Maps {@code env} last, so that it does not affect the numbers of the other credentials. */
   private static TargetSpec mapFields(TargetSpec spec, FieldMapping mapping) {
     ObjectNode root = Json.MAPPER.valueToTree(spec);
-    ArrayNode command = root.putArray("command");
-    String previous = "";
-    for (String word : spec.command()) {
-      boolean isOptionValue = previous.startsWith("-") && !word.startsWith("--");
-      command.add(mapping.mapField(new Field("command", isOptionValue ? previous : "", word)));
-      previous = word;
-    }
+    mapCommand(spec.command(), mapping).forEach(root.putArray("command")::add);
     if (spec.jdbc() != null) {
       root.withObjectProperty("jdbc")
           .put("url", mapping.mapField(new Field("url", "", spec.jdbc().url())));
@@ -257,5 +295,16 @@ public final class Secrets {
       }
     }
     return Json.MAPPER.convertValue(root, TargetSpec.class);
+  }
+
+  private static List<String> mapCommand(List<String> command, FieldMapping mapping) {
+    List<String> words = new ArrayList<>();
+    String previous = "";
+    for (String word : command) {
+      boolean isOptionValue = previous.startsWith("-") && !word.startsWith("--");
+      words.add(mapping.mapField(new Field("command", isOptionValue ? previous : "", word)));
+      previous = word;
+    }
+    return words;
   }
 }

@@ -124,6 +124,25 @@ class SecretsTest {
         .isEqualTo("server -p{secret:PIN}");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DB_PASSWORD=hidden-one exec server",
+        "API_TOKEN=another-one DB_PASSWORD=hidden-one exec server",
+        "cd db; DB_PASSWORD='hidden-one' exec server",
+        "cd db; DB_PASSWORD=hidden-one API_TOKEN='two hidden' exec server",
+        "exec server --password hidden-one"
+      })
+  void passwordInShellScriptIsHiddenAndMasked(String script) {
+    for (String option : List.of("-c", "-ec", "--command")) {
+      TargetSpec target = TargetSpec.forCommand(List.of("sh", option, script));
+
+      assertThat(Secrets.hideSecrets(target).toString()).doesNotContain("hidden");
+      assertThat(Secrets.createLogMask(target, Map.of()).apply("got hidden-one."))
+          .matches("got \\{secret:\\w+}.");
+    }
+  }
+
   private TargetSpec withEnvironment(Map<String, String> variables) {
     ObjectNode tree = Json.MAPPER.valueToTree(spec);
     return Json.MAPPER.convertValue(tree.putPOJO("env", variables), TargetSpec.class);

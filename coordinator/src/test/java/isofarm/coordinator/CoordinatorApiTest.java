@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.sun.net.httpserver.HttpServer;
 import isofarm.api.ApiError;
 import isofarm.api.ApiException;
@@ -29,7 +30,10 @@ import isofarm.coordinator.setup.ClusterDirectory;
 import isofarm.coordinator.setup.Role;
 import isofarm.history.finding.Case;
 import isofarm.history.finding.Counterexample;
+import isofarm.history.finding.Finding;
 import isofarm.history.finding.Fingerprint;
+import isofarm.history.finding.RunOrigin;
+import isofarm.history.format.FindingFormat;
 import isofarm.history.format.StepCodec;
 import isofarm.history.proof.TargetFailure;
 import isofarm.history.step.Step;
@@ -365,6 +369,55 @@ class CoordinatorApiTest {
     assertThat(sendWithCookie(page.replace("index.html", ""), cookie).body()).contains(caseId);
     assertThat(sendWithCookie("/dashboard/", cookie).body()).contains("nightly");
     assertThat(sendWithCookie("/v1/status", cookie).statusCode()).isEqualTo(401);
+  }
+
+  @Test
+  void readTokenGetsNoPasswordOfClientCommand() throws Exception {
+    ObjectNode tree = Json.MAPPER.valueToTree(CAMPAIGN);
+    tree.withObjectProperty("search")
+        .putArray("client_command")
+        .add("./client")
+        .add("--password=hidden-1");
+    String path =
+        "/v1/campaigns/"
+            + cluster.submitCampaign(Json.MAPPER.convertValue(tree, Campaign.class))
+            + "/definition";
+
+    assertThat(sendRequest("GET", path, Role.READ, "").body())
+        .contains("./client")
+        .doesNotContain("hidden-1");
+    assertThat(sendRequest("GET", path, Role.WORKER, "").body()).contains("hidden-1");
+  }
+
+  @Test
+  void readTokenGetsNoSecretThatAnEarlierVersionStoredInFinding() throws Exception {
+    ObjectNode origin = Json.MAPPER.valueToTree(Samples.createOrigin(1));
+    origin.withObjectProperty("target").putObject("env").put("LICENSE", "hidden-1");
+    Finding finding =
+        new Finding(Json.MAPPER.convertValue(origin, RunOrigin.class), Samples.createLostUpdate(2));
+    FindingUpload upload =
+        new FindingUpload(
+            Samples.createUpload("shape", 1, finding.counterexample()).fingerprint(),
+            FindingFormat.encodeFinding(finding),
+            "host-1",
+            "license hidden-1",
+            null);
+    String id = cluster.worker.uploadFinding(campaignId, upload);
+    HttpRequest download =
+        HttpRequest.newBuilder(getEndpoint().resolve("/v1/findings/" + id + "/history"))
+            .header("Authorization", "Bearer " + readToken(Role.READ))
+            .build();
+
+    Finding downloaded =
+        FindingFormat.decodeFinding(
+            HTTP.send(download, HttpResponse.BodyHandlers.ofByteArray()).body());
+
+    assertThat(downloaded.origin().target().env()).containsEntry("LICENSE", "{secret:LICENSE}");
+    assertThat(downloaded.counterexample()).isEqualTo(finding.counterexample());
+    assertThat(sendRequest("GET", "/v1/findings/" + id + "/retest", Role.READ, "").body())
+        .contains("{secret:LICENSE}")
+        .doesNotContain("hidden-1");
+    assertThat(cluster.worker.downloadFinding(id)).isEqualTo(upload.finding());
   }
 
   private static HttpResponse<String> sendWithCookie(String path, String cookie) throws Exception {

@@ -5,8 +5,10 @@ import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Properties;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -14,7 +16,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The command line of {@link JdbcShim}.
+ * The command line and the environment of {@link JdbcShim}.
  *
  * @param port where the target protocol is served
  * @param properties the connection properties
@@ -29,27 +31,43 @@ public record JdbcOptions(
     Map<String, String> statements,
     String abortErrors,
     List<String> serverCommand) {
-  private static final String PROPERTY = "--property=";
+  private static final String URL_VARIABLE = "ISOFARM_JDBC_URL";
+  private static final String PROPERTY_VARIABLE_PREFIX = "ISOFARM_JDBC_PROPERTY_";
   private static final String STATEMENT = "--statement=";
   private static final String END_OF_OPTIONS = "--";
 
   public List<String> formatArguments() {
-    List<String> arguments = new ArrayList<>(List.of(port, url, abortErrors));
-    properties.forEach((name, value) -> arguments.add(PROPERTY + name + "=" + value));
+    List<String> arguments = new ArrayList<>(List.of(port, abortErrors));
     statements.forEach((name, sql) -> arguments.add(STATEMENT + name + "=" + sql));
     arguments.add(END_OF_OPTIONS);
     arguments.addAll(serverCommand);
     return arguments;
   }
 
-  static JdbcOptions parseArguments(List<String> arguments) {
+  /**
+   * The URL and the properties can hold passwords, and every local user can read a command line.
+   */
+  public Map<String, String> formatEnvironment() {
+    Map<String, String> environment = new HashMap<>(Map.of(URL_VARIABLE, url));
+    properties.forEach(
+        (name, value) ->
+            environment.put(PROPERTY_VARIABLE_PREFIX + environment.size(), name + "=" + value));
+    return environment;
+  }
+
+  static JdbcOptions parseArguments(List<String> arguments, Map<String, String> environment) {
     List<String> options = arguments.subList(0, arguments.indexOf(END_OF_OPTIONS));
     return new JdbcOptions(
         options.get(0),
-        options.get(1),
-        parseEntries(options, PROPERTY),
+        Objects.requireNonNull(environment.get(URL_VARIABLE), URL_VARIABLE),
+        parseEntries(
+            environment.entrySet().stream()
+                .filter(variable -> variable.getKey().startsWith(PROPERTY_VARIABLE_PREFIX))
+                .map(Map.Entry::getValue)
+                .toList(),
+            ""),
         parseEntries(options, STATEMENT),
-        options.get(2),
+        options.get(1),
         arguments.subList(options.size() + 1, arguments.size()));
   }
 

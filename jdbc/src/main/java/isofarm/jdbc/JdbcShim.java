@@ -16,7 +16,7 @@ public final class JdbcShim {
 
   /** Takes {@link JdbcOptions#formatArguments}. */
   public static void main(String[] arguments) throws IOException, InterruptedException {
-    JdbcOptions options = JdbcOptions.parseArguments(List.of(arguments));
+    JdbcOptions options = JdbcOptions.parseArguments(List.of(arguments), System.getenv());
     try {
       // Without a driver for the URL, waiting for the server would never end.
       DriverManager.getDriver(options.url());
@@ -25,7 +25,7 @@ public final class JdbcShim {
       }
       Shim.serveStore(new JdbcStore(options), Integer.parseInt(options.port()));
     } catch (SQLException e) {
-      System.err.println("cannot use " + options.url() + ": " + e.getMessage());
+      System.err.println("cannot use target.url: " + e.getMessage());
       System.exit(1);
     }
   }
@@ -41,7 +41,7 @@ public final class JdbcShim {
         return;
       } catch (SQLException e) {
         if (reportedErrors.add(String.valueOf(e.getMessage()))) {
-          System.err.println("waiting for " + options.url() + ": " + e.getMessage());
+          System.err.println("waiting for target.url: " + e.getMessage());
         }
         Thread.sleep(CONNECTION_RETRY_MILLIS);
       }

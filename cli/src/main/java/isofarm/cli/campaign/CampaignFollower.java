@@ -10,6 +10,7 @@ import isofarm.api.report.CampaignSummary;
 import isofarm.report.ReportWriter;
 import isofarm.report.ci.FailOn;
 import isofarm.report.ci.ReportVerdict;
+import isofarm.report.table.ControlCharacters;
 import isofarm.report.table.ReplayCommand;
 import isofarm.report.table.ReportPaths;
 import isofarm.report.text.ReportText;
@@ -124,7 +125,8 @@ public final class CampaignFollower {
     ReportVerdict verdict = ReportVerdict.judgeReport(report, failOn);
     display.eraseStatus();
     if (report.summary().failure() != null && report.summary().totals().seedCount() == 0) {
-      System.err.println("isofarm: " + report.summary().failure().cause());
+      System.err.println(
+          "isofarm: " + ControlCharacters.escapeLog(report.summary().failure().cause()));
     } else {
       System.out.print(cases + ReportText.renderSummary(report, verdict));
       System.err.println("report: " + outputDirectory.resolve(ReportPaths.INDEX));

@@ -5,6 +5,7 @@ import isofarm.cli.ExitCodes;
 import isofarm.config.Campaign;
 import isofarm.execution.doctor.Diagnosis;
 import isofarm.execution.doctor.Doctor;
+import isofarm.report.table.ControlCharacters;
 import isofarm.target.CpuAffinity;
 import isofarm.target.Target;
 import isofarm.target.Targets;
@@ -71,7 +72,7 @@ public final class DoctorCommand implements Callable<Integer> {
     PrintStream output = printsJson ? System.err : System.out;
     output.println((problem == null ? "ok      " : "FAILED  ") + check.rule());
     if (problem != null) {
-      output.print(problem.indent(10));
+      output.print(ControlCharacters.escapeLog(problem).indent(10));
     }
   }
 

@@ -11,6 +11,7 @@ import isofarm.history.proof.Anomaly;
 import isofarm.history.proof.Failure;
 import isofarm.history.step.Step;
 import isofarm.report.table.CaseFacts;
+import isofarm.report.table.ControlCharacters;
 import isofarm.search.RunListener;
 import isofarm.search.Sighting;
 import java.io.IOException;
@@ -61,7 +62,7 @@ final class FindingWriter implements RunListener {
         "%s after %,d statements: %s%n",
         CaseFacts.describeFailure(failure), counterexample.steps().size(), file);
     for (String sentence : ProofText.describeProof(failure, id -> "T" + id)) {
-      System.out.println("  " + sentence);
+      System.out.println("  " + ControlCharacters.escapeLine(sentence));
     }
   }
 }

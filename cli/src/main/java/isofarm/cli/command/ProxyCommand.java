@@ -5,14 +5,11 @@ import isofarm.cli.ExitCodes;
 import isofarm.config.Campaign;
 import isofarm.config.ConsistencyModel;
 import isofarm.history.run.RunParameters;
-import isofarm.history.run.RunStatistics;
-import isofarm.history.step.Step;
+import isofarm.report.table.ControlCharacters;
 import isofarm.search.ClientSeedRunner;
-import isofarm.search.RunListener;
 import isofarm.search.RunResult;
 import isofarm.search.SearchGuide;
 import isofarm.search.SeedRunner;
-import isofarm.search.Sighting;
 import isofarm.search.proxy.ClientProgram;
 import isofarm.search.proxy.ProxySettings;
 import isofarm.search.proxy.ProxySource;
@@ -29,7 +26,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.CountDownLatch;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -82,7 +79,7 @@ public final class ProxyCommand implements Callable<Integer> {
       description = "Run until Ctrl-C, also while no client is connected.")
   private boolean keepsListening;
 
-  private final AtomicBoolean isStopRequested = new AtomicBoolean();
+  private final CountDownLatch stopRequest = new CountDownLatch(1);
   private final CompletableFuture<Integer> exitCode = new CompletableFuture<>();
 
   @Override
@@ -103,7 +100,7 @@ public final class ProxyCommand implements Callable<Integer> {
 
   /** Ctrl-C ends the run, and the process only after the recording is checked and written. */
   private void finishRunOnSignal() {
-    isStopRequested.set(true);
+    stopRequest.countDown();
     if (!exitCode.isDone()) {
       exitCode.thenAccept(Runtime.getRuntime()::halt).exceptionally(failure -> null).join();
     }
@@ -138,41 +135,18 @@ public final class ProxyCommand implements Callable<Integer> {
         }
         ProcessLauncher.setShutdownBarrier(this.exitCode);
         System.out.println("listening on 127.0.0.1:" + proxy.getPort());
-        RunResult result =
+        ProxyRunListener listener = new ProxyRunListener(output.createFindingWriter(), stopRequest);
+        RunResult recorded =
             SeedRunner.runClients(
-                instance,
-                target.getStartTime(),
-                campaign.model(),
-                proxy,
-                NO_TIME_LIMIT,
-                createListener(output));
+                instance, target.getStartTime(), campaign.model(), proxy, NO_TIME_LIMIT, listener);
+        RunResult result = listener.finishRun(recorded, instance, campaign.target().stopTimeout());
         int exitCode = reportRun(output, result, campaign.model());
-        if (program != null && !isStopRequested.get()) {
+        if (program != null && stopRequest.getCount() > 0) {
           program.checkExit(result.sightingCount() > 0);
         }
         return exitCode;
       }
     }
-  }
-
-  private RunListener createListener(RunOutput output) {
-    FindingWriter findings = output.createFindingWriter();
-    return new RunListener() {
-      @Override
-      public void acceptSightings(List<Step> steps, List<Sighting> sightings) {
-        findings.acceptSightings(steps, sightings);
-      }
-
-      @Override
-      public boolean acceptProgress(RunStatistics statistics) {
-        return !isStopRequested.get();
-      }
-
-      @Override
-      public boolean keepsInterruptedRun() {
-        return true;
-      }
-    };
   }
 
   private static int reportRun(RunOutput output, RunResult result, ConsistencyModel model)
@@ -182,7 +156,7 @@ public final class ProxyCommand implements Callable<Integer> {
     if (problem == null) {
       return verdict;
     }
-    System.err.println("isofarm: " + problem);
+    System.err.println("isofarm: " + ControlCharacters.escapeLog(problem));
     if (verdict == ExitCodes.ANOMALY) {
       return verdict;
     }

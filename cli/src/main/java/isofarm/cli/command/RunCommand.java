@@ -113,7 +113,7 @@ public final class RunCommand implements Callable<Integer> {
   /** The cluster's state is in the output directory, which is often published. */
   private static Campaign moveCredentials(Campaign campaign, Map<String, String> environment) {
     TargetSpec baseline = campaign.baseline();
-    return campaign
+    return Secrets.moveClientCredentials(campaign, environment)
         .withTarget(Secrets.moveCredentials(campaign.target(), "", environment))
         .withBaseline(
             baseline == null ? null : Secrets.moveCredentials(baseline, "BASELINE_", environment));

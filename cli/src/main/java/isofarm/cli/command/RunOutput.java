@@ -9,6 +9,7 @@ import isofarm.history.format.ScheduleFormat;
 import isofarm.history.run.EvidenceRules;
 import isofarm.history.run.RunParameters;
 import isofarm.history.run.RunStatistics;
+import isofarm.report.table.ControlCharacters;
 import isofarm.search.RunResult;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -63,8 +64,8 @@ final class RunOutput {
         .forEach((text, count) -> System.err.printf("isofarm: %,d x -%s%n", count, text));
     Optional<String> deficit = EvidenceRules.findRunDeficit(statistics);
     if (result.failure() != null) {
-      System.err.println("isofarm: " + result.failure().cause());
-      System.err.print(result.targetLog().indent(2));
+      System.err.println("isofarm: " + ControlCharacters.escapeLine(result.failure().cause()));
+      System.err.print(ControlCharacters.escapeLog(result.targetLog()).indent(2));
     } else if (deficit.isPresent()) {
       System.err.println("isofarm: " + deficit.get());
     }

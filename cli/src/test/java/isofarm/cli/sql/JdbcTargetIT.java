@@ -199,6 +199,22 @@ class JdbcTargetIT {
     }
   }
 
+  @Test
+  void commandLineHasNeitherUrlNorPassword() throws IOException, InterruptedException {
+    Campaign campaign = readWithKeys(SqlExample.DERBY, "settings: {user: app, password: hidden-1}");
+    try (Target target = Targets.openTarget(campaign.target(), directory);
+        Instance instance = target.startInstance()) {
+      assertThat(instance.resetData()).isTrue();
+      assertThat(
+              ProcessHandle.current()
+                  .descendants()
+                  .map(child -> child.info().commandLine().orElse("")))
+          .filteredOn(line -> line.contains("JdbcShim"))
+          .isNotEmpty()
+          .allSatisfy(line -> assertThat(line).doesNotContain("hidden-1", "jdbc:derby"));
+    }
+  }
+
   private Campaign readWithKeys(SqlExample example, String targetKeys) throws IOException {
     String text =
         Files.readString(example.requireFile())

@@ -67,7 +67,12 @@ final class ReadRoutes {
     ScheduleStore schedules = services.schedules();
     addScheduleRoute(
         "/v1/findings/{id}/history",
-        context -> Router.writeStream(context, schedules.openHistory(context.pathParam("id"))));
+        context ->
+            Router.writeStream(
+                context,
+                Authenticator.getRole(context).includesRole(Role.WORKER)
+                    ? schedules.openHistory(context.pathParam("id"))
+                    : schedules.openHistoryWithoutSecrets(context.pathParam("id"))));
     addScheduleRoute(
         "/v1/findings/{id}/best", context -> schedules.readBestSchedule(context.pathParam("id")));
     addScheduleRoute(

@@ -19,7 +19,6 @@ import isofarm.api.work.ReplayBatch;
 import isofarm.api.work.TaskReport;
 import isofarm.config.Campaign;
 import isofarm.config.Secrets;
-import isofarm.config.TargetSpec;
 import isofarm.coordinator.leader.FindingIntake;
 import isofarm.coordinator.leader.Services;
 import isofarm.coordinator.leader.TaskDispatcher;
@@ -147,11 +146,7 @@ final class WorkerRoutes {
         services.state().readLocal(view -> view.getDefinition(context.pathParam("id")));
     Campaign campaign = definition.campaign().withWebhook(null);
     if (!Authenticator.getRole(context).includesRole(Role.WORKER)) {
-      TargetSpec baseline = campaign.baseline();
-      campaign =
-          campaign
-              .withTarget(Secrets.hideSecrets(campaign.target()))
-              .withBaseline(baseline == null ? null : Secrets.hideSecrets(baseline));
+      campaign = Secrets.hideCampaignSecrets(campaign);
     }
     return new CampaignDefinition(
         definition.id(),

@@ -12,7 +12,10 @@ import isofarm.history.finding.Case;
 import isofarm.history.finding.Counterexample;
 import isofarm.history.finding.Finding;
 import isofarm.history.finding.Minimality;
+import isofarm.history.finding.RunOrigin;
+import isofarm.history.format.FindingFormat;
 import isofarm.history.format.StepCodec;
+import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -55,6 +58,16 @@ public final class ScheduleStore {
   public InputStream openHistory(String findingId) throws IOException {
     return archives.openFindingBlob(
         findingId, archives.getFinding(findingId).upload().history().hash());
+  }
+
+  /** Like {@link #openHistory}, but encodes the finding again if its origin holds secrets. */
+  public InputStream openHistoryWithoutSecrets(String findingId) throws IOException {
+    RunOrigin origin = archives.getFinding(findingId).upload().origin();
+    RunOrigin hidden = origin.hideSecrets();
+    return hidden.equals(origin)
+        ? openHistory(findingId)
+        : new ByteArrayInputStream(
+            FindingFormat.encodeFinding(new Finding(hidden, readHistory(findingId))));
   }
 
   /**
@@ -108,8 +121,8 @@ public final class ScheduleStore {
     return Case.forPendingFinding(
         findingId,
         finding.groupId(),
-        new Finding(finding.upload().origin(), schedule),
-        finding.upload().targetLog());
+        new Finding(finding.upload().origin().hideSecrets(), schedule),
+        finding.upload().origin().maskLog(finding.upload().targetLog()));
   }
 
   /**
@@ -148,13 +161,13 @@ public final class ScheduleStore {
     return new Case(
         caseId,
         finding.groupId(),
-        finding.upload().origin(),
+        finding.upload().origin().hideSecrets(),
         schedule.counterexample(),
         reference.label(),
         reference.replays(),
         schedule.minimality(),
         finding.publishedAfterSeconds(),
-        schedule.targetLog());
+        finding.upload().origin().maskLog(schedule.targetLog()));
   }
 
   private StoredSchedule readSchedule(String findingId, ScheduleRef reference) throws IOException {

@@ -1,6 +1,7 @@
 package isofarm.coordinator.state;
 
 import isofarm.api.report.TargetFailureSummary;
+import isofarm.config.Secrets;
 import isofarm.coordinator.command.Command;
 import isofarm.history.proof.TargetFailure;
 import java.util.ArrayList;
@@ -25,7 +26,8 @@ final class TargetFailures {
 
   static List<TargetFailureSummary> listSummaries(FarmState state, CampaignRecord campaign) {
     List<TargetFailureSummary> summaries = new ArrayList<>();
-    campaign.migratedFailures.forEach(failure -> summaries.add(failure.summary()));
+    campaign.migratedFailures.forEach(
+        failure -> summaries.add(maskLog(failure.summary(), campaign)));
     for (FindingRecord example : listExamples(state, campaign)) {
       Command.AddFinding upload = example.upload;
       summaries.add(
@@ -35,9 +37,18 @@ final class TargetFailures {
               countSightings(state, campaign, upload.signature()),
               upload.origin().seed(),
               upload.host(),
-              upload.targetLog()));
+              upload.origin().maskLog(upload.targetLog())));
     }
     return summaries;
+  }
+
+  /** The version that stored a migrated failure masked no secrets. */
+  private static TargetFailureSummary maskLog(
+      TargetFailureSummary summary, CampaignRecord campaign) {
+    String log =
+        Secrets.createLogMask(campaign.getCampaign().target(), Map.of()).apply(summary.log());
+    return new TargetFailureSummary(
+        summary.index(), summary.cause(), summary.count(), summary.seed(), summary.host(), log);
   }
 
   /** One failure has another fingerprint key in a race than in an ordinary run. */

@@ -6,6 +6,7 @@ import isofarm.config.ConsistencyModel;
 import isofarm.config.IsolationLevel;
 import isofarm.config.Secrets;
 import isofarm.config.TargetSpec;
+import java.util.Map;
 
 /**
  * The run that a schedule came from, and the configuration that replays it.
@@ -36,5 +37,17 @@ public record RunOrigin(
   public RunOrigin withTarget(TargetSpec newTarget, String newBuild) {
     return new RunOrigin(
         seed, parameters, newBuild, Secrets.hideSecrets(newTarget), isolation, model);
+  }
+
+  /** Returns an equal origin, unless an earlier version stored this one with its secrets. */
+  public RunOrigin hideSecrets() {
+    return withTarget(target, build);
+  }
+
+  /** Returns {@code targetLog} without the secrets that {@link #hideSecrets} removes. */
+  public String maskLog(String targetLog) {
+    return equals(hideSecrets())
+        ? targetLog
+        : Secrets.createLogMask(target, Map.of()).apply(targetLog);
   }
 }

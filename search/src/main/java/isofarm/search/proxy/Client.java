@@ -13,6 +13,9 @@ final class Client {
 
   private static final long MIN_IDLE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
+  /** Bounds the clean-up of a statement that yields at every RESUME. */
+  private static final int MAX_CLEANUP_RESUME_COUNT = 1000;
+
   final ClientSocket socket;
   final int arrivalNumber;
 
@@ -27,6 +30,10 @@ final class Client {
   int session = UNNUMBERED;
   String name = "";
   int earlyReplyCount;
+
+  /** How often the proxy has resumed a statement after the client's disconnection. */
+  int cleanupResumeCount;
+
   boolean isOutstanding;
 
   /** Whether a statement of the open transaction returned -ERR, so that only ROLLBACK is valid. */
@@ -50,6 +57,10 @@ final class Client {
 
   boolean isRunnable() {
     return !isOutstanding && isWaiting();
+  }
+
+  boolean hasExceededResumeLimit() {
+    return cleanupResumeCount > MAX_CLEANUP_RESUME_COUNT;
   }
 
   void restartIdleTimeout() {

@@ -2,6 +2,8 @@ package isofarm.search.proxy;
 
 import isofarm.base.InconclusiveException;
 import isofarm.config.Campaign;
+import isofarm.config.Secrets;
+import isofarm.config.TargetSpec;
 import isofarm.target.process.DirectoryInitializer;
 import isofarm.target.process.ProcessLauncher;
 import isofarm.target.process.TargetProcess;
@@ -30,7 +32,10 @@ public final class ClientProgram implements AutoCloseable {
     this.proxy = proxy;
     launcher =
         new ProcessLauncher(
-            campaign.target(), Path.of(System.getProperty("java.io.tmpdir")), false);
+            campaign.target(),
+            Path.of(System.getProperty("java.io.tmpdir")),
+            false,
+            Secrets.createLogMask(TargetSpec.forCommand(command), System.getenv()));
     Map<String, String> values =
         Map.of(
             "port",
@@ -42,7 +47,11 @@ public final class ClientProgram implements AutoCloseable {
             "isolation",
             campaign.isolation().toString());
     try {
-      process = launcher.startProcess(command, values, DirectoryInitializer.EMPTY);
+      process =
+          launcher.startProcess(
+              Secrets.resolveClientCommand(command, System.getenv()),
+              values,
+              DirectoryInitializer.EMPTY);
     } catch (InterruptedException | RuntimeException e) {
       launcher.close();
       throw e;

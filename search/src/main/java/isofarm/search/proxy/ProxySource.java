@@ -108,6 +108,11 @@ public final class ProxySource implements StatementSource, AutoCloseable {
     }
     recordedSessionCount = sessionCount;
     Client client = scheduler.chooseClient(runnableClients);
+    if (client.hasExceededResumeLimit()) {
+      client.heldRequests.clear();
+      client.state.acceptReply(Reply.CLOSED);
+      return new Release(client.session, new Action.Disconnect());
+    }
     Release release = new Release(client.session, client.heldRequests.removeFirst());
     client.isOutstanding = true;
     outstandingReleases.put(client.session, release);

@@ -64,6 +64,7 @@ final class RequestRouter {
   private static void holdCleanup(Client client) {
     if (client.socket.isDisconnected()
         && (client.state.isPaused() || client.state.isInTransaction())) {
+      client.cleanupResumeCount += client.state.isPaused() ? 1 : 0;
       client.heldRequests.add(client.state.isPaused() ? Request.RESUME : Request.ROLLBACK);
     }
   }

@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /** Builds the command that serves a JDBC database over the target protocol. */
 public final class JdbcCommand {
@@ -28,16 +29,25 @@ public final class JdbcCommand {
     jdbc.driver().forEach(jar -> classPath.add(resolveJar(target, jar)));
     List<String> command =
         JavaCommand.buildCommand(dialect.javaOptions(), classPath, JdbcShim.class.getName());
-    command.addAll(
-        new JdbcOptions(
-                "{port}",
-                renamePort(jdbc.url()),
-                target.settings(),
-                dialect.statements(),
-                dialect.abortErrors(),
-                target.substituteSettings().stream().map(JdbcCommand::renamePort).toList())
-            .formatArguments());
+    command.addAll(createOptions(target).formatArguments());
     return command;
+  }
+
+  /** Returns the variables that the command needs. */
+  public static Map<String, String> buildEnvironment(TargetSpec target) {
+    return createOptions(target).formatEnvironment();
+  }
+
+  private static JdbcOptions createOptions(TargetSpec target) {
+    JdbcSpec jdbc = requireNonNull(target.jdbc());
+    JdbcDialect dialect = JdbcDialect.forSpec(jdbc, target.listInjectedFaults());
+    return new JdbcOptions(
+        "{port}",
+        renamePort(jdbc.url()),
+        target.settings(),
+        dialect.statements(),
+        dialect.abortErrors(),
+        target.substituteSettings().stream().map(JdbcCommand::renamePort).toList());
   }
 
   private static Path resolveJar(TargetSpec target, String jar) {

@@ -14,6 +14,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -53,10 +54,12 @@ public final class Deployment implements AutoCloseable {
    * @param alwaysRedirects whether connections to real ports are redirected even if the command
    *     names only proxies, and datagrams are observed
    */
-  void startCommands(List<String> command, boolean alwaysRedirects)
+  void startCommands(List<String> command, Map<String, String> environment, boolean alwaysRedirects)
       throws IOException, InterruptedException {
     List<String> names =
-        Placeholders.listNames(Stream.concat(command.stream(), spec.env().values().stream()));
+        Placeholders.listNames(
+            Stream.of(command, spec.env().values(), environment.values())
+                .flatMap(Collection::stream));
     boolean namesProxies = names.stream().anyMatch(PeerAddresses::isProxyName);
     namesOnlyProxies = namesProxies && names.stream().noneMatch(PeerAddresses::isRealPortName);
     boolean redirects =
@@ -84,6 +87,7 @@ public final class Deployment implements AutoCloseable {
               .addHandler(proxies.getRedirector().createDatagramHandler(node));
         }
       }
+      getProcess(node).setExtraEnvironment(environment);
       getProcess(node).startCommand(command, values, spec.faults());
       startups.add(new ServerStartup(getProcess(node)));
     }

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 
 /** Starts the processes of one target, none of which outlives this launcher. Thread-safe. */
@@ -31,7 +32,7 @@ public final class ProcessLauncher implements AutoCloseable {
   private final Path workingDirectory;
   private final ProcessMarker marker = ProcessMarker.createLauncherMarker();
   private final Watchdog watchdog;
-  private final UnaryOperator<String> logMask;
+  private final Function<String, String> logMask;
   private final Thread shutdownHook = new Thread(this::stopProcessesAtShutdown, "target-cleanup");
   private final AtomicInteger processCount = new AtomicInteger();
   private volatile boolean isClosed;
@@ -47,8 +48,17 @@ public final class ProcessLauncher implements AutoCloseable {
    * @param keepsData whether the directory and the log of a process remain after it stops
    */
   public ProcessLauncher(TargetSpec spec, Path workDirectory, boolean keepsData) {
+    this(spec, workDirectory, keepsData, UnaryOperator.identity());
+  }
+
+  /**
+   * Creates a launcher that also applies {@code commandMask}, for a command that is not in {@code
+   * spec}.
+   */
+  public ProcessLauncher(
+      TargetSpec spec, Path workDirectory, boolean keepsData, UnaryOperator<String> commandMask) {
     this.spec = Secrets.resolveReferences(spec, System.getenv());
-    logMask = Secrets.createLogMask(spec, System.getenv());
+    logMask = Secrets.createLogMask(spec, System.getenv()).compose(commandMask);
     this.keepsData = keepsData;
     try {
       directory =
@@ -144,6 +154,16 @@ public final class ProcessLauncher implements AutoCloseable {
   public <T> T startDeployment(
       List<String> command, DirectoryInitializer initializer, DeploymentConnector<T> connector)
       throws InterruptedException {
+    return startDeployment(command, Map.of(), initializer, connector);
+  }
+
+  /** Starts a deployment whose processes get {@code environment} besides {@code target.env}. */
+  public <T> T startDeployment(
+      List<String> command,
+      Map<String, String> environment,
+      DirectoryInitializer initializer,
+      DeploymentConnector<T> connector)
+      throws InterruptedException {
     int foreignListenerCount = 0;
     for (int attempt = 1; ; attempt++) {
       List<TargetProcess> processes = new ArrayList<>();
@@ -152,7 +172,7 @@ public final class ProcessLauncher implements AutoCloseable {
       }
       Deployment deployment = new Deployment(spec, processes);
       try {
-        deployment.startCommands(command, alwaysRedirects);
+        deployment.startCommands(command, environment, alwaysRedirects);
         checkOpen();
         if (deployment.awaitListeners() || delegatesListening) {
           return connector.connectToDeployment(deployment);

@@ -15,6 +15,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
@@ -55,6 +56,7 @@ public final class TargetProcess implements AutoCloseable {
   private static final Duration EXIT_DELAY = Duration.ofSeconds(1);
 
   private final ProcessLauncher launcher;
+  private Map<String, String> extraEnvironment = Map.of();
   private final Path directory;
   private final ProcessMarker marker;
   private final Placeholders placeholders = new Placeholders();
@@ -110,7 +112,9 @@ public final class TargetProcess implements AutoCloseable {
       // bin/isofarm sets LC_ALL, which would override the locale in target.env.
       builder.environment().remove("LC_ALL");
     }
-    for (Map.Entry<String, String> variable : launcher.getSpec().env().entrySet()) {
+    Map<String, String> environment = new HashMap<>(launcher.getSpec().env());
+    environment.putAll(extraEnvironment);
+    for (Map.Entry<String, String> variable : environment.entrySet()) {
       builder
           .environment()
           .put(variable.getKey(), placeholders.substituteValues(variable.getValue()));
@@ -282,6 +286,11 @@ public final class TargetProcess implements AutoCloseable {
       text.append("\n  log: ").append(line);
     }
     return text.toString();
+  }
+
+  /** Sets the variables that the command gets besides {@code target.env}. */
+  void setExtraEnvironment(Map<String, String> environment) {
+    extraEnvironment = environment;
   }
 
   void markLog(String note) {

@@ -12,6 +12,7 @@ import isofarm.target.process.TargetProcess;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Starts servers that speak the target protocol. */
@@ -28,6 +29,7 @@ public final class RespInstanceFactory implements InstanceFactory {
   public Instance startInstance() throws InterruptedException {
     return launcher.startDeployment(
         spec.jdbc() == null ? spec.substituteSettings() : JdbcCommand.buildCommand(spec),
+        spec.jdbc() == null ? Map.of() : JdbcCommand.buildEnvironment(spec),
         DirectoryInitializer.EMPTY,
         deployment ->
             Instance.connectInstance(

@@ -1,0 +1,13 @@
+# Secrets were in traffic logs, JDBC command lines and old findings
+
+- **Found by:** a model's review of the journal and the manual
+- **Symptom:** `worker --traffic-log` logged `env`. Local users could read a JDBC URL and its settings, and the shim printed
+  the URL. The read token got the secrets in findings of earlier versions.
+- **Cause:** These paths did not use `Secrets`, and findings were hidden only at their creation.
+- **Fix:** The traffic log hides a campaign's secrets. The JDBC shim takes its URL and settings from its environment. The
+  coordinator hides the origin and masks the log of an old finding when it serves them; the admin and worker tokens still get
+  the uploaded history. Unchanged: the read token can download builds, which `replay ID` needs, and ordinary `env` values
+  under 8 characters are not masked, because they occur in logs by chance.
+- **Test:** `TrafficLogTest`, `JdbcTargetIT.commandLineHasNeitherUrlNorPassword`,
+  `CoordinatorApiTest.readTokenGetsNoSecretThatAnEarlierVersionStoredInFinding`
+- **Cost:** For the read token, the history of such a finding no longer matches its `history_hash`.
