@@ -10,4 +10,5 @@
   repeating them without this evidence would let a build that drops some commits pass by chance. An equal target is no control.
   Cost: the absence of a case with uncited units takes up to about 40 s more for each kind of count, and one sleep of a tenth of
   `duration`, at most 66 s.
+  With a scan, the new keys are also put between the cited ones, since a case can need the threshold to lie there.
 - **Test:** `AbsenceTest`, `LaggingBuildTest`

@@ -5,4 +5,5 @@
 - **Cause:** The retest sent requests that the target no longer offered, and `unusable` never lapses.
 - **Fix:** `FeatureSupport` compares the schedule with `FEATURES` and `TASKS`. A schedule that the target or the campaign excludes
   is `undecidable` without a replay, and keeps an earlier absence. A retired level is replaced by the campaign's.
+  A value of a setting counts as retired if the campaign no longer lists it and the build does not start with it.
 - **Test:** `ChangedCampaignTest.groupStaysFixedAfterItsTaskIsRetired`

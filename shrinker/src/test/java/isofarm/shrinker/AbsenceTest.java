@@ -17,6 +17,7 @@ import isofarm.history.proof.TargetFailure;
 import isofarm.history.run.ReplayMode;
 import isofarm.history.step.Action;
 import isofarm.history.step.Reply;
+import isofarm.history.step.Request;
 import isofarm.history.step.Step;
 import isofarm.history.step.Verb;
 import isofarm.shrinker.retest.ReplayReport;
@@ -24,10 +25,12 @@ import isofarm.shrinker.retest.Retest;
 import isofarm.shrinker.retest.RetestResult;
 import isofarm.standin.engine.Bug;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -257,5 +260,50 @@ class AbsenceTest {
 
     assertThat(createRetest(finding, 20, build).decideVerdict().verdict())
         .isEqualTo(CaseVerdict.STILL_FAILING);
+  }
+
+  @Test
+  void raisedThresholdBetweenTheCitedKeysStillFails() throws Exception {
+    List<Step> steps =
+        Scripts.parseScript(
+            "1 BEGIN; 2 DELETE a; 2 DELETE b; 2 PUT d 1; 2 PUT e 2; 2 COMMIT; 1 SCAN a f; 1 COMMIT",
+            oldBuild.getIsolation());
+    List<Step> recorded =
+        createBuildWithScanPage(3).replaySchedule(steps, ReplayMode.FRESH).join().steps();
+    Finding finding =
+        oldBuild.createFinding(
+            new Counterexample(recorded, oldBuild.findAnomalies(recorded).get(0)));
+
+    assertThat(createRetest(finding, 20, createBuildWithScanPage(64)).decideVerdict().verdict())
+        .isEqualTo(CaseVerdict.STILL_FAILING);
+  }
+
+  /** Its scans have an empty snapshot, which they ignore after {@code pageSize} written keys. */
+  private Replayer createBuildWithScanPage(int pageSize) {
+    return new SynchronousReplayer(
+        (schedule, mode) -> {
+          Reply rows =
+              new Reply.Rows(
+                  schedule.stream()
+                      .filter(step -> step.isOperation() && step.request().verb().isWrite())
+                      .map(Step::request)
+                      .sorted(Comparator.comparing(Request::first))
+                      .skip(pageSize)
+                      .filter(write -> write.verb() == Verb.PUT)
+                      .flatMap(write -> Stream.of(write.first(), write.second()))
+                      .toList());
+          return fixedBuild
+              .replaySchedule(schedule, mode)
+              .join()
+              .mapSteps(
+                  steps ->
+                      steps.stream()
+                          .map(
+                              step ->
+                                  step.hasVerb(Verb.SCAN)
+                                      ? new Step(step.session(), step.action(), rows, 0)
+                                      : step)
+                          .toList());
+        });
   }
 }

@@ -79,6 +79,37 @@ class ChangedCampaignTest {
         .containsOnly(GroupStatus.FIXED);
   }
 
+  @Test
+  void groupStaysAbsentAfterTheBuildDropsAValueOfASetting() throws Exception {
+    farm.addProgram(
+        "legacy", () -> farm.startInstance(Set.of(Bug.LOST_UPDATE), EnumSet.allOf(Feature.class)));
+    assertThat(runNightWithPrograms("[legacy, in-memory]")).isNotEmpty();
+    farm.addProgram("legacy", () -> farm.startInstance(Set.of(), EnumSet.allOf(Feature.class)));
+    farm.restartWorker(0, true);
+    assertThat(runNightWithPrograms("[legacy, in-memory]"))
+        .extracting(GroupSummary::verdict)
+        .containsOnly(Verdict.ABSENT);
+    farm.addProgram(
+        "legacy",
+        () -> {
+          throw new InconclusiveException("unknown value");
+        });
+
+    assertThat(runNightWithPrograms("[in-memory, other]"))
+        .extracting(GroupSummary::verdict)
+        .containsOnly(Verdict.ABSENT);
+  }
+
+  private List<GroupSummary> runNightWithPrograms(String values)
+      throws IOException, InterruptedException {
+    farm.submitTarget(
+        "{command: [server, '{port}', '{setting:program}'], settings: {program: " + values + "}}",
+        SNAPSHOT,
+        SNAPSHOT);
+    farm.runUntil(report -> report.summary().state().hasEnded());
+    return farm.getReport().groups();
+  }
+
   private void runBrokenNight(Bug bug) throws IOException, InterruptedException {
     farm.addProgram("broken", () -> farm.startInstance(Set.of(bug), EnumSet.allOf(Feature.class)));
     assertThat(runNight("broken", SNAPSHOT, SNAPSHOT)).isNotEmpty();

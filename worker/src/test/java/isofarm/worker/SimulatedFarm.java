@@ -120,18 +120,22 @@ final class SimulatedFarm implements TimeSource, AutoCloseable {
 
   /** Submits a further campaign of the same name, which becomes the current one. */
   void submitCampaign(String program, String isolation, String model) throws IOException {
+    submitTarget("{command: [" + program + ", \"{port}\"]}", isolation, model);
+  }
+
+  /** {@code target} is a YAML mapping. Its setting {@code program} overrides its command. */
+  void submitTarget(String target, String isolation, String model) throws IOException {
     Path file =
         Files.writeString(
             directory.resolve("campaign.yaml"),
             """
-            target:
-              command: [%s, "{port}"]
+            target: %s
             isolation: %s
             model: %s
             operations: 3000
             duration: 3s
             """
-                .formatted(program, isolation, model));
+                .formatted(target, isolation, model));
     campaignId =
         coordinator.submitCampaign(
             new Submission(
@@ -213,7 +217,8 @@ final class SimulatedFarm implements TimeSource, AutoCloseable {
                         () ->
                             factoriesByProgram
                                 .getOrDefault(
-                                    spec.command().get(0), factoriesByProgram.get("in-memory"))
+                                    spec.settings().getOrDefault("program", spec.command().get(0)),
+                                    factoriesByProgram.get("in-memory"))
                                 .startInstance(),
                         () -> {})));
     List<Slot> slots =

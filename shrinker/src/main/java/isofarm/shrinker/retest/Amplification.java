@@ -63,6 +63,23 @@ final class Amplification {
             new Step(source.session(), changeKey(source.request(), copyNumber), Reply.OK, 0));
   }
 
+  /** Like {@link #multiplyKeys}, but all new keys sort directly after {@code lowerKey}. */
+  static Schedule multiplyKeysAfter(
+      Schedule schedule, List<Unit> operations, int factor, String lowerKey) {
+    return insertCopies(
+        schedule,
+        operations.stream().map(Unit::stepIndexes).toList(),
+        factor,
+        (source, copyNumber) -> {
+          Request copy = changeKey(source.request(), copyNumber);
+          return new Step(
+              source.session(),
+              new Request(copy.verb(), lowerKey + "_" + copy.first(), copy.second(), copy.form()),
+              Reply.OK,
+              0);
+        });
+  }
+
   static Schedule multiplyTransactions(Schedule schedule, List<Unit> transactions, int factor) {
     return insertCopies(
         schedule,

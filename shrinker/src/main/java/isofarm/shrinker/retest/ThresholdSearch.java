@@ -46,6 +46,8 @@ record ThresholdSearch(
   /** Most cases need one uncited unit, such as an earlier write, which suggests no threshold. */
   private static final int MAXIMUM_FACTOR_OF_ONE_UNIT = 1_100;
 
+  private static final int MAXIMUM_CITED_KEY_COUNT = 3;
+
   /** Replays a variant. */
   interface VariantCheck {
     boolean showsOwnBug(Variant variant) throws InterruptedException;
@@ -59,6 +61,20 @@ record ThresholdSearch(
             computeMaximumFactor(operations, BuildUpLimits.MAXIMUM_SIZE),
             factor ->
                 createVariant(factor, Amplification.multiplyKeys(schedule, operations, factor)));
+    // A scan may need its threshold between two cited keys, which earlier rows move together.
+    List<String> citedKeys =
+        stored.listCitedKeys().stream().sorted().limit(MAXIMUM_CITED_KEY_COUNT).toList();
+    boolean scans = schedule.getSteps().stream().anyMatch(step -> step.hasVerb(Verb.SCAN));
+    for (int index = 0; scans && failing.isEmpty() && index + 1 < citedKeys.size(); index++) {
+      String lowerKey = citedKeys.get(index);
+      failing =
+          searchFactors(
+              computeMaximumFactor(operations, BuildUpLimits.MAXIMUM_SIZE),
+              factor ->
+                  createVariant(
+                      factor,
+                      Amplification.multiplyKeysAfter(schedule, operations, factor, lowerKey)));
+    }
     if (failing.isEmpty()) {
       List<Unit> transactions = listUncitedUnits(Amplification::isUninterrupted);
       boolean appends =

@@ -22,6 +22,11 @@ public record Candidate(
     return new Candidate(run, sighting, sighting.fingerprint().key(), null);
   }
 
+  /** Returns the candidate for a sighting whose slice has just passed on the baseline. */
+  public static Candidate forUnreducedRegression(RunPrefix run, Sighting sighting) {
+    return new Candidate(run, sighting, "unreduced/introduced", null);
+  }
+
   /** Returns the candidate for a sighting that triage has not reduced within its budget. */
   public static Candidate forUndecided(RunPrefix run, Sighting sighting, boolean isIntroduced) {
     return new Candidate(run, sighting, isIntroduced ? "undecided/introduced" : "undecided", null);

@@ -8,9 +8,11 @@ import isofarm.api.work.Verdict;
 import isofarm.base.InconclusiveException;
 import isofarm.base.InvalidInputException;
 import isofarm.base.Json;
+import isofarm.config.Campaign;
 import isofarm.execution.replay.Replayer;
 import isofarm.history.finding.Case;
 import isofarm.shrinker.retest.BuildComparison;
+import isofarm.shrinker.retest.CaseMigration;
 import isofarm.worker.replay.SpreadReplayer;
 import java.io.IOException;
 import java.util.Optional;
@@ -26,8 +28,15 @@ record BackdateTask(TaskRunner runner, Task.Backdate task, Replayer ownBuild) {
   private static final int MAX_DIFFERENCE_LENGTH = 32_768;
 
   TaskResult backdateCase(HeldTask held) throws IOException, InterruptedException {
+    Campaign campaign = runner.builds().getInstances(task.campaignId()).getCampaign();
     Case stored =
-        runner.link().awaitCall(api -> api.getRetestCase(task.findingId(), task.retained()));
+        new CaseMigration(
+                runner
+                    .link()
+                    .awaitCall(api -> api.getRetestCase(task.findingId(), task.retained())),
+                campaign.isolation(),
+                campaign.model())
+            .migrateCase();
     runner.builds().selectSettings(stored.origin().target());
     BaselineResult baseline =
         task.baselineId() == null ? null : replayOnBuild(task.baselineId(), stored, held);

@@ -55,7 +55,14 @@ record RetestTask(TaskRunner runner, Task.Retest task, SlotInstances instances) 
       return createResultWithoutRuns(Verdict.UNDECIDABLE, String.valueOf(e.getMessage()));
     }
     runner.builds().selectSettings(stored.origin().target());
-    TargetInfo info = instances.fetchTargetInfo();
+    TargetInfo info;
+    try {
+      info = instances.fetchTargetInfo();
+    } catch (InconclusiveException | InvalidInputException e) {
+      // A build may refuse a value that its campaign no longer lists.
+      return createResultWithoutRuns(
+          Verdict.UNDECIDABLE, findUnlistedSetting(stored.origin().target()).orElseThrow(() -> e));
+    }
     List<Step> steps = stored.counterexample().steps();
     Optional<String> problem =
         ActionSupport.findProblem(target, steps).or(() -> FeatureSupport.findProblem(info, steps));
@@ -99,6 +106,15 @@ record RetestTask(TaskRunner runner, Task.Retest task, SlotInstances instances) 
         result.stored(),
         ignoresControl ? null : controlCounts,
         findingId);
+  }
+
+  private Optional<String> findUnlistedSetting(TargetSpec recorded) {
+    try {
+      var unused = instances.getCampaign().target().withListedSettingsOf(recorded);
+      return Optional.empty();
+    } catch (InconclusiveException e) {
+      return Optional.of("the target did not start, and " + e.getMessage());
+    }
   }
 
   /** Returns null if the task has no control, or this worker cannot open it. */

@@ -163,6 +163,10 @@ public final class SightingExaminer {
     queued.isIntroduced =
         replays.isIntroduced(replays.createShrinker(ShrinkListener.NONE), queued.schedule);
     queued.isCompared = true;
+    // The queue is discarded when fuzzing ends, but the drain waits for a stored finding.
+    if (queued.isIntroduced && !triage.hasIntroducedCause()) {
+      outbox.accept(Candidate.forUnreducedRegression(queued.run, queued.sighting));
+    }
   }
 
   private @Nullable Stage reduceSighting(QueuedSighting queued) throws InterruptedException {

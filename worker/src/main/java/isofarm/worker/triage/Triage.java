@@ -78,6 +78,7 @@ public final class Triage {
   private long lastNewCauseNanos = Duration.ofSeconds(10).toNanos();
 
   private long statementCount;
+  private boolean hasIntroducedCause;
 
   /** Creates a queue whose sightings at most {@code slotLimit} slots examine at once. */
   public Triage(int slotLimit) {
@@ -200,7 +201,12 @@ public final class Triage {
     return getCauses(queued).listConditions(queued.sighting.fingerprint());
   }
 
+  synchronized boolean hasIntroducedCause() {
+    return hasIntroducedCause;
+  }
+
   synchronized void recordCause(QueuedSighting queued, Cause cause) {
+    hasIntroducedCause |= cause.isIntroduced();
     if (!allCauses.hasCause(cause.key())) {
       lastNewCauseNanos = Math.max(lastNewCauseNanos, getTriageNanos());
     }

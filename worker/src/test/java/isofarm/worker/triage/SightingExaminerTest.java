@@ -129,6 +129,14 @@ class SightingExaminerTest implements TimeSource {
   }
 
   @Test
+  void regressionIsOfferedAlthoughTriageEndsBeforeItsReduction() throws Exception {
+    examineFlood(openBuild(Bug.LOST_UPDATE), openBuild(), 20);
+
+    assertThat(listReductions()).isEmpty();
+    assertThat(candidates).extracting(Candidate::sampleKey).containsOnly("unreduced/introduced");
+  }
+
+  @Test
   void intermittentBugOfBothBuildsIsNeverIntroduced() throws Exception {
     examineFlood(openBuild(Bug.COIN_TOSS), openBuild(Bug.COIN_TOSS), 600);
 
