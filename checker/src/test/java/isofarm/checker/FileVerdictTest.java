@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FileVerdictTest {
   private static CheckResult checkText(String text, ConsistencyModel model) throws IOException {
@@ -166,5 +167,43 @@ class FileVerdictTest {
                     formatOperation("txn", "[[:w :x +7]]"), formatOperation("txn", "[[:r :x 7]]"))
                 .anomalies())
         .isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"truncate, true", "drop-table, true", "delete_all, true", "reconnect, false"})
+  void skippedRemovalOfAllKeysMayExplainARead(String function, boolean removesKeys)
+      throws IOException {
+    CheckResult verdict =
+        checkLines(
+            formatOperation("txn", "[[:w :x 1]]"),
+            formatOperation(function, "nil"),
+            formatOperation("txn", "[[:r :x nil]]"));
+
+    assertThat(verdict.anomalies().isEmpty()).isEqualTo(removesKeys);
+    assertThat(verdict.isConclusive()).isEqualTo(!removesKeys);
+  }
+
+  @Test
+  void skippedRemovalBeforeOrAfterAllTransactionsHasNoEffect() throws IOException {
+    CheckResult verdict =
+        checkLines(
+            formatOperation("truncate", "nil"),
+            formatOperation("txn", "[[:w :x 1]]"),
+            formatOperation("txn", "[[:r :x 1]]"),
+            formatOperation("truncate", "nil"));
+
+    assertThat(verdict.anomalies()).isEmpty();
+    assertThat(verdict.isConclusive()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(value = "checker-17", withExceptions = AssertionError.class)
+  void namespacedMapEqualsItsExpansion() throws IOException {
+    CheckResult verdict =
+        checkLines(
+            formatOperation("txn", "[[:w :x #:a{:b 1}]]"),
+            formatOperation("txn", "[[:r :x {:a/b 1}]]"));
+
+    assertThat(verdict.anomalies()).isEmpty();
   }
 }

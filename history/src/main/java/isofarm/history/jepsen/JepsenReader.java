@@ -24,6 +24,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class JepsenReader {
   private static final Pattern COMPOSITE_KEY = Pattern.compile("#?[\\[{] ");
+
+  /** The functions that may remove every key if they have no value. */
+  private static final Pattern REMOVAL_FUNCTION =
+      Pattern.compile(
+          "(?i)truncate|clear|reset|drop|wipe|purge|erase|(delete|remove|flush).?(all|db)");
+
   private static final long NO_PROCESS = -1;
   private static final long NEMESIS_PROCESS = -2;
 
@@ -48,6 +54,8 @@ public final class JepsenReader {
   private boolean hasInvocation;
   private boolean hasUnpairedCommit;
   private boolean hasIgnoredComposite;
+  private boolean hasRemovalAfterTransaction;
+  private boolean hasRemovalBetweenTransactions;
 
   /** The scalars in the values of the ignored operations that may have written. */
   private final IntSet ignoredTokens = new IntOpenHashSet();
@@ -121,13 +129,14 @@ public final class JepsenReader {
         .sorted(Comparator.comparingInt(invocation -> invocation.position))
         .forEach(invocation -> addTransaction(invocation, invocation, Outcome.UNKNOWN));
     String ignored = ignoredCount + " client operations are not transactions and are ignored";
-    if (hasIgnoredData) {
+    if (hasIgnoredData || hasRemovalBetweenTransactions) {
       history.addOmission(ignored);
     } else if (ignoredCount > 0) {
       history.addWarning(ignored);
     }
-    if (!ignoredTokens.isEmpty()) {
+    if (!ignoredTokens.isEmpty() || hasRemovalBetweenTransactions) {
       BitSet keys = new BitSet();
+      keys.set(0, history.getSymbols().getKeyCount(), hasRemovalBetweenTransactions);
       ignoredTokens
           .intStream()
           .map(history.getSymbols()::findKey)
@@ -239,6 +248,10 @@ public final class JepsenReader {
     String defect = operation.value.getDefect();
     if (defect != null && !operation.function.equals("txn")) {
       ignoredCount++;
+      hasRemovalAfterTransaction |=
+          !sessionOfProcess.isEmpty()
+              && !operation.value.hasData()
+              && REMOVAL_FUNCTION.matcher(operation.function).find();
       hasIgnoredData |= operation.value.hasData() || operation.function.equals("read");
       if (!operation.function.equals("read")) {
         ignoredTokens.addAll(operation.value.getUnparsedTokens());
@@ -301,6 +314,7 @@ public final class JepsenReader {
 
   private void addTransaction(
       @Nullable Operation invocation, Operation completion, Outcome outcome) {
+    hasRemovalBetweenTransactions |= hasRemovalAfterTransaction;
     boolean isCommitted = outcome == Outcome.COMMITTED;
     // A completion that did not succeed may list only some of the writes, or none.
     TransactionValue value =
