@@ -9,4 +9,5 @@
   three quarters of their repetitions cannot be told from a correct target's, and the entry's other rules on limits, masking, comparators and the
   recovery probe.
 - **Test:** `ErrorClassificationTest`: `connectionThatClosesAtManyOperationsIsFailure`, `idleTimeoutBesideSlowStatementIsNoFailure` and
-  `crashInRepetitionIsFailure`.
+  `crashInRepetitionIsFailure`. Expected failures: `connectionThatClosesAtEveryTenthDeleteIsFailure`, since the test separates the shares at 13%, and
+  `ErrorTextsTest.errorCodesWithoutAMarkerStayDistinct`.

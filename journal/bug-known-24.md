@@ -7,4 +7,5 @@
   notifications' numbers shows a cancelled call, and `sigaction` is intercepted to learn of such handlers. If a server has both, a later crash, hang
   or error makes the run inconclusive, with the cause. An anomaly that follows an ignored `EINTR` is still reported. The changes that always survive a
   power loss are unchanged.
-- **Test:** `FaultReplayTest.crashIsInconclusiveOnlyIfInterceptionCanHaveCausedEintr`.
+- **Test:** `FaultReplayTest.crashIsInconclusiveOnlyIfInterceptionCanHaveCausedEintr`. Expected failures in `DiskTest`:
+  `powerLossRevertsRenameInUnsyncedDirectory` and `powerLossRevertsUnsyncedMappedWrite`.

@@ -17,6 +17,9 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An anomaly beyond a bound of the search is proved, or makes the result inconclusive. */
 class SearchBoundTest {
+  private static final String PARTIAL_UNKNOWN_DELETE =
+      "1:w:x:1 1:w:y:1 1:c 2:d:x 2:d:y 2:u 3:r:x 3:r:y:1 3:c";
+
   private static final String WRITE_SKEW = "1:r:x 2:r:y 1:w:y:1 2:w:x:2 1:c 2:c";
 
   private static String repeatSteps(int count, String template) {
@@ -88,8 +91,7 @@ class SearchBoundTest {
   }
 
   @Test
-  @ExpectedToFail(
-      "known-15: an insert after a concurrent insert and delete is checked only as read committed")
+  @ExpectedToFail(value = "known-15", withExceptions = AssertionError.class)
   void writeSkewOfAReinsertingTransactionDoesNotPass() {
     assertThat(
             isPassed(
@@ -105,5 +107,20 @@ class SearchBoundTest {
             40, "1:a:x:# 1:c 2:r:y 1:d:x 1:c 3:r:x 1:a:x:-# 1:c 2:r:x:#, 2:c 3:c 1:d:x 1:c");
 
     assertThat(ConsistencyModel.values()).allMatch(model -> isPassed(history, model));
+  }
+
+  @Test
+  void halfOfAnUnknownDeleteDoesNotPassInAShortHistory() {
+    assertThat(isPassed(PARTIAL_UNKNOWN_DELETE, ConsistencyModel.SERIALIZABLE)).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(value = "known-15", withExceptions = AssertionError.class)
+  void halfOfAnUnknownDeleteDoesNotPassInALongHistory() {
+    assertThat(
+            isPassed(
+                repeatSteps(20, "4:w:z:# 4:c").strip() + " " + PARTIAL_UNKNOWN_DELETE,
+                ConsistencyModel.SERIALIZABLE))
+        .isFalse();
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ErrorTextsTest {
   @ParameterizedTest
@@ -51,5 +52,12 @@ class ErrorTextsTest {
   void longBinaryTextBecomesOneShortLine() {
     assertThat(ErrorTexts.maskValues("ERR \u001b\n" + "x".repeat(1 << 24)))
         .matches("ERR \\?x{155}");
+  }
+
+  @Test
+  @ExpectedToFail(value = "known-14", withExceptions = AssertionError.class)
+  void errorCodesWithoutAMarkerStayDistinct() {
+    assertThat(ErrorTexts.maskValues("ERR commit failed (2101)"))
+        .isNotEqualTo(ErrorTexts.maskValues("ERR commit failed (4100)"));
   }
 }

@@ -30,6 +30,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which errors, unknown outcomes and delays are failures of the target. */
 @Timeout(120)
@@ -204,5 +205,13 @@ class ErrorClassificationTest {
     assertThat(executor.listFailures())
         .containsExactly(
             new TargetFailure.ErrorReply("the target closed the connection at a valid put"));
+  }
+
+  @Test
+  @ExpectedToFail(value = "known-14", withExceptions = AssertionError.class)
+  void connectionThatClosesAtEveryTenthDeleteIsFailure() throws Exception {
+    startServer("close-every-10", "");
+
+    assertThat(executeRun(TWO_COMMITS, Map.of()).listFailures()).isNotEmpty();
   }
 }

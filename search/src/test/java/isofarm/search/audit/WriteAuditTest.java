@@ -25,8 +25,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Audits a serial store with a simulated clock, at read committed. */
 class WriteAuditTest {
@@ -178,5 +180,21 @@ class WriteAuditTest {
               isDelete ? null : write.second(),
               nowMillis + (isHidden ? STATEMENT_TIMEOUT.toMillis() : 0)));
     }
+  }
+
+  @Test
+  @ExpectedToFail(value = "known-12", withExceptions = AssertionError.class)
+  void blindOverwriteThatARecoveryLosesDoesNotPass() {
+    runTransaction("PUT a 1");
+    runTransaction("PUT a 2");
+    steps.add(new Step(0, new Action.Kill(1, false), Reply.OK, 0));
+    versionsByKey.values().forEach(versions -> versions.remove(1));
+    steps.add(new Step(0, new Action.Start(1), Reply.OK, 0));
+    runTransaction("GET a");
+
+    runAudit();
+
+    assertThat(Checker.checkSteps(steps, MODEL))
+        .matches(result -> !result.anomalies().isEmpty() || !result.isConclusive());
   }
 }

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(120)
 class DiskTest {
@@ -150,5 +151,18 @@ class DiskTest {
     assertThat(file).hasContent("old");
     assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
         .isEqualTo("r--r--r--");
+  }
+
+  @Test
+  @ExpectedToFail(value = "known-24", withExceptions = AssertionError.class)
+  void powerLossRevertsRenameInUnsyncedDirectory() throws Exception {
+    powerLossKeepsSyncedData(
+        "old", "g = open('g', O_CREAT | O_RDWR); write(g, b'new'); fsync(g); rename('g', 'file')");
+  }
+
+  @Test
+  @ExpectedToFail(value = "known-24", withExceptions = AssertionError.class)
+  void powerLossRevertsUnsyncedMappedWrite() throws Exception {
+    powerLossKeepsSyncedData("old", "mmap.mmap(f, 3).write(b'new')");
   }
 }
