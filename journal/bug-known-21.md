@@ -11,3 +11,5 @@
 - **Test:** `TrafficLogTest`, `JdbcTargetIT.commandLineHasNeitherUrlNorPassword`,
   `CoordinatorApiTest.readTokenGetsNoSecretThatAnEarlierVersionStoredInFinding`
 - **Cost:** For the read token, the history of such a finding no longer matches its `history_hash`.
+- **Open:** Only the target's log is masked, so a secret in an error reply reaches the report. No fix was tried. The expected failure is
+  `ErrorClassificationTest.secretInAnErrorReplyIsMasked`.

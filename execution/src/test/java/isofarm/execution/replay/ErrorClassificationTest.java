@@ -214,4 +214,16 @@ class ErrorClassificationTest {
 
     assertThat(executeRun(TWO_COMMITS, Map.of()).listFailures()).isNotEmpty();
   }
+
+  @Test
+  @ExpectedToFail(value = "known-21", withExceptions = AssertionError.class)
+  void secretInAnErrorReplyIsMasked() throws Exception {
+    startServer(
+        "PUT -ERR cannot log in with examplepassword", "env: {DB_PASSWORD: examplepassword}");
+
+    Executor executor = executeRun(TWO_COMMITS, Map.of());
+
+    assertThat(executor.getErrorCounts().keySet())
+        .noneMatch(text -> text.contains("examplepassword"));
+  }
 }
