@@ -30,6 +30,9 @@ import java.util.stream.Stream;
 
 /** Derives the leader's {@link JobQueue} and its instructions to workers from the state. */
 public final class SchedulingPolicy {
+  /** The age from which a drain reserves no slots for a reduction of the class first case. */
+  private static final long RESERVATION_TIMEOUT_MILLIS = 60_000;
+
   private static final long MIN_HEARTBEAT_MILLIS = 500;
 
   /**
@@ -296,7 +299,8 @@ public final class SchedulingPolicy {
     List<Job> silentJobs = new ArrayList<>();
     for (Job job : backlog.listLeasedJobs()) {
       if (isRunning(campaign.getJob(job.getId()))) {
-        budget.addFindingLease(job.jobClass(), coreCount);
+        budget.addFindingLease(
+            isSlowFirstReduction(campaign, job) ? JobClass.REDUCTION : job.jobClass(), coreCount);
       } else {
         silentJobs.add(job);
       }
@@ -356,6 +360,20 @@ public final class SchedulingPolicy {
     return state
         .getBacklog(state.getCampaign(lease.getTask().campaignId()))
         .getJob(lease.getTask());
+  }
+
+  /**
+   * A reduction runs most replays on its own slot, so slots that a drain reserves for it are idle.
+   */
+  private boolean isSlowFirstReduction(CampaignRecord campaign, Job job) {
+    return job.jobClass() == JobClass.FIRST_CASE
+        && job.task() instanceof Task.Reduce
+        && !campaign.isFuzzing(state.getNow())
+        && campaign.getJob(job.getId()).taskIds.stream()
+            .anyMatch(
+                taskId ->
+                    state.getNow() - state.getLease(taskId).startMillis
+                        > RESERVATION_TIMEOUT_MILLIS);
   }
 
   private boolean isWaiting(CampaignRecord campaign, Job job) {

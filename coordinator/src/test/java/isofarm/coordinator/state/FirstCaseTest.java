@@ -89,6 +89,20 @@ class FirstCaseTest {
   }
 
   @Test
+  void slowFirstReductionDoesNotKeepTheOtherSlotsIdle() {
+    farm.slotCount = 4;
+    farm.reportOutcome("a", farm.leaseTask("a"), FarmDriver.SEED_OUTCOME);
+    IntStream.range(0, 3).forEach(index -> farm.addFinding(campaignId, "key"));
+    farm.advanceSeconds(30, "a");
+    assertThat(farm.leaseTask("a")).isInstanceOf(Task.Reduce.class);
+    assertThat(farm.leaseTask("a")).isNull();
+
+    farm.advanceSeconds(61, "a");
+
+    assertThat(farm.leaseTasks("a", 2)).allMatch(Task.Reduce.class::isInstance);
+  }
+
+  @Test
   void lostWorkersDelayAPublicationButDoNotEndIt() {
     startDrain(1);
     List<Integer> delaySeconds = new ArrayList<>();
