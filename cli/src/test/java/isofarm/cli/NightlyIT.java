@@ -159,15 +159,25 @@ class NightlyIT {
     assertThat(listStatuses())
         .containsExactlyInAnyOrder(keptGroup + " fixed", "g4 fixed", "g5 fixed");
 
+    // Only a night with seeds is a baseline.
+    runCommand(
+        0,
+        "submit",
+        writeCampaign("nightly", "", "duration: 3s"),
+        "--seed",
+        1,
+        "--wait",
+        "--out",
+        "out");
+
     String lastNight = runNight(1, "--bug lost-update");
     assertThat(listStatuses()).containsExactly("g4 regressed", "g5 fixed", keptGroup + " fixed");
-    // No earlier night ran a seed, so none is a baseline.
-    assertThat(findGroup("g4").introduced()).isNull();
+    assertThat(findGroup("g4").introduced()).isTrue();
     runCommand(0, "group", "mute", "g4");
     runCommand(3, "submit", "--attach", lastNight, "--out", "out");
     assertThat(findGroup("g4").muted()).isTrue();
 
-    // The open case needs its first build and its control. The other three bundles go.
+    // The open case needs its first build and its control. The other four bundles go.
     coordinator.close();
     coordinator = startIsofarm(directory, "coordinator", "--bundle-retention", "1s");
     await()
@@ -285,6 +295,7 @@ class NightlyIT {
 
     // The cancelled c3 delivered no verdict, so its new groups, and no others, are still new.
     List<String> unreportedStatuses = listStatuses();
+    assertThat(findGroup("g2").muted()).isTrue();
     runNight(1, "--bug read-skew,lost-update");
     assertThat(listStatuses())
         .contains("g1 still-failing", "g2 regressed")
@@ -292,7 +303,7 @@ class NightlyIT {
     assertThat(findGroup("g1").caseIds()).isNotEmpty();
     assertThat(findGroup("g1").note()).isEqualTo("ticket 42");
     assertThat(findGroup("g2").caseIds()).isNotEmpty();
-    assertThat(findGroup("g2").muted()).isTrue();
+    assertThat(findGroup("g2").muted()).as("muting after the return of the bug").isFalse();
   }
 
   @Test

@@ -63,6 +63,18 @@ class CauseClassifierTest {
         .isNotEqualTo(classifyRace("1 SCAN a b; 2 COMMIT").key());
   }
 
+  @Test
+  void variantNamesAReplacedReadOnlyIfItWasIncorrect() throws Exception {
+    InMemoryBuild build = createBuild("READ_SKEW LOCKING_READ_LATEST");
+    Finding witness = build.recordFinding("1 SCAN a z; 2 PUT x 1; 2 COMMIT; 1 GET x; 1 COMMIT");
+    Finding incorrect =
+        build.recordFinding("1 GET x; 2 PUT x 1; 2 COMMIT; 1 GETFORUPDATE x; 1 COMMIT");
+    assertThat(classifyCase(witness.counterexample(), build, build).variant())
+        .isEqualTo("read-after-snapshot/scan");
+    assertThat(classifyCase(incorrect.counterexample(), build, build).variant())
+        .endsWith("/replaced-getforupdate");
+  }
+
   private static Cause classifyRace(String statements) throws InterruptedException {
     InMemoryBuild build = InMemoryBuild.withBugs(Bug.LOST_UPDATE);
     List<Step> steps = Scripts.parseScript("1 BEGIN; 2 BEGIN; " + statements, build.getIsolation());

@@ -1,5 +1,7 @@
 package isofarm.coordinator.command;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -9,9 +11,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param retestIds by the id of each of those campaigns, the job ids of the retests that stay
  * @param findings by id, the findings that stay
+ * @param baselineEligibility by campaign id, whether its records made it a baseline before they
+ *     were pruned
  */
-public record Pruning(Map<String, Set<String>> retestIds, Map<String, KeptFinding> findings) {
-  public static final Pruning NONE = new Pruning(Map.of(), Map.of());
+public record Pruning(
+    Map<String, Set<String>> retestIds,
+    Map<String, KeptFinding> findings,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, Boolean> baselineEligibility) {
+  public static final Pruning NONE = new Pruning(Map.of(), Map.of(), Map.of());
 
   /**
    * The properties of a finding that were derived from records which do not stay.

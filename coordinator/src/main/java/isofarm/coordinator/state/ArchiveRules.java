@@ -96,6 +96,9 @@ final class ArchiveRules {
     pruning
         .retestIds()
         .forEach((id, jobIds) -> state.getCampaign(id).retests.keySet().retainAll(jobIds));
+    pruning
+        .baselineEligibility()
+        .forEach((id, isComplete) -> state.getCampaign(id).hadCompleteComparison = isComplete);
     // A campaign can have started since the leader's decision.
     Set<String> keptIds = new HashSet<>(pruning.findings().keySet());
     for (CampaignRecord campaign : state.campaigns) {

@@ -5,6 +5,7 @@ import isofarm.api.work.BaselineResult;
 import isofarm.api.work.Task;
 import isofarm.api.work.TaskResult;
 import isofarm.api.work.Verdict;
+import isofarm.history.finding.Cause;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -47,12 +48,19 @@ final class Backdating {
   static List<Task.Backdate> listTasks(FarmState state, CampaignRecord campaign) {
     Backdating backdating = new Backdating(state, campaign);
     List<Task.Backdate> tasks = new ArrayList<>();
-    Set<String> causeKeys = new HashSet<>();
+    // A muting covers a new variant only if the muted build has it.
+    boolean datesVariants = MutingScope.hasEarlierMuting(state, campaign);
+    Set<List<String>> causeKeys = new HashSet<>();
     for (RetestRecord retest : campaign.retests.values()) {
       GroupMember member = GroupMember.fromRetest(state, retest);
       if (member.isCase()
           && (retest.result() == null || retest.getVerdict() == Verdict.REPRODUCED)) {
-        member.findCause().ifPresent(cause -> causeKeys.add(cause.getPlainKey()));
+        member
+            .findCause()
+            .ifPresent(
+                cause ->
+                    causeKeys.add(
+                        List.of(cause.getPlainKey(), datesVariants ? cause.variant() : "")));
       }
       if (member.isCase() && retest.getVerdict() == Verdict.REPRODUCED) {
         backdating.createTask(member, List.of()).ifPresent(tasks::add);
@@ -60,9 +68,10 @@ final class Backdating {
     }
     List<String> earlierIds = listRetainedCampaignIds(state, campaign);
     for (GroupMember member : GroupMember.listMembers(state, campaign.caseIds)) {
+      Cause cause = member.finding().findLatestCause().orElseThrow();
       boolean needsRange =
           !member.masked()
-              && causeKeys.add(member.findCause().orElseThrow().key())
+              && causeKeys.add(List.of(cause.key(), datesVariants ? cause.variant() : ""))
               && member.finding().backdating == null
               && member.finding().confirmation == null;
       backdating.createTask(member, needsRange ? earlierIds : List.of()).ifPresent(tasks::add);
@@ -168,7 +177,7 @@ final class Backdating {
 
   /** Returns {@code introduced} for a failing group whose failing cases are {@code cases}. */
   @Nullable Boolean decideIntroduced(List<GroupMember> cases) {
-    if (cases.stream().anyMatch(this::isAbsentOnBaseline)) {
+    if (cases.stream().anyMatch(member -> isAbsentOnBaseline(member) || hasReturned(member))) {
       return true;
     } else if (isBuildUnchanged
         || (!campaign.grouping.hasAbandonedComparison
@@ -185,6 +194,25 @@ final class Backdating {
         && !isBuildUnchanged
         && !campaign.state.hasEnded()
         && (campaign.state == CampaignState.FUZZING || !listTasks(state, campaign).isEmpty());
+  }
+
+  /** Returns whether the case was absent on another build, of a campaign after the baseline's. */
+  private boolean hasReturned(GroupMember member) {
+    int baselineIndex = campaign.getBaselineIndex();
+    TaskResult.Backdated range = member.masked() ? null : member.finding().backdating;
+    return baselineIndex >= 0
+        && state.campaigns.stream()
+            .limit(campaign.header.index())
+            .skip(baselineIndex + 1L)
+            .filter(skipped -> !campaign.seemsUnchangedSince(skipped))
+            .anyMatch(
+                skipped ->
+                    (range != null && skipped.getId().equals(range.lastGoodCampaignId()))
+                        || skipped.retests.values().stream()
+                            .anyMatch(
+                                retest ->
+                                    retest.getVerdict() == Verdict.ABSENT
+                                        && GroupMember.fromRetest(state, retest).equals(member)));
   }
 
   private boolean hasVerdict(GroupMember member, Verdict verdict) {

@@ -36,18 +36,23 @@ final class BaselinePolicy {
         .map(later -> candidate.getId().equals(later.baselineId));
   }
 
-  private static boolean hasCompleteComparison(FarmState state, CampaignRecord campaign) {
+  static boolean hasCompleteComparison(FarmState state, CampaignRecord campaign) {
+    if (campaign.hadCompleteComparison != null) {
+      return campaign.hadCompleteComparison;
+    }
     Backdating backdating = new Backdating(state, campaign);
     boolean hasIntroducedGroup = false;
-    for (GroupHistory group :
-        new VerdictMatrix(state, campaign.getCampaign().name()).listGroups()) {
+    VerdictMatrix matrix = new VerdictMatrix(state, campaign.getCampaign().name());
+    GroupSuccession succession = new GroupSuccession(state, campaign, matrix);
+    for (GroupHistory group : matrix.listGroups()) {
       if (group.hasColumn(campaign) && group.computeStatus(campaign).isFailing()) {
         GroupHistory.Column column = group.getColumn(campaign);
         Boolean isIntroduced = backdating.decideIntroduced(column.listFailingCases(state));
-        if (isIntroduced == null || (isIntroduced && !column.wasReportedFailing())) {
+        if ((isIntroduced == null || (isIntroduced && !column.wasReportedFailing()))
+            && !succession.isMuted(group)) {
           return false;
         }
-        hasIntroducedGroup |= isIntroduced;
+        hasIntroducedGroup |= Boolean.TRUE.equals(isIntroduced);
       }
     }
     // An introduced crash can itself be the cause of a deficit.

@@ -111,6 +111,9 @@ final class CampaignRecord {
   /** Whether a finding was added, changed or deleted after {@link #archive} was written. */
   boolean archiveOutdated;
 
+  /** The result of {@link BaselinePolicy#hasCompleteComparison} before the pruning (format 4). */
+  @Nullable Boolean hadCompleteComparison;
+
   /** The offline results and checkpoints that {@link #archive} lacks. */
   final List<Command> deferredChanges = new ArrayList<>();
 

@@ -59,6 +59,7 @@ final class CampaignRules {
     CampaignRecord campaign = state.getCampaign(start.campaignId());
     if (campaign.state == CampaignState.QUEUED) {
       campaign.startedAt = state.clock.getWallTime();
+      GroupRules.dateEarlierMutings(state, campaign);
       campaign.startMillis = state.getNow();
       if (start.previousCampaignId() != null && campaign.getCampaign().baseline() == null) {
         campaign.baselineId = start.previousCampaignId();

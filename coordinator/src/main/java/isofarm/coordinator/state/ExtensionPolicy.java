@@ -26,9 +26,16 @@ final class ExtensionPolicy {
         && campaign.extensionCount < MAX_EXTENSION_COUNT
         && campaign.seeds.pending.isEmpty()
         && campaign.seeds.countLeased() == 0
-        && campaign.counters.seedCount > 0
+        && (campaign.counters.seedCount > 0 || hasIssuedNoSeed(campaign))
         && state.liveSlotCount > 0
         && lacksEvidence(campaign);
+  }
+
+  /** Retests and their cases can occupy every slot for the whole of a short duration. */
+  private static boolean hasIssuedNoSeed(CampaignRecord campaign) {
+    return campaign.seeds.issuedCount == 0
+        && !campaign.retests.isEmpty()
+        && !campaign.getCampaign().duration().isZero();
   }
 
   static boolean lacksEvidence(CampaignRecord campaign) {

@@ -7,6 +7,7 @@ import isofarm.coordinator.command.CaseRef;
 import isofarm.coordinator.command.Command;
 import isofarm.coordinator.command.ScheduleRef;
 import isofarm.history.finding.Cause;
+import isofarm.history.finding.Fingerprint;
 import isofarm.history.finding.Label;
 import java.time.Instant;
 import java.util.Optional;
@@ -60,6 +61,9 @@ final class FindingRecord {
 
   /** What {@link #publishedCase} showed on earlier builds. */
   TaskResult.@Nullable Backdated backdating;
+
+  /** For a retest's reproduction with the recorded replies, the key of the original sighting. */
+  @Nullable String inheritedKey;
 
   /** The group that a split or the migration chose, which overrides that of the cause. */
   @Nullable String assignedGroupId;
@@ -130,5 +134,15 @@ final class FindingRecord {
             || candidate.schedule().isSmallerThan(smallestConfirmed.schedule()))) {
       smallestConfirmed = candidate;
     }
+  }
+
+  /** Returns whether this is a retest's reproduction with every reply of the retested schedule. */
+  boolean hasRetestedReplies() {
+    return upload.fingerprint().features().contains(Fingerprint.SAME_REPLIES);
+  }
+
+  /** Returns the fingerprint key under which fuzzing sights this failure. */
+  String getSightingKey() {
+    return inheritedKey == null ? upload.fingerprint().key() : inheritedKey;
   }
 }

@@ -71,14 +71,19 @@ final class GroupMembers {
             state.getMembers(state.getCampaign(retested.finding())).getGroupId(retested);
         String successorId =
             GroupRules.isProvisional(groupId) && retest.findSuccessor(state).isPresent()
-                ? classifiedIdsByKey.getOrDefault(
-                    retested.finding().upload.fingerprint().key(), groupId)
+                ? classifiedIdsByKey.getOrDefault(retested.finding().getSightingKey(), groupId)
                 : groupId;
-        failing.put(retested, successorId);
+        String classifiedId =
+            retest
+                .findSuccessor(state)
+                .map(successor -> groupIds.get(new GroupMember(successor, false)))
+                .orElse(successorId);
+        failing.put(retested, retested.isCase() ? successorId : classifiedId);
         if (VerdictMatrix.TARGET_FAILURES.contains(retested.finding().upload.anomaly())
             && hasChangedBuild()) {
           // The key of a crash or hang is too coarse to tell an added one from an older one.
           changedGroupIds.add(groupId);
+          changedGroupIds.add(classifiedId);
         }
         retest
             .findSuccessor(state)
@@ -118,8 +123,7 @@ final class GroupMembers {
     idsByMember.forEach(
         (member, groupId) ->
             countsByKey
-                .computeIfAbsent(
-                    member.finding().upload.fingerprint().key(), unused -> new TreeMap<>())
+                .computeIfAbsent(member.finding().getSightingKey(), unused -> new TreeMap<>())
                 .merge(groupId, 1, Integer::sum));
     Map<String, String> idsByKey = new HashMap<>();
     countsByKey.forEach(

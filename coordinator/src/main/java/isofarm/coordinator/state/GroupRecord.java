@@ -2,7 +2,10 @@ package isofarm.coordinator.state;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import java.util.List;
+import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -15,8 +18,14 @@ final class GroupRecord {
   /** Null until the group is muted or unmuted. */
   @Nullable Boolean muted;
 
-  /** The latest campaign that had started when {@link #muted} was set. Null before format 4. */
+  /**
+   * The latest campaign that had finished or shown the group when {@link #muted} was set. Null for
+   * a muting before format 4, until the next campaign starts.
+   */
   @Nullable Integer mutedCampaignIndex;
+
+  /** For a provisional group, the group into which each of its findings was merged (format 4). */
+  final NavigableMap<String, String> mergeTargetIds = new TreeMap<>();
 
   String note = "";
 
@@ -30,5 +39,15 @@ final class GroupRecord {
   GroupRecord(@JsonProperty("id") String id, @JsonProperty("campaign_name") String campaignName) {
     this.id = id;
     this.campaignName = campaignName;
+  }
+
+  /** Returns the edited findings without those that a later note or merge has added. */
+  List<String> listMutedFindingIds() {
+    return editedFindingIds.stream()
+        .filter(
+            findingId ->
+                mutedCampaignIndex == null
+                    || CampaignRecord.parseIndex(findingId.split("-", 2)[0]) <= mutedCampaignIndex)
+        .toList();
   }
 }

@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Gives each cause a stable group id, and applies edits of groups. */
 final class GroupRules {
@@ -88,7 +89,13 @@ final class GroupRules {
                 member.masked() ? finding.assignedMaskedGroupId : finding.assignedGroupId)
             .or(() -> member.findRouteKey(state).map(campaign.grouping.routes::get))
             .or(() -> member.findCause().map(cause -> getDefaultGroupId(state, campaign, cause)))
-            .orElseGet(() -> computeProvisionalId(campaign, finding.upload.anomaly())));
+            .orElseGet(() -> getUnreducedGroupId(state, finding)));
+  }
+
+  private static String getUnreducedGroupId(FarmState state, FindingRecord finding) {
+    String id = computeProvisionalId(state.getCampaign(finding), finding.upload.anomaly());
+    GroupRecord group = state.groups.get(id);
+    return group == null ? id : group.mergeTargetIds.getOrDefault(finding.id, id);
   }
 
   /** Returns the group of a recorded cause that has no route. */
@@ -111,7 +118,7 @@ final class GroupRules {
   static String editGroup(FarmState state, String groupId, GroupEdit edit) {
     GroupRecord group = registerGroup(state, groupId);
     if (edit instanceof GroupEdit.Merge merge) {
-      return mergeGroups(group, registerGroup(state, merge.targetGroupId()));
+      return mergeGroups(state, group, registerGroup(state, merge.targetGroupId()));
     }
     if (edit instanceof GroupEdit.Split split) {
       return splitGroup(state, group, new TreeSet<>(split.caseIds()));
@@ -122,11 +129,41 @@ final class GroupRules {
       group.muted = mute.muted();
       if (!state.isEntryBeforeFormat4()) {
         state.listCampaigns(group.campaignName).stream()
-            .filter(campaign -> campaign.startedAt != null)
+            .filter(
+                campaign ->
+                    campaign.findDelivery().isPresent() || hasShownGroup(state, campaign, group.id))
             .forEach(campaign -> group.mutedCampaignIndex = campaign.header.index());
       }
     }
     return group.id;
+  }
+
+  /**
+   * A muting before format 4 has no date, and covers every campaign that precedes {@code started}.
+   */
+  static void dateEarlierMutings(FarmState state, CampaignRecord started) {
+    String name = started.getCampaign().name();
+    for (GroupRecord group : state.groups.values()) {
+      if (!state.isEntryBeforeFormat4()
+          && group.campaignName.equals(name)
+          && group.muted != null
+          && group.mutedCampaignIndex == null) {
+        state.listCampaigns(name).stream()
+            .filter(
+                earlier ->
+                    earlier.startedAt != null && earlier.header.index() < started.header.index())
+            .forEach(earlier -> group.mutedCampaignIndex = earlier.header.index());
+      }
+    }
+  }
+
+  private static boolean hasShownGroup(FarmState state, CampaignRecord campaign, String groupId) {
+    return Stream.concat(
+            GroupMember.listMembers(state, campaign.findingIds).stream(),
+            campaign.retests.values().stream()
+                .filter(retest -> retest.getVerdict() == Verdict.REPRODUCED)
+                .map(retest -> GroupMember.fromRetest(state, retest)))
+        .anyMatch(member -> getGroupId(state, member).equals(groupId));
   }
 
   private static void annotateGroup(GroupRecord group, GroupEdit.Annotate edit) {
@@ -167,15 +204,21 @@ final class GroupRules {
     return targetId;
   }
 
-  private static String mergeGroups(GroupRecord source, GroupRecord target) {
+  private static String mergeGroups(FarmState state, GroupRecord source, GroupRecord target) {
     if (!source.campaignName.equals(target.campaignName)) {
       throw new ApiException(
           ErrorCode.INVALID,
           "groups " + source.id + " and " + target.id + " belong to different campaign names");
     }
     if (!source.id.equals(target.id)) {
-      source.mergedInto = target.id;
       target.note = (target.note + "\n" + source.note).strip();
+      if (isProvisional(source.id) && !state.isEntryBeforeFormat4()) {
+        // Later findings of this type of failure can have another bug.
+        source.editedFindingIds.forEach(id -> source.mergeTargetIds.putIfAbsent(id, target.id));
+        source.note = "";
+      } else {
+        source.mergedInto = target.id;
+      }
     }
     return target.id;
   }

@@ -1,5 +1,6 @@
 package isofarm.coordinator.state;
 
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -59,6 +60,7 @@ final class GroupSuccession {
   Optional<MutingScope> findMuting(GroupHistory group) {
     return streamRecords(group, /* onlyReplaced= */ true)
         .filter(each -> each.muted != null)
+        .filter(each -> each.id.equals(group.id) || holdsFinding(group, each.listMutedFindingIds()))
         .findFirst()
         .filter(each -> Boolean.TRUE.equals(each.muted))
         .map(each -> new MutingScope(state, group, each));
@@ -126,7 +128,7 @@ final class GroupSuccession {
         Stream.concat(Stream.of(group.id), group.formerIds.stream())
             .map(state.groups::get)
             .filter(Objects::nonNull)
-            .filter(each -> each.id.equals(group.id) || holdsEditedFinding(group, each)),
+            .filter(each -> each.id.equals(group.id) || holdsFinding(group, each.editedFindingIds)),
         editedPredecessors.getOrDefault(group.id, Set.of()).stream()
             .filter(
                 edited ->
@@ -134,9 +136,10 @@ final class GroupSuccession {
                         || firstFindingIds.stream().anyMatch(edited.editedFindingIds::contains)));
   }
 
-  private boolean holdsEditedFinding(GroupHistory group, GroupRecord former) {
-    return former.editedFindingIds.isEmpty()
-        || former.editedFindingIds.stream()
+  /** {@code findingIds} is empty for an edit of a group with a cause, which always passes on. */
+  private boolean holdsFinding(GroupHistory group, Collection<String> findingIds) {
+    return findingIds.isEmpty()
+        || findingIds.stream()
             .map(state.findings::get)
             .anyMatch(finding -> finding != null && matrix.getGroupId(finding).equals(group.id));
   }

@@ -158,7 +158,12 @@ final class GroupView {
                     && earlier.wasDeliveredBefore(campaign)
                     && earlier.hasSameBuild(campaign))
         .flatMap(
-            earlier -> state.listFindings(earlier.findingIds).stream().filter(earlier::hasReported))
+            earlier ->
+                Stream.concat(
+                    state.listFindings(earlier.findingIds).stream().filter(earlier::hasReported),
+                    earlier.retests.values().stream()
+                        .filter(retest -> retest.getVerdict() == Verdict.REPRODUCED)
+                        .map(retest -> state.getFinding(retest.task().findingId()))))
         .anyMatch(finding -> finding.upload.anomaly().equals(anomaly));
   }
 

@@ -2,8 +2,11 @@ package isofarm.coordinator.state;
 
 import static java.util.Objects.requireNonNullElse;
 
+import isofarm.api.work.TaskResult;
 import isofarm.history.finding.CaseVerdict;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -23,20 +26,39 @@ final class MutingScope {
     this.state = state;
     this.group = group;
     this.muting = muting;
-    mutedIndex =
-        requireNonNullElse(muting.mutedCampaignIndex, group.getFirstCampaign().header.index());
+    mutedIndex = requireNonNullElse(muting.mutedCampaignIndex, Integer.MAX_VALUE);
+  }
+
+  /** Returns whether a group of the name of {@code campaign} was muted before that started. */
+  static boolean hasEarlierMuting(FarmState state, CampaignRecord campaign) {
+    return state.groups.values().stream()
+        .anyMatch(
+            each ->
+                Boolean.TRUE.equals(each.muted)
+                    && each.campaignName.equals(campaign.getCampaign().name())
+                    && each.mutedCampaignIndex != null
+                    && each.mutedCampaignIndex < campaign.header.index());
+  }
+
+  /** With a baseline, a reduction has shown that the finding is not introduced. */
+  boolean coversCampaign(CampaignRecord campaign) {
+    return !hasEnded(campaign)
+        && (!GroupRules.isProvisional(group.id) || coversUnreducedFindings(campaign))
+        && (campaign.baselineId != null
+            || !hasUnseenVariant(group.getColumn(campaign), /* isCase= */ false));
   }
 
   /**
    * Older columns may be pruned, so only the recent ones are examined. {@link RegroupingPolicy}
-   * stores the end of a muting in the meantime.
+   * stores the end of a muting in the meantime, except for a provisional group, whose successors
+   * still inherit it.
    */
-  boolean coversCampaign(CampaignRecord campaign) {
-    if (GroupRules.isProvisional(group.id) && !coversUnreducedFindings(campaign)) {
-      return false;
-    }
-    return group.listColumnsBackFrom(campaign).stream()
-        .limit(ArchivePolicy.RECENT_CAMPAIGN_COUNT)
+  boolean hasEnded(CampaignRecord campaign) {
+    return !group.listColumnsBackFrom(campaign).stream()
+        .limit(
+            GroupRules.isProvisional(group.id)
+                ? Long.MAX_VALUE
+                : ArchivePolicy.RECENT_CAMPAIGN_COUNT)
         .filter(column -> column.campaign().header.index() > mutedIndex && column.isFailing())
         .allMatch(this::coversFailure);
   }
@@ -52,9 +74,11 @@ final class MutingScope {
             .orElse(state.campaigns.get(mutedIndex));
     boolean wasAbsent =
         earlier.isEmpty()
-            ? hasDeletedAbsence()
+            ? hasDeletedAbsence() || !hasMutedBuild(column.campaign())
             : earlier.stream().takeWhile(each -> !each.isFailing()).anyMatch(group::isGood);
-    return !wasAbsent && !isAbsentSince(column, previous) && !hasUnseenVariant(column, previous);
+    return !wasAbsent
+        && !isAbsentSince(column, previous)
+        && !hasUnseenVariant(column, /* isCase= */ true);
   }
 
   private boolean hasDeletedAbsence() {
@@ -71,19 +95,73 @@ final class MutingScope {
         && column.listFailingCases(state).stream().anyMatch(backdating::isAbsentOnBaseline);
   }
 
-  /** The first cases of findings that were muted while pending have no variant to differ from. */
-  private boolean hasUnseenVariant(GroupHistory.Column column, CampaignRecord previous) {
-    List<GroupMember> seen = group.listMembers(column.campaign().header.index());
-    if (column.campaign().seemsUnchangedSince(previous)
-        || (!seen.isEmpty() && seen.stream().noneMatch(GroupMember::isCase))) {
+  /**
+   * Tests the cases of {@code column}, or else its reduced findings. Earlier cases have passed this
+   * test.
+   */
+  private boolean hasUnseenVariant(GroupHistory.Column column, boolean isCase) {
+    CampaignRecord campaign = column.campaign();
+    if (hasMutedBuild(campaign)) {
       return false;
     }
+    List<GroupMember> seen =
+        group.listMembers(campaign.header.index()).stream()
+            .filter(member -> member.isCase() || hasMutedBuild(state.getCampaign(member.finding())))
+            .toList();
     Set<List<Object>> seenKeys =
-        seen.stream().map(MutingScope::getVariantKey).collect(Collectors.toSet());
-    Backdating backdating = new Backdating(state, column.campaign());
-    return column.members().stream()
-        .filter(member -> member.isCase() && !seenKeys.contains(getVariantKey(member)))
-        .anyMatch(member -> !backdating.failsOnBaseline(member));
+        Stream.concat(seen.stream(), streamReproductions(campaign))
+            .map(MutingScope::getVariantKey)
+            .collect(Collectors.toSet());
+    Map<List<Object>, List<GroupMember>> membersByKey =
+        column.members().stream()
+            .filter(member -> member.isCase() == isCase && member.findCause().isPresent())
+            .collect(Collectors.groupingBy(MutingScope::getVariantKey));
+    return membersByKey.entrySet().stream()
+        .anyMatch(
+            entry ->
+                !seenKeys.contains(entry.getKey())
+                    && !failsOnMutedBuild(campaign, entry.getValue()));
+  }
+
+  /**
+   * Returns the muted build's findings, and those that have reproduced them up to {@code campaign}.
+   */
+  private Stream<GroupMember> streamReproductions(CampaignRecord campaign) {
+    Set<FindingRecord> findings = new HashSet<>();
+    group.listMembers(mutedIndex + 1).forEach(member -> findings.add(member.finding()));
+    for (CampaignRecord later : state.campaigns.subList(mutedIndex, campaign.header.index() + 1)) {
+      for (RetestRecord retest : later.retests.values()) {
+        if (findings.contains(state.getFinding(retest.task().findingId()))) {
+          retest
+              .findSuccessor(state)
+              .filter(FindingRecord::hasRetestedReplies)
+              .ifPresent(findings::add);
+        }
+      }
+    }
+    return findings.stream().map(finding -> new GroupMember(finding, false));
+  }
+
+  /** Once the muted build's bundle has expired, the retained builds stand for it. */
+  private boolean failsOnMutedBuild(CampaignRecord campaign, List<GroupMember> variant) {
+    List<TaskResult.Backdated> ranges =
+        variant.stream()
+            .filter(member -> !member.masked())
+            .flatMap(member -> Stream.ofNullable(member.finding().backdating))
+            .toList();
+    if (ranges.stream()
+        .flatMap(range -> Stream.ofNullable(range.lastGoodCampaignId()))
+        .anyMatch(id -> CampaignRecord.parseIndex(id) >= mutedIndex)) {
+      return false;
+    }
+    return ranges.stream()
+            .anyMatch(range -> CampaignRecord.parseIndex(range.firstBadCampaignId()) <= mutedIndex)
+        || variant.stream().allMatch(new Backdating(state, campaign)::failsOnBaseline);
+  }
+
+  private boolean hasMutedBuild(CampaignRecord campaign) {
+    return campaign.header.index() <= mutedIndex
+        || campaign.seemsUnchangedSince(state.campaigns.get(mutedIndex));
   }
 
   private static List<Object> getVariantKey(GroupMember member) {
@@ -97,14 +175,13 @@ final class MutingScope {
    * A provisional id stands for a type of failure, so it also collects the findings of later bugs.
    */
   private boolean coversUnreducedFindings(CampaignRecord campaign) {
-    if (campaign.header.index() <= mutedIndex
-        || campaign.seemsUnchangedSince(state.campaigns.get(mutedIndex))) {
+    if (hasMutedBuild(campaign)) {
       return true;
     }
     GroupHistory.Column column = group.getColumn(campaign);
     Set<String> seenKeys =
         Stream.concat(
-                muting.editedFindingIds.stream()
+                muting.listMutedFindingIds().stream()
                     .flatMap(id -> Stream.ofNullable(state.findings.get(id))),
                 column.retests().stream().flatMap(retest -> retest.findSuccessor(state).stream()))
             .map(finding -> finding.upload.fingerprint().key())

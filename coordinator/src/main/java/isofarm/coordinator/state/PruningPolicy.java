@@ -72,7 +72,14 @@ final class PruningPolicy {
           .filter(policy.keptFindings::contains)
           .forEach(finding -> findings.put(finding.id, policy.describeFinding(finding)));
     }
-    return new Pruning(retestIds, findings);
+    Map<String, Boolean> eligibility =
+        archived.stream()
+            .filter(campaign -> campaign.archive == null)
+            .collect(
+                Collectors.toMap(
+                    CampaignRecord::getId,
+                    campaign -> BaselinePolicy.hasCompleteComparison(state, campaign)));
+    return new Pruning(retestIds, findings, eligibility);
   }
 
   /** Keeps the recent retests, and the first by which each group passed a finding to another. */

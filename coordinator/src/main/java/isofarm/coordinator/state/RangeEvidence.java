@@ -4,6 +4,7 @@ import isofarm.api.work.BaselineResult;
 import isofarm.api.work.TaskResult;
 import isofarm.api.work.Verdict;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -23,6 +24,9 @@ final class RangeEvidence {
   /** Like {@link #badSourceIds}, for the builds on which a case is absent. */
   private final NavigableMap<String, String> goodSourceIds =
       new TreeMap<>(Comparator.comparingInt(CampaignRecord::parseIndex));
+
+  /** Like {@link #badSourceIds}, for baselines. One can be older than the fix before a return. */
+  private final Map<String, String> baselineSourceIds = new HashMap<>();
 
   RangeEvidence(VerdictMatrix matrix) {
     this.matrix = matrix;
@@ -44,7 +48,7 @@ final class RangeEvidence {
       BaselineResult result = campaign.grouping.baselineResults.get(member.getId());
       if (baselineId != null && result != null) {
         if (result.verdict() == Verdict.REPRODUCED) {
-          badSourceIds.put(baselineId, sourceId);
+          baselineSourceIds.put(baselineId, sourceId);
         } else if (result.verdict() == Verdict.ABSENT) {
           goodSourceIds.put(baselineId, sourceId);
         }
@@ -56,12 +60,19 @@ final class RangeEvidence {
    * {@code absentCampaign} is the last one before the failures in which the retests were absent.
    */
   GroupHistory.RegressionRange computeRange(@Nullable CampaignRecord absentCampaign) {
-    Map.Entry<String, String> firstBad = badSourceIds.firstEntry();
-    Set<String> sourceIds = new HashSet<>(Set.of(firstBad.getValue()));
+    Set<String> sourceIds = new HashSet<>();
     if (absentCampaign != null) {
       goodSourceIds.put(absentCampaign.getId(), absentCampaign.getId());
       sourceIds.add(absentCampaign.getId());
     }
+    baselineSourceIds.forEach(
+        (id, sourceId) -> {
+          if (goodSourceIds.higherKey(id) == null) {
+            badSourceIds.putIfAbsent(id, sourceId);
+          }
+        });
+    Map.Entry<String, String> firstBad = badSourceIds.firstEntry();
+    sourceIds.add(firstBad.getValue());
     Optional<Map.Entry<String, String>> lastGood =
         Optional.ofNullable(goodSourceIds.lowerEntry(firstBad.getKey()));
     lastGood.ifPresent(entry -> sourceIds.add(entry.getValue()));

@@ -61,9 +61,7 @@ final class RegroupingPolicy {
           .map(GroupHistory.Column::campaign)
           .filter(earlier -> earlier.state.hasEnded() && !GroupRules.isProvisional(group.id))
           .findFirst()
-          .flatMap(
-              earlier ->
-                  succession.findMuting(group).filter(scope -> !scope.coversCampaign(earlier)))
+          .flatMap(earlier -> succession.findMuting(group).filter(scope -> scope.hasEnded(earlier)))
           .ifPresent(
               unused -> edits.add(new Command.EditGroup(group.id, new GroupEdit.Mute(false))));
     }

@@ -33,10 +33,15 @@ final class RetestRules {
   }
 
   static void recordRetest(FarmState state, Task.Retest task, TaskResult.Retested result) {
-    state
-        .getCampaign(task.campaignId())
-        .retests
-        .put(task.getJobId(), new RetestRecord(task, result));
+    RetestRecord retest = new RetestRecord(task, result);
+    state.getCampaign(task.campaignId()).retests.put(task.getJobId(), retest);
+    // No finding before format 4 has this feature.
+    retest
+        .findSuccessor(state)
+        .filter(FindingRecord::hasRetestedReplies)
+        .ifPresent(
+            successor ->
+                successor.inheritedKey = state.getFinding(task.findingId()).getSightingKey());
   }
 
   static void recordFailure(FarmState state, Task.Retest task, String cause) {

@@ -216,9 +216,9 @@ final class VerdictMatrix {
     if (campaign.seemsUnchangedSince(earlier) || GroupRules.isProvisional(groupId)) {
       return true;
     }
-    if (campaign.baselineId != null
-        && !member.isIntroduced(state)
-        && !wasAbsentBefore(finding, campaign)) {
+    if (!member.isIntroduced(state)
+        && (repliesAsRecorded(campaign, finding)
+            || (campaign.baselineId != null && !wasAbsentBefore(finding, campaign)))) {
       return true;
     }
     return state.listCampaigns(campaign.getCampaign().name()).stream()
@@ -242,5 +242,26 @@ final class VerdictMatrix {
             retest ->
                 retest.getVerdict() == Verdict.ABSENT
                     && retest.task().findingId().equals(finding.id));
+  }
+
+  /**
+   * Returns whether no retested history of the group and campaign of {@code finding} tells the
+   * build of {@code campaign} from the finding's own. An equal proof is not enough: a broader bug
+   * gives it too.
+   */
+  private boolean repliesAsRecorded(CampaignRecord campaign, FindingRecord finding) {
+    GroupMembers members = state.getMembers(state.getCampaign(finding));
+    String groupId = members.getGroupId(new GroupMember(finding, false));
+    return campaign.retests.values().stream()
+        .filter(retest -> retest.result() != null)
+        .filter(
+            retest -> {
+              GroupMember retested = GroupMember.fromRetest(state, retest);
+              return retested.finding().upload.campaignId().equals(finding.upload.campaignId())
+                  && members.getGroupId(retested).equals(groupId);
+            })
+        .allMatch(
+            retest ->
+                retest.findSuccessor(state).filter(FindingRecord::hasRetestedReplies).isPresent());
   }
 }

@@ -3,15 +3,20 @@ package isofarm.coordinator.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import isofarm.api.campaign.CampaignState;
+import isofarm.api.campaign.GroupEdit;
 import isofarm.api.campaign.Identifier;
 import isofarm.api.campaign.Submission;
 import isofarm.api.work.Verdict;
 import isofarm.coordinator.command.Command;
 import isofarm.coordinator.command.Outcome;
 import isofarm.history.run.RunStatistics;
+import isofarm.report.ci.FailOn;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -115,6 +120,48 @@ class DeliveredVerdictTest {
     assertThat(farm.getSummary("c2").state()).isEqualTo(CampaignState.DRAINING);
     changePhase(CampaignState.DRAINING, CampaignState.FINISHED);
     assertThat(farm.getSummary("c2").state()).isEqualTo(CampaignState.CANCELLED);
+  }
+
+  @Test
+  void mutedGroupWithoutAComparisonDoesNotHoldTheBaseline() {
+    farm.addFinding("c2", "x");
+    nights.editGroup(nights.getFirstGroup().id(), new GroupEdit.Mute(true));
+    nights.startNight(farm.createHash());
+    assertThat(getBaselineId("c3")).isEqualTo("c2");
+  }
+
+  @Test
+  void bugThatReturnsAfterASkippedNightIsIntroduced() {
+    farm.publishCase("c2", "x", "key");
+    nights.reportAllComparisons(Verdict.ABSENT);
+    nights.startBuild("fixed", true);
+    nights.reportAllRetests(Verdict.ABSENT);
+    farm.addFinding("c3", "other bug");
+    nights.startBuild("returned", true);
+    nights.reportVerdict(nights.listRetests().get(0), Verdict.REPRODUCED, null);
+    nights.reportAllRetests(Verdict.ABSENT);
+    farm.publishCase("c4", "x", "key");
+    nights.reportAllComparisons(Verdict.REPRODUCED);
+    assertThat(getBaselineId("c4")).isEqualTo("c2");
+    assertThat(nights.computeExitCode(FailOn.INTRODUCED)).isOne();
+    assertThat(nights.getFirstGroup().lastGoodBuild().name()).isEqualTo("fixed");
+  }
+
+  @Test
+  void campaignStaysTheBaselineAfterEveryCampaignIsArchived(@TempDir Path directory) {
+    NightDriver archiving = new NightDriver(new FarmDriver(directory));
+    archiving.startBuild("first", true);
+    archiving.farm.publishCase("c1", "x", "key");
+    for (int night = 2; night <= 5; night++) {
+      archiving.startBuild("build-" + night, true);
+      archiving.reportAllRetests(Verdict.REPRODUCED);
+    }
+    archiving.finishNight();
+    archiving.farm.coordinator.shiftWallClock(Duration.ofDays(8));
+    archiving.farm.advanceSeconds(1);
+    archiving.farm.coordinator.archiveDueCampaigns();
+    archiving.startCampaign(archiving.farm.createHash());
+    assertThat(archiving.farm.coordinator.getDefinition("c6").baselineId()).isEqualTo("c5");
   }
 
   private void assertThirdNightReportsNewGroup() {

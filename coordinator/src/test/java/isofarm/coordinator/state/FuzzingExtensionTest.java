@@ -64,6 +64,18 @@ class FuzzingExtensionTest {
     assertThat(farm.getSummary(id).state()).isEqualTo(CampaignState.FINISHED);
   }
 
+  @Test
+  void campaignWhoseRetestsConsumedItsDurationStillFuzzes() {
+    NightDriver nights = new NightDriver(farm);
+    nights.campaign = Samples.createCampaign(Duration.ofSeconds(8));
+    nights.startNight(null);
+    farm.publishCase("c1", "x", "key");
+    nights.startNight(null);
+    assertThat(farm.leaseTask("a")).isInstanceOf(Task.Retest.class);
+    farm.advanceSeconds(12, "a");
+    assertThat(farm.leaseTask("a")).isInstanceOf(Task.Fuzz.class);
+  }
+
   private Task.Fuzz runSeed(int seconds, Outcome outcome) {
     Task.Fuzz task = (Task.Fuzz) farm.leaseTask("a");
     assertThat(task).isNotNull();

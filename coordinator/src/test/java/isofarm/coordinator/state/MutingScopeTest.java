@@ -6,11 +6,16 @@ import isofarm.api.campaign.GroupEdit;
 import isofarm.api.report.GroupStatus;
 import isofarm.api.report.GroupSummary;
 import isofarm.api.work.BaselineResult;
+import isofarm.api.work.Task;
 import isofarm.api.work.TaskResult;
 import isofarm.api.work.Verdict;
 import isofarm.coordinator.command.Command;
 import isofarm.coordinator.command.Outcome;
+import isofarm.history.finding.Cause;
+import isofarm.history.finding.Fingerprint;
+import isofarm.history.finding.Label;
 import isofarm.report.ci.FailOn;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -103,8 +108,8 @@ class MutingScopeTest {
     nights.startBuild("good", true);
     nights.startBuild("bad-1", true);
     farm.addFinding("c2", "fingerprint");
-    nights.editGroup(nights.getFirstGroup().id(), new GroupEdit.Mute(true));
     nights.startBuild("bad-2", true);
+    nights.editGroup(nights.getFirstGroup().id(), new GroupEdit.Mute(true));
     nights.reportVerdict(
         nights.listRetests().get(0), Verdict.REPRODUCED, farm.publishCase("c3", "x", "key"));
     farm.runTask(
@@ -164,6 +169,113 @@ class MutingScopeTest {
 
     nights.reportAllComparisons(Verdict.ABSENT);
     assertThat(nights.computeExitCode(FailOn.NEW)).isOne();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false,,,1", "true,c1,c2,1", "true,,c1,0"})
+  void variantThatItsFirstNightMissedIsComparedWithTheMutedBuild(
+      boolean hasBundle, String lastGoodId, String firstBadId, int expected) {
+    muteFirstCase(hasBundle);
+    for (int night = 0; night < 2; night++) {
+      nights.startBuild("second", hasBundle);
+      nights.reportAllRetests(Verdict.REPRODUCED);
+    }
+    farm.publishCase("c3", "scan", "key");
+    for (Task.Backdate task : nights.listBackdateTasks()) {
+      assertThat(task.earlierCampaignIds()).containsExactly("c2", "c1");
+      farm.runTask(
+          task,
+          new Outcome.Plain(
+              new TaskResult.Backdated(
+                  lastGoodId, firstBadId, new BaselineResult("", Verdict.REPRODUCED, "", null))));
+    }
+    assertThat(nights.computeExitCode(FailOn.ANY)).isEqualTo(expected);
+  }
+
+  @Test
+  void newVariantThatIsPendingForANightIsNotMuted() {
+    muteFirstCase(false);
+    nights.startBuild("second", false);
+    nights.reportAllRetests(Verdict.REPRODUCED);
+    farm.addReducedFinding("c2", "scan", "key");
+    assertThat(nights.computeExitCode(FailOn.ANY)).isOne();
+    nights.startBuild("second", false);
+    nights.reportAllRetests(Verdict.REPRODUCED);
+    farm.publishCase("c3", "scan", "key");
+    assertThat(nights.computeExitCode(FailOn.ANY)).isOne();
+  }
+
+  @Test
+  void reproductionWithTheSameRepliesInheritsMutingAndHistoryWithoutABundle() {
+    nights.startBuild("first", false);
+    farm.addFinding("c1", "fingerprint");
+    nights.editGroup(nights.getFirstGroup().id(), new GroupEdit.Mute(true));
+    nights.startBuild("second", false);
+    String id =
+        farm.addFinding(
+            "c2", new Fingerprint("retest", List.of(Fingerprint.SAME_REPLIES)), null, null);
+    nights.reportVerdict(nights.listRetests().get(0), Verdict.REPRODUCED, id);
+    Cause cause = FarmDriver.createCause("key", "x");
+    nights.reduceFinding(id, cause);
+    nights.publishFinding(id, farm.createCase(4, Label.CONFIRMED, cause));
+    assertThat(nights.computeExitCode(FailOn.ANY)).isZero();
+    assertThat(nights.listStatuses()).containsExactly("g1 still-failing");
+  }
+
+  @Test
+  void mergeOfAProvisionalGroupMovesOnlyItsPresentFindings() {
+    muteFirstCase(true);
+    farm.addFinding("c1", "first bug");
+    nights.editGroup(nights.getReport().groups().get(1).id(), new GroupEdit.Merge("g1"));
+    assertThat(nights.computeExitCode(FailOn.ANY)).isZero();
+    nights.startBuild("second", true);
+    nights.reportAllRetests(Verdict.REPRODUCED);
+    farm.addFinding("c2", "second bug");
+    assertThat(nights.computeExitCode(FailOn.ANY)).isOne();
+  }
+
+  @Test
+  void mutingDoesNotCoverAReturnThatTheRunningCampaignShowsLater() {
+    muteFirstCase(true);
+    nights.startBuild("fixed", true);
+    nights.reportAllRetests(Verdict.ABSENT);
+    nights.startBuild("returned", true);
+    nights.editGroup("g1", new GroupEdit.Mute(true));
+    nights.reportAllRetests(Verdict.REPRODUCED);
+    assertThat(nights.computeExitCode(FailOn.ANY)).isOne();
+  }
+
+  @Test
+  void mutingOfAnEarlierReleaseCoversEarlierReturnsOnly() {
+    muteFirstCase(true);
+    for (int expected : List.of(0, 1)) {
+      nights.startBuild("fixed", true);
+      nights.reportAllRetests(Verdict.ABSENT);
+      nights.startBuild("returned", true);
+      nights.reportAllRetests(Verdict.REPRODUCED);
+      if (expected == 0) {
+        farm.machine.readState(view -> view.state.getGroup("g1")).mutedCampaignIndex = null;
+      }
+      assertThat(nights.computeExitCode(FailOn.ANY)).isEqualTo(expected);
+    }
+  }
+
+  @Test
+  void noteDoesNotExtendTheMutingOfAProvisionalGroup() {
+    nights.startBuild("first", true);
+    farm.addFinding("c1", "first bug");
+    String groupId = nights.getFirstGroup().id();
+    nights.editGroup(groupId, new GroupEdit.Mute(true));
+    nights.startBuild("second", true);
+    nights.reportAllRetests(Verdict.ABSENT);
+    farm.addFinding("c2", "second bug");
+    nights.editGroup(groupId, new GroupEdit.Annotate("ticket 42"));
+    assertThat(nights.computeExitCode(FailOn.ANY)).isOne();
+    nights.startBuild("third", true);
+    nights.reportVerdict(
+        nights.listRetests().get(1), Verdict.REPRODUCED, farm.publishCase("c3", "x", "key"));
+    nights.reportAllComparisons(Verdict.REPRODUCED);
+    assertThat(nights.computeExitCode(FailOn.ANY)).isOne();
   }
 
   private String muteFirstCase(boolean hasBundle) {

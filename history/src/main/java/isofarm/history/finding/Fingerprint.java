@@ -14,6 +14,9 @@ public record Fingerprint(String key, List<String> features, int stepCount) {
   /** With a verb and a colon, precedes the key and each feature of a sighting in a race. */
   public static final String RACE_PREFIX = "race:";
 
+  /** The feature of a retest's reproduction that has every reply of the retested schedule. */
+  public static final String SAME_REPLIES = "same-replies";
+
   public Fingerprint(String key, List<String> features) {
     this(key, features, 0);
   }

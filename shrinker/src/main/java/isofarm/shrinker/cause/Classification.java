@@ -1,11 +1,13 @@
 package isofarm.shrinker.cause;
 
+import isofarm.base.EnumNames;
 import isofarm.history.finding.Cause;
 import isofarm.history.proof.Anomaly;
 import isofarm.history.proof.TargetFailure;
 import isofarm.history.run.ReplayMode;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Step;
+import isofarm.history.step.Verb;
 import isofarm.shrinker.feature.TriggerCondition;
 import isofarm.shrinker.feature.WorkloadFeature;
 import isofarm.shrinker.feature.WorkloadFeature.Rank;
@@ -21,6 +23,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The experiments that find the cause of one reduced finding. */
@@ -86,7 +89,7 @@ record Classification(SearchContext context, SymptomFinder finder, Recording red
         TargetFailure.FATAL_NAMES.contains(reduced.failure().anomaly())
             ? result.get()
             : findEarliestEffect(result.get());
-    return formatCause(result.get(), generalizeExplanation(earliest));
+    return formatCause(result.get(), generalizeExplanation(earliest), "");
   }
 
   private Cause explainPhenomenon(Symptom first) throws InterruptedException {
@@ -112,7 +115,22 @@ record Classification(SearchContext context, SymptomFinder finder, Recording red
     Optional<Explanation> result = analyzeSymptom(first);
     return result.isEmpty()
         ? formatRareCause(first)
-        : formatCause(result.get(), generalizeExplanation(findEarliestEffect(result.get())));
+        : formatCause(
+            result.get(),
+            generalizeExplanation(findEarliestEffect(result.get())),
+            nameReplacedRead(first, result.get().symptom()));
+  }
+
+  /**
+   * Replacing the incorrect read by a {@code GET} can reach another bug; replacing a witness
+   * cannot.
+   */
+  private static String nameReplacedRead(Symptom first, Symptom simplest) {
+    return Stream.of(Verb.GETFORUPDATE, Verb.SCAN)
+        .filter(verb -> first.hasCoreVerb(verb) && !simplest.hasCoreVerb(verb))
+        .findFirst()
+        .map(verb -> "/replaced-" + EnumNames.formatName(verb))
+        .orElse("");
   }
 
   /** Returns the explanation of the first incorrect read from which {@code result} follows. */
@@ -165,18 +183,18 @@ record Classification(SearchContext context, SymptomFinder finder, Recording red
   }
 
   private Cause formatCause(Explanation result) {
-    return formatCause(result, result);
+    return formatCause(result, result, "");
   }
 
   /**
    * The key comes from the most {@code basic} explanation. The step to it can reach another bug, so
    * the finding's {@code own} explanation gives the variant, and is what later slices resemble.
    */
-  private Cause formatCause(Explanation own, Explanation basic) {
+  private Cause formatCause(Explanation own, Explanation basic, String variantSuffix) {
     return CauseFormatter.formatCause(
         basic,
         reduced.failure(),
-        CauseFormatter.formatVariant(reduced, own),
+        CauseFormatter.formatVariant(reduced, own) + variantSuffix,
         finder.listConditionNames(own.symptom()));
   }
 }

@@ -2,6 +2,7 @@ package isofarm.shrinker.cause;
 
 import isofarm.base.EnumNames;
 import isofarm.history.finding.Cause;
+import isofarm.history.step.Verb;
 import isofarm.shrinker.phenomenon.Occurrence;
 import isofarm.shrinker.phenomenon.Phenomenon;
 import isofarm.shrinker.schedule.Recording;
@@ -26,5 +27,9 @@ record Symptom(@Nullable Phenomenon phenomenon, Recording recording) {
         + (phenomenon == null
             ? CauseFormatter.formatFailureKey(recording.failure())
             : EnumNames.formatName(phenomenon));
+  }
+
+  boolean hasCoreVerb(Verb verb) {
+    return locateCore().core().stream().anyMatch(access -> access.verb() == verb);
   }
 }

@@ -57,6 +57,8 @@ record BackdateTask(TaskRunner runner, Task.Backdate task, Replayer ownBuild) {
 
   private BaselineResult replayOnBuild(String definitionId, Case stored, HeldTask held)
       throws IOException, InterruptedException {
+    // The slot closes its least recently used build, which must not be the task's own.
+    runner.builds().getInstances(task.campaignId());
     try (SpreadReplayer otherBuild = runner.openOtherBuild(definitionId, held)) {
       String build = runner.builds().getInstances(definitionId).fetchTargetInfo().build();
       return convertComparison(build, BuildComparison.compareBuilds(stored, ownBuild, otherBuild));

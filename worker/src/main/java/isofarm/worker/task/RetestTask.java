@@ -91,7 +91,8 @@ record RetestTask(TaskRunner runner, Task.Retest task, SlotInstances instances) 
         reproduction != null && (verdict != Verdict.REPRODUCED || task.uploadsReproduction())
             ? uploadReproduction(
                 stored.origin().withTarget(target, instances.fetchTargetInfo().build()),
-                reproduction)
+                reproduction,
+                result.report().runs().stream().allMatch(run -> run.firstDivergence() == null))
             : null;
     // A control that passes at another level or model does not refute the absence.
     ReplayCounts controlCounts = result.control();
@@ -149,12 +150,15 @@ record RetestTask(TaskRunner runner, Task.Retest task, SlotInstances instances) 
     };
   }
 
-  private String uploadReproduction(RunOrigin origin, Counterexample reproduction)
+  private String uploadReproduction(
+      RunOrigin origin, Counterexample reproduction, boolean hasSameReplies)
       throws InterruptedException {
 
     FindingUpload upload =
         new FindingUpload(
-            new Fingerprint("retest " + reproduction.failure().anomaly(), List.of()),
+            new Fingerprint(
+                "retest " + reproduction.failure().anomaly(),
+                hasSameReplies ? List.of(Fingerprint.SAME_REPLIES) : List.of()),
             FindingFormat.encodeFinding(new Finding(origin, reproduction)),
             runner.worker().host(),
             "",

@@ -1,0 +1,61 @@
+package isofarm.worker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import isofarm.api.campaign.Submission;
+import isofarm.api.work.Task;
+import isofarm.api.work.TaskResult;
+import isofarm.config.Campaign;
+import isofarm.config.TargetSpec;
+import isofarm.shim.Feature;
+import isofarm.worker.build.SlotBuilds;
+import isofarm.worker.load.SlotCores;
+import isofarm.worker.load.StartConcurrency;
+import isofarm.worker.task.HeldTask;
+import isofarm.worker.task.TaskRunner;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class BackdateTaskTest {
+  @Test
+  void ownBuildStaysOpenDuringReplaysOnSeveralEarlierBuilds(@TempDir Path directory)
+      throws Exception {
+    try (SimulatedFarm farm =
+        new SimulatedFarm(directory, 1, WorkerSimulationTest.BUGS, Duration.ofHours(1), 1)) {
+      farm.runUntil(report -> !report.cases().isEmpty());
+      farm.addProgram("correct", () -> farm.startInstance(Set.of(), EnumSet.allOf(Feature.class)));
+      Campaign broken = farm.coordinator.getDefinition("c1").campaign();
+      String badId =
+          farm.coordinator.submitCampaign(new Submission("bad", broken, 7, null, true, false));
+      String goodId =
+          farm.coordinator.submitCampaign(
+              new Submission(
+                  "good",
+                  broken.withTarget(TargetSpec.forCommand(List.of("correct", "{port}"))),
+                  7,
+                  null,
+                  true,
+                  false));
+      Task task =
+          new Task.Backdate(
+              0, "c1", farm.getReport().cases().get(0).id(), List.of(badId, goodId), false, null);
+      WorkerContext context = farm.workers.get(0).context();
+      farm.workers.get(0).slots().forEach(Slot::close);
+
+      try (SlotBuilds builds =
+          new SlotBuilds(
+              context.builds(), StartConcurrency.createSerial(), SlotCores.createUnpinned())) {
+        TaskRunner runner =
+            new TaskRunner(
+                context.link(), context.outbox(), builds, context.state().getIdentity(), farm);
+        assertThat(runner.runTask(task, new HeldTask(0)))
+            .isEqualTo(new TaskResult.Backdated(goodId, badId, null));
+      }
+    }
+  }
+}
