@@ -1,7 +1,14 @@
-# checker-15 (open): MariaDB's read skew shrinks to `no-valid-order`
+# checker-15: MariaDB's read skew shrinks to `no-valid-order`
 
-- **Found by:** `RealAnomaliesIT`, once.
-- **Symptom:** The case had the name `no-valid-order` instead of that of a cycle.
-- **Cause:** Not diagnosed. It appeared with the stricter proof rules, perhaps that of checker-5.
-- **Fix:** None yet.
-- **Test:** `RealAnomaliesIT.mariadbReadSkewKeepsItsName`, expected to fail.
+**Found by.** `RealAnomaliesIT`, once. A model repeated it by shrinking read skews whose proofs cite a delete.
+
+**Symptom.** The case was a `witnessed` `no-valid-order` instead of a `confirmed` cycle.
+
+**Cause.** The cycle ordered a delete by the read before it. Without that read, the reply `+OK 1 row` still orders the delete,
+but only the exact search uses that. So the removal failed, and became the case.
+
+**Fix.** If a removal loses the cycle, `CandidateSearch.preserveCycle` first replaces the deletes by puts, and continues from
+there if the cause is the same. A bug that needs the delete still gets the true 1-minimal case without a cycle.
+
+**Tests.** `ShrinkerTest.readBeforeADeleteWithARowCountDoesNotCostTheCaseItsCycle`. `RealAnomaliesIT` shrinks three MariaDB
+findings again.

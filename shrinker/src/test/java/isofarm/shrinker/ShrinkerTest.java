@@ -35,8 +35,10 @@ import isofarm.standin.engine.Bug;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -44,6 +46,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ShrinkerTest {
   private static final String NOISY_LOST_UPDATE =
@@ -468,6 +471,61 @@ class ShrinkerTest {
     assertThat(reduced.counterexample().countOperations()).isEqualTo(5);
     assertThat(shrinker.getCost().freshReplayCount()).isZero();
     assertThat(costsByStage.get(ShrinkProgress.Stage.REDUCING).statementCount()).isLessThan(500);
+    assertThat(shrinker.getCost().statementCount()).isLessThan(1600);
+  }
+
+  @Test
+  @ExpectedToFail(value = "known-32", withExceptions = AssertionError.class)
+  void firstReductionAndItsClassificationTakeUnder500Statements() throws Exception {
+    InMemoryBuild build = InMemoryBuild.withBugs(Bug.ABORT_ERASES_STAMP);
+    Shrinker shrinker = build.createShrinker();
+
+    var unused =
+        shrinker.reduceFinding(build.recordFinding(ABORT_ERASES_STAMP).counterexample(), 0);
+
+    assertThat(shrinker.getCost().statementCount()).isLessThan(500);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void readBeforeADeleteWithARowCountDoesNotCostTheCaseItsCycle(boolean failsAfterReset)
+      throws Exception {
+    InMemoryBuild build = InMemoryBuild.withBugs(Bug.WRITE_SKEW);
+    Replayer failing =
+        build.failWhen((schedule, mode) -> failsAfterReset || mode == ReplayMode.FRESH);
+    Replayer replayer =
+        new SynchronousReplayer(
+            (schedule, mode) ->
+                failing.replaySchedule(schedule, mode).join().mapSteps(ShrinkerTest::addRowCounts));
+    Finding finding =
+        build.recordFinding(
+            "3 PUT y 1; 3 COMMIT; 1 GET y; 2 GET y; 2 GET x; 2 DELETE y; 2 COMMIT; 1 PUT x 2; 1 COMMIT");
+
+    Shrunk result = shrinkFinding(finding, replayer);
+
+    assertThat(result.counterexample().failure().anomaly()).isEqualTo("write-skew");
+    assertThat(result.label()).isEqualTo(Label.CONFIRMED);
+    assertMinimalFailure(build, result);
+  }
+
+  /** Gives each successful delete of a key that was written before the reply of a SQL target. */
+  private static List<Step> addRowCounts(List<Step> steps) {
+    Set<String> writtenKeys = new HashSet<>();
+    List<Step> counted = new ArrayList<>();
+    for (Step step : steps) {
+      if (step.hasVerb(Verb.PUT)) {
+        writtenKeys.add(step.request().first());
+      }
+      boolean removesRow =
+          step.hasVerb(Verb.DELETE)
+              && step.reply().equals(Reply.OK)
+              && writtenKeys.remove(step.request().first());
+      counted.add(
+          removesRow
+              ? new Step(step.session(), step.action(), new Reply.Status("OK 1 row"), 0)
+              : step);
+    }
+    return counted;
   }
 
   @ParameterizedTest

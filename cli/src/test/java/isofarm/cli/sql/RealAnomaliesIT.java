@@ -21,13 +21,11 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
-import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The default search finds the known anomalies of real databases, and nothing in correct ones. */
 class RealAnomaliesIT {
@@ -82,7 +80,7 @@ class RealAnomaliesIT {
 
   /** A case takes about a hundred starts, which are slow on MySQL, so only one is shrunk there. */
   @ParameterizedTest
-  @CsvSource({"MYSQL, 1", "MARIADB, 1"})
+  @CsvSource({"MYSQL, 1", "MARIADB, 3"})
   void innodbRepeatableReadHasLostUpdateAndReadSkew(SqlExample example, int caseCount)
       throws Exception {
     List<String> expected =
@@ -95,13 +93,6 @@ class RealAnomaliesIT {
           SqlCases.shrinkFinding(example, findings.get(anomaly), directory.resolve(anomaly));
       checkScriptReproduces(example, caseFile);
     }
-  }
-
-  @Test
-  @ExpectedToFail(value = "checker-15", withExceptions = AssertionError.class)
-  void mariadbReadSkewKeepsItsName() throws Exception {
-    innodbRepeatableReadHasLostUpdateAndReadSkew(SqlExample.MARIADB, 3);
-    Assumptions.abort("this run did not show checker-15");
   }
 
   @Test

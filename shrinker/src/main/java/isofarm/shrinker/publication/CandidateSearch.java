@@ -2,6 +2,8 @@ package isofarm.shrinker.publication;
 
 import isofarm.history.proof.TargetFailure;
 import isofarm.history.run.ReplayMode;
+import isofarm.shrinker.feature.WorkloadFeature;
+import isofarm.shrinker.reduction.EditPass;
 import isofarm.shrinker.reduction.Precision;
 import isofarm.shrinker.reduction.RacePasses;
 import isofarm.shrinker.reduction.Reducer;
@@ -153,7 +155,7 @@ final class CandidateSearch {
       Iterator<Trial> removals = createScreening(variant, rate);
       for (Optional<Recording> hit = findHit(removals); hit.isPresent(); hit = findHit(removals)) {
         if (causes.haveSameCause(hit.get(), start)) {
-          return Optional.of(simplifyRecording(hit.get()).orElse(variant));
+          return Optional.of(simplifyRecording(preserveCycle(variant, hit.get())).orElse(variant));
         }
         otherBugs.add(hit.get());
       }
@@ -167,6 +169,25 @@ final class CandidateSearch {
     }
     followRemoval(otherBugs.get(0));
     return Optional.of(simplifyRecording(otherBugs.get(0)).orElse(start));
+  }
+
+  /**
+   * Returns the schedule from which to continue after {@code removal} of {@code parent} has failed.
+   * A delete that follows no read can violate the model without a cycle, so if the failure needs no
+   * delete, the search continues from {@code parent} with other writes.
+   */
+  Recording preserveCycle(Recording parent, Recording removal) throws InterruptedException {
+    if (!parent.failure().isConfirmable()
+        || removal.failure().isConfirmable()
+        || !parent.schedule().isShort()
+        || parent.isCostly()) {
+      return removal;
+    }
+    Reduction reduction = createReduction(parent, mode);
+    Optional<Schedule> edited =
+        new EditPass(WorkloadFeature.DELETE).editAllSites(reduction, parent);
+    Optional<Recording> hit = edited.isEmpty() ? Optional.empty() : reduction.findHit(edited.get());
+    return hit.isPresent() && causes.haveSameCause(hit.get(), parent) ? hit.get() : removal;
   }
 
   /**

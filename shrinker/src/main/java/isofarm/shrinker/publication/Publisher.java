@@ -96,7 +96,8 @@ public final class Publisher {
           return Optional.empty();
         }
         series = null;
-        current = reduceRemoval(VaryingErrorText.maskWords(context.evaluator(), removal.get()));
+        Recording failing = VaryingErrorText.maskWords(context.evaluator(), removal.get());
+        current = reduceRemoval(candidates.preserveCycle(current, failing));
       } else {
         passedChecks.add(check);
         series = labelAndStabilize(current);
