@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A bug that needs a restart, from the search to its exported script. */
 class FaultCaseIT {
@@ -26,15 +27,16 @@ class FaultCaseIT {
 
   @Test
   void recoveryBugBecomesAMinimalCaseWithOneKill() throws Exception {
-    Path campaign =
-        writeStandinCampaign(
-            directory, BUGGY_ENGINE, "serializable", "model: read-committed", "faults: [kill]");
-    // Load continues through a fault, so the seed does not fix the run. One in eight runs of 2,000
-    // operations has no sighting.
-    Result fuzz =
-        runIsofarm(
-            directory, "fuzz", campaign, "--seed", 1, "--operations", 8_000, "--out", "fuzz");
-    assertThat(fuzz.exitCode()).as(fuzz.stderr()).isEqualTo(1);
+    Path campaign = writeKillCampaign();
+    // The seed does not fix a run with faults, and one in eight has no sighting. At that rate,
+    // fewer than 4 of 10 runs have one in 1 of 24,000 tests.
+    int sightingRunCount = 0;
+    for (int run = 0; run < 10 && sightingRunCount < 4; run++) {
+      Result fuzz = runSeed(campaign, sightingRunCount == 0 ? "fuzz" : "fuzz" + run);
+      assertThat(fuzz.exitCode()).as(fuzz.stderr()).isIn(0, 1);
+      sightingRunCount += fuzz.exitCode();
+    }
+    assertThat(sightingRunCount).isEqualTo(4);
 
     Result shrink =
         runIsofarm(
@@ -60,6 +62,29 @@ class FaultCaseIT {
     assertThat(runIsofarm(directory, "export", caseFile, "--out", "case.py").exitCode()).isZero();
     assertThat(runScript(BUGGY_ENGINE)).isEqualTo(1);
     assertThat(runScript("--engine durable")).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(value = "known-22", withExceptions = AssertionError.class)
+  void seedFixesTheScheduleOfARunWithKills() throws Exception {
+    Path campaign = writeKillCampaign();
+    runSeed(campaign, "first");
+    runSeed(campaign, "second");
+
+    assertThat(
+            Files.mismatch(
+                findFile("first", "schedule.jsonl"), findFile("second", "schedule.jsonl")))
+        .isEqualTo(-1);
+  }
+
+  private Path writeKillCampaign() throws IOException {
+    return writeStandinCampaign(
+        directory, BUGGY_ENGINE, "serializable", "model: read-committed", "faults: [kill]");
+  }
+
+  private Result runSeed(Path campaign, String outputDirectory) throws Exception {
+    return runIsofarm(
+        directory, "fuzz", campaign, "--seed", 1, "--operations", 2_000, "--out", outputDirectory);
   }
 
   private Path findFile(String subdirectory, String glob) throws IOException {

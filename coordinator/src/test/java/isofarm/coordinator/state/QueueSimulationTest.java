@@ -44,12 +44,29 @@ class QueueSimulationTest {
   private final Map<String, Integer> bugsByFinding = new HashMap<>();
   private Random random;
   private int fuzzStepCount;
+  private int variantCountPerBug;
 
   /** A case takes 12 s of one core, which is what it gets while two workers publish two bugs. */
-  @ParameterizedTest(name = "{0} workers, seed {1}")
-  @CsvSource({"2, 1, 0.55, 13", "8, 1, 0.7, 5", "8, 2, 0.7, 5", "8, 3, 0.7, 5", "48, 1, 0.75, 5"})
+  @ParameterizedTest(name = "{0} workers, seed {1}, {4} variants")
+  @CsvSource({
+    "2, 1, 0.55, 13, 50",
+    "8, 1, 0.7, 5, 50",
+    "8, 2, 0.7, 5, 50",
+    "8, 3, 0.7, 5, 50",
+    "48, 1, 0.75, 5, 50",
+    "2, 1, 0.6, 13, 1",
+    "8, 1, 0.75, 5, 1",
+    "8, 2, 0.75, 5, 1",
+    "8, 3, 0.75, 5, 1",
+    "48, 1, 0.85, 5, 1"
+  })
   void everyBugIsPublishedWhileFuzzingKeepsMostOfTheCores(
-      int workerCount, long seed, double minFuzzShare, double maxFirstCaseSeconds) {
+      int workerCount,
+      long seed,
+      double minFuzzShare,
+      double maxFirstCaseSeconds,
+      int variantCount) {
+    variantCountPerBug = variantCount;
     random = new Random(seed);
     farm.slotCount = 1;
     List<SimulatedWorker> workers =
@@ -72,7 +89,9 @@ class QueueSimulationTest {
     assertThat(report.cases().get(0).publishedAfterSeconds()).isLessThan(maxFirstCaseSeconds);
     assertThat(fuzzStepCount * (STEP_MILLIS / 1000.0) / FUZZ_SECONDS / workerCount)
         .isGreaterThan(minFuzzShare);
-    assertThat(report.summary().elapsedSeconds()).isLessThan(FUZZ_SECONDS * 4 / 3.0 + 5);
+    // Only further variants may use the share of reductions, and extend the drain.
+    double drainSeconds = variantCount > 1 ? FUZZ_SECONDS / 3.0 : 0;
+    assertThat(report.summary().elapsedSeconds()).isLessThan(FUZZ_SECONDS + drainSeconds + 5);
     assertThat(report.summary().totals().lostSightingCount()).isZero();
   }
 
@@ -128,7 +147,8 @@ class QueueSimulationTest {
           offerSighting(bug, "key", null);
           // Triage reduces a sighting of a rare bug, and few of the common one.
           if (bug > 0 || random.nextInt(20) == 0) {
-            Cause cause = FarmDriver.createCause("bug" + bug, "variant" + random.nextInt(50));
+            Cause cause =
+                FarmDriver.createCause("bug" + bug, "variant" + random.nextInt(variantCountPerBug));
             offerSighting(bug, cause.key() + cause.variant(), farm.createReduction(cause));
           }
         }
@@ -151,7 +171,8 @@ class QueueSimulationTest {
       } else if (task instanceof Task.Reduce reduce) {
         Cause cause =
             FarmDriver.createCause(
-                "bug" + bugsByFinding.get(reduce.findingId()), "variant" + random.nextInt(50));
+                "bug" + bugsByFinding.get(reduce.findingId()),
+                "variant" + random.nextInt(variantCountPerBug));
         reportOutcome(
             random.nextInt(10) == 0
                 ? new Outcome.Plain(FarmDriver.NOT_REPRODUCED)

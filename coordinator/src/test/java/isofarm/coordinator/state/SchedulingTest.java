@@ -32,6 +32,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The leader's priorities, preemption, backup leases and replay jobs. */
 class SchedulingTest {
@@ -142,6 +143,20 @@ class SchedulingTest {
 
     assertThat(farm.getSummary(campaignId).state()).isEqualTo(CampaignState.DRAINING);
     assertThat(farm.leaseTask("a")).isInstanceOf(Task.Publish.class);
+  }
+
+  @Test
+  @ExpectedToFail(value = "known-18", withExceptions = AssertionError.class)
+  void drainWaitsForTheLabelOfTheFindingBehindACase() {
+    var cause = FarmDriver.createCause("g", "first");
+    String findingId = farm.addReducedFinding(campaignId, "first", "g");
+    farm.runTask(
+        new Task.Publish(0, campaignId, findingId, cause, false, 0),
+        farm.createCase(4, Label.CONFIRMED, cause));
+
+    farm.advanceSeconds(601, "a");
+
+    assertThat(farm.getSummary(campaignId).state()).isEqualTo(CampaignState.DRAINING);
   }
 
   @Test

@@ -1,0 +1,16 @@
+# known-18: labels that do not follow the rule of 9 in 10 (partly open)
+
+**Found by.** A model that read the journal and the manual.
+
+**Symptom.** Rates near 90% get either label. A long case under random aborts is `flaky` with 20 hits of 20. A campaign can end
+before the finding behind a case has a label of its own.
+
+**Cause.** No finite series separates 89% from 90%, and a rate can depend on the load. A hit after a retried filler transaction
+is no hit for a plain client, so `confirmed` would be false for it. The label of a finding is an optional job.
+
+**Fix.** The error bound now holds, also over repeated series ([shrink-4](bug-shrink-4.md)), and all fresh replays are alike
+([shrink-1](bug-shrink-1.md)). A first series passes with the computed probabilities 0.03, 0.15, 0.53 and 0.95 at rates of 80%,
+85%, 90% and 95%; ten runs with nine hits would give 0.38, 0.54, 0.74 and 0.91. Still open, and not attempted: a drain that
+waits for ten replays of each whole history. An unlabeled finding is never called confirmed.
+
+**Tests.** `SchedulingTest.drainWaitsForTheLabelOfTheFindingBehindACase`, expected to fail.
