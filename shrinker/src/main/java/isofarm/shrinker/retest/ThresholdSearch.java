@@ -112,8 +112,9 @@ record ThresholdSearch(
             .toNanos();
     long shortestNanos = Long.MAX_VALUE;
     long predictedNanos = 0;
+    long totalNanos = 0;
     for (int factor = Amplification.FACTOR;
-        factor < maximumFactor && predictedNanos <= budgetNanos; ) {
+        factor < maximumFactor && Math.max(predictedNanos, totalNanos) <= budgetNanos; ) {
       factor = Math.min(maximumFactor, factor * Amplification.FACTOR);
       Variant variant = createVariant.apply(factor);
       long startNanos = clock.getNanos();
@@ -121,6 +122,7 @@ record ThresholdSearch(
         return Optional.of(variant);
       }
       long nanos = clock.getNanos() - startNanos;
+      totalNanos += nanos;
       // The shortest replay stands for the start of an instance, which does not grow.
       shortestNanos = Math.min(shortestNanos, nanos);
       predictedNanos =

@@ -39,6 +39,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Triage of real runs on in-process builds. Only replays advance the clock. */
 class SightingExaminerTest implements TimeSource {
@@ -134,6 +135,23 @@ class SightingExaminerTest implements TimeSource {
 
     assertThat(listReductions()).isEmpty();
     assertThat(candidates).extracting(Candidate::sampleKey).containsOnly("unreduced/introduced");
+  }
+
+  @Test
+  @ExpectedToFail(value = "unexamined-regression", withExceptions = AssertionError.class)
+  void rareRegressionIsOfferedAlthoughAFloodExceedsTheTimeOfTriage() throws Exception {
+    examineFlood(
+        openBuild(Bug.LOST_UPDATE, Bug.GC_IGNORES_READERS), openBuild(Bug.LOST_UPDATE), 10);
+
+    assertThat(candidates).extracting(Candidate::sampleKey).contains("unreduced/introduced");
+  }
+
+  @Test
+  void rareRegressionIsOfferedIfTriageHasTime() throws Exception {
+    examineFlood(
+        openBuild(Bug.LOST_UPDATE, Bug.GC_IGNORES_READERS), openBuild(Bug.LOST_UPDATE), 600);
+
+    assertThat(candidates).extracting(Candidate::sampleKey).contains("unreduced/introduced");
   }
 
   @Test
