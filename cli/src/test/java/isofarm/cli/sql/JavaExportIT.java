@@ -85,6 +85,16 @@ class JavaExportIT {
         "jdbc:hsqldb:mem:kv");
   }
 
+  @Test
+  void abortDuringRecordedLockWaitIsInconclusive() throws Exception {
+    Counterexample recorded = createLostUpdate("serializable", "");
+    List<Step> steps = new ArrayList<>(recorded.steps());
+    steps.set(6, new Step(2, steps.get(6).action(), Reply.OK, 1));
+    steps.addAll(7, parseSteps("1 ROLLBACK"));
+
+    assertExit(3, new Counterexample(steps, recorded.failure()), RELIABLE, MVCC_URL);
+  }
+
   /** Every read is recorded as nil. */
   private static List<Step> parseSteps(String schedule) {
     return Schedules.parseSteps(schedule).stream()

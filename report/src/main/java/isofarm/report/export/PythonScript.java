@@ -50,6 +50,7 @@ public final class PythonScript {
         header
             + formatAbsenceRule(exportedCase)
             + formatCriteria(
+                exportedCase.replays().hits() < exportedCase.replays().runs(),
                 !target.limits().isEmpty(),
                 ReproductionCriteria.needsCommitOrder(counterexample),
                 ReproductionCriteria.findErrorIndex(counterexample))
@@ -66,7 +67,7 @@ public final class PythonScript {
   public static String renderFailureScript(List<Step> steps) {
     return fillTemplate(
         formatAbsenceRule(AbsenceRule.MINIMUM_RUN_COUNT, "")
-            + formatCriteria(false, false, -1)
+            + formatCriteria(false, false, false, -1)
             + formatSettings(
                 "crash or hang",
                 TargetSpec.DEFAULT_STATEMENT_TIMEOUT,
@@ -114,9 +115,13 @@ public final class PythonScript {
   }
 
   private static String formatCriteria(
-      boolean hasLimits, boolean needsCommitOrder, int errorIndex) {
-    return "HAS_LIMITS = %s\nNEEDS_COMMIT_ORDER = %s\nERROR_INDEX = %s\n"
-        .formatted(hasLimits ? "True" : "False", needsCommitOrder ? "True" : "False", errorIndex);
+      boolean isFlaky, boolean hasLimits, boolean needsCommitOrder, int errorIndex) {
+    return "IS_FLAKY = %s\nHAS_LIMITS = %s\nNEEDS_COMMIT_ORDER = %s\nERROR_INDEX = %s\n"
+        .formatted(
+            isFlaky ? "True" : "False",
+            hasLimits ? "True" : "False",
+            needsCommitOrder ? "True" : "False",
+            errorIndex);
   }
 
   /** Returns whether another session runs while the statement at {@code index} is paused. */

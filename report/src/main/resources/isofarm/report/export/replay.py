@@ -42,6 +42,8 @@ SERIAL_ATTEMPT_COUNT = 10
 RACE_BLOCK_TIMEOUT = 0.01
 # Without WAITS, the same applies after this many seconds once a replay has diverged.
 DIVERGED_BLOCK_TIMEOUT = 1.0
+# A lock timeout shortens --block-timeout until it is below this many seconds.
+MIN_BLOCK_TIMEOUT = 0.01
 # The seconds that a commit or rollback may take for each statement of its transaction.
 TIMEOUT_PER_STATEMENT = 0.01
 FEATURES_BY_VERB = {
@@ -88,6 +90,7 @@ HAS_UNSUPPORTED_STEP = False
 EMPTIES_STORE = False
 HAS_LIMITS = False  # the campaign declares limits, beyond which any error is valid
 NEEDS_COMMIT_ORDER = False  # the proof does not hold if a commit completes later than recorded
+IS_FLAKY = False  # some replays on fresh servers missed the failure
 ERROR_INDEX = -1  # the step whose error reply is the failure
 STEPS: list[Step] = []
 # END CASE
@@ -177,6 +180,7 @@ class Replay:
         self.latest_index = -1
         self.pending_indexes: list[int] = []
         self.late_indexes: set[int] = set()  # the statements that completed later than recorded
+        self.early_indexes: set[int] = set()  # those whose recorded lock wait ended early
         self.lines: list[str] = []
         self.deployment = deployment
         self.port = deployment.get_port(1)
@@ -272,6 +276,9 @@ class Replay:
                 self.run_step(index, STEPS[index])
 
     def run_step(self, index: int, step: Step) -> None:
+        for each in filter(is_busy, self.sessions.values()):
+            if not self.has_waits and each.connection.poll_reply(0):
+                self.early_indexes.add(each.statement_index)
         self.release_step(index, step)
         self.pending_indexes.remove(index)
         session = self.sessions.get(step.session)
@@ -511,6 +518,12 @@ class Replay:
                     if row not in live_writes and row not in own_writes and row[0] not in joined_keys:
                         raise ServerFailure(f"step {index + 1} read a value that no commit wrote")
 
+    def may_have_exceeded_lock_timeout(self) -> bool:
+        return any(
+            are_equivalent(self.results.get(index), "-ABORTED") and not is_error(STEPS[index].reply)
+            for index in self.early_indexes
+        )
+
     def repeats_unknown_outcome(self) -> bool:
         return any(
             is_unknown_outcome(index) and are_equivalent(reply, STEPS[index].reply)
@@ -578,7 +591,12 @@ class RaceReplay(Replay):
                 timer.resume_thread()
                 if not self.collect_replies(RACE_BLOCK_TIMEOUT if ready else self.timeout):
                     if not ready:
-                        raise TimeoutError(f"no statement got a reply in {self.timeout} s")
+                        self.resolve_stall()
+
+    def resolve_stall(self) -> None:
+        if sum(map(is_busy, self.sessions.values())) > 1:
+            raise ScheduleBlocked("several statements got no reply, as in a deadlock")
+        super().resolve_stall()
 
     def list_overdue_indexes(self, remaining: list[tuple[int, Step]], index: int) -> list[int]:
         """Returns the incomplete steps that the recording completes before step index."""
@@ -934,6 +952,9 @@ def replay_case(arguments: argparse.Namespace) -> int:
             except SerialReadMismatch as mismatch:
                 problem = str(mismatch)
                 mismatches.append(problem)
+            if replay.may_have_exceeded_lock_timeout() and arguments.block_timeout > MIN_BLOCK_TIMEOUT:
+                arguments.block_timeout /= 4
+                arguments.runs += 1
             was_blocked |= bool(replay.late_indexes)
             unknown_run_count += replay.repeats_unknown_outcome()
             if run_index == 0:
@@ -963,6 +984,9 @@ def replay_case(arguments: argparse.Namespace) -> int:
         return 3
     if reuses_data:
         print("inconclusive: not reproduced, but absence needs --reset or a command", file=sys.stderr)
+        return 3
+    if arguments.port and IS_FLAKY:
+        print("inconclusive: absence of a flaky failure needs a command", file=sys.stderr)
         return 3
     print(f"not reproduced: no {ANOMALY} in {arguments.runs} runs")
     return 0

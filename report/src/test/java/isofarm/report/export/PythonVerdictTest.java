@@ -7,8 +7,13 @@ import isofarm.config.Protocol;
 import isofarm.history.finding.Case;
 import isofarm.history.finding.Counterexample;
 import isofarm.history.finding.Label;
+import isofarm.history.finding.ReplayCounts;
 import isofarm.history.proof.TargetFailure;
+import isofarm.history.step.Action;
+import isofarm.history.step.Reply;
+import isofarm.history.step.Step;
 import isofarm.report.Cases;
+import java.net.ConnectException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -160,6 +165,53 @@ class PythonVerdictTest {
         .contains("key too long");
   }
 
+  @Test
+  void lockTimeoutDoesNotHideAnomalyAfterLockWait() throws Exception {
+    Case lostUpdate =
+        Cases.createCase(
+            "a",
+            """
+        1 BEGIN serializable
+        2 BEGIN serializable
+        1 GET x -> nil
+        1 PUT x 1
+        2 GET x -> nil ~1
+        1 COMMIT
+        2 PUT x 2
+        2 COMMIT
+        """);
+
+    assertExit(1, lostUpdate, "locking=1", "lock_timeout=0.4", "stale_wait=1");
+    assertExit(0, lostUpdate, "locking=1", "lock_timeout=0");
+  }
+
+  @Test
+  void oneProcessDoesNotShowAbsenceOfFlakyFailure() throws Exception {
+    Case skew = Cases.createCase("a", Cases.WRITE_SKEW);
+    Case flaky =
+        new Case(
+            "a",
+            "g1",
+            skew.origin(),
+            skew.counterexample(),
+            Label.FLAKY,
+            new ReplayCounts(20, 12),
+            null,
+            0,
+            "");
+
+    assertThat(runScript(3, flaky, List.of("--port", startServer("reset=1"), "--reset")))
+        .contains("flaky failure needs");
+  }
+
+  @Test
+  void deadlockInRaceIsNoHang() throws Exception {
+    List<Step> steps = new ArrayList<>(Cases.parseSteps(Cases.WRITE_SKEW));
+    steps.add(new Step(0, new Action.Repeat(10, 1, 0), Reply.OK, 0));
+
+    assertExit(3, Cases.createCase("a", steps, Protocol.RESP, "1"), "locking=1");
+  }
+
   private String startServer(String option) throws Exception {
     Socket reservation = new Socket();
     resources.add(reservation);
@@ -168,7 +220,16 @@ class PythonVerdictTest {
     String port = Integer.toString(reservation.getLocalPort());
     Process server = new ProcessBuilder("python3", SERVER, port, option).start();
     resources.add(() -> server.destroyForcibly().waitFor());
-    return port;
+    // With --port, the script does not wait for the server's start.
+    while (true) {
+      try {
+        new Socket(InetAddress.getLoopbackAddress(), reservation.getLocalPort()).close();
+        return port;
+      } catch (ConnectException e) {
+        assertThat(server.isAlive()).isTrue();
+        Thread.sleep(10);
+      }
+    }
   }
 
   private static Case createErrorCase(String text, String maskedText) {
