@@ -224,6 +224,10 @@ public final class Shrinker {
     if (candidate.isEmpty() && !isOwnFirst) {
       candidate = publisher.findCandidate(own);
     }
+    if (candidate.isEmpty() && own.schedule().hasFault()) {
+      // Another reduction would take hundreds of replays, of seconds each.
+      candidate = publisher.verifyIntermittent(own);
+    }
     if (candidate.isEmpty()) {
       Optional<Recording> fresh =
           reduceInModes(

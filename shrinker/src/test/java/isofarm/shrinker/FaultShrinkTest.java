@@ -5,16 +5,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import isofarm.execution.replay.Replayer;
 import isofarm.history.finding.Counterexample;
 import isofarm.history.finding.Finding;
+import isofarm.history.run.ReplayMode;
 import isofarm.history.step.Action;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Step;
 import isofarm.standin.engine.Bug;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Schedules with faults take the same path as others, on builds with scripted triggers. */
 class FaultShrinkTest {
@@ -71,5 +74,58 @@ class FaultShrinkTest {
         .filteredOn(step -> !step.isRequest())
         .extracting(Step::action)
         .containsExactly(new Action.AwaitRecovery(2, 60_000));
+  }
+
+  @Test
+  void fewFreshMissesDoNotRepeatAReductionWithFaults() throws Exception {
+    Finding finding = recordAroundFaults("3 GET account; 3 COMMIT", Scripts.LOST_UPDATE);
+    Replayer reliable = build.failWhen((schedule, mode) -> hasAction(schedule, Action.Kill.class));
+    ReducedFinding reduced =
+        Shrunk.createShrinker(finding, reliable, ShrinkListener.NONE)
+            .reduceFinding(finding.counterexample(), 0)
+            .orElseThrow();
+    AtomicInteger freshCount = new AtomicInteger();
+    List<Counterexample> reductions = new ArrayList<>();
+    ShrinkListener listener =
+        new ShrinkListener() {
+          @Override
+          public void acceptReduction(Counterexample reduction) {
+            reductions.add(reduction);
+          }
+        };
+    Replayer intermittent =
+        build.failWhen(
+            (schedule, mode) ->
+                hasAction(schedule, Action.Kill.class)
+                    && (mode != ReplayMode.FRESH || freshCount.incrementAndGet() > 8));
+
+    assertThat(
+            Shrunk.createShrinker(finding, intermittent, listener)
+                .publishCase(finding.counterexample(), reduced, null, 0))
+        .isPresent();
+
+    assertThat(reductions).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(value = "known-5", withExceptions = AssertionError.class)
+  void firstReductionWithFaultsSavesACheckpoint() throws Exception {
+    Finding finding = recordAroundFaults(Scripts.createFiller("key", 20), Scripts.LOST_UPDATE);
+    List<Counterexample> checkpoints = new ArrayList<>();
+    ShrinkListener listener =
+        new ShrinkListener() {
+          @Override
+          public void acceptCheckpoint(Counterexample checkpoint) {
+            checkpoints.add(checkpoint);
+          }
+        };
+    Replayer replayer = build.failWhen((schedule, mode) -> hasAction(schedule, Action.Kill.class));
+
+    var unused =
+        Shrunk.createShrinker(finding, replayer, listener)
+            .reduceFinding(finding.counterexample(), 0)
+            .orElseThrow();
+
+    assertThat(checkpoints).isNotEmpty();
   }
 }

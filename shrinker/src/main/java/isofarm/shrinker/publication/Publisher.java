@@ -150,9 +150,17 @@ public final class Publisher {
   public Optional<Recording> resumeFromCheckpoint(Recording checkpoint)
       throws InterruptedException {
     Optional<Recording> candidate = findCandidate(checkpoint);
-    return candidate.isPresent()
-        ? candidate
-        : context.withEffort(context.effort() + 2).verifyRecording(checkpoint);
+    return candidate.isPresent() ? candidate : verifyIntermittent(checkpoint);
+  }
+
+  /**
+   * Returns a fresh recording of {@code start}, with enough replays for a quarter of the usual
+   * rate.
+   */
+  public Optional<Recording> verifyIntermittent(Recording start) throws InterruptedException {
+    Optional<Recording> verified = context.withEffort(context.effort() + 2).verifyRecording(start);
+    verified.ifPresent(progress::saveCheckpoint);
+    return verified;
   }
 
   private LabelSeries labelAndStabilize(Recording recording) throws InterruptedException {

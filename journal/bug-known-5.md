@@ -1,0 +1,15 @@
+# known-5: Bugs that need faults got no case before the drain ended
+
+- **Found by** campaigns on the `replicated` stand-in.
+- **Symptom.** Repeated with one minute of fuzzing, the default drain and four slots on an overloaded machine. `isolated-leader-reads` had its first case
+  after 3 minutes, and finished after 17 with a case in each of its three groups. `retry-applied-twice` had no case when it was stopped after 25 minutes.
+- **Cause.** Its first reduction took 11 minutes on one slot, while the other three were reserved for it and two findings waited. The publication then
+  missed the reduced schedule in its first few fresh replays, and reduced the history again on fresh clusters.
+- **Fix.** Partial. In a drain, a reduction keeps its reservation for only a minute. A reduced schedule with faults gets 14 further fresh replays before
+  the history is reduced again.
+- **Test.** `FirstCaseTest.slowFirstReductionDoesNotKeepTheOtherSlotsIdle`, `FaultShrinkTest.fewFreshMissesDoNotRepeatAReductionWithFaults`.
+- **Cost.** Those replays, for a schedule that fails only on a reused cluster.
+- **Open.** An intermittent case with faults takes hundreds of replays of seconds each, which can exceed a drain on a few slots. The first attempt at a
+  reduction saves no checkpoint, so it starts again after a timeout or a preemption (`FaultShrinkTest.firstReductionWithFaultsSavesACheckpoint`, expected to fail).
+  A checkpoint needs a fresh replay, which replaces the reused cluster and with it the roles that the reduction relies on; this was not tried.
+  Galera and H2 were not run again.
