@@ -80,11 +80,14 @@ final class PhasePolicy {
    */
   private static Optional<TaskResult.Failed> findDisconnection(
       FarmState state, CampaignRecord campaign) {
-    long seedCount = campaign.seeds.pending.size();
+    long seedCount = 0;
+    long expiredSlotCount = 0;
     long slotCount = 0;
     for (WorkerRecord worker : state.workers.values()) {
       if (state.getNow() - worker.heardMillis < SPOOL_TIMEOUT_MILLIS) {
         slotCount += worker.identity.slotCount();
+      } else if (!worker.live) {
+        expiredSlotCount += worker.identity.slotCount();
       } else {
         seedCount +=
             worker.taskIds.stream()
@@ -94,6 +97,8 @@ final class PhasePolicy {
                 .count();
       }
     }
+    // A worker that stops in order also leaves pending seeds, but no record.
+    seedCount += Math.min(campaign.seeds.pending.size(), expiredSlotCount);
     return seedCount <= slotCount
         ? Optional.empty()
         : Optional.of(

@@ -280,6 +280,19 @@ class CampaignRulesTest {
   }
 
   @Test
+  void workerThatDeregistersIsNotDisconnected() {
+    String id = startCampaignWithDeadlineIn200Seconds();
+    assertThat(farm.leaseTask("b")).isInstanceOf(Task.Fuzz.class);
+    farm.advanceSeconds(175, "a", "b");
+    farm.coordinator.deregisterWorker("a");
+    farm.coordinator.deregisterWorker("b");
+
+    farm.advanceSeconds(30);
+
+    assertThat(getState(id)).isEqualTo(CampaignState.FINISHED);
+  }
+
+  @Test
   void outagesCountTowardsTheDeadline() {
     String id = startCampaignWithDeadlineIn200Seconds();
     for (int outage = 0; outage < 2; outage++) {
