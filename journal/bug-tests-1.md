@@ -9,4 +9,6 @@
   as the campaign so far, so it covers another start. There are at most three, none beyond the deadline's drain, and none for a large sample
   or a target that crashes. A short campaign on a target that is both slow and without evidence now takes up to eight times as long to exit
   3.
+  On a loaded machine, `AlternativeSettingsIT` once passed its broken build, probably because late starts cut both first runs just above
+  the floor. A small sample of only first runs therefore gets one further run.
 - **Test:** `FuzzingExtensionTest`. The three integration tests still require exit code 0.

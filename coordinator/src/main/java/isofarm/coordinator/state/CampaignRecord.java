@@ -63,6 +63,8 @@ final class CampaignRecord {
   long extensionMillis;
 
   int extensionCount;
+
+  long seedCountBeforeExtension;
   long endMillis;
 
   /** Null unless a late upload or a resumption has reopened the campaign. */

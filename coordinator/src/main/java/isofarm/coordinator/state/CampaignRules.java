@@ -93,6 +93,7 @@ final class CampaignRules {
     CampaignRecord campaign = state.getCampaign(extension.campaignId());
     if (campaign.state == CampaignState.DRAINING) {
       campaign.extensionCount++;
+      campaign.seedCountBeforeExtension = campaign.counters.seedCount;
       campaign.extensionMillis +=
           state.getNow() + extension.durationMillis() - campaign.computeDurationEndMillis();
       activateCampaign(state, campaign, CampaignState.FUZZING);

@@ -28,7 +28,25 @@ final class ExtensionPolicy {
         && campaign.seeds.countLeased() == 0
         && (campaign.counters.seedCount > 0 || hasIssuedNoSeed(campaign))
         && state.liveSlotCount > 0
-        && lacksEvidence(campaign);
+        && (lacksEvidence(campaign) || hasOnlyShortFirstRuns(state, campaign));
+  }
+
+  /** A late start can cut every slot's first run just above the evidence floor. */
+  private static boolean hasOnlyShortFirstRuns(FarmState state, CampaignRecord campaign) {
+    return campaign.extensionCount == 0
+        && campaign.findingIds.isEmpty()
+        // Runs of format 1 have no evidence counts, and keep their verdict.
+        && !campaign.counters.statistics.evidence().effectiveCounts().isEmpty()
+        && campaign.counters.seedCount <= state.liveSlotCount
+        && campaign.counters.targetFailureCount == 0
+        && campaign.counters.statistics.operationCount() < SUFFICIENT_OPERATION_COUNT;
+  }
+
+  /** Returns whether a run of the present extension has completed the evidence. */
+  static boolean isExtensionComplete(CampaignRecord campaign) {
+    return campaign.extensionCount > 0
+        && campaign.counters.seedCount > campaign.seedCountBeforeExtension
+        && !lacksEvidence(campaign);
   }
 
   /** Retests and their cases can occupy every slot for the whole of a short duration. */
@@ -38,7 +56,7 @@ final class ExtensionPolicy {
         && !campaign.getCampaign().duration().isZero();
   }
 
-  static boolean lacksEvidence(CampaignRecord campaign) {
+  private static boolean lacksEvidence(CampaignRecord campaign) {
     RunStatistics statistics = campaign.counters.statistics;
     boolean lacksFault =
         !campaign.getCampaign().target().faults().isEmpty()

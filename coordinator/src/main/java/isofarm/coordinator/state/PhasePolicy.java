@@ -193,8 +193,7 @@ final class PhasePolicy {
             (long) (DRAIN_SHARE * (deadlineMillis - campaign.startMillis)),
             campaign.getCampaign().drainTimeout().toMillis());
     long fuzzEndMillis =
-        campaign.counters.failsInEveryRun()
-                || (campaign.extensionCount > 0 && !ExtensionPolicy.lacksEvidence(campaign))
+        campaign.counters.failsInEveryRun() || ExtensionPolicy.isExtensionComplete(campaign)
             ? now
             : Math.min(durationEndMillis, deadlineMillis - reserveMillis);
     if (campaign.state == CampaignState.FUZZING) {

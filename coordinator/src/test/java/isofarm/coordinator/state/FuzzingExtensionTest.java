@@ -29,6 +29,16 @@ class FuzzingExtensionTest {
   }
 
   @Test
+  void smallSampleOfOnlyFirstRunsGetsOneFurtherRun() {
+    String id = farm.submitCampaign(Duration.ofSeconds(8));
+    runSeed(12, createOutcome(200, 50));
+    assertThat(farm.getSummary(id).state()).isEqualTo(CampaignState.FUZZING);
+
+    runSeed(2, createOutcome(1000, 250));
+    assertThat(farm.getSummary(id).state()).isEqualTo(CampaignState.FINISHED);
+  }
+
+  @Test
   void largeSampleWithoutEvidenceIsNotExtended() {
     String id = farm.submitCampaign(Duration.ofSeconds(8));
     runSeed(12, createOutcome(100_000, 0));
