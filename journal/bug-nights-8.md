@@ -5,4 +5,5 @@
 - **Cause:** `TargetSection.relocatePath` changed no path if the campaign file was in the top directory of its bundle.
 - **Fix:** Absolute paths into the bundle are relocated there too. For paths that isofarm cannot see, a comparison is unusable if
   the baseline answers `BUILD` like the tested build instead of as recorded.
+  A first fix made the paths relative, which broke targets that change their directory; they now name the unpacked copy.
 - **Test:** `CampaignFileTest.relocatesAbsolutePathIfTheBundleContainsTheCampaignFile`

@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /** Reads the {@code target} section of a campaign file. */
@@ -44,11 +43,6 @@ final class TargetSection {
     Optional<Path> bundle =
         section.findValue("bundle", text -> resolveExistingPath(fileDirectory, text));
     Path directory = bundle.filter(Files::isDirectory).orElse(fileDirectory);
-    UnaryOperator<String> relocate =
-        word ->
-            bundle.filter(Files::isDirectory).isPresent()
-                ? relocatePath(word, fileDirectory, directory)
-                : word;
     Protocol protocol = section.findValue("protocol", Protocol::parseName).orElse(Protocol.RESP);
     Map<String, List<String>> alternatives = new TreeMap<>(section.readListMap("settings"));
     Map<String, String> settings = new TreeMap<>();
@@ -57,10 +51,12 @@ final class TargetSection {
     TargetSpec target =
         new TargetSpec(
             protocol,
-            section.readList("command", relocate),
+            section.readList("command", word -> relocatePath(word, fileDirectory, directory)),
             directory.toString(),
             section.readMap("env"),
-            section.findValue("bin_dir", relocate).orElse(null),
+            section
+                .findValue("bin_dir", word -> relocatePath(word, fileDirectory, directory))
+                .orElse(null),
             settings,
             section
                 .findValue("start_timeout", ScalarParsers::parseTimeout)
@@ -76,7 +72,8 @@ final class TargetSection {
             section.findValue("nodes", ScalarParsers::parseCount).orElse(1),
             section.findValue("cores", ScalarParsers::parseCount).orElse(null),
             faults,
-            JdbcSection.readJdbcSpec(section, protocol, relocate),
+            JdbcSection.readJdbcSpec(
+                section, protocol, word -> relocatePath(word, fileDirectory, directory)),
             readLimits(section),
             faultTolerance,
             alternatives);
@@ -131,12 +128,11 @@ final class TargetSection {
   }
 
   /**
-   * Rewrites a path that is absolute or relative to the campaign file, and lies inside the bundle
-   * as a path relative to the bundle, which is the working directory on every worker.
+   * Rewrites a path that is relative to the campaign file and lies inside the bundle as a path
+   * relative to the bundle, which is the working directory on every worker.
    */
   private static String relocatePath(String word, Path fileDirectory, Path workingDirectory) {
-    if ((workingDirectory.equals(fileDirectory) && !word.startsWith("/") && !word.startsWith("../"))
-        || word.indexOf('\0') >= 0) {
+    if (workingDirectory.equals(fileDirectory) || word.indexOf('\0') >= 0) {
       return word;
     }
     Path path = fileDirectory.resolve(word).normalize();

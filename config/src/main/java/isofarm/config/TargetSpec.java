@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import isofarm.base.InconclusiveException;
+import java.io.File;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -121,14 +123,36 @@ public record TargetSpec(
     return requireNonNullElse(maxInstances, Integer.MAX_VALUE);
   }
 
-  /** Returns this target with its bundle already unpacked in {@code newDirectory}. */
+  /**
+   * Returns this target with its bundle already unpacked in {@code newDirectory}. An absolute path
+   * of a bundled file becomes the absolute path of its copy.
+   */
   public TargetSpec withUnpackedBundle(Path newDirectory) {
+    boolean isDirectoryBundled =
+        bundle != null && Path.of(bundle).normalize().equals(Path.of(directory).normalize());
+    return withLocation(
+        newDirectory,
+        word -> {
+          if (!isDirectoryBundled || !word.startsWith(directory + "/")) {
+            return word;
+          }
+          File copy = new File(newDirectory.toAbsolutePath() + word.substring(directory.length()));
+          return copy.exists() ? copy + (word.endsWith("/") ? "/" : "") : word;
+        });
+  }
+
+  /** Returns this target without the paths of its directory and bundle. It reads no file. */
+  public TargetSpec withoutLocation() {
+    return withLocation(Path.of("/"), UnaryOperator.identity());
+  }
+
+  private TargetSpec withLocation(Path newDirectory, UnaryOperator<String> relocatePath) {
     return new TargetSpec(
         protocol,
-        command,
+        command.stream().map(relocatePath).toList(),
         newDirectory.toAbsolutePath().toString(),
         env,
-        binDir,
+        binDir == null ? null : relocatePath.apply(binDir),
         settings,
         startTimeout,
         statementTimeout,
@@ -138,7 +162,13 @@ public record TargetSpec(
         nodes,
         cores,
         faults,
-        jdbc,
+        jdbc == null
+            ? null
+            : new JdbcSpec(
+                jdbc.driver().stream().map(relocatePath).toList(),
+                jdbc.url(),
+                jdbc.statements(),
+                jdbc.abortErrors()),
         limits,
         faultTolerance,
         alternatives);

@@ -138,7 +138,11 @@ class CampaignFileTest {
     String program = Files.createFile(directory.resolve("server")).toString();
     String text = "isolation: serializable\ntarget:\n  command: [" + program + ", \"{port}\"]\n";
 
-    assertThat(readText(text + "  bundle: .\n").target().command()).startsWith("./server");
+    TargetSpec bundled = readText(text + "  bundle: .\n").target();
+    Path copy = Files.createDirectory(directory.resolve("copy"));
+    assertThat(bundled.withUnpackedBundle(copy).command()).startsWith(program);
+    String copiedProgram = Files.createFile(copy.resolve("server")).toString();
+    assertThat(bundled.withUnpackedBundle(copy).command()).startsWith(copiedProgram);
     assertThat(readText(text).target().command()).startsWith(program);
   }
 

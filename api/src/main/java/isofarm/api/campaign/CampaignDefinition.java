@@ -1,7 +1,6 @@
 package isofarm.api.campaign;
 
 import isofarm.config.Campaign;
-import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,12 +25,8 @@ public record CampaignDefinition(
 
   /** Only a bundle proves that two definitions start the same programs. */
   public boolean hasSameBuild(CampaignDefinition other) {
-    Path directory = Path.of("/");
     return bundleHash != null
         && bundleHash.equals(other.bundleHash)
-        && campaign
-            .target()
-            .withUnpackedBundle(directory)
-            .equals(other.campaign.target().withUnpackedBundle(directory));
+        && campaign.target().withoutLocation().equals(other.campaign.target().withoutLocation());
   }
 }
