@@ -8,4 +8,5 @@
   with the best schedule. Only rounds without a smaller schedule are limited. `Reducer.CASES` tries each unit of a long schedule before the
   next check. A task without a result reports its measured counts, as `not-minimal` if a fresh replay failed.
 - **Test.** `PublicationProgressTest.intermittentBugThatNeedsManyRowsGetsACaseAtTheFirstAttempt`, `DataDependenceTest`.
-- **Cost.** The first attempt at a long intermittent case can take thousands of starts.
+- **Cost.** The first attempt at a long intermittent case can take thousands of starts. If the case fails after `RESET` at a similar rate,
+  most of its removals run there, as those of a reliable case do; its bound then trusts `RESET`.

@@ -6,7 +6,7 @@
 - **Cause.** Its first reduction took 11 minutes on one slot, while the other three were reserved for it and two findings waited. The publication then
   missed the reduced schedule in its first few fresh replays, and reduced the history again on fresh clusters.
 - **Fix.** Partial. In a drain, a reduction keeps its reservation for only a minute. A reduced schedule with faults gets 14 further fresh replays before
-  the history is reduced again.
+  the history is reduced again. `isofarm shrink` then made a flaky case of that finding in 8 minutes; the campaign was not repeated.
 - **Test.** `FirstCaseTest.slowFirstReductionDoesNotKeepTheOtherSlotsIdle`, `FaultShrinkTest.fewFreshMissesDoNotRepeatAReductionWithFaults`.
 - **Cost.** Those replays, for a schedule that fails only on a reused cluster.
 - **Open.** An intermittent case with faults takes hundreds of replays of seconds each, which can exceed a drain on a few slots. The first attempt at a

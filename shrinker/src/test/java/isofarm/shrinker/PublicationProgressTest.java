@@ -47,7 +47,7 @@ class PublicationProgressTest {
         IntStream.range(0, rowCount)
             .mapToObj(index -> "3 PUT row" + index + " 1;")
             .collect(Collectors.joining());
-    Replayer replayer =
+    Replayer intermittent =
         buggy.failWhen(
             (schedule, mode) ->
                 schedule.stream()
@@ -57,6 +57,13 @@ class PublicationProgressTest {
                             .count()
                         > rowCount
                     && random.nextDouble() < 0.3);
+    AtomicInteger freshCount = new AtomicInteger();
+    Replayer replayer =
+        new SynchronousReplayer(
+            (schedule, mode) -> {
+              freshCount.addAndGet(mode == ReplayMode.FRESH ? 1 : 0);
+              return intermittent.replaySchedule(schedule, mode).join();
+            });
 
     MinimalCase result =
         publishAtFirstEffort(buggy.recordFinding(rows + "3 COMMIT;" + LOST_UPDATE), replayer)
@@ -64,6 +71,8 @@ class PublicationProgressTest {
 
     assertThat(result.schedule().label()).isEqualTo(Label.FLAKY);
     assertThat(result.schedule().counterexample().countOperations()).isEqualTo(rowCount + 4);
+    // About 40 removals get 25 fresh replays each, and the others run after RESET.
+    assertThat(freshCount).hasValueLessThan(2000);
   }
 
   @Test

@@ -200,15 +200,19 @@ final class RemovalCheck {
 
   /** Returns whether the case itself fails after RESET, as it does on a fresh instance. */
   private boolean failsAfterReset() throws InterruptedException {
-    return rate == 1
-        && context.target().features().contains(Feature.RESET)
+    SequentialTest test =
+        rate == 1
+            ? Reduction.DETERMINISM_TEST
+            : new SequentialTest(
+                rate / 4, rate, SCREENING_ERROR_PROBABILITY, SCREENING_ERROR_PROBABILITY);
+    return context.target().features().contains(Feature.RESET)
         && context
             .evaluator()
             .runTrial(
                 new Trial(
                     recording.schedule(),
                     new FailureMatcher(context.model(), recording, Criterion.SIGNATURE),
-                    Reduction.DETERMINISM_TEST,
+                    test,
                     UNCOUNTED_RUN_LIMIT),
                 ReplayMode.ACCELERATED)
             .isPresent();
