@@ -11,4 +11,5 @@
   Cost: the absence of a case with uncited units takes up to about 40 s more for each kind of count, and one sleep of a tenth of
   `duration`, at most 66 s.
   With a scan, the new keys are also put between the cited ones, since a case can need the threshold to lie there.
+  A first version exceeded `target.limits`, which gave a false hang; beyond a limit, the copies get transactions of their own.
 - **Test:** `AbsenceTest`, `LaggingBuildTest`

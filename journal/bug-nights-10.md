@@ -7,4 +7,5 @@
 - **Fix:** A variant returns any failure, and a crash, hang or error reply counts at once, also on a reused process. `replay` and
   `retest` exit 1, `bisect` exits 125, and a campaign stores a finding. Other anomalies in the original finding are still ignored:
   a long history shows every bug of a build, so no fix of one of several bugs could pass.
+  `bisect --control` ignores a failure that the control has too, since an old crash would otherwise skip every good commit.
 - **Test:** `AbsenceTest.crashInAVariantIsAnotherFailure`

@@ -4,7 +4,10 @@ import static isofarm.shrinker.Scripts.LOST_UPDATE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import isofarm.base.InconclusiveException;
+import isofarm.base.Json;
+import isofarm.config.TargetSpec;
 import isofarm.execution.replay.Replay;
 import isofarm.execution.replay.Replayer;
 import isofarm.history.finding.Case;
@@ -19,6 +22,7 @@ import isofarm.history.step.Action;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
 import isofarm.history.step.Step;
+import isofarm.history.step.Transactions;
 import isofarm.history.step.Verb;
 import isofarm.shrinker.retest.ReplayReport;
 import isofarm.shrinker.retest.Retest;
@@ -305,5 +309,31 @@ class AbsenceTest {
                                       : step)
                           .toList());
         });
+  }
+
+  @Test
+  void thresholdAboveATransactionLimitStillFails() throws Exception {
+    Finding finding = oldBuild.recordFinding("3 PUT a 1; 3 PUT b 1; 3 COMMIT;" + LOST_UPDATE);
+    ObjectNode target = Json.MAPPER.valueToTree(finding.origin().target());
+    target.putObject("limits").put("transaction_writes", 30);
+    Finding limited =
+        new Finding(
+            finding.origin().withTarget(Json.MAPPER.convertValue(target, TargetSpec.class), ""),
+            finding.counterexample());
+    Replayer build =
+        createBuildThatFailsIf(
+            schedule -> {
+              assertThat(Transactions.splitSteps(schedule).listTransactions())
+                  .allMatch(each -> each.operations().size() <= 30);
+              return schedule.stream()
+                      .filter(Step::isOperation)
+                      .map(step -> step.request().first())
+                      .distinct()
+                      .count()
+                  > 200;
+            });
+
+    assertThat(createRetest(limited, 20, build).decideVerdict().verdict())
+        .isEqualTo(CaseVerdict.STILL_FAILING);
   }
 }

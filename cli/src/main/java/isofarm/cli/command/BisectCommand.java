@@ -9,9 +9,12 @@ import isofarm.config.Campaign;
 import isofarm.config.CampaignFile;
 import isofarm.config.TargetSpec;
 import isofarm.history.finding.Case;
+import isofarm.history.finding.CaseVerdict;
 import isofarm.history.finding.Counterexample;
+import isofarm.history.finding.Finding;
 import isofarm.history.proof.Anomaly;
 import isofarm.report.table.Formats;
+import isofarm.shrinker.retest.ReplaySeries;
 import isofarm.shrinker.retest.RetestResult;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -59,6 +62,7 @@ public final class BisectCommand implements Callable<Integer> {
     Counterexample original = caseArgument.loadOriginal();
     TargetSpec controlSpec = controlOption.readTarget();
     RetestResult result;
+    boolean controlHasOtherFailure;
     try {
       buildTarget();
       // A mistyped path would otherwise build and skip every commit.
@@ -70,6 +74,16 @@ public final class BisectCommand implements Callable<Integer> {
       try (LocalTarget target = LocalTarget.openTemporary(spec, slots.count, 0);
           LocalTarget control = ControlOption.openTarget(controlSpec, stored)) {
         result = target.retestCase(stored, campaign, original, control);
+        Counterexample other = result.reproduction();
+        controlHasOtherFailure =
+            result.verdict() == CaseVerdict.FIXED
+                && control != null
+                && other != null
+                && new ReplaySeries(
+                            new Finding(stored.origin(), other), null, control.getReplayer())
+                        .replayOnce()
+                        .reproduction()
+                    != null;
       }
     } catch (InvalidInputException | InconclusiveException e) {
       return reportVerdict("skip", String.valueOf(e.getMessage()), SKIP);
@@ -87,7 +101,7 @@ public final class BisectCommand implements Callable<Integer> {
         boolean hasOtherCause =
             other.failure() instanceof Anomaly
                 && other.failure().anomaly().equals(stored.counterexample().failure().anomaly());
-        yield hasOtherCause
+        yield hasOtherCause || controlHasOtherFailure
             ? reportVerdict("good", reason, GOOD)
             : reportVerdict("skip", reason, SKIP);
       }

@@ -10,6 +10,7 @@ import isofarm.shrinker.schedule.Recording;
 import isofarm.shrinker.schedule.Schedule;
 import isofarm.shrinker.schedule.Unit;
 import isofarm.shrinker.schedule.UnitTree;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -78,6 +79,33 @@ final class Amplification {
               Reply.OK,
               0);
         });
+  }
+
+  /** Copies the uncited operations of each ended transaction into transactions of their own. */
+  static Schedule multiplyKeysInNewTransactions(Recording reduced, int factor) {
+    Schedule schedule = reduced.schedule();
+    List<IntList> copied = new ArrayList<>();
+    for (Unit root : UnitTree.listRoots(reduced)) {
+      IntList indexes = IntArrayList.of(root.getFirstIndex());
+      root.children().stream()
+          .filter(unit -> !unit.isCited() && isKeyOperation(schedule, unit))
+          .forEach(unit -> indexes.add(unit.getFirstIndex()));
+      Step last = schedule.getStep(root.getLastIndex());
+      if (indexes.size() > 1 && (last.hasVerb(Verb.COMMIT) || last.hasVerb(Verb.ROLLBACK))) {
+        indexes.add(root.getLastIndex());
+        copied.add(indexes);
+      }
+    }
+    return insertCopies(
+        schedule,
+        copied,
+        factor,
+        (source, copyNumber) ->
+            new Step(
+                source.session(),
+                source.isOperation() ? changeKey(source.request(), copyNumber) : source.request(),
+                Reply.OK,
+                0));
   }
 
   static Schedule multiplyTransactions(Schedule schedule, List<Unit> transactions, int factor) {

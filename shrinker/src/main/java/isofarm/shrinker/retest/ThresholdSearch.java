@@ -8,7 +8,11 @@ import isofarm.config.Campaign;
 import isofarm.config.ExtraSessions;
 import isofarm.config.Limit;
 import isofarm.execution.replay.Replayer;
+import isofarm.history.step.Request;
+import isofarm.history.step.Statement;
 import isofarm.history.step.Step;
+import isofarm.history.step.Transaction;
+import isofarm.history.step.Transactions;
 import isofarm.history.step.Verb;
 import isofarm.shrinker.retest.VariantSearch.Variant;
 import isofarm.shrinker.schedule.FaultEdits;
@@ -19,6 +23,7 @@ import isofarm.shrinker.schedule.UnitTree;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiPredicate;
 import java.util.function.IntFunction;
@@ -48,6 +53,9 @@ record ThresholdSearch(
 
   private static final int MAXIMUM_CITED_KEY_COUNT = 3;
 
+  /** Room for what a copy adds to its key. */
+  private static final int KEY_AFFIX_BYTES = 16;
+
   /** Replays a variant. */
   interface VariantCheck {
     boolean showsOwnBug(Variant variant) throws InterruptedException;
@@ -56,9 +64,11 @@ record ThresholdSearch(
   Optional<Variant> findFailingVariant() throws InterruptedException {
     Schedule schedule = stored.schedule();
     List<Unit> operations = listUncitedUnits(Amplification::isKeyOperation);
+    int unlimitedFactor = computeMaximumFactor(operations, BuildUpLimits.MAXIMUM_SIZE);
+    int keyFactor = (int) Math.min(unlimitedFactor, computeFactorWithinLimits());
     Optional<Variant> failing =
         searchFactors(
-            computeMaximumFactor(operations, BuildUpLimits.MAXIMUM_SIZE),
+            keyFactor,
             factor ->
                 createVariant(factor, Amplification.multiplyKeys(schedule, operations, factor)));
     // A scan may need its threshold between two cited keys, which earlier rows move together.
@@ -69,11 +79,19 @@ record ThresholdSearch(
       String lowerKey = citedKeys.get(index);
       failing =
           searchFactors(
-              computeMaximumFactor(operations, BuildUpLimits.MAXIMUM_SIZE),
+              keyFactor,
               factor ->
                   createVariant(
                       factor,
                       Amplification.multiplyKeysAfter(schedule, operations, factor, lowerKey)));
+    }
+    if (failing.isEmpty() && keyFactor < unlimitedFactor) {
+      failing =
+          searchFactors(
+              unlimitedFactor,
+              factor ->
+                  createVariant(
+                      factor, Amplification.multiplyKeysInNewTransactions(stored, factor)));
     }
     if (failing.isEmpty()) {
       List<Unit> transactions = listUncitedUnits(Amplification::isUninterrupted);
@@ -193,6 +211,37 @@ record ThresholdSearch(
         Math.min(
             count == 1 ? MAXIMUM_FACTOR_OF_ONE_UNIT : maximumCount / count + 1,
             MAXIMUM_CHARACTER_COUNT / characterCount);
+  }
+
+  /** Returns a factor by which every transaction can grow within {@code target.limits}. */
+  private long computeFactorWithinLimits() {
+    long factor = Long.MAX_VALUE;
+    for (Transaction transaction :
+        Transactions.splitSteps(stored.schedule().getSteps()).listTransactions()) {
+      List<Request> writes =
+          transaction.operations().stream()
+              .map(Statement::request)
+              .filter(request -> request.verb().isWrite())
+              .toList();
+      Map<Limit, Integer> sizes =
+          Map.of(
+              Limit.TRANSACTION_OPERATIONS, transaction.operations().size(),
+              Limit.TRANSACTION_WRITES, writes.size(),
+              Limit.TRANSACTION_BYTES,
+                  writes.stream()
+                      .mapToInt(
+                          write ->
+                              write.first().length() + write.second().length() + KEY_AFFIX_BYTES)
+                      .sum());
+      for (Map.Entry<Limit, Integer> size : sizes.entrySet()) {
+        factor =
+            Math.min(
+                factor,
+                campaign.target().limits().getOrDefault(size.getKey(), Long.MAX_VALUE)
+                    / Math.max(1, size.getValue()));
+      }
+    }
+    return factor;
   }
 
   private List<Unit> listUncitedUnits(BiPredicate<Schedule, Unit> isSelected) {
