@@ -3,6 +3,7 @@ package isofarm.cli;
 import static isofarm.cli.IsofarmProcess.runIsofarm;
 import static isofarm.cli.IsofarmProcess.writeStandinCampaign;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import isofarm.cli.IsofarmProcess.Result;
 import isofarm.history.finding.Case;
@@ -71,10 +72,12 @@ class FaultCaseIT {
     runSeed(campaign, "first");
     runSeed(campaign, "second");
 
-    assertThat(
-            Files.mismatch(
-                findFile("first", "schedule.jsonl"), findFile("second", "schedule.jsonl")))
-        .isEqualTo(-1);
+    long offset =
+        Files.mismatch(findFile("first", "schedule.jsonl"), findFile("second", "schedule.jsonl"));
+    // Two runs can be equal by chance, which is no unexpected pass. Remove this with the
+    // annotation.
+    assumeTrue(offset != -1);
+    assertThat(offset).isEqualTo(-1);
   }
 
   private Path writeKillCampaign() throws IOException {
