@@ -14,9 +14,11 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A case is absent only on a build that works. */
 class ReplayEvidenceIT {
@@ -80,6 +82,18 @@ class ReplayEvidenceIT {
         .allSatisfy(result -> assertThat(result.exitCode()).isEqualTo(expectedExitCode));
     assertThat(retest.parseJson().at("/groups/0/verdict").asText()).isEqualTo(expectedVerdict);
     assertThat(export.stdout()).doesNotContain("Traceback");
+  }
+
+  @Test
+  @ExpectedToFail(value = "commands-ignore-model", withExceptions = AssertionError.class)
+  void retestUsesTheModelOfItsCampaign() throws Exception {
+    Path campaign = writeCampaign(directory, Behavior.NO_VALIDATION);
+    Files.writeString(campaign, Files.readString(campaign) + "model: read-committed\n");
+
+    Result retest =
+        runIsofarm(reports.resolve("lost-update"), "retest", ".", "--campaign=" + campaign);
+
+    assertThat(retest.exitCode()).as(retest.stdout()).isZero();
   }
 
   private Result runExport(Path script) throws IOException, InterruptedException {
