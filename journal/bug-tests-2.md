@@ -8,3 +8,4 @@
   night, and either only if a night in between may not have retested the case. Reading it from the report's `control_replays` would let the
   product choose its own expectation. A night with few statements, exit code 3 and only lost sightings is repeated with more time.
 - **Test:** `NightSequenceIT`.
+- **Later:** `NightLog` predicts one verdict for each case. It reads an earlier report only to learn whether a night with a bug finished that retest.

@@ -7,7 +7,6 @@ import isofarm.cli.verdict.Behavior.Kind;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -62,7 +61,8 @@ final class NightOracle {
   private final Map<String, Group> lastDecidedGroups = new HashMap<>();
   private final Map<String, String> lastEdits = new HashMap<>();
   private final Map<Kind, Boolean> wasMutedByKind = new EnumMap<>(Kind.class);
-  private final Map<Kind, Set<String>> expectedVerdicts = new EnumMap<>(Kind.class);
+  private final NightLog log = new NightLog();
+  private final Map<String, Integer> editIndexes = new HashMap<>();
   private List<Group> previousGroups = List.of();
 
   NightOracle(boolean usesBundle) {
@@ -77,6 +77,7 @@ final class NightOracle {
       for (Group group : previousGroups) {
         edits.put(group.id(), mutes ? "mute" : "unmute");
         wasMutedByKind.put(group.kind(), mutes);
+        editIndexes.put(group.id(), log.countNights());
       }
     }
     lastEdits.putAll(edits);
@@ -85,18 +86,22 @@ final class NightOracle {
 
   /** Returns whether an overloaded machine sent too few statements for any verdict but 3. */
   static boolean isStarved(Night night, int exitCode, JsonNode report) {
+    // Only a drain timeout on a build with a bug can end between a sighting and its upload.
+    long permittedLossCount =
+        night.ending() == Night.Ending.TIMED_OUT && !night.isCorrectExcept(Kind.CORRECT)
+            ? report.at("/totals/lost_sighting_count").asLong()
+            : 0;
     return exitCode == 3
         && !night.hasKind(Kind.UNUSABLE)
         && report.at("/seeds/issued").asLong() > 0
         && report.at("/totals/statement_count").asLong() < SUFFICIENT_STATEMENT_COUNT
-        && report.at("/totals/sighting_count").asLong()
-            == report.at("/totals/lost_sighting_count").asLong()
+        && report.at("/totals/sighting_count").asLong() == permittedLossCount
         && report.get("groups").findValuesAsText("status").stream().noneMatch(FAILING::contains);
   }
 
   /** A killed or starved night reports no bug, but its retests may have shown one absent. */
-  void recordNightWithoutVerdict(Night night) {
-    updateExpectedVerdicts(night, false);
+  void recordNightWithoutVerdict(Night night, JsonNode report) {
+    log.addNight(night, report);
     bugStates.replaceAll(
         (kind, state) ->
             state == BugState.FAILING && !night.hasKind(kind) ? BugState.UNDECIDED : state);
@@ -118,24 +123,7 @@ final class NightOracle {
         .as("groups with a case are never forgotten")
         .containsAll(previousGroups.stream().filter(Group::hasCase).map(Group::id).toList());
     previousGroups = groups;
-    updateExpectedVerdicts(night, night.ending() == Night.Ending.DRAINED);
-  }
-
-  /**
-   * Only a case's first absence since it failed has a control, and is {@code fixed}. A night that
-   * is incomplete or has another defect may or may not have decided the case.
-   */
-  private void updateExpectedVerdicts(Night night, boolean isComplete) {
-    for (Kind kind : List.of(Kind.ANOMALY, Kind.TARGET_FAILURE)) {
-      if (isComplete && night.isCorrectExcept(kind)) {
-        getExpectedVerdicts(kind).clear();
-      }
-      getExpectedVerdicts(kind).add(night.hasKind(kind) ? "fixed" : "absent");
-    }
-  }
-
-  private Set<String> getExpectedVerdicts(Kind kind) {
-    return expectedVerdicts.computeIfAbsent(kind, unused -> new HashSet<>());
+    log.addNight(night, report);
   }
 
   /** Replay must decide every reliable case, and so every group that has nothing else. */
@@ -149,7 +137,7 @@ final class NightOracle {
             .as("%s on a correct build", retest)
             .isIn(
                 usesBundle
-                    ? getExpectedVerdicts(Group.parseGroup(group).kind())
+                    ? log.predictVerdicts(retest.get("case"), Group.parseGroup(group).kind())
                     : Set.of("absent"));
       }
     }
@@ -181,7 +169,14 @@ final class NightOracle {
     if (lastEdits.containsKey(group.id())) {
       assertThat(group.isMuted())
           .as("muting of %s", group)
-          .isEqualTo("mute".equals(lastEdits.get(group.id())));
+          .isIn(
+              "mute".equals(lastEdits.get(group.id()))
+                  ? log.predictMuting(
+                      editIndexes.get(group.id()),
+                      night,
+                      group.kind(),
+                      group.isFailing() && group.hasCase())
+                  : Set.of(false));
     } else if (group.isMuted()) {
       assertThat(wasMutedByKind)
           .as("inherited muting of %s", group)

@@ -52,6 +52,12 @@ final class NightRunner {
             "--slots=2",
             "--fail-on=" + night.failOn())) {
       Path configDirectory = run.awaitConfigDirectory();
+      CoordinatorClient client = new ClusterDirectory(configDirectory).openClient(Role.READ);
+      // A paused `run` cannot start the remaining replicas.
+      await()
+          .atMost(TIMEOUT)
+          .ignoreExceptions()
+          .until(() -> groupEdits.isEmpty() || !client.listCampaigns().isEmpty());
       // The replicas keep serving while `run` is paused, so the edits precede its report.
       sendSignal(run, "-STOP");
       for (Map.Entry<String, String> edit : groupEdits.entrySet()) {
@@ -62,7 +68,7 @@ final class NightRunner {
       }
       sendSignal(run, "-CONT");
       if (night.ending() == Ending.KILLED) {
-        killAfterFinding(run, new ClusterDirectory(configDirectory).openClient(Role.READ));
+        killAfterFinding(run, client);
       }
       return run.waitForExit();
     }

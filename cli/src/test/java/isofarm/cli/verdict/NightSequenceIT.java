@@ -7,6 +7,7 @@ import static isofarm.cli.verdict.Behavior.SOME_COMMITS_DELAYED;
 import static isofarm.cli.verdict.Behavior.STALE_SNAPSHOTS;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import isofarm.cli.IsofarmProcess.Result;
 import isofarm.cli.verdict.Night.Ending;
 import java.nio.file.Path;
@@ -22,12 +23,12 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Sequences of nights on correct and broken builds. {@code -Disofarm.nightSequences} adds that many
- * random ones, {@code -Disofarm.nightSeed} is their first seed, and {@code -Disofarm.nights} their
- * length. The test's output has each night's report.
+ * Sequences of nights on correct and broken builds. {@code -Disofarm.nightSequences} is the number
+ * of random ones, {@code -Disofarm.nightSeed} is their first seed, and {@code -Disofarm.nights}
+ * their length. The test's output has each night's report.
  */
 class NightSequenceIT {
-  private static final int RANDOM_SEQUENCE_COUNT = Integer.getInteger("isofarm.nightSequences", 0);
+  private static final int RANDOM_SEQUENCE_COUNT = Integer.getInteger("isofarm.nightSequences", 2);
   private static final long FIRST_SEED = Long.getLong("isofarm.nightSeed", 1);
   private static final int NIGHT_COUNT = Integer.getInteger("isofarm.nights", 4);
 
@@ -105,7 +106,7 @@ class NightSequenceIT {
       Result result = runner.runNight(night, seed, fuzzSeconds, groupEdits);
       System.out.print(result.stdout());
       if (night.ending() == Ending.KILLED && result.exitCode() > 3) {
-        oracle.recordNightWithoutVerdict(night);
+        oracle.recordNightWithoutVerdict(night, MissingNode.getInstance());
         return;
       }
       JsonNode report = runner.readReport();
@@ -113,7 +114,7 @@ class NightSequenceIT {
         oracle.checkNight(night, result.exitCode(), report);
         return;
       }
-      oracle.recordNightWithoutVerdict(night);
+      oracle.recordNightWithoutVerdict(night, report);
     }
     throw new AssertionError("too few statements in every attempt at " + night);
   }

@@ -49,7 +49,9 @@ final class BaselinePolicy {
         GroupHistory.Column column = group.getColumn(campaign);
         Boolean isIntroduced = backdating.decideIntroduced(column.listFailingCases(state));
         if ((isIntroduced == null || (isIntroduced && !column.wasReportedFailing()))
-            && !succession.isMuted(group)) {
+            && !succession.isMuted(group)
+            && !(addsAlternativeSetting(state, campaign)
+                && column.listFailingCases(state).stream().anyMatch(backdating::failsOnBaseline))) {
           return false;
         }
         hasIntroducedGroup |= Boolean.TRUE.equals(isIntroduced);
@@ -58,5 +60,20 @@ final class BaselinePolicy {
     // An introduced crash can itself be the cause of a deficit.
     return hasIntroducedGroup
         || EvidenceRules.findCampaignDeficit(campaign.counters.statistics).isEmpty();
+  }
+
+  /**
+   * The baseline can then replay no new case, so skipping the campaign would never give a verdict.
+   */
+  private static boolean addsAlternativeSetting(FarmState state, CampaignRecord campaign) {
+    return campaign.getBaselineIndex() >= 0
+        && !state
+            .campaigns
+            .get(campaign.getBaselineIndex())
+            .getCampaign()
+            .target()
+            .settings()
+            .keySet()
+            .containsAll(campaign.getCampaign().target().alternatives().keySet());
   }
 }

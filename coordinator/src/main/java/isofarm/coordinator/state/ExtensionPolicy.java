@@ -24,6 +24,8 @@ final class ExtensionPolicy {
     return campaign.state == CampaignState.DRAINING
         && campaign.endMillis == 0
         && campaign.extensionCount < MAX_EXTENSION_COUNT
+        // Retests that occupy the slots would consume every further extension too.
+        && (campaign.extensionCount == 0 || RetestRules.listOpenRetests(campaign).isEmpty())
         && campaign.seeds.pending.isEmpty()
         && campaign.seeds.countLeased() == 0
         && (campaign.counters.seedCount > 0 || hasIssuedNoSeed(campaign))

@@ -7,10 +7,13 @@ import isofarm.api.campaign.GroupEdit;
 import isofarm.api.campaign.Identifier;
 import isofarm.api.campaign.Submission;
 import isofarm.api.work.Verdict;
+import isofarm.config.CampaignFile;
 import isofarm.coordinator.command.Command;
 import isofarm.coordinator.command.Outcome;
 import isofarm.history.run.RunStatistics;
 import isofarm.report.ci.FailOn;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
@@ -162,6 +165,32 @@ class DeliveredVerdictTest {
     archiving.farm.coordinator.archiveDueCampaigns();
     archiving.startCampaign(archiving.farm.createHash());
     assertThat(archiving.farm.coordinator.getDefinition("c6").baselineId()).isEqualTo("c5");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"key,c3", "added bug,c2"})
+  void addedSettingHoldsTheBaselineOnlyForAGroupThatTheBaselineMayLack(
+      String causeKey, String expectedId, @TempDir Path directory) throws IOException {
+    farm.publishCase("c2", "x", "key");
+    nights.reportAllComparisons(Verdict.ABSENT);
+    nights.campaign =
+        nights.campaign.withTarget(
+            CampaignFile.readCampaign(
+                    Files.writeString(
+                        directory.resolve("c.yaml"),
+                        """
+  isolation: serializable
+  target:
+    command: [server, '{port}', '{setting:cache}']
+    settings: {cache: [1MB, 2MB]}
+  """))
+                .target());
+    nights.startNight(farm.createHash());
+    nights.reportAllRetests(Verdict.REPRODUCED);
+    farm.publishCase("c3", "x", causeKey);
+    nights.reportAllComparisons(Verdict.UNUSABLE);
+    nights.startNight(farm.createHash());
+    assertThat(getBaselineId("c4")).isEqualTo(expectedId);
   }
 
   private void assertThirdNightReportsNewGroup() {

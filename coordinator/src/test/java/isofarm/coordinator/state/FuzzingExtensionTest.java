@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import isofarm.api.campaign.CampaignState;
 import isofarm.api.work.Task;
+import isofarm.api.work.TaskResult;
+import isofarm.api.work.Verdict;
 import isofarm.coordinator.Samples;
 import isofarm.coordinator.command.Outcome;
 import isofarm.history.run.RunEvidence;
@@ -81,8 +83,14 @@ class FuzzingExtensionTest {
     nights.startNight(null);
     farm.publishCase("c1", "x", "key");
     nights.startNight(null);
-    assertThat(farm.leaseTask("a")).isInstanceOf(Task.Retest.class);
-    farm.advanceSeconds(12, "a");
+    Task.Retest retest = (Task.Retest) farm.leaseTask("a");
+    farm.advanceSeconds(100, "a");
+    farm.reportOutcome(
+        "a",
+        retest,
+        new Outcome.Plain(
+            new TaskResult.Retested(Verdict.ABSENT, "", NightDriver.NO_HIT, null, null)));
+    farm.advanceSeconds(3, "a");
     assertThat(farm.leaseTask("a")).isInstanceOf(Task.Fuzz.class);
   }
 

@@ -9,17 +9,23 @@ import isofarm.api.work.BaselineResult;
 import isofarm.api.work.Task;
 import isofarm.api.work.TaskResult;
 import isofarm.api.work.Verdict;
+import isofarm.config.TargetSpec;
 import isofarm.coordinator.command.Command;
 import isofarm.coordinator.command.Outcome;
 import isofarm.history.finding.Cause;
 import isofarm.history.finding.Fingerprint;
 import isofarm.history.finding.Label;
 import isofarm.report.ci.FailOn;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Muting and history cover only what the user saw. */
 class MutingScopeTest {
@@ -275,6 +281,20 @@ class MutingScopeTest {
     nights.reportVerdict(
         nights.listRetests().get(1), Verdict.REPRODUCED, farm.publishCase("c3", "x", "key"));
     nights.reportAllComparisons(Verdict.REPRODUCED);
+    assertThat(nights.computeExitCode(FailOn.ANY)).isOne();
+  }
+
+  @Test
+  @ExpectedToFail(value = "nights-22", withExceptions = AssertionError.class)
+  void variantOfABuildThatWasReplacedInPlaceIsNotMuted(@TempDir Path directory) throws IOException {
+    Path server = Files.writeString(directory.resolve("server"), "bug of GET");
+    nights.campaign =
+        nights.campaign.withTarget(TargetSpec.forCommand(List.of(server.toString(), "{port}")));
+    muteFirstCase(false);
+    Files.writeString(server, "bugs of GET and SCAN");
+    nights.startBuild("first", false);
+    nights.reportAllRetests(Verdict.REPRODUCED);
+    farm.publishCase("c2", "scan", "key");
     assertThat(nights.computeExitCode(FailOn.ANY)).isOne();
   }
 
