@@ -1,6 +1,7 @@
 package isofarm.worker.triage;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import isofarm.base.InconclusiveException;
@@ -143,6 +144,10 @@ class SightingExaminerTest implements TimeSource {
     examineFlood(
         openBuild(Bug.LOST_UPDATE, Bug.GC_IGNORES_READERS), openBuild(Bug.LOST_UPDATE), 10);
 
+    // Triage can reach the bug by chance, which is no unexpected pass. Remove this with the
+    // annotation.
+    assumeTrue(
+        candidates.stream().noneMatch(each -> each.sampleKey().equals("unreduced/introduced")));
     assertThat(candidates).extracting(Candidate::sampleKey).contains("unreduced/introduced");
   }
 
