@@ -205,7 +205,8 @@ public final class Shrinker {
     evaluator.setCache(new ReplayCache());
     evaluator.setSkipsQuietPeriods(false);
     // A reduction on the finding's own process cannot see that a word of an error varies.
-    Recording own = maskVaryingWords(Recording.fromCounterexample(reduced.counterexample()));
+    Recording own =
+        maskVaryingWords(context, Recording.fromCounterexample(reduced.counterexample()));
     Cause cause =
         own.failure().equals(reduced.counterexample().failure())
             ? reduced.cause()
@@ -293,8 +294,9 @@ public final class Shrinker {
     return result;
   }
 
-  private Recording maskVaryingWords(Recording recording) throws InterruptedException {
-    Recording masked = VaryingErrorText.maskWords(evaluator, recording);
+  private Recording maskVaryingWords(SearchContext context, Recording recording)
+      throws InterruptedException {
+    Recording masked = VaryingErrorText.maskWords(evaluator, recording, context.getEffortFactor());
     if (!masked.equals(recording)) {
       reproductions.setFinding(masked.toCounterexample());
     }
@@ -326,7 +328,7 @@ public final class Shrinker {
     SliceSearch search =
         new SliceSearch(
             context,
-            context.effort() == 0 ? finding : maskVaryingWords(finding),
+            context.effort() == 0 ? finding : maskVaryingWords(context, finding),
             slice -> reduceSlice(context, slice));
     Optional<ReplayMode> knownMode =
         classifier

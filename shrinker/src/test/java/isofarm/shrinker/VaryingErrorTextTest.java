@@ -25,6 +25,7 @@ class VaryingErrorTextTest {
   private final InMemoryBuild correct = InMemoryBuild.withBugs(Bug.LOST_UPDATE).withoutBugs();
   private int processId = 4000;
   private int replyCount;
+  private int startCount;
 
   /** Returns a build that answers each DELETE with an error. */
   private Replayer failDeletes(Supplier<String> getText) {
@@ -106,5 +107,23 @@ class VaryingErrorTextTest {
     Finding finding = recordFinding(failDeletes(() -> "ERR [1020] internal error"));
 
     assertThat(Shrunk.tryShrink(finding, failDeletes(() -> "ERR [1021] internal error"))).isEmpty();
+  }
+
+  @Test
+  void errorWithAProcessIdInEveryThirdProcessGetsAFlakyCase() throws Exception {
+    Replayer failing = failDeletes(() -> "ERR [" + processId + "] write buffer is corrupt");
+    Replayer intermittent =
+        new SynchronousReplayer(
+            (schedule, mode) -> {
+              startCount += mode == ReplayMode.FRESH ? 1 : 0;
+              return (startCount % 3 == 0 ? failing : correct)
+                  .replaySchedule(schedule, mode)
+                  .join();
+            });
+
+    Shrunk result = Shrunk.shrinkFinding(recordFinding(failing), intermittent);
+
+    assertThat(result.counterexample().failure().signature()).contains("[{any}]");
+    assertThat(result.label()).isEqualTo(Label.FLAKY);
   }
 }

@@ -111,7 +111,9 @@ public final class LabelSeries {
     ReplayEvaluator evaluator = new ReplayEvaluator(replayer);
     Recording recording =
         VaryingErrorText.maskWords(
-            evaluator, Recording.fromCounterexample(finding.counterexample()));
+            evaluator,
+            Recording.fromCounterexample(finding.counterexample()),
+            /* effortFactor= */ 1);
     LabelSeries series = new LabelSeries(finding.origin().model(), recording, LABEL_TEST);
     // One replay of a long history at a time bounds the memory.
     while (series.runCount < FINDING_RUN_COUNT) {

@@ -96,7 +96,9 @@ public final class Publisher {
           return Optional.empty();
         }
         series = null;
-        Recording failing = VaryingErrorText.maskWords(context.evaluator(), removal.get());
+        Recording failing =
+            VaryingErrorText.maskWords(
+                context.evaluator(), removal.get(), context.getEffortFactor());
         current = reduceRemoval(candidates.preserveCycle(current, failing));
       } else {
         passedChecks.add(check);

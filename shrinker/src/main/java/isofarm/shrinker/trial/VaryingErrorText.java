@@ -28,33 +28,41 @@ public final class VaryingErrorText {
   /** A longer text may be truncated, at a word that depends on the length of the varying ones. */
   private static final int COMPARED_LENGTH = 140;
 
-  /** A second replay tells a word that varies from the constant code of another error. */
-  private static final int REPLAY_COUNT = 2;
+  /** A second hit tells a word that varies from the constant code of another error. */
+  private static final int HIT_COUNT = 2;
+
+  /** The replays at effort 0 in which an intermittent error must give those hits. */
+  private static final int REPLAY_LIMIT = 8;
 
   private VaryingErrorText() {}
 
   /**
    * Returns {@code recording} with a wildcard for each varying word of its error reply, if every
-   * fresh replay gives another text of the same form. Otherwise it returns {@code recording}.
+   * fresh replay with an error of that form has another text. Otherwise it returns {@code
+   * recording}.
    */
-  public static Recording maskWords(ReplayEvaluator evaluator, Recording recording)
+  public static Recording maskWords(
+      ReplayEvaluator evaluator, Recording recording, int effortFactor)
       throws InterruptedException {
     if (!(recording.failure() instanceof ErrorReply recorded)
         || recorded.cause().contains(WILDCARD)) {
       return recording;
     }
     List<String> texts = new ArrayList<>(List.of(recorded.cause()));
-    for (int count = 0; count < REPLAY_COUNT; count++) {
+    for (int count = 0; texts.size() <= HIT_COUNT; count++) {
+      if (count == REPLAY_LIMIT * effortFactor) {
+        return recording;
+      }
       List<String> replayed =
           listErrorTexts(evaluator.runReplay(recording.schedule(), ReplayMode.FRESH));
       Optional<String> similar =
           replayed.stream()
               .filter(text -> mergeTexts(List.of(recorded.cause(), text)).isPresent())
               .findFirst();
-      if (similar.isEmpty() || replayed.stream().anyMatch(texts::contains)) {
+      if (replayed.stream().anyMatch(texts::contains)) {
         return recording;
       }
-      texts.add(similar.get());
+      similar.ifPresent(texts::add);
     }
     return mergeTexts(texts)
         .map(template -> new Recording(recording.schedule(), new ErrorReply(template)))
