@@ -11,6 +11,8 @@ another signature.
 **Fix.** If the recording and two fresh replays give three different texts of one form, `VaryingErrorText` puts `{any}` for the
 differing words, and `FailureMatcher` honors it. Two constant codes stay distinct.
 
+Replays without the error are skipped; the first version stopped at one, as a second model tester found.
+
 **Tests.** `VaryingErrorTextTest`.
 
 **Cost.** One more start for each publication of an error reply. Sightings of such an error have different signatures until they

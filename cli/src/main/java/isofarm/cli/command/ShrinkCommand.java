@@ -122,6 +122,11 @@ public final class ShrinkCommand implements Callable<Integer> {
         result.retained() == null
             ? null
             : result.retained().toCase(caseId, groupId, origin, null, seconds);
+    Path confirmedFile =
+        result.confirmed() == null
+            ? null
+            : directory.writeConfirmed(
+                result.confirmed().toCase(caseId, groupId, origin, null, seconds));
     directory.publishCase(published, retained, campaignName);
     System.out.print(
         CaseText.renderCase(
@@ -129,11 +134,8 @@ public final class ShrinkCommand implements Callable<Integer> {
             new ReplayCommand(Installation.getProgramName(), outputDirectory, campaignFile, false)
                 .formatForCase(caseId)));
     System.out.println("  Cause: " + result.cause().title());
-    if (result.confirmed() != null) {
-      System.out.println(
-          "  Smallest confirmed schedule: "
-              + directory.writeConfirmed(
-                  result.confirmed().toCase(caseId, groupId, origin, null, seconds)));
+    if (confirmedFile != null) {
+      System.out.println("  Smallest confirmed schedule: " + confirmedFile);
     }
     if (retained != null) {
       System.out.println(

@@ -76,20 +76,31 @@ public final class ReportCases {
     for (JsonNode group : report.path("groups")) {
       for (JsonNode retest : group.path("retests")) {
         if (!PASSING_VERDICTS.contains(retest.at("/result/verdict").asText())) {
-          files.add(
-              retest
-                  .path("case")
-                  .path(retest.path("retained").asBoolean() ? "retained_file" : "file"));
+          if (retest.path("retained").asBoolean()) {
+            files.add(retest.at("/case/retained_file"));
+          } else {
+            addCaseFiles(files, retest.path("case"));
+          }
         }
       }
     }
     for (JsonNode entry : report.path("cases")) {
-      files.add(entry.path("file"));
+      addCaseFiles(files, entry);
       if (entry.has("retained_file")) {
         files.add(entry.path("retained_file"));
       }
     }
     return files;
+  }
+
+  /**
+   * A fix can end the occasional failures of a flaky case, and leave its reliable schedule failing.
+   */
+  private static void addCaseFiles(List<JsonNode> files, JsonNode entry) {
+    files.add(entry.path("file"));
+    if (entry.has("confirmed_file")) {
+      files.add(entry.path("confirmed_file"));
+    }
   }
 
   static ObjectNode readReport(Path reportFile) {

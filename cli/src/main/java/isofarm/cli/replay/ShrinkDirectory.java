@@ -11,6 +11,7 @@ import isofarm.base.Json;
 import isofarm.history.finding.Case;
 import isofarm.history.finding.Counterexample;
 import isofarm.history.finding.Finding;
+import isofarm.history.finding.Label;
 import isofarm.history.finding.RunOrigin;
 import isofarm.history.format.CaseFormat;
 import isofarm.history.format.FindingFormat;
@@ -64,7 +65,10 @@ public final class ShrinkDirectory {
     FindingFormat.writeFinding(checkpointFile, new Finding(origin, checkpoint));
   }
 
-  /** Writes the larger confirmed schedule that accompanies a flaky case, and returns its file. */
+  /**
+   * Writes the larger confirmed schedule that accompanies a flaky case, and returns its file. A
+   * later {@link #publishCase} lists it.
+   */
   public Path writeConfirmed(Case confirmed) throws IOException {
     Path file = directory.resolve(ReportPaths.getConfirmedCaseFile(caseId));
     CaseFormat.writeCase(file, confirmed);
@@ -113,6 +117,10 @@ public final class ShrinkDirectory {
             .put("operation_count", counterexample.countOperations())
             .put("published_after_seconds", published.publishedAfterSeconds())
             .put("file", ReportPaths.getCaseFile(caseId));
+    String confirmedFile = ReportPaths.getConfirmedCaseFile(caseId);
+    if (published.label() == Label.FLAKY && Files.exists(directory.resolve(confirmedFile))) {
+      summary.put("confirmed_file", confirmedFile);
+    }
     if (retained != null) {
       CaseFormat.writeCase(getRetainedFile(), retained);
       summary.put("retained_file", ReportPaths.getRetainedFile(caseId));

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import isofarm.base.Json;
 import isofarm.history.finding.Case;
+import isofarm.history.finding.Label;
+import isofarm.history.finding.ReplayCounts;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
@@ -32,6 +34,32 @@ class ShrinkDirectoryTest {
     assertThat(ReportCases.readDirectory(outputDirectory).cases())
         .extracting(Case::id)
         .containsExactly(published.id());
+  }
+
+  @Test
+  void listsTheConfirmedScheduleOfAFlakyCaseForRetest(@TempDir Path outputDirectory)
+      throws IOException {
+    Case confirmed =
+        Json.MAPPER.readValue(CASES.resolve("c1-02ecad0a12aa.json").toFile(), Case.class);
+    Case flaky =
+        new Case(
+            confirmed.id(),
+            confirmed.group(),
+            confirmed.origin(),
+            confirmed.counterexample(),
+            Label.FLAKY,
+            new ReplayCounts(10, 5),
+            confirmed.minimality(),
+            1.0,
+            "");
+    ShrinkDirectory directory = new ShrinkDirectory(outputDirectory, flaky.id());
+
+    directory.writeConfirmed(confirmed);
+    directory.publishCase(flaky, null, "nightly");
+
+    assertThat(ReportCases.readDirectory(outputDirectory).cases())
+        .extracting(Case::replays)
+        .containsExactly(flaky.replays(), confirmed.replays());
   }
 
   @Test
