@@ -62,4 +62,7 @@ public interface WorkerApi {
 
   /** Returns the schedule of a retest task: a case, a retained schedule or a pending finding. */
   Case getRetestCase(String findingId, boolean retained) throws InterruptedException;
+
+  /** Returns the smallest reliable schedule of a case, or throws {@code NOT_FOUND}. */
+  Case getConfirmedCase(String caseId) throws InterruptedException;
 }

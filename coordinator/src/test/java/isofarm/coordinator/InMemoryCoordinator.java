@@ -269,6 +269,11 @@ public final class InMemoryCoordinator implements WorkerApi, TimeSource {
   }
 
   @Override
+  public Case getConfirmedCase(String caseId) {
+    return callService(() -> services.schedules().readConfirmedCase(caseId));
+  }
+
+  @Override
   public Case getRetestCase(String findingId, boolean retained) {
     return callService(() -> services.schedules().readRetestCase(findingId, retained));
   }

@@ -4,8 +4,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import isofarm.api.report.GroupStatus;
 import isofarm.api.report.GroupSummary;
+import isofarm.api.report.RetestSummary;
 import isofarm.api.work.Verdict;
 import isofarm.base.InconclusiveException;
+import isofarm.history.finding.Case;
+import isofarm.history.finding.CaseVerdict;
+import isofarm.history.finding.Counterexample;
+import isofarm.history.finding.Finding;
+import isofarm.history.finding.Label;
+import isofarm.history.finding.ReplayCounts;
+import isofarm.history.format.FindingFormat;
+import isofarm.history.step.Action;
+import isofarm.history.step.Reply;
+import isofarm.history.step.Step;
+import isofarm.history.step.Verb;
 import isofarm.shim.Feature;
 import isofarm.standin.engine.Bug;
 import java.io.IOException;
@@ -62,6 +74,51 @@ class ChangedCampaignTest {
     assertThat(runNight("in-memory", SNAPSHOT, SNAPSHOT))
         .extracting(GroupSummary::verdict)
         .containsOnly(Verdict.ABSENT);
+  }
+
+  @Test
+  void flakyCaseIsReproducedWhileItsConfirmedScheduleFails() throws Exception {
+    runBrokenNight(Bug.GC_IGNORES_READERS);
+    farm.addProgram(
+        "without-timer",
+        () -> farm.startInstance(Set.of(Bug.GC_IGNORES_READERS), EnumSet.allOf(Feature.class)));
+    farm.restartWorker(0, true);
+    farm.replyMapping = ChangedCampaignTest::replaceMaintenanceByTimer;
+
+    assertThat(runNight("without-timer", SNAPSHOT, SNAPSHOT))
+        .flatExtracting(GroupSummary::retests)
+        .map(RetestSummary::result)
+        .filteredOn(result -> result.reason().contains("its confirmed schedule"))
+        .extracting(RetestSummary.Result::verdict)
+        .containsOnly(CaseVerdict.STILL_FAILING);
+  }
+
+  /** Changes a retested case and its finding into those that a timer would have given. */
+  private static Object replaceMaintenanceByTimer(String methodName, Object reply) {
+    if (methodName.equals("downloadFinding")) {
+      Finding finding = FindingFormat.decodeFinding((byte[]) reply);
+      return FindingFormat.encodeFinding(
+          new Finding(finding.origin(), removeMaintenance(finding.counterexample())));
+    } else if (methodName.equals("getRetestCase") && reply instanceof Case stored) {
+      return new Case(
+          stored.id(),
+          stored.group(),
+          stored.origin(),
+          removeMaintenance(stored.counterexample()),
+          Label.FLAKY,
+          new ReplayCounts(20, 14),
+          stored.minimality(),
+          stored.publishedAfterSeconds(),
+          "");
+    }
+    return reply;
+  }
+
+  private static Counterexample removeMaintenance(Counterexample original) {
+    Step sleep = new Step(0, new Action.Sleep(0), Reply.OK, 0);
+    return new Counterexample(
+        original.steps().stream().map(step -> step.hasVerb(Verb.MAINTAIN) ? sleep : step).toList(),
+        original.failure());
   }
 
   @Test

@@ -51,6 +51,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
@@ -73,6 +74,7 @@ final class SimulatedFarm implements TimeSource, AutoCloseable {
   final AtomicInteger startCount = new AtomicInteger();
   double faultProbability;
   boolean isDiskFull;
+  BiFunction<String, Object, Object> replyMapping = (methodName, reply) -> reply;
 
   private final Path directory;
   private final Random random;
@@ -259,7 +261,7 @@ final class SimulatedFarm implements TimeSource, AutoCloseable {
       reply = deliverRequest(method, arguments);
     }
     injectFault();
-    return reply;
+    return replyMapping.apply(method.getName(), reply);
   }
 
   private void injectFault() {

@@ -89,6 +89,12 @@ final class FindingRules {
     finding.offerConfirmed(shrunkCase);
     if (result.smallestConfirmed() != null) {
       finding.offerConfirmed(result.smallestConfirmed());
+      // The reliable schedule of a failure without a cycle is only witnessed.
+      if (finding.smallestConfirmed == null
+          && result.smallestConfirmed().label() == Label.WITNESSED
+          && !state.isEntryBeforeFormat4()) {
+        finding.smallestConfirmed = result.smallestConfirmed();
+      }
     }
     if (isOvertaken) {
       // Another holder saved a smaller schedule that this task never saw.

@@ -160,6 +160,23 @@ class SchedulingTest {
   }
 
   @Test
+  void witnessedScheduleIsOfferedBesideAFlakyCase() {
+    var cause = FarmDriver.createCause("g", "first");
+    farm.runTask(
+        new Task.Publish(
+            0, campaignId, farm.addReducedFinding(campaignId, "first", "g"), cause, false, 0),
+        new Outcome.Shrunk(
+            farm.createCase(4, Label.FLAKY, cause).shrunkCase(),
+            "signature",
+            cause,
+            farm.createCase(5, Label.WITNESSED, cause).shrunkCase(),
+            null,
+            null));
+
+    assertThat(farm.getReport(campaignId).cases().get(0).confirmedSize()).isNotNull();
+  }
+
+  @Test
   void publicationAfterFlakyCasesIsToldTheirNumber() {
     var cause = FarmDriver.createCause("g", "first");
     for (int index = 0; index < 2; index++) {

@@ -1,5 +1,7 @@
 package isofarm.worker.task;
 
+import isofarm.api.ApiException;
+import isofarm.api.ErrorCode;
 import isofarm.api.finding.FindingUpload;
 import isofarm.api.work.Task;
 import isofarm.api.work.TaskResult;
@@ -15,6 +17,7 @@ import isofarm.history.finding.Case;
 import isofarm.history.finding.Counterexample;
 import isofarm.history.finding.Finding;
 import isofarm.history.finding.Fingerprint;
+import isofarm.history.finding.Label;
 import isofarm.history.finding.ReplayCounts;
 import isofarm.history.finding.RunOrigin;
 import isofarm.history.format.FindingFormat;
@@ -37,12 +40,46 @@ record RetestTask(TaskRunner runner, Task.Retest task, SlotInstances instances) 
   private static final Logger LOGGER = LoggerFactory.getLogger(RetestTask.class);
 
   TaskResult retestCase(Replayer replayer, HeldTask held) throws IOException, InterruptedException {
+    Case published =
+        runner.link().awaitCall(api -> api.getRetestCase(task.findingId(), task.retained()));
+    TaskResult.Retested result = retestSchedule(published, task.measuredReplays(), replayer, held);
+    boolean mayPass = result.verdict() == Verdict.ABSENT || result.verdict() == Verdict.UNDECIDABLE;
+    Optional<Case> confirmed =
+        mayPass && published.label() == Label.FLAKY && published.minimality() != null
+            ? fetchConfirmedCase()
+            : Optional.empty();
+    if (confirmed.isEmpty()) {
+      return result;
+    }
+    // A fix can end the occasional failures of a flaky case, and leave its reliable schedule
+    // failing.
+    TaskResult.Retested reliable = retestSchedule(confirmed.get(), null, replayer, held);
+    return reliable.verdict() == Verdict.ABSENT || reliable.verdict() == Verdict.ALLOWED
+        ? result
+        : new TaskResult.Retested(
+            reliable.verdict(),
+            "its confirmed schedule: " + reliable.reason(),
+            result.replays(),
+            result.controlReplays(),
+            reliable.findingId());
+  }
+
+  private Optional<Case> fetchConfirmedCase() throws InterruptedException {
+    try {
+      return Optional.of(runner.link().awaitCall(api -> api.getConfirmedCase(task.findingId())));
+    } catch (ApiException e) {
+      if (e.getCode() != ErrorCode.NOT_FOUND) {
+        throw e;
+      }
+      return Optional.empty();
+    }
+  }
+
+  private TaskResult.Retested retestSchedule(
+      Case retested, @Nullable ReplayCounts measuredCounts, Replayer replayer, HeldTask held)
+      throws IOException, InterruptedException {
     Campaign campaign = instances.getCampaign();
-    CaseMigration migration =
-        new CaseMigration(
-            runner.link().awaitCall(api -> api.getRetestCase(task.findingId(), task.retained())),
-            campaign.isolation(),
-            campaign.model());
+    CaseMigration migration = new CaseMigration(retested, campaign.isolation(), campaign.model());
     Optional<String> allowedReason = migration.findAllowedReason();
     if (allowedReason.isPresent()) {
       return createResultWithoutRuns(Verdict.ALLOWED, allowedReason.get());
@@ -79,7 +116,7 @@ record RetestTask(TaskRunner runner, Task.Retest task, SlotInstances instances) 
       result =
           new Retest(stored, replayer, campaign)
               .withControl(control)
-              .withMeasuredCounts(task.measuredReplays())
+              .withMeasuredCounts(measuredCounts)
               .withOriginal(
                   FeatureSupport.findProblem(info, original.steps()).isEmpty() ? original : null)
               .withNeighbors(info, task.causeKey())
@@ -130,7 +167,7 @@ record RetestTask(TaskRunner runner, Task.Retest task, SlotInstances instances) 
     }
   }
 
-  private static TaskResult createResultWithoutRuns(Verdict verdict, String reason) {
+  private static TaskResult.Retested createResultWithoutRuns(Verdict verdict, String reason) {
     return new TaskResult.Retested(verdict, reason, new ReplayCounts(0, 0), null, null);
   }
 
