@@ -11,5 +11,7 @@
 - **Test:** `TrafficLogTest`, `JdbcTargetIT.commandLineHasNeitherUrlNorPassword`,
   `CoordinatorApiTest.readTokenGetsNoSecretThatAnEarlierVersionStoredInFinding`
 - **Cost:** For the read token, the history of such a finding no longer matches its `history_hash`.
-- **Open:** Only the target's log is masked, so a secret in an error reply reaches the report. No fix was tried. The expected failure is
-  `ErrorClassificationTest.secretInAnErrorReplyIsMasked`.
+- **Error replies:** Only the log was masked, so a secret in an error reply reached the report. `ReplyMask` now masks RESP errors and
+  statuses and SQL messages where they are read, before any truncation. A signature has `?` for the reference, so a stored error that
+  contains an `env` value without a digit or slash gets a new signature. Tests: `ErrorClassificationTest.secretInAnErrorReplyIsMasked`,
+  `ReplyMaskTest`, `SqlErrorsTest`.

@@ -20,9 +20,12 @@ public final class ErrorTexts {
           + "(?:\"[0-9A-Z]{1,6}\"|-?[0-9A-Z]{1,6}(?![\\w-]))(?<!^ERR \\d{1,2})"
           + "|(?<![\\w-])(?:[A-Z]{2,5}-|E)\\d{4,5}\\b";
 
-  /** Quoted text, which may be truncated, or a word or path that contains a digit or a slash. */
+  /**
+   * Quoted text, which may be truncated, or a word or path that contains a digit, a slash or the
+   * reference of a secret.
+   */
   private static final String VALUE =
-      "\"[^\"]*+\"?|(?<!\\w)b?'[^']*+'?|(?<![^\\s=(\\[])(?!\\{\")(?=[^\\s=()\\[\\]]*[\\d/])[^\\s=()\\[\\]]++"
+      "\"[^\"]*+\"?|(?<!\\w)b?'[^']*+'?|(?<![^\\s=(\\[])(?!\\{\")(?=[^\\s=()\\[\\]]*(?:[\\d/]|\\{secret:))[^\\s=()\\[\\]]++"
           // A number in JSON without spaces.
           + "|(?<=\":)-?\\d[\\d.]*";
 

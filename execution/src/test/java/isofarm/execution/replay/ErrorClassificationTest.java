@@ -216,14 +216,15 @@ class ErrorClassificationTest {
   }
 
   @Test
-  @ExpectedToFail(value = "known-21", withExceptions = AssertionError.class)
   void secretInAnErrorReplyIsMasked() throws Exception {
     startServer(
         "PUT -ERR cannot log in with examplepassword", "env: {DB_PASSWORD: examplepassword}");
 
     Executor executor = executeRun(TWO_COMMITS, Map.of());
 
-    assertThat(executor.getErrorCounts().keySet())
-        .noneMatch(text -> text.contains("examplepassword"));
+    assertThat(executor.getErrorCounts().keySet()).containsExactly("ERR cannot log in with ?");
+    assertThat(executor.getSteps())
+        .extracting(Step::reply)
+        .contains(new Reply.Failure("ERR cannot log in with {secret:DB_PASSWORD}"));
   }
 }

@@ -293,6 +293,11 @@ public final class TargetProcess implements AutoCloseable {
     extraEnvironment = environment;
   }
 
+  /** Returns {@code text} with references instead of the target's secrets. */
+  public String maskSecrets(String text) {
+    return launcher.maskSecrets(text);
+  }
+
   void markLog(String note) {
     log.setPendingNote(note);
   }

@@ -1,6 +1,7 @@
 package isofarm.target.resp;
 
 import isofarm.history.step.Reply;
+import isofarm.target.ReplyMask;
 import isofarm.target.ReplyPoller;
 import isofarm.target.TargetFailureException;
 import java.io.IOException;
@@ -20,13 +21,15 @@ import java.util.function.UnaryOperator;
 /** The connections to one server, which share a selector and buffers. */
 final class RespClient implements AutoCloseable {
   private final InetSocketAddress address;
+  private final ReplyMask mask;
   private final Selector selector;
   private final RespEncoder encoder = new RespEncoder();
   private final ByteBuffer readBuffer = ByteBuffer.allocateDirect(16 << 10);
   private final Consumer<SelectionKey> reader = this::readSelectedConnection;
   private UnaryOperator<Duration> timeoutScaling = UnaryOperator.identity();
 
-  RespClient(InetSocketAddress address) throws IOException {
+  RespClient(InetSocketAddress address, ReplyMask mask) throws IOException {
+    this.mask = mask;
     this.address = address;
     selector = Selector.open();
   }
@@ -47,7 +50,7 @@ final class RespClient implements AutoCloseable {
       channel
           .socket()
           .connect(address, (int) Math.min(Math.max(1, timeout.toMillis()), Integer.MAX_VALUE));
-      RespConnection connection = new RespConnection(channel);
+      RespConnection connection = new RespConnection(channel, mask);
       channel.configureBlocking(false).register(selector, SelectionKey.OP_READ, connection);
       return connection;
     } catch (IOException e) {

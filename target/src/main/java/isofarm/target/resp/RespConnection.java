@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import isofarm.history.proof.TargetFailure;
 import isofarm.history.step.Reply;
+import isofarm.target.ReplyMask;
 import isofarm.target.TargetFailureException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -27,6 +28,7 @@ final class RespConnection {
   private static final long IDLE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   private final SocketChannel channel;
+  private final ReplyMask mask;
   private final RespDecoder decoder = new RespDecoder();
   private boolean isAwaitingReply;
   private long requestNanos = System.nanoTime();
@@ -34,7 +36,8 @@ final class RespConnection {
   private @Nullable List<Reply> arrayElements;
   private String sessionIdentifier = "";
 
-  RespConnection(SocketChannel channel) {
+  RespConnection(SocketChannel channel, ReplyMask mask) {
+    this.mask = mask;
     this.channel = channel;
   }
 
@@ -100,8 +103,11 @@ final class RespConnection {
       throw new ProtocolException(SURPLUS_REPLY);
     }
     isAwaitingReply = false;
+    if (arrayElements != null) {
+      arrayElements.replaceAll(mask::maskReply);
+    }
     arrayElements = null;
-    reply = value;
+    reply = mask.maskReply(value);
   }
 
   /** Accepts a reply to a step of a batch, which can arrive before the batch's own reply. */

@@ -5,6 +5,7 @@ import isofarm.config.TargetSpec;
 import isofarm.target.Driver;
 import isofarm.target.Instance;
 import isofarm.target.InstanceFactory;
+import isofarm.target.ReplyMask;
 import isofarm.target.jdbc.JdbcCommand;
 import isofarm.target.process.DirectoryInitializer;
 import isofarm.target.process.ProcessLauncher;
@@ -68,7 +69,7 @@ public final class RespInstanceFactory implements InstanceFactory {
       Duration readinessTimeout,
       Duration statementTimeout)
       throws IOException, InterruptedException {
-    RespClient client = new RespClient(address);
+    RespClient client = new RespClient(address, ReplyMask.forProcess(process));
     try {
       ControlConnection control = new ControlConnection(client, process, statementTimeout);
       control.checkReadiness(readinessTimeout);

@@ -5,6 +5,7 @@ import isofarm.config.Protocol;
 import isofarm.config.sql.SqlSchema;
 import isofarm.target.Instance;
 import isofarm.target.InstanceFactory;
+import isofarm.target.ReplyMask;
 import isofarm.target.sql.dialect.Endpoint;
 import isofarm.target.sql.server.ServerCommands;
 import java.net.InetSocketAddress;
@@ -70,7 +71,7 @@ public final class AttachedSqlServer implements InstanceFactory {
           "cannot attach to "
               + endpoint
               + ": "
-              + SqlErrors.describeError(e)
+              + SqlErrors.describeError(e, ReplyMask.NONE)
               + " (ISOFARM_SQL_DATABASE, ISOFARM_SQL_USER and ISOFARM_SQL_PASSWORD name the account)",
           e);
     }

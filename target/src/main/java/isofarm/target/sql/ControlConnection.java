@@ -3,6 +3,7 @@ package isofarm.target.sql;
 import isofarm.config.sql.SqlSchema;
 import isofarm.history.proof.TargetFailure;
 import isofarm.target.ErrorTexts;
+import isofarm.target.ReplyMask;
 import isofarm.target.TargetFailureException;
 import isofarm.target.process.TargetProcess;
 import isofarm.target.sql.channel.JdbcChannel;
@@ -169,13 +170,14 @@ final class ControlConnection implements AutoCloseable {
     }
   }
 
-  static TargetFailureException createRefusal(String purpose, SQLException error) {
+  TargetFailureException createRefusal(String purpose, SQLException error) {
     return new TargetFailureException(
         new TargetFailure.ErrorReply(
             "the target refused "
                 + purpose
                 + ": "
-                + ErrorTexts.maskValues(SqlErrors.describeError(error))));
+                + ErrorTexts.maskValues(
+                    SqlErrors.describeError(error, ReplyMask.forProcess(process)))));
   }
 
   @Override

@@ -10,6 +10,7 @@ import isofarm.shim.Feature;
 import isofarm.target.DaemonThreadFactory;
 import isofarm.target.Driver;
 import isofarm.target.ReplyConsumer;
+import isofarm.target.ReplyMask;
 import isofarm.target.ReplyPoller;
 import isofarm.target.TargetFailureException;
 import isofarm.target.TargetInfo;
@@ -175,7 +176,8 @@ final class SqlDriver implements Driver {
                     database,
                     formatter,
                     info.features().contains(Feature.YIELD),
-                    selector));
+                    selector,
+                    ReplyMask.forProcess(process)));
     try {
       sessions.put(number, session.get(statementTimeout.toNanos(), TimeUnit.NANOSECONDS));
     } catch (TimeoutException e) {
@@ -189,7 +191,7 @@ final class SqlDriver implements Driver {
     hasLostSession = true;
     control.checkHealth();
     return failure instanceof SQLException error
-        ? ControlConnection.createRefusal("a connection", error)
+        ? control.createRefusal("a connection", error)
         : new IllegalStateException("the JDBC driver failed", failure);
   }
 

@@ -1,6 +1,7 @@
 package isofarm.target.sql;
 
 import isofarm.base.Texts;
+import isofarm.target.ReplyMask;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.regex.Pattern;
@@ -21,8 +22,9 @@ final class SqlErrors {
   private SqlErrors() {}
 
   /** Returns the SQLSTATE and the server's message as one line of ASCII. */
-  static String describeError(SQLException error) {
-    String message = DECORATION.matcher(String.valueOf(error.getMessage())).replaceAll("");
+  static String describeError(SQLException error, ReplyMask mask) {
+    String message =
+        DECORATION.matcher(mask.maskText(String.valueOf(error.getMessage()))).replaceAll("");
     String text = error.getSQLState() == null ? message : error.getSQLState() + " " + message;
     return UNPRINTABLE.matcher(Texts.keepHead(text, MAX_MESSAGE_LENGTH)).replaceAll("?");
   }

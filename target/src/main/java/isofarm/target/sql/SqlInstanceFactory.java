@@ -6,6 +6,7 @@ import isofarm.config.TargetSpec;
 import isofarm.target.Driver;
 import isofarm.target.Instance;
 import isofarm.target.InstanceFactory;
+import isofarm.target.ReplyMask;
 import isofarm.target.process.ProcessLauncher;
 import isofarm.target.process.ServerConnector;
 import isofarm.target.process.TargetProcess;
@@ -96,12 +97,14 @@ public final class SqlInstanceFactory implements InstanceFactory {
         if (hasConnected
             || e.getSQLState() == null
             || NOT_READY_STATE.matcher(e.getSQLState()).matches()) {
-          throw new IOException(SqlErrors.describeError(e), e);
+          throw new IOException(SqlErrors.describeError(e, ReplyMask.forProcess(process)), e);
         }
         throw new InvalidInputException(
             "the server refused the connection: %s; check target.settings, and that %s is version %s or later"
                 .formatted(
-                    SqlErrors.describeError(e), database.protocol(), database.minimumVersion()),
+                    SqlErrors.describeError(e, ReplyMask.forProcess(process)),
+                    database.protocol(),
+                    database.minimumVersion()),
             e);
       }
     };

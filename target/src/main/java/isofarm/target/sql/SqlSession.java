@@ -6,6 +6,7 @@ import isofarm.config.sql.SqlSchema;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
 import isofarm.history.step.Verb;
+import isofarm.target.ReplyMask;
 import isofarm.target.SessionState;
 import isofarm.target.sql.channel.SqlChannel;
 import isofarm.target.sql.channel.SqlResult;
@@ -44,6 +45,7 @@ final class SqlSession {
   boolean isVictim;
 
   private final Dialect dialect;
+  private final ReplyMask mask;
   private final StatementFormatter formatter;
   private final boolean supportsPrepare;
   private boolean isAwaitingResult;
@@ -60,9 +62,11 @@ final class SqlSession {
       SqlDatabase database,
       StatementFormatter formatter,
       boolean supportsPrepare,
-      Selector selector)
+      Selector selector,
+      ReplyMask mask)
       throws SQLException {
     this.number = number;
+    this.mask = mask;
     this.formatter = formatter;
     this.supportsPrepare = supportsPrepare;
     dialect = database.dialect();
@@ -194,10 +198,10 @@ final class SqlSession {
 
   private Reply convertError(SQLException error) {
     if (!dialect.isConflict(error)) {
-      return new Reply.Failure("ERR " + SqlErrors.describeError(error));
+      return new Reply.Failure("ERR " + SqlErrors.describeError(error, mask));
     }
     return isVictim
         ? DEADLOCK_VICTIM
-        : new Reply.Failure("ABORTED " + SqlErrors.describeError(error));
+        : new Reply.Failure("ABORTED " + SqlErrors.describeError(error, mask));
   }
 }

@@ -1,0 +1,54 @@
+package isofarm.target;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import isofarm.history.step.Reply;
+import isofarm.target.process.TargetProcess;
+import java.util.function.UnaryOperator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Replaces the secrets in a server's messages, before anything truncates or stores them. */
+public record ReplyMask(UnaryOperator<String> textMask) {
+  /** For an attached server, which isofarm has given no secret. */
+  public static final ReplyMask NONE = new ReplyMask(UnaryOperator.identity());
+
+  /** The part of a reply that the protocol defines. It stays even if a secret equals it. */
+  private static final Pattern PROTOCOL_PREFIX =
+      Pattern.compile("ERR|ABORTED|UNKNOWN|YIELD.*|OK( \\d rows?)?|PONG|SKIPPED|PENDING");
+
+  public static ReplyMask forProcess(@Nullable TargetProcess process) {
+    return process == null ? NONE : new ReplyMask(process::maskSecrets);
+  }
+
+  public String maskText(String text) {
+    return textMask.apply(text);
+  }
+
+  /** Masks an error or a status. Values stay, because the checker compares them. */
+  public Reply maskReply(Reply reply) {
+    if (reply instanceof Reply.Failure failure) {
+      return new Reply.Failure(maskLine(failure.text()));
+    } else if (reply instanceof Reply.Status status && !status.equals(Reply.OK)) {
+      return new Reply.Status(maskLine(status.text()));
+    }
+    return reply;
+  }
+
+  /** {@code line} and the result have one character for each byte. */
+  private String maskLine(String line) {
+    Matcher prefix = PROTOCOL_PREFIX.matcher(line);
+    int prefixLength = prefix.lookingAt() ? prefix.end() : 0;
+    String text = new String(line.getBytes(ISO_8859_1), UTF_8);
+    String masked = prefixLength == line.length() ? text : maskText(text);
+    if (masked.equals(text)) {
+      return line;
+    }
+    String maskedLine = new String(masked.getBytes(UTF_8), ISO_8859_1);
+    return maskedLine.regionMatches(0, line, 0, prefixLength)
+        ? maskedLine
+        : line.substring(0, prefixLength) + " " + maskedLine;
+  }
+}
