@@ -12,15 +12,21 @@ import isofarm.api.report.CampaignReport;
 import isofarm.api.report.FindingSummary;
 import isofarm.api.report.GroupSummary;
 import isofarm.api.work.OfflineResult;
+import isofarm.base.DurableFiles;
 import isofarm.base.Json;
 import isofarm.coordinator.leader.BackupArchive;
+import isofarm.coordinator.setup.ClusterDirectory;
+import isofarm.coordinator.setup.Role;
 import isofarm.replication.BlobHash;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.URL;
+import java.net.URLConnection;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.zip.ZipFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -47,16 +53,7 @@ class ArchiveApiTest {
 
       assertThat(readCampaign(cluster.admin)).isEqualTo(expected);
       cluster.admin.downloadBackup(backup);
-      try (ZipFile content = new ZipFile(backup.toFile())) {
-        JsonNode findings =
-            Json.MAPPER
-                .readTree(content.getInputStream(content.getEntry("state.json")))
-                .at("/state/findings");
-        assertThat(findings.fieldNames())
-            .toIterable()
-            .isNotEmpty()
-            .noneMatch(id -> id.startsWith("c2-"));
-      }
+      assertSecondCampaignHasLeftMemory(backup);
     }
     try (TestCluster cluster = new TestCluster(root.resolve("restored"), 1, false)) {
       cluster.admin.restoreBackup(backup);
@@ -166,6 +163,48 @@ class ArchiveApiTest {
     for (FindingSummary finding : coordinator.listFindings("c1")) {
       assertThat(coordinator.getBestSchedule(finding.id()).countOperations())
           .isEqualTo(finding.bestSize().operationCount());
+    }
+  }
+
+  @Test
+  void lostBlobDoesNotPreventTheArchivingOfLaterCampaigns() throws Exception {
+    try (TestCluster cluster = new TestCluster(root, 1, false)) {
+      runNights(cluster);
+      Set<Path> earlierBlobs = Set.copyOf(DurableFiles.listDirectory(root.resolve("r1/blobs")));
+      cluster.admin.uploadFinding(
+          "c1", Samples.createUpload("late", 2, Samples.createLostUpdate(9)));
+      for (Path blob : DurableFiles.listDirectory(root.resolve("r1/blobs"))) {
+        if (!earlierBlobs.contains(blob)) {
+          Files.delete(blob);
+        }
+      }
+
+      cluster.archiveDueCampaigns();
+
+      int port = cluster.directory.readConfig().members().get(0).apiPort();
+      URLConnection request =
+          new URL("http://127.0.0.1:" + port + "/v1/backup?allow_missing_blobs=true")
+              .openConnection();
+      request.setRequestProperty(
+          "Authorization",
+          "Bearer " + ClusterDirectory.readToken(cluster.directory.getTokenFile(Role.ADMIN)));
+      try (InputStream body = request.getInputStream()) {
+        Files.copy(body, root.resolve("backup.zip"));
+      }
+      assertSecondCampaignHasLeftMemory(root.resolve("backup.zip"));
+    }
+  }
+
+  private static void assertSecondCampaignHasLeftMemory(Path backup) throws IOException {
+    try (ZipFile content = new ZipFile(backup.toFile())) {
+      JsonNode findings =
+          Json.MAPPER
+              .readTree(content.getInputStream(content.getEntry("state.json")))
+              .at("/state/findings");
+      assertThat(findings.fieldNames())
+          .toIterable()
+          .isNotEmpty()
+          .noneMatch(id -> id.startsWith("c2-"));
     }
   }
 

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.sun.net.httpserver.HttpServer;
@@ -456,6 +457,24 @@ class CoordinatorApiTest {
 
     cluster.worker.downloadBundle(hash, directory.resolve("copy"));
     assertThat(directory.resolve("copy")).hasContent("lost content");
+  }
+
+  @Test
+  void bundleThatNoReachableReplicaHasIsUploadedAgain(@TempDir Path directory) throws Exception {
+    Path file = Files.writeString(directory.resolve("bundle"), "lost content");
+    String hash = BlobHash.computeHash(Files.readAllBytes(file)).hex();
+    try (TestCluster group = new TestCluster(directory.resolve("group"), 3, false)) {
+      group.awaitOpenReplicas();
+      group.stopReplica("r3");
+      group.admin.uploadBundle(hash, file);
+      Files.delete(directory.resolve("group/r1/blobs/" + hash));
+      Files.delete(directory.resolve("group/r2/blobs/" + hash));
+
+      assertTimeoutPreemptively(Duration.ofSeconds(60), () -> group.admin.uploadBundle(hash, file));
+
+      group.worker.downloadBundle(hash, directory.resolve("copy"));
+      assertThat(directory.resolve("copy")).hasContent("lost content");
+    }
   }
 
   /** A body that ends with its connection looks complete after an abort. */

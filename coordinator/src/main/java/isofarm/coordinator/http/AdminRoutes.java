@@ -8,7 +8,9 @@ import static isofarm.coordinator.http.RequestBodies.readSmallJson;
 
 import io.javalin.http.Context;
 import io.javalin.http.HandlerType;
+import isofarm.api.ApiException;
 import isofarm.api.ApiLimits;
+import isofarm.api.ErrorCode;
 import isofarm.api.campaign.GroupEdit;
 import isofarm.api.campaign.Identifier;
 import isofarm.api.campaign.Submission;
@@ -18,6 +20,8 @@ import isofarm.coordinator.leader.Administration;
 import isofarm.coordinator.leader.BackupArchive;
 import isofarm.coordinator.leader.Services;
 import isofarm.coordinator.setup.Role;
+import isofarm.replication.BlobHash;
+import isofarm.replication.ReplicationException;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
@@ -76,8 +80,12 @@ final class AdminRoutes {
 
   private Object findBundle(Context context) throws IOException {
     String hash = services.state().readLocal(view -> view.requireBundle(context.pathParam("hash")));
-    // A lost blob gives 404, after which the client uploads it again.
-    var unused = services.state().fetchBlob(hash);
+    // A blob that no reachable replica has gives 404, after which the client uploads it again.
+    try {
+      var unused = services.state().getReplica().fetchBlob(new BlobHash(hash));
+    } catch (ReplicationException.BlobNotFound e) {
+      throw new ApiException(ErrorCode.NOT_FOUND, String.valueOf(e.getMessage()));
+    }
     return new Identifier(hash);
   }
 

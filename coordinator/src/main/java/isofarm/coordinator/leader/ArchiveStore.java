@@ -1,5 +1,6 @@
 package isofarm.coordinator.leader;
 
+import isofarm.api.ApiException;
 import isofarm.api.report.CampaignSummary;
 import isofarm.coordinator.command.ArchiveRef;
 import isofarm.coordinator.command.Command;
@@ -22,6 +23,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.zip.Deflater;
 import java.util.zip.GZIPInputStream;
@@ -41,6 +43,9 @@ public final class ArchiveStore {
   private static final long PACK_BYTES = 32L << 20;
 
   private final ReplicatedState state;
+
+  /** The campaigns with a lost blob, which would block the archiving of all later ones. */
+  private final Set<String> incompleteCampaignIds = ConcurrentHashMap.newKeySet();
 
   /** The download of a report reads one archive many times. Guarded by this. */
   private SoftReference<ArchivedState> cachedState = new SoftReference<>(null);
@@ -80,13 +85,28 @@ public final class ArchiveStore {
     return result.getValue();
   }
 
-  /** Archives the oldest campaign that is due, and returns whether it did. */
+  /** Archives the oldest campaign that is due, and returns whether another one may be due. */
   public boolean archiveDueCampaign() throws IOException {
     ArchivePolicy.Extract extract =
-        state.readLocal(view -> view.getArchives().extractDueCampaign()).orElse(null);
+        state
+            .readLocal(view -> view.getArchives().extractDueCampaign(incompleteCampaignIds))
+            .orElse(null);
     if (extract == null) {
       return false;
     }
+    try {
+      return archiveCampaign(extract);
+    } catch (ApiException e) {
+      if (!e.isBlobLost()) {
+        throw e;
+      }
+      LOG.warn("campaign {} is not archived: {}", extract.campaignId(), e.getMessage());
+      incompleteCampaignIds.add(extract.campaignId());
+      return true;
+    }
+  }
+
+  private boolean archiveCampaign(ArchivePolicy.Extract extract) throws IOException {
     String id = extract.campaignId();
     ArchiveRef previous = extract.archive();
     ArchivedState copy =

@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Decides when a campaign is archived, and copies what its archive needs from the live state. */
@@ -39,7 +40,7 @@ public final class ArchivePolicy {
   }
 
   /** Returns the oldest campaign whose archive is due or outdated. */
-  public Optional<Extract> extractDueCampaign() {
+  public Optional<Extract> extractDueCampaign(Set<String> skippedIds) {
     Map<String, Integer> laterCounts = new HashMap<>();
     Instant oldestEnd = state.clock.getWallTime().minus(MAX_AGE);
     CampaignRecord due = null;
@@ -50,7 +51,8 @@ public final class ArchivePolicy {
             laterCounts.merge(campaign.getCampaign().name(), 1, Integer::sum)
                     > RECENT_CAMPAIGN_COUNT
                 || campaign.endedAt.isBefore(oldestEnd);
-        if (campaign.archive == null ? isOld : campaign.archiveOutdated) {
+        if ((campaign.archive == null ? isOld : campaign.archiveOutdated)
+            && !skippedIds.contains(campaign.getId())) {
           due = campaign;
         }
       }
