@@ -15,9 +15,8 @@ election round.
 
 A replica that has already diverged closes, moves its state to `quarantine/diverged-TIME/` and catches up. It notices a leader's
 entry whose term contradicts an applied one. A forced cold start on empty disks reuses terms, so a start also notices that its
-committed nonce has no effect locally, or that the leader's log with that nonce is a prefix of the log from before the start. Not
-noticed: a conflict in a part that the leader has compacted, which its snapshot then replaces without quarantine; and equal terms
-and indexes with other content after a forced start on old disks that have the replica's latest nonce.
+committed nonce has no effect locally, or that the leader's log with that nonce is a prefix of the log from before the start. For
+conflicts that terms do not show, see [review-1](bug-review-1.md).
 
 Other later fixes of Ratis are worked around from reading; none of them has a test that forces it:
 

@@ -34,6 +34,7 @@ public final class RecoveryGate {
   private int configuredPeerCount = 1;
   private @Nullable Bounds bounds;
   private @Nullable StopRecord stopRecord;
+  private @Nullable LogPosition forcedLastEntry;
   private boolean forced;
   private boolean open;
   private boolean stopping;
@@ -89,6 +90,11 @@ public final class RecoveryGate {
    */
   public synchronized boolean isBypassed(String id) {
     return bypassedIds.contains(id);
+  }
+
+  /** Returns the end of the newest reported log, if a forced cold start has skipped a member. */
+  public synchronized Optional<LogPosition> findForcedLastEntry() {
+    return Optional.ofNullable(forcedLastEntry);
   }
 
   /** Returns whether to poll the peers. */
@@ -262,6 +268,9 @@ public final class RecoveryGate {
         new Bounds(
             members.stream().mapToLong(ReplicaReport::term).max().orElseThrow(),
             Collections.max(members.stream().map(ReplicaReport::lastEntry).toList()));
+    if (forcedLastEntry == null && !listSilentMembers().isEmpty()) {
+      forcedLastEntry = reported.lastEntry;
+    }
     lowerBounds(reported);
   }
 

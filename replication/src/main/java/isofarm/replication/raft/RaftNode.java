@@ -62,7 +62,7 @@ public final class RaftNode implements AutoCloseable {
     this.config = config;
     LogRepair.repairDirectory(directory);
     LogDirectorySync directorySync = new LogDirectorySync(directory.getLogDirectory());
-    RaftSender sender = new RaftSender(config, client, gate, directorySync);
+    RaftSender sender = new RaftSender(config, client, gate, directorySync, state);
     RaftGroup group =
         RaftGroup.valueOf(GROUP_ID, config.peers().stream().map(RatisTypes::toRaftPeer).toList());
     sender.addRaftPeers(group.getPeers());
@@ -84,7 +84,13 @@ public final class RaftNode implements AutoCloseable {
       server.close();
       throw e;
     }
-    receiver = new RaftReceiver(division, stateMachine, gate, directorySync);
+    receiver =
+        new RaftReceiver(
+            division,
+            stateMachine,
+            gate,
+            directorySync,
+            new ForcedStartCheck(division, stateMachine, state, this::getLastEntry));
     requests = new RaftRequests(server);
     batcher = new CommandBatcher(requests::commitBatch);
   }

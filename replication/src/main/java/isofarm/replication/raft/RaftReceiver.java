@@ -2,6 +2,8 @@ package isofarm.replication.raft;
 
 import isofarm.replication.gate.GateState;
 import isofarm.replication.gate.RecoveryGate;
+import isofarm.replication.state.LogCodec;
+import isofarm.replication.state.LogCommand.RecordForcedStart;
 import isofarm.replication.transport.Connection;
 import isofarm.replication.transport.PeerMethod;
 import java.io.DataInputStream;
@@ -9,6 +11,7 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -47,6 +50,7 @@ final class RaftReceiver {
   private final RatisStateMachine stateMachine;
   private final RecoveryGate gate;
   private final LogDirectorySync directorySync;
+  private final ForcedStartCheck forcedStartCheck;
   private CompletableFuture<?> lastAppend = CompletableFuture.completedFuture(null);
 
   private String acceptedChunkId = "";
@@ -56,12 +60,14 @@ final class RaftReceiver {
       RaftServer.Division division,
       RatisStateMachine stateMachine,
       RecoveryGate gate,
-      LogDirectorySync directorySync) {
+      LogDirectorySync directorySync,
+      ForcedStartCheck forcedStartCheck) {
     this.server = division.getRaftServer();
     this.division = division;
     this.stateMachine = stateMachine;
     this.gate = gate;
     this.directorySync = directorySync;
+    this.forcedStartCheck = forcedStartCheck;
   }
 
   void handleRequest(PeerMethod method, Connection connection) throws IOException {
@@ -72,10 +78,14 @@ final class RaftReceiver {
           decideVote(RaftMessages.readMessage(input, RequestVoteRequestProto.parser()))
               .writeDelimitedTo(output);
       case APPEND_ENTRIES ->
-          appendEntries(RaftMessages.readMessage(input, AppendEntriesRequestProto.parser()))
+          appendEntries(
+                  RaftMessages.readMessage(input, AppendEntriesRequestProto.parser()),
+                  LogCodec.readForcedStarts(input))
               .writeResponse(output);
       case INSTALL_SNAPSHOT ->
-          installSnapshot(RaftMessages.readMessage(input, InstallSnapshotRequestProto.parser()))
+          installSnapshot(
+                  RaftMessages.readMessage(input, InstallSnapshotRequestProto.parser()),
+                  LogCodec.readForcedStarts(input))
               .writeDelimitedTo(output);
       case START_ELECTION ->
           startElection(RaftMessages.readMessage(input, StartLeaderElectionRequestProto.parser()))
@@ -111,12 +121,13 @@ final class RaftReceiver {
     return writeToDisk(() -> server.requestVote(request));
   }
 
-  private synchronized AppendResponse appendEntries(AppendEntriesRequestProto request)
-      throws IOException {
+  private synchronized AppendResponse appendEntries(
+      AppendEntriesRequestProto request, List<RecordForcedStart> forcedStarts) throws IOException {
     boolean counted = gate.countsAcknowledgement(request.getLeaderTerm());
     if (!awaitWrite(lastAppend)) {
       return new AppendResponse(counted, null);
     }
+    forcedStartCheck.checkLog(request.getServerRequest(), request.getLeaderTerm(), forcedStarts);
     if (request.hasPreviousLog()) {
       checkAppliedState(request.getLeaderTerm(), TermIndex.valueOf(request.getPreviousLog()));
     }
@@ -181,8 +192,10 @@ final class RaftReceiver {
   }
 
   private synchronized InstallSnapshotReplyProto installSnapshot(
-      InstallSnapshotRequestProto request) throws IOException {
+      InstallSnapshotRequestProto request, List<RecordForcedStart> forcedStarts)
+      throws IOException {
     awaitLastAppend();
+    forcedStartCheck.checkLog(request.getServerRequest(), request.getLeaderTerm(), forcedStarts);
     checkNoQueuedWrite();
     admitChunk(request.getSnapshotChunk());
     TermIndex lastEntry = TermIndex.valueOf(request.getSnapshotChunk().getTermIndex());

@@ -3,6 +3,8 @@ package isofarm.replication.raft;
 import isofarm.replication.Peer;
 import isofarm.replication.ReplicaConfig;
 import isofarm.replication.gate.RecoveryGate;
+import isofarm.replication.state.LogCodec;
+import isofarm.replication.state.ReplicatedState;
 import isofarm.replication.transport.PeerClient;
 import isofarm.replication.transport.PeerMethod;
 import java.io.IOException;
@@ -35,11 +37,17 @@ final class RaftSender implements RaftServerRpc {
   private final PeerClient client;
   private final RecoveryGate gate;
   private final LogDirectorySync directorySync;
+  private final ReplicatedState state;
   private final Duration timeout;
   private final Map<String, Peer> peersById = new ConcurrentHashMap<>();
 
   RaftSender(
-      ReplicaConfig config, PeerClient client, RecoveryGate gate, LogDirectorySync directorySync) {
+      ReplicaConfig config,
+      PeerClient client,
+      RecoveryGate gate,
+      LogDirectorySync directorySync,
+      ReplicatedState state) {
+    this.state = state;
     this.config = config;
     this.client = client;
     this.gate = gate;
@@ -69,6 +77,7 @@ final class RaftSender implements RaftServerRpc {
         timeout,
         connection -> {
           request.writeDelimitedTo(connection.getOutput());
+          LogCodec.writeBatch(state.listForcedStarts(), connection.getOutput());
           return AppendResponse.readResponse(connection.flushAndGetInput());
         });
   }
@@ -115,6 +124,9 @@ final class RaftSender implements RaftServerRpc {
         replyTimeout,
         connection -> {
           request.writeDelimitedTo(connection.getOutput());
+          if (method == PeerMethod.INSTALL_SNAPSHOT) {
+            LogCodec.writeBatch(state.listForcedStarts(), connection.getOutput());
+          }
           return RaftMessages.readMessage(connection.flushAndGetInput(), parser);
         });
   }

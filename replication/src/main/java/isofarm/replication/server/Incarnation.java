@@ -11,6 +11,7 @@ import isofarm.replication.gate.StartCounter;
 import isofarm.replication.gate.StopRecord;
 import isofarm.replication.raft.RaftNode;
 import isofarm.replication.state.LogCommand;
+import isofarm.replication.state.LogCommand.RecordForcedStart;
 import isofarm.replication.state.Outcome;
 import isofarm.replication.state.ReplicatedState;
 import isofarm.replication.storage.StopRecordFile;
@@ -124,7 +125,12 @@ final class Incarnation implements AutoCloseable {
       gate.openGate();
       LOG.info("replica {} is open in term {}", selfId, node.getTerm());
     } else if (gate.allowsRegistration()) {
-      node.getLeaderId().flatMap(this::findPeer).ifPresent(registration::submitNonce);
+      List<RecordForcedStart> forcedStarts =
+          gate.findForcedLastEntry().map(entry -> new RecordForcedStart(nonce, entry)).stream()
+              .toList();
+      node.getLeaderId()
+          .flatMap(this::findPeer)
+          .ifPresent(leader -> registration.submitNonce(leader, forcedStarts));
     }
   }
 

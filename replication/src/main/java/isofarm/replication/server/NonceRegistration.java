@@ -4,16 +4,19 @@ import isofarm.replication.Peer;
 import isofarm.replication.gate.GateState;
 import isofarm.replication.gate.LogPosition;
 import isofarm.replication.raft.RaftNode;
+import isofarm.replication.state.LogCodec;
+import isofarm.replication.state.LogCommand.RecordForcedStart;
 import isofarm.replication.state.LogCommand.RegisterNonce;
 import isofarm.replication.state.Outcome;
 import isofarm.replication.state.ReplicatedState;
 import isofarm.replication.transport.Connection;
 import isofarm.replication.transport.PeerClient;
 import isofarm.replication.transport.PeerMethod;
-import java.io.DataInput;
+import java.io.DataInputStream;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Function;
@@ -73,9 +76,9 @@ final class NonceRegistration {
 
   /**
    * Makes one attempt. A failed one reveals the nonce to replace. A committed nonce is only
-   * confirmed periodically, for {@link #hasDiverged}.
+   * confirmed periodically, for {@link #hasDiverged}. {@code forcedStarts} are committed first.
    */
-  void submitNonce(Peer leader) {
+  void submitNonce(Peer leader, List<RecordForcedStart> forcedStarts) {
     if (leaderNonce == nonce
         && (isApplied() || System.nanoTime() - lastAttemptNanos < TIMEOUT.toNanos())) {
       return;
@@ -86,7 +89,9 @@ final class NonceRegistration {
     RegisterNonce command = new RegisterNonce(selfId, leaderNonce, nonce);
     try {
       leaderNonce =
-          leader.id().equals(selfId) ? commitLocally(command) : sendToLeader(leader, command);
+          leader.id().equals(selfId)
+              ? commitLocally(command, forcedStarts)
+              : sendToLeader(leader, command, forcedStarts);
       if (leaderNonce == nonce && committerId.isEmpty()) {
         committerId = leader.id();
       }
@@ -104,7 +109,8 @@ final class NonceRegistration {
         && report.lastEntry().index() <= initialLastEntry.index();
   }
 
-  private long sendToLeader(Peer leader, RegisterNonce command) throws IOException {
+  private long sendToLeader(
+      Peer leader, RegisterNonce command, List<RecordForcedStart> forcedStarts) throws IOException {
     return client.callPeer(
         leader,
         PeerMethod.REGISTER_NONCE,
@@ -114,19 +120,23 @@ final class NonceRegistration {
           output.writeUTF(command.replicaId());
           output.writeLong(command.expectedNonce());
           output.writeLong(command.nonce());
+          LogCodec.writeBatch(forcedStarts, connection.getOutput());
           return connection.flushAndGetInput().readLong();
         });
   }
 
   void handleRequest(Connection connection) throws IOException {
-    DataInput input = connection.flushAndGetInput();
+    DataInputStream input = connection.flushAndGetInput();
     RegisterNonce command = new RegisterNonce(input.readUTF(), input.readLong(), input.readLong());
-    connection.getOutput().writeLong(commitLocally(command));
+    connection.getOutput().writeLong(commitLocally(command, LogCodec.readForcedStarts(input)));
   }
 
   /** Returns the replica's nonce after the command; if it was not committed, the expected one. */
-  private long commitLocally(RegisterNonce command) {
+  private long commitLocally(RegisterNonce command, List<RecordForcedStart> forcedStarts) {
     try {
+      for (RecordForcedStart start : forcedStarts) {
+        node.submitCommand(start).get();
+      }
       return ((Outcome.CurrentNonce) node.submitCommand(command).get()).nonce();
     } catch (ExecutionException e) {
       LOG.debug("cannot commit the nonce of {}", command.replicaId(), e);

@@ -1,6 +1,7 @@
 package isofarm.replication.server;
 
 import isofarm.replication.concurrent.PeriodicTask;
+import isofarm.replication.storage.SnapshotFile;
 import isofarm.replication.storage.StateQuarantine;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -87,7 +88,11 @@ final class Supervisor implements AutoCloseable {
         pendingQuarantineName = null;
       }
       if (stateUsed) {
-        resources.state().readState(new DataInputStream(new ByteArrayInputStream(initialState)));
+        resources
+            .state()
+            .readState(
+                new DataInputStream(new ByteArrayInputStream(initialState)),
+                SnapshotFile.FORMAT_VERSION);
       }
       stateUsed = true;
       current = new Incarnation(resources);

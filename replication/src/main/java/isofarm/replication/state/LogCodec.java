@@ -1,8 +1,10 @@
 package isofarm.replication.state;
 
+import isofarm.replication.gate.LogPosition;
 import isofarm.replication.state.LogCommand.AdvanceEpoch;
 import isofarm.replication.state.LogCommand.Barrier;
 import isofarm.replication.state.LogCommand.Invoke;
+import isofarm.replication.state.LogCommand.RecordForcedStart;
 import isofarm.replication.state.LogCommand.RegisterNonce;
 import java.io.DataInput;
 import java.io.DataInputStream;
@@ -24,10 +26,12 @@ public final class LogCodec {
   private static final int REGISTER_NONCE = 2;
   private static final int ADVANCE_EPOCH = 3;
   private static final int BARRIER = 4;
+  private static final int RECORD_FORCED_START = 5;
 
   private LogCodec() {}
 
-  public static void writeBatch(List<LogCommand> commands, OutputStream stream) throws IOException {
+  public static void writeBatch(List<? extends LogCommand> commands, OutputStream stream)
+      throws IOException {
     DataOutputStream output = new DataOutputStream(stream);
     output.writeByte(FORMAT_VERSION);
     output.writeInt(commands.size());
@@ -47,6 +51,14 @@ public final class LogCodec {
       commands.add(readCommand(input));
     }
     return commands;
+  }
+
+  /** Reads a batch, and returns its forced cold starts. */
+  public static List<RecordForcedStart> readForcedStarts(InputStream stream) throws IOException {
+    return readBatch(stream).stream()
+        .filter(RecordForcedStart.class::isInstance)
+        .map(RecordForcedStart.class::cast)
+        .toList();
   }
 
   static void writeNonces(Map<String, Long> noncesById, DataOutput output) throws IOException {
@@ -81,6 +93,11 @@ public final class LogCodec {
       output.writeUTF(register.replicaId());
       output.writeLong(register.expectedNonce());
       output.writeLong(register.nonce());
+    } else if (command instanceof RecordForcedStart start) {
+      output.writeByte(RECORD_FORCED_START);
+      output.writeLong(start.nonce());
+      output.writeLong(start.lastEntry().term());
+      output.writeLong(start.lastEntry().index());
     } else {
       output.writeByte(command instanceof AdvanceEpoch ? ADVANCE_EPOCH : BARRIER);
     }
@@ -97,6 +114,9 @@ public final class LogCodec {
       case REGISTER_NONCE -> new RegisterNonce(input.readUTF(), input.readLong(), input.readLong());
       case ADVANCE_EPOCH -> new AdvanceEpoch();
       case BARRIER -> new Barrier();
+      case RECORD_FORCED_START ->
+          new RecordForcedStart(
+              input.readLong(), new LogPosition(input.readLong(), input.readLong()));
       default -> throw new IOException("log entry has unknown command type " + type);
     };
   }

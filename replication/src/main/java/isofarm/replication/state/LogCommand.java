@@ -1,5 +1,6 @@
 package isofarm.replication.state;
 
+import isofarm.replication.gate.LogPosition;
 import org.jspecify.annotations.Nullable;
 
 /** A command in the Raft log. A log entry holds a batch of them. */
@@ -20,6 +21,14 @@ public sealed interface LogCommand {
    * start cannot supersede the current nonce.
    */
   record RegisterNonce(String replicaId, long expectedNonce, long nonce) implements LogCommand {}
+
+  /**
+   * Records a forced cold start that has bypassed a member.
+   *
+   * @param nonce the nonce of the forced replica's start
+   * @param lastEntry the end of the newest log that the reachable members had
+   */
+  record RecordForcedStart(long nonce, LogPosition lastEntry) implements LogCommand {}
 
   /** Starts the next collection epoch. */
   record AdvanceEpoch() implements LogCommand {}

@@ -2,17 +2,20 @@ package isofarm.replication.state;
 
 import isofarm.replication.Application;
 import isofarm.replication.BlobHash;
+import isofarm.replication.state.LogCommand.RecordForcedStart;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The application together with the start nonces and the collection epoch.
+ * The application together with the start nonces, the forced cold starts and the collection epoch.
  *
  * <p>The monitor serializes all calls to the application. Nonces and the epoch are readable without
  * it, so a slow snapshot does not block peer requests.
@@ -27,6 +30,7 @@ public final class ReplicatedState {
   private final Map<String, Long> noncesById = new ConcurrentHashMap<>();
   private final Map<String, Long> unconfirmedNoncesById = new ConcurrentHashMap<>();
   private final AtomicLong epoch = new AtomicLong();
+  private final Set<RecordForcedStart> forcedStarts = new CopyOnWriteArraySet<>();
 
   /** The referenced blobs and the collection epoch at one log position. */
   public record BlobReferences(Set<BlobHash> hashes, long epoch) {}
@@ -47,6 +51,9 @@ public final class ReplicatedState {
       }
       return new Outcome.CurrentNonce(getNonce(register.replicaId()));
     }
+    if (command instanceof RecordForcedStart start) {
+      forcedStarts.add(start);
+    }
     if (command instanceof LogCommand.AdvanceEpoch) {
       epoch.incrementAndGet();
     }
@@ -62,6 +69,10 @@ public final class ReplicatedState {
     return unconfirmedNoncesById.getOrDefault(replicaId, NO_NONCE) == nonce;
   }
 
+  public List<RecordForcedStart> listForcedStarts() {
+    return List.copyOf(forcedStarts);
+  }
+
   public long getEpoch() {
     return epoch.get();
   }
@@ -73,13 +84,19 @@ public final class ReplicatedState {
   public synchronized void writeState(DataOutputStream output) throws IOException {
     output.writeLong(epoch.get());
     LogCodec.writeNonces(noncesById, output);
+    LogCodec.writeBatch(listForcedStarts(), output);
     application.writeSnapshot(output);
   }
 
-  public synchronized void readState(DataInputStream input) throws IOException {
+  /** Reads a state that was written in the snapshot format {@code version}. */
+  public synchronized void readState(DataInputStream input, int version) throws IOException {
     long storedEpoch = input.readLong();
     Map<String, Long> storedNonces = LogCodec.readNonces(input);
+    List<RecordForcedStart> storedStarts =
+        version < 2 ? List.of() : LogCodec.readForcedStarts(input);
     application.readSnapshot(input);
+    forcedStarts.addAll(storedStarts);
+    forcedStarts.retainAll(storedStarts);
     epoch.set(storedEpoch);
     noncesById.putAll(storedNonces);
     noncesById.keySet().retainAll(storedNonces.keySet());

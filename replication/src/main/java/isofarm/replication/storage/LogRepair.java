@@ -171,7 +171,7 @@ public final class LogRepair {
     Path file = directory.getLogDirectory().resolve("raft-meta.conf");
     Files.deleteIfExists(file);
     if (snapshot.isPresent()) {
-      Files.write(file, snapshot.get().readSnapshot(state -> {}).toByteArray());
+      Files.write(file, snapshot.get().readSnapshot((state, version) -> {}).toByteArray());
     }
   }
 

@@ -23,6 +23,7 @@ import java.util.zip.CheckedInputStream;
 import java.util.zip.CheckedOutputStream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.util.function.CheckedBiConsumer;
 import org.apache.ratis.util.function.CheckedConsumer;
 
 /**
@@ -31,7 +32,7 @@ import org.apache.ratis.util.function.CheckedConsumer;
  * @param lastEntry the last log entry that the snapshot includes
  */
 public record SnapshotFile(Path path, TermIndex lastEntry) {
-  private static final int FORMAT_VERSION = 1;
+  public static final int FORMAT_VERSION = 2;
   private static final int BUFFER_BYTES = 64 << 10;
   private static final Pattern NAME = Pattern.compile("snapshot\\.(\\d+)_(\\d+)");
 
@@ -95,18 +96,21 @@ public record SnapshotFile(Path path, TermIndex lastEntry) {
     }
   }
 
-  /** Passes the state to {@code stateReader} and returns the membership entry. Verify first. */
-  public LogEntryProto readSnapshot(CheckedConsumer<DataInputStream, IOException> stateReader)
-      throws IOException {
+  /**
+   * Passes the state and its format version to {@code stateReader} and returns the membership
+   * entry. Verify first.
+   */
+  public LogEntryProto readSnapshot(
+      CheckedBiConsumer<DataInputStream, Integer, IOException> stateReader) throws IOException {
     try (DataInputStream input =
         new DataInputStream(new BufferedInputStream(Files.newInputStream(path), BUFFER_BYTES))) {
       input.skipNBytes(Integer.BYTES);
       int version = input.readInt();
-      if (version != FORMAT_VERSION) {
+      if (version < 1 || version > FORMAT_VERSION) {
         throw new IOException(path + " has format " + version + "; expected " + FORMAT_VERSION);
       }
       LogEntryProto membership = LogEntryProto.parseDelimitedFrom(input);
-      stateReader.accept(input);
+      stateReader.accept(input, version);
       return membership;
     }
   }

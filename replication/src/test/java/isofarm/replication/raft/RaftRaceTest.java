@@ -220,6 +220,7 @@ class RaftRaceTest {
                               .setLogData(batch.toByteString())))
               .build()
               .writeDelimitedTo(connection.getOutput());
+          LogCodec.writeBatch(List.of(), connection.getOutput());
           return AppendResponse.readResponse(connection.flushAndGetInput());
         });
   }

@@ -14,7 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import org.junit.jupiter.api.Test;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -67,8 +67,10 @@ class DivergenceTest {
   }
 
   /** A copy of a running replica's disk has no final snapshot, as after a crash. */
-  @Test
-  void crashedMemberQuarantinesTheEntriesThatItHadApplied() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void crashedMemberQuarantinesTheEntriesThatItHadApplied(boolean hasLostUnsyncedWrites)
+      throws IOException {
     try (LocalGroup group = LocalGroup.startGroup(root, 3, NO_COMPACTION)) {
       List<String> commonEntries = group.commitEntries("common", 2);
       awaitCondition().until(() -> group.listEntries("a").containsAll(commonEntries));
@@ -82,15 +84,89 @@ class DivergenceTest {
       group.getFiles().restoreDisk("a");
       group.getFiles().eraseDisk("b");
       group.getFiles().restoreDisk("c");
-      group.startReplica("a").forceColdStart();
-      group.startReplica("b").forceColdStart();
-      group.awaitOpen("a");
-      group.awaitOpen("b");
+      if (hasLostUnsyncedWrites) {
+        Path raftRoot = group.getFiles().getDisk("c").resolve("raft");
+        Files.delete(DurableFiles.listDirectory(raftRoot).get(0).resolve("applied-entry"));
+      }
+      forceColdStartWithoutC(group);
 
       group.startAll();
 
       assertThat(group.getFiles().getDisk("c"))
           .isDirectoryRecursivelyContaining("glob:**/quarantine/diverged-*/blobs/" + blobName);
     }
+  }
+
+  /** Each clean stop compacts the log, so the leader can send only its snapshot. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void snapshotReplacesOnlyAStateThatTheForcedStartInherited(boolean hasLostEntries)
+      throws IOException {
+    try (LocalGroup group = LocalGroup.startGroup(root, 3, LocalGroup.TUNING)) {
+      BlobHash hash = group.commitBlob("history".getBytes(UTF_8));
+      List<String> oldEntries = group.commitEntries("old", 3);
+      for (String id : GroupFiles.createIds(3)) {
+        awaitCondition().until(() -> group.listEntries(id).containsAll(oldEntries));
+      }
+      Path blobName = group.getReplica("c").fetchBlob(hash).getFileName();
+      group.stopReplica("c");
+      group.commitEntries("later", 3);
+      long oldTerm = group.awaitLeader().getStatus().term();
+      group.stopAll();
+      if (hasLostEntries) {
+        group.getFiles().eraseDisk("a");
+        group.getFiles().eraseDisk("b");
+      }
+      do {
+        group.stopAll();
+        forceColdStartWithoutC(group);
+      } while (group.awaitLeader().getStatus().term() <= oldTerm);
+      List<String> newEntries = group.commitEntries("new", 200);
+      group.stopAll();
+      forceColdStartWithoutC(group);
+
+      group.startAll();
+
+      assertThat(group.listEntries("c")).containsSubsequence(newEntries);
+      group.stopAll();
+      try (Stream<Path> files = Files.walk(group.getFiles().getDisk("c"))) {
+        assertThat(files.filter(file -> file.endsWith(blobName)))
+            .filteredOn(file -> file.toString().contains("/quarantine/diverged-"))
+            .hasSize(hasLostEntries ? 1 : 0);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void memberOfAForcedStartRestartsWithoutQuarantine(boolean hasCrashed) throws IOException {
+    try (LocalGroup group = LocalGroup.startGroup(root, 3, NO_COMPACTION)) {
+      group.stopReplica("c");
+      group.commitEntries("old", 3);
+      group.stopAll();
+      forceColdStartWithoutC(group);
+      List<String> newEntries = group.commitEntries("new", 3);
+      group.startAll();
+      group.getFiles().backUpDisk("b");
+      group.stopReplica("b");
+      if (hasCrashed) {
+        group.getFiles().restoreDisk("b");
+      }
+
+      group.startAll();
+
+      assertThat(group.listEntries("b")).containsSubsequence(newEntries);
+      group.stopAll();
+      try (Stream<Path> files = Files.walk(root)) {
+        assertThat(files).noneMatch(file -> file.toString().contains("/quarantine/diverged-"));
+      }
+    }
+  }
+
+  private static void forceColdStartWithoutC(LocalGroup group) throws IOException {
+    group.startReplica("a").forceColdStart();
+    group.startReplica("b").forceColdStart();
+    group.awaitOpen("a");
+    group.awaitOpen("b");
   }
 }

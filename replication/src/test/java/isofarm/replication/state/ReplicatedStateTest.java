@@ -9,6 +9,7 @@ import isofarm.replication.state.LogCommand.AdvanceEpoch;
 import isofarm.replication.state.LogCommand.Barrier;
 import isofarm.replication.state.LogCommand.Invoke;
 import isofarm.replication.state.LogCommand.RegisterNonce;
+import isofarm.replication.storage.SnapshotFile;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
@@ -64,7 +65,9 @@ class ReplicatedStateTest {
     List.of(WITH_RECEIPTS, new AdvanceEpoch(), new RegisterNonce("c", 0, 31))
         .forEach(state::applyCommand);
 
-    state.readState(new DataInputStream(new ByteArrayInputStream(snapshot.toByteArray())));
+    state.readState(
+        new DataInputStream(new ByteArrayInputStream(snapshot.toByteArray())),
+        SnapshotFile.FORMAT_VERSION);
 
     assertThat(List.of(state.getNonce("a"), state.getNonce("c"), state.getEpoch()))
         .containsExactly(11L, ReplicatedState.NO_NONCE, 0L);
