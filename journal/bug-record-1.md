@@ -18,7 +18,8 @@ entry whose term contradicts an applied one. A forced cold start on empty disks 
 committed nonce has no effect locally, or that the leader's log with that nonce is a prefix of the log from before the start. For
 conflicts that terms do not show, see [review-1](bug-review-1.md).
 
-Other later fixes of Ratis are worked around from reading; none of them has a test that forces it:
+Other later fixes of Ratis are worked around from reading; `RatisWorkaroundTest` covers our side of 2645, 2731 and 2834, but no test
+forces the defect inside Ratis:
 
 - RATIS-2645: `VoteFile` reports every failed vote write.
 - RATIS-2719: the cache eviction thread stops before the log closes.
