@@ -12,4 +12,7 @@
   `duration`, at most 66 s.
   With a scan, the new keys are also put between the cited ones, since a case can need the threshold to lie there.
   A first version exceeded `target.limits`, which gave a false hang; beyond a limit, the copies get transactions of their own.
+  The first time bound let slow starts or one stall end the search silently. It now excludes starts, needs two slow replays, never
+  applies below the sizes of the run that found the case, and is named in the reason. Exit code 3 at the bound was rejected: a slow
+  target, whose search generates no such sizes either, could then never pass.
 - **Test:** `AbsenceTest`, `LaggingBuildTest`

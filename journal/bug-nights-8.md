@@ -6,4 +6,5 @@
 - **Fix:** Absolute paths into the bundle are relocated there too. For paths that isofarm cannot see, a comparison is unusable if
   the baseline answers `BUILD` like the tested build instead of as recorded.
   A first fix made the paths relative, which broke targets that change their directory; they now name the unpacked copy.
-- **Test:** `CampaignFileTest.relocatesAbsolutePathIfTheBundleContainsTheCampaignFile`
+  A control that answers in that way is ignored; it had refuted every absence, so a fixed build exited 3.
+- **Test:** `ChangedCampaignTest.controlThatStartsTheTestedBuildIsIgnored`, `CampaignFileTest.relocatesAbsolutePathIfTheBundleContainsTheCampaignFile`

@@ -28,6 +28,7 @@ import isofarm.shrinker.retest.ReplayReport;
 import isofarm.shrinker.retest.Retest;
 import isofarm.shrinker.retest.RetestResult;
 import isofarm.standin.engine.Bug;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -335,5 +336,59 @@ class AbsenceTest {
 
     assertThat(createRetest(limited, 20, build).decideVerdict().verdict())
         .isEqualTo(CaseVerdict.STILL_FAILING);
+  }
+
+  /**
+   * The build's threshold is 3,000 commits. {@code stallSeconds} delays one replay of a variant.
+   */
+  @ParameterizedTest
+  @CsvSource({
+    "0, 60, 0, 0, times its counts gives the anomaly",
+    "20, 0, 0, 0, times its counts gives the anomaly",
+    "0, 0, 100, 16000, times its counts gives the anomaly",
+    "0, 0, 100, 1600, more than 201 times its counts would take too long"
+  })
+  void loadDoesNotEndTheSearchForAThreshold(
+      int startSeconds,
+      int stallSeconds,
+      int stepMillis,
+      int runOperationCount,
+      String expectedReason)
+      throws Exception {
+    Finding finding =
+        oldBuild.recordFinding("3 PUT a 1; 3 COMMIT; 3 PUT a 2; 3 COMMIT;" + LOST_UPDATE);
+    ((ObjectNode) finding.origin().parameters()).put("operation_count", runOperationCount);
+    Replayer build =
+        createBuildThatFailsIf(
+            schedule -> schedule.stream().filter(step -> step.hasVerb(Verb.COMMIT)).count() > 3000);
+    Replayer slowBuild =
+        new Replayer() {
+          private Duration elapsed = Duration.ZERO;
+          private boolean hasStalled;
+
+          @Override
+          public CompletableFuture<Replay> replaySchedule(List<Step> schedule, ReplayMode mode) {
+            elapsed =
+                elapsed.plusSeconds(startSeconds).plusMillis((long) stepMillis * schedule.size());
+            if (schedule.size() > 300 && !hasStalled) {
+              hasStalled = true;
+              elapsed = elapsed.plusSeconds(stallSeconds);
+            }
+            return build.replaySchedule(schedule, mode);
+          }
+
+          @Override
+          public int getParallelism() {
+            return 1;
+          }
+
+          @Override
+          public long getNanos() {
+            return elapsed.toNanos();
+          }
+        };
+
+    assertThat(createRetest(finding, 20, slowBuild).decideVerdict().reason())
+        .contains(expectedReason);
   }
 }

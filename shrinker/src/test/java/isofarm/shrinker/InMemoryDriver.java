@@ -32,6 +32,8 @@ public final class InMemoryDriver implements Driver {
   private final Session control;
   private final List<String> tasks;
 
+  private String build = "in-memory";
+
   public InMemoryDriver(Database database, BooleanSupplier isTimerAbortDue) {
     this.database = database;
     this.isTimerAbortDue = isTimerAbortDue;
@@ -43,9 +45,14 @@ public final class InMemoryDriver implements Driver {
             : List.of();
   }
 
+  public InMemoryDriver setBuild(String newBuild) {
+    build = newBuild;
+    return this;
+  }
+
   @Override
   public TargetInfo getInfo() {
-    return new TargetInfo("in-memory", EnumSet.allOf(Feature.class), tasks);
+    return new TargetInfo(build, EnumSet.allOf(Feature.class), tasks);
   }
 
   @Override

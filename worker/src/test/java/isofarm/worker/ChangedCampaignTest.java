@@ -77,6 +77,26 @@ class ChangedCampaignTest {
   }
 
   @Test
+  void controlThatStartsTheTestedBuildIsIgnored() throws Exception {
+    runBrokenNight(Bug.LOST_UPDATE);
+    for (String program : List.of("broken", "fixed")) {
+      farm.addProgram(
+          program, () -> farm.startInstance(Set.of(), EnumSet.allOf(Feature.class), "version 2"));
+    }
+    farm.restartWorker(0, true);
+
+    assertThat(runNight("fixed", SNAPSHOT, SNAPSHOT))
+        .flatExtracting(GroupSummary::retests)
+        .map(RetestSummary::result)
+        .filteredOn(result -> result.verdict() == CaseVerdict.ABSENT)
+        .isNotEmpty()
+        .allMatch(
+            result ->
+                result.controlReplays() == null
+                    && result.reason().contains("answered BUILD like the tested build"));
+  }
+
+  @Test
   void flakyCaseIsReproducedWhileItsConfirmedScheduleFails() throws Exception {
     runBrokenNight(Bug.GC_IGNORES_READERS);
     farm.addProgram(

@@ -237,11 +237,15 @@ final class SimulatedFarm implements TimeSource, AutoCloseable {
   }
 
   Instance startInstance(Set<Bug> bugs, EnumSet<Feature> features) {
+    return startInstance(bugs, features, "in-memory");
+  }
+
+  Instance startInstance(Set<Bug> bugs, EnumSet<Feature> features, String build) {
     SplittableRandom engineRandom = new SplittableRandom(startCount.incrementAndGet());
     return new Instance(
         new InMemoryDriver(
-            new Database(EngineKind.SNAPSHOT, bugs, features, "in-memory", engineRandom),
-            () -> false));
+                new Database(EngineKind.SNAPSHOT, bugs, features, build, engineRandom), () -> false)
+            .setBuild(build));
   }
 
   private Object sendRequest(Method method, Object[] arguments) throws Throwable {

@@ -187,6 +187,7 @@ public sealed interface Task {
    * @param uploadsReproduction whether a reproduction is uploaded as a finding of this campaign
    * @param causeKey the cause that a failing neighbor must have to count, if it is known
    * @param measuredReplays the hit rate of a pending finding, if an earlier control has measured it
+   * @param controlBuild the reply to BUILD that the control's campaign has recorded, if any
    */
   record Retest(
       long taskId,
@@ -196,7 +197,8 @@ public sealed interface Task {
       @Nullable String controlCampaignId,
       boolean uploadsReproduction,
       @Nullable String causeKey,
-      @Nullable ReplayCounts measuredReplays)
+      @Nullable ReplayCounts measuredReplays,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String controlBuild)
       implements FindingTask {
     @Override
     public String getJobId() {
@@ -213,7 +215,8 @@ public sealed interface Task {
           controlCampaignId,
           uploadsReproduction,
           causeKey,
-          measuredReplays);
+          measuredReplays,
+          controlBuild);
     }
   }
 }

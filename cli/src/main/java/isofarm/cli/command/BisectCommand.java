@@ -5,6 +5,7 @@ import static isofarm.report.table.ControlCharacters.escapeLog;
 import isofarm.base.InconclusiveException;
 import isofarm.base.InvalidInputException;
 import isofarm.cli.replay.LocalTarget;
+import isofarm.cli.replay.Terminal;
 import isofarm.config.Campaign;
 import isofarm.config.CampaignFile;
 import isofarm.config.TargetSpec;
@@ -19,6 +20,7 @@ import isofarm.shrinker.retest.RetestResult;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -70,6 +72,7 @@ public final class BisectCommand implements Callable<Integer> {
         return reportVerdict("abort", "--campaign " + campaignFile + " does not exist", ABORT);
       }
       Campaign campaign = CampaignFile.readCampaign(campaignFile);
+      Terminal.warnOfChangedModel(List.of(stored), campaign);
       TargetSpec spec = campaign.target().withListedSettingsOf(stored.origin().target());
       try (LocalTarget target = LocalTarget.openTemporary(spec, slots.count, 0);
           LocalTarget control = ControlOption.openTarget(controlSpec, stored)) {
@@ -94,7 +97,9 @@ public final class BisectCommand implements Callable<Integer> {
       case ABSENT, FIXED -> {
         Counterexample other = result.reproduction();
         if (other == null) {
-          yield reportVerdict("good", "absent in " + result.stored().runs() + " replays", GOOD);
+          int runCount = result.stored().runs();
+          yield reportVerdict(
+              "good", runCount == 0 ? result.reason() : "absent in " + runCount + " replays", GOOD);
         }
         // An anomaly of the case's type is another bug only if the control has shown its cause to
         // differ.

@@ -70,6 +70,7 @@ public final class RetestCommand implements Callable<Integer> {
         Terminal.approveTarget(stored, /* isApproved= */ true);
       }
     }
+    Terminal.warnOfChangedModel(report.cases(), campaign);
     StatusLine statusLine = new StatusLine();
     RetestOutput output;
     try (Target newBuild = Targets.openTemporaryTarget(spec)) {

@@ -10,6 +10,7 @@ import isofarm.history.finding.RunOrigin;
 import isofarm.shrinker.ShrinkListener;
 import isofarm.shrinker.Shrinker;
 import isofarm.shrinker.cause.CauseClassifier;
+import isofarm.shrinker.retest.CaseMigration;
 import isofarm.shrinker.retest.Retest;
 import isofarm.shrinker.retest.RetestResult;
 import isofarm.target.Instance;
@@ -17,6 +18,7 @@ import isofarm.target.InstancePool;
 import isofarm.target.Target;
 import isofarm.target.TargetInfo;
 import isofarm.target.Targets;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** A target on this machine with its instance pool and replayer. */
@@ -60,17 +62,24 @@ public final class LocalTarget implements AutoCloseable {
     }
   }
 
+  /** Judges {@code stored} by the isolation level and the model of {@code campaign}. */
   public RetestResult retestCase(
       Case stored,
       Campaign campaign,
       @Nullable Counterexample original,
       @Nullable LocalTarget control)
       throws InterruptedException {
-    return new Retest(stored, replayer, campaign)
-        .withOriginal(original)
-        .withControl(control == null ? null : control.replayer)
-        .withNeighbors(readInfo(), null)
-        .decideVerdict();
+    CaseMigration migration = new CaseMigration(stored, campaign.isolation(), campaign.model());
+    Optional<String> allowedReason = migration.findAllowedReason();
+    if (allowedReason.isPresent()) {
+      return RetestResult.forAllowedCase(allowedReason.get());
+    }
+    return migration.adjustResult(
+        new Retest(migration.migrateCase(), replayer, campaign)
+            .withOriginal(original == null ? null : migration.migrateSchedule(original))
+            .withControl(control == null ? null : control.replayer)
+            .withNeighbors(readInfo(), null)
+            .decideVerdict());
   }
 
   public Shrinker createShrinker(RunOrigin origin, ShrinkListener listener)

@@ -5,10 +5,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import isofarm.base.InvalidInputException;
 import isofarm.base.Json;
+import isofarm.config.Campaign;
 import isofarm.config.TargetSpec;
+import isofarm.history.finding.Case;
+import isofarm.shrinker.retest.CaseMigration;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
+import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -63,5 +67,21 @@ public final class Terminal {
     if (!Set.of("null", "[]", "{}").contains(json)) {
       System.err.println("  " + name + ": " + escapeLine(json));
     }
+  }
+
+  /** Warns if {@code campaign} has another isolation level or model than one of {@code cases}. */
+  public static void warnOfChangedModel(List<Case> cases, Campaign campaign) {
+    cases.stream()
+        .filter(
+            each ->
+                new CaseMigration(each, campaign.isolation(), campaign.model())
+                    .changesLevelOrModel())
+        .map(each -> each.origin().isolation() + " and " + each.origin().model())
+        .distinct()
+        .forEach(
+            recorded ->
+                System.err.printf(
+                    "warning: using isolation %s and model %s of --campaign instead of the recorded %s%n",
+                    campaign.isolation(), campaign.model(), recorded));
   }
 }

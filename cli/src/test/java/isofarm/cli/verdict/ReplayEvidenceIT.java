@@ -14,11 +14,9 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A case is absent only on a build that works. */
 class ReplayEvidenceIT {
@@ -84,16 +82,19 @@ class ReplayEvidenceIT {
     assertThat(export.stdout()).doesNotContain("Traceback");
   }
 
-  @Test
-  @ExpectedToFail(value = "commands-ignore-model", withExceptions = AssertionError.class)
-  void retestUsesTheModelOfItsCampaign() throws Exception {
+  @ParameterizedTest
+  @CsvSource({"retest, .", "bisect, case.json"})
+  void commandUsesTheModelOfItsCampaign(String command, String argument) throws Exception {
     Path campaign = writeCampaign(directory, Behavior.NO_VALIDATION);
+    Path report = reports.resolve("lost-update");
+    assertThat(runIsofarm(report, command, argument, "--campaign=" + campaign).exitCode()).isOne();
     Files.writeString(campaign, Files.readString(campaign) + "model: read-committed\n");
 
-    Result retest =
-        runIsofarm(reports.resolve("lost-update"), "retest", ".", "--campaign=" + campaign);
+    Result result = runIsofarm(report, command, argument, "--campaign=" + campaign);
 
-    assertThat(retest.exitCode()).as(retest.stdout()).isZero();
+    assertThat(result.exitCode()).as(result.stdout()).isZero();
+    assertThat(result.stdout()).contains("the model read-committed allows");
+    assertThat(result.stderr()).contains("model read-committed of --campaign");
   }
 
   private Result runExport(Path script) throws IOException, InterruptedException {

@@ -182,7 +182,8 @@ final class RetestPolicy {
             .map(Cause::getPlainKey)
             .filter(key -> !key.isEmpty())
             .orElse(null),
-        row.isCase() ? null : row.findControlReplays().orElse(null));
+        row.isCase() ? null : row.findControlReplays().orElse(null),
+        hasControl && !control.counters.build.isEmpty() ? control.counters.build : null);
   }
 
   private static int countEarlierFindings(FarmState state, CampaignRecord campaign) {

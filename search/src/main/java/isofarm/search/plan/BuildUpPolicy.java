@@ -1,7 +1,6 @@
 package isofarm.search.plan;
 
-import static isofarm.config.BuildUpLimits.MAXIMUM_SIZE;
-
+import isofarm.config.BuildUpLimits;
 import isofarm.search.dispatch.Progress;
 import isofarm.search.swarm.Parameter;
 import isofarm.search.swarm.Settings;
@@ -20,9 +19,6 @@ final class BuildUpPolicy {
 
   /** Most bugs show within this many steps, and in a small round. */
   private static final int FIRST_STEP = 3_000;
-
-  /** A run's length reflects the target's speed, so a slow target gets smaller sizes. */
-  private static final int RUN_OPERATIONS_PER_UNIT = 4;
 
   /** The other sizes are log-uniform. A large build-up crosses the lower thresholds too. */
   private static final int LARGEST_SIZE_PERCENT = 30;
@@ -61,7 +57,7 @@ final class BuildUpPolicy {
     int costLimit = Math.min(3 * progress.stepIndex(), progress.remainingOperationCount());
     int maximumSize =
         Math.min(
-            Math.min(MAXIMUM_SIZE, limits.operationCount() / RUN_OPERATIONS_PER_UNIT),
+            BuildUpLimits.computeMaximumSize(limits.operationCount()),
             costLimit / Math.max(2, kind.unitCost));
     int minimumSize = MINIMUM_SIZE;
     if (kind == BuildUp.Kind.OPEN_TRANSACTIONS) {

@@ -57,6 +57,13 @@ public record CaseMigration(Case stored, IsolationLevel isolation, ConsistencyMo
         .or(() -> Optional.of("the model " + model + " allows the recorded " + anomaly));
   }
 
+  /** A control that passes at another level or model does not refute an absence. */
+  public RetestResult adjustResult(RetestResult result) {
+    return changesLevelOrModel() && result.report().outcome() == ReplayReport.Outcome.ABSENT
+        ? result.ignorePassingControl("the campaign's isolation or model differs from the case's")
+        : result;
+  }
+
   private static Optional<String> findRejection(
       Counterexample recorded, ConsistencyModel checkedModel) {
     return recorded.failure() instanceof Anomaly anomaly

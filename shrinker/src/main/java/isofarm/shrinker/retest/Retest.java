@@ -195,7 +195,9 @@ public final class Retest {
       return createResult(CaseVerdict.INCONCLUSIVE, report.doubt(), report);
     } else if (control == null) {
       return createResult(
-          CaseVerdict.ABSENT, "absent on the new build; no control was replayed", report);
+          CaseVerdict.ABSENT,
+          "absent on the new build; no control was replayed" + search.describeTimeBound(),
+          report);
     }
     replayControl();
     if (controlCounts == null) {
@@ -206,7 +208,9 @@ public final class Retest {
         ? createResult(
             CaseVerdict.INCONCLUSIVE, "the control did not reproduce the anomaly", report)
         : createResult(
-            CaseVerdict.FIXED, "absent on the new build and reproduced on the control", report);
+            CaseVerdict.FIXED,
+            "absent on the new build and reproduced on the control" + search.describeTimeBound(),
+            report);
   }
 
   private Optional<RetestResult> judgeFailure(ReplayReport report) {
@@ -247,6 +251,7 @@ public final class Retest {
                 campaign,
                 search,
                 build,
+                storedCase.origin().parameters().path("operation_count").asInt(),
                 variant -> showsOwnBug(search, variant, /* isRelated= */ false))
             .findFailingVariant();
       }

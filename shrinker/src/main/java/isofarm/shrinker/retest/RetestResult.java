@@ -27,6 +27,34 @@ public record RetestResult(
     @Nullable Counterexample reproduction,
     boolean undecidable,
     @JsonIgnore ReplayReport report) {
+  /** Returns the result for a case that the present model allows, which is not replayed. */
+  public static RetestResult forAllowedCase(String reason) {
+    ReplayCounts none = new ReplayCounts(0, 0);
+    ReplayReport report =
+        new ReplayReport(ReplayReport.Outcome.ABSENT, List.of(), null, List.of(), null, null, null);
+    return new RetestResult(CaseVerdict.ABSENT, reason, none, none, null, null, false, report);
+  }
+
+  /**
+   * Discards the replays of a control that had no hit, if {@code explanation} accounts for that.
+   */
+  public RetestResult ignorePassingControl(String explanation) {
+    if (control == null || control.hits() > 0) {
+      return this;
+    }
+    boolean isAbsent =
+        verdict == CaseVerdict.INCONCLUSIVE && report.outcome() == ReplayReport.Outcome.ABSENT;
+    return new RetestResult(
+        isAbsent ? CaseVerdict.ABSENT : verdict,
+        reason + "; " + explanation,
+        stored,
+        neighbors,
+        null,
+        reproduction,
+        undecidable,
+        report);
+  }
+
   /** Returns the result for a build on which the case cannot be replayed. */
   public static RetestResult forUnusableBuild(String reason) {
     ReplayCounts none = new ReplayCounts(0, 0);

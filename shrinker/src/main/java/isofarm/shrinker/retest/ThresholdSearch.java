@@ -34,13 +34,22 @@ import java.util.stream.Stream;
  * search of {@code campaign} generates.
  *
  * @param clock measures the time of the replays
+ * @param runOperationCount the planned length of the run that found the case
  */
 record ThresholdSearch(
-    Recording stored, Campaign campaign, VariantSearch search, Replayer clock, VariantCheck check) {
+    Recording stored,
+    Campaign campaign,
+    VariantSearch search,
+    Replayer clock,
+    int runOperationCount,
+    VariantCheck check) {
   /** Like the length of a run, this gives a slow target smaller sizes. */
   private static final Duration MAXIMUM_VARIANT_TIME = Duration.ofSeconds(30);
 
   private static final int CAMPAIGN_TO_VARIANT_RATIO = 4;
+
+  /** One slow replay can be due to a stall of the machine. */
+  private static final int SLOW_ATTEMPT_COUNT = 2;
 
   /** Bounds the memory of a variant's steps, as estimated by the length of their text. */
   private static final int MAXIMUM_CHARACTER_COUNT = 48 << 20;
@@ -68,6 +77,7 @@ record ThresholdSearch(
     int keyFactor = (int) Math.min(unlimitedFactor, computeFactorWithinLimits());
     Optional<Variant> failing =
         searchFactors(
+            operations,
             keyFactor,
             factor ->
                 createVariant(factor, Amplification.multiplyKeys(schedule, operations, factor)));
@@ -79,6 +89,7 @@ record ThresholdSearch(
       String lowerKey = citedKeys.get(index);
       failing =
           searchFactors(
+              operations,
               keyFactor,
               factor ->
                   createVariant(
@@ -88,6 +99,7 @@ record ThresholdSearch(
     if (failing.isEmpty() && keyFactor < unlimitedFactor) {
       failing =
           searchFactors(
+              operations,
               unlimitedFactor,
               factor ->
                   createVariant(
@@ -101,6 +113,7 @@ record ThresholdSearch(
               .anyMatch(step -> step.hasVerb(Verb.APPEND));
       failing =
           searchFactors(
+              transactions,
               computeMaximumFactor(
                   transactions, appends ? MAXIMUM_APPEND_COUNT : BuildUpLimits.MAXIMUM_SIZE),
               factor ->
@@ -116,9 +129,18 @@ record ThresholdSearch(
     return failing;
   }
 
-  /** The factor grows in steps, since a target may refuse the largest size or take too long. */
-  private Optional<Variant> searchFactors(int maximumFactor, IntFunction<Variant> createVariant)
+  /**
+   * The factor grows in steps, since a target may refuse the largest size or take too long. No time
+   * bound applies to the sizes that the case's own run could generate.
+   */
+  private Optional<Variant> searchFactors(
+      List<Unit> units, int maximumFactor, IntFunction<Variant> createVariant)
       throws InterruptedException {
+    if (maximumFactor <= Amplification.FACTOR) {
+      return Optional.empty();
+    }
+    long requiredFactor =
+        BuildUpLimits.computeMaximumSize(runOperationCount) / countSimilarUnits(units) + 1;
     long budgetNanos =
         Collections.min(
                 List.of(
@@ -129,22 +151,29 @@ record ThresholdSearch(
                         .dividedBy(CAMPAIGN_TO_VARIANT_RATIO)))
             .toNanos();
     long shortestNanos = Long.MAX_VALUE;
-    long predictedNanos = 0;
-    long totalNanos = 0;
-    for (int factor = Amplification.FACTOR;
-        factor < maximumFactor && Math.max(predictedNanos, totalNanos) <= budgetNanos; ) {
-      factor = Math.min(maximumFactor, factor * Amplification.FACTOR);
+    int limit = maximumFactor;
+    int factor = Amplification.FACTOR;
+    while (factor < limit) {
+      factor = Math.min(limit, factor * Amplification.FACTOR);
+      int nextFactor = Math.min(limit, factor * Amplification.FACTOR);
       Variant variant = createVariant.apply(factor);
-      long startNanos = clock.getNanos();
-      if (check.showsOwnBug(variant)) {
-        return Optional.of(variant);
+      long reachableFactor = Math.max(factor, requiredFactor);
+      int attemptCount = 0;
+      do {
+        long startNanos = clock.getNanos();
+        if (check.showsOwnBug(variant)) {
+          return Optional.of(variant);
+        }
+        long nanos = clock.getNanos() - startNanos;
+        // The shortest replay stands for the start of an instance, which does not grow.
+        shortestNanos = Math.min(shortestNanos, nanos);
+        reachableFactor =
+            Math.max(reachableFactor, budgetNanos * factor / Math.max(1, nanos - shortestNanos));
+      } while (reachableFactor < nextFactor && ++attemptCount < SLOW_ATTEMPT_COUNT);
+      if (reachableFactor < nextFactor) {
+        limit = (int) reachableFactor;
+        search.recordTimeBound(limit);
       }
-      long nanos = clock.getNanos() - startNanos;
-      totalNanos += nanos;
-      // The shortest replay stands for the start of an instance, which does not grow.
-      shortestNanos = Math.min(shortestNanos, nanos);
-      predictedNanos =
-          (nanos - shortestNanos) / factor * Math.min(maximumFactor, factor * Amplification.FACTOR);
     }
     return Optional.empty();
   }
@@ -189,22 +218,25 @@ record ThresholdSearch(
   }
 
   /** The most frequent sequence of verbs among {@code units} is taken for the counted one. */
+  private long countSimilarUnits(List<Unit> units) {
+    return Collections.max(
+        units.stream()
+            .collect(
+                groupingBy(
+                    unit ->
+                        streamSteps(unit)
+                            .filter(Step::isRequest)
+                            .map(step -> step.request().verb())
+                            .toList(),
+                    counting()))
+            .values());
+  }
+
   private int computeMaximumFactor(List<Unit> units, int maximumCount) {
     if (units.isEmpty()) {
       return 0;
     }
-    long count =
-        Collections.max(
-            units.stream()
-                .collect(
-                    groupingBy(
-                        unit ->
-                            streamSteps(unit)
-                                .filter(Step::isRequest)
-                                .map(step -> step.request().verb())
-                                .toList(),
-                        counting()))
-                .values());
+    long count = countSimilarUnits(units);
     long characterCount =
         units.stream().flatMap(this::streamSteps).mapToLong(step -> step.toString().length()).sum();
     return (int)

@@ -51,6 +51,7 @@ final class VariantSearch {
   private final ReplayEvaluator evaluator;
   private final SequentialTest test;
   private int hitCount;
+  private int timeBoundFactor = Integer.MAX_VALUE;
 
   VariantSearch(Case storedCase, Replayer build, double floor) {
     this.storedCase = storedCase;
@@ -166,6 +167,18 @@ final class VariantSearch {
             new Trial(variant.schedule(), variant.oracle(), test, test.countMissesToLow(0, 0)),
             mode)
         .map(Recording::toCounterexample);
+  }
+
+  /** Records that a count was multiplied by at most {@code factor}, for lack of time. */
+  void recordTimeBound(int factor) {
+    timeBoundFactor = Math.min(timeBoundFactor, factor);
+  }
+
+  /** Returns a suffix for the reason of an absence, which is empty if no time bound applied. */
+  String describeTimeBound() {
+    return timeBoundFactor == Integer.MAX_VALUE
+        ? ""
+        : "; more than " + timeBoundFactor + " times its counts would take too long to replay";
   }
 
   ReplayCounts getCounts() {

@@ -14,6 +14,7 @@ import isofarm.execution.ActionSupport;
 import isofarm.execution.FeatureSupport;
 import isofarm.execution.replay.Replayer;
 import isofarm.history.finding.Case;
+import isofarm.history.finding.CaseVerdict;
 import isofarm.history.finding.Counterexample;
 import isofarm.history.finding.Finding;
 import isofarm.history.finding.Fingerprint;
@@ -122,6 +123,7 @@ record RetestTask(TaskRunner runner, Task.Retest task, SlotInstances instances) 
               .withNeighbors(info, task.causeKey())
               .decideVerdict();
     }
+    result = checkControlBuild(migration.adjustResult(result), info.build());
     Verdict verdict = convertVerdict(result);
     Counterexample reproduction = result.reproduction();
     String findingId =
@@ -131,19 +133,27 @@ record RetestTask(TaskRunner runner, Task.Retest task, SlotInstances instances) 
                 reproduction,
                 result.report().runs().stream().allMatch(run -> run.firstDivergence() == null))
             : null;
-    // A control that passes at another level or model does not refute the absence.
-    ReplayCounts controlCounts = result.control();
-    boolean ignoresControl =
-        verdict == Verdict.ABSENT
-            && migration.changesLevelOrModel()
-            && controlCounts != null
-            && controlCounts.hits() == 0;
     return new TaskResult.Retested(
-        verdict,
-        result.reason(),
-        result.stored(),
-        ignoresControl ? null : controlCounts,
-        findingId);
+        verdict, result.reason(), result.stored(), result.control(), findingId);
+  }
+
+  /** A path outside its bundle can make the control start the tested build. */
+  private RetestResult checkControlBuild(RetestResult result, String testedBuild)
+      throws IOException, InterruptedException {
+    String controlId = task.controlCampaignId();
+    String expected = task.controlBuild();
+    if (result.control() == null
+        || controlId == null
+        || expected == null
+        || expected.equals(testedBuild)
+        || !runner.builds().getInstances(controlId).fetchTargetInfo().build().equals(testedBuild)) {
+      return result;
+    }
+    String explanation =
+        "the control answered BUILD like the tested build, and not with '" + expected + "'";
+    return result.verdict() == CaseVerdict.FIXED
+        ? RetestResult.forUnusableBuild(explanation + ", and reproduced the failure")
+        : result.ignorePassingControl(explanation);
   }
 
   private Optional<String> findUnlistedSetting(TargetSpec recorded) {
