@@ -3,5 +3,5 @@
 - Found by: a model tester that reviewed the fixes of nights.
 - Symptom: a build was replaced in place and answered `BUILD` as before. Its added bug became a new variant of a muted group, and the night exited 0.
 - Cause: `CampaignRecord.seemsUnchangedSince` has nothing that tells the two builds apart.
-- Fix: open. Counting every build without a bundle as changed would fail an unchanged build whenever fuzzing finds a further variant of its muted bug. A fix needs a digest of the target's files from the workers. A bundle, or a `BUILD` reply with the commit, avoids it.
-- Test: `MutingScopeTest.variantOfABuildThatWasReplacedInPlaceIsNotMuted`, expected to fail.
+- Fix: each worker reports a `ProgramDigest` of the running target's files, and a different digest is a changed build. `bin_dir` and the JDBC options count too. Counting every build without a bundle as changed was rejected: it fails an unchanged build whenever fuzzing finds a further variant of its muted bug. Cost: each worker reads those files once per campaign, a seed's result has a new field, and an unrelated file beside the program counts as a change. Code that an interpreter loads from another directory is identified only by `BUILD`, as the protocol requires.
+- Test: `MutingScopeTest.variantOfABuildThatWasReplacedInPlaceIsNotMuted`, `ProgramDigestTest`.

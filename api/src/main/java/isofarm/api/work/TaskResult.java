@@ -39,6 +39,7 @@ public sealed interface TaskResult {
    * @param replayedSightingCount the sightings, of this or an earlier run, that the task has
    *     replayed
    * @param lacksBaseline whether the task examined sightings while the baseline was unavailable
+   * @param programDigest identifies the files of a target without a bundle
    */
   record Fuzzed(
       String build,
@@ -47,7 +48,8 @@ public sealed interface TaskResult {
       Map<String, Integer> sightingCounts,
       boolean endedByFailure,
       int replayedSightingCount,
-      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean lacksBaseline)
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean lacksBaseline,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String programDigest)
       implements TaskResult {
     public Fuzzed(
         String build,
@@ -63,7 +65,8 @@ public sealed interface TaskResult {
           sightingCounts,
           endedByFailure,
           replayedSightingCount,
-          false);
+          false,
+          null);
     }
   }
 

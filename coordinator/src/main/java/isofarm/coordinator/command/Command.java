@@ -2,8 +2,10 @@ package isofarm.coordinator.command;
 
 import com.fasterxml.jackson.annotation.JsonAlias;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.Nulls;
 import isofarm.api.campaign.CampaignState;
 import isofarm.api.campaign.GroupEdit;
 import isofarm.api.campaign.Submission;
@@ -179,9 +181,13 @@ public sealed interface Command {
    * @param recordsDeletion whether the state remembers the deletion; false in entries up to format
    *     3
    */
-  record DeleteFinding(String findingId, boolean recordsDeletion) implements Command {
+  record DeleteFinding(
+      String findingId,
+      boolean recordsDeletion,
+      @JsonSetter(nulls = Nulls.AS_EMPTY) List<RetainedEdits> retainedEdits)
+      implements Command {
     public DeleteFinding(String findingId) {
-      this(findingId, true);
+      this(findingId, true, List.of());
     }
   }
 

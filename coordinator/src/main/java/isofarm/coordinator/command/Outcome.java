@@ -26,7 +26,8 @@ public sealed interface Outcome {
       Map<String, Integer> sightingCounts,
       boolean endedByFailure,
       int replayedSightingCount,
-      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean lacksBaseline)
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean lacksBaseline,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String programDigest)
       implements Outcome {
     public Seed(
         String build,
@@ -42,7 +43,7 @@ public sealed interface Outcome {
         Map<String, Integer> sightingCounts,
         boolean endedByFailure,
         int replayedSightingCount) {
-      this(build, statistics, sightingCounts, endedByFailure, replayedSightingCount, false);
+      this(build, statistics, sightingCounts, endedByFailure, replayedSightingCount, false, null);
     }
   }
 

@@ -100,7 +100,9 @@ public final class Administration {
       // The state machine cannot tell whether an archive holds the finding.
       StateView.StoredFinding unused = archives.getFinding(findingId);
     }
-    state.submitCommand(new Command.DeleteFinding(findingId), Boolean.class).join();
+    state
+        .submitCommand(state.readLocal(view -> view.planDeletion(findingId)), Boolean.class)
+        .join();
     return new Identifier(findingId);
   }
 

@@ -76,6 +76,7 @@ final class ArchiveRules {
         FindingRules.deleteFinding(state, id);
       }
     }
+    command.retainedEdits().forEach(edits -> EditRetention.applyEdits(state, edits));
     if (command.recordsDeletion()
         || state.campaigns.stream().anyMatch(campaign -> campaign.archive != null)) {
       state.deletedFindingIds.add(id);

@@ -175,6 +175,16 @@ final class Backdating {
     return hasVerdict(member, Verdict.REPRODUCED);
   }
 
+  /**
+   * Returns {@code introduced} for a failing column. Its cases do not decide an unreduced finding.
+   */
+  @Nullable Boolean decideIntroduced(GroupHistory.Column column) {
+    Boolean isIntroduced = decideIntroduced(column.listFailingCases(state));
+    return Boolean.FALSE.equals(isIntroduced) && !isBuildUnchanged && column.hasGuessedMember(state)
+        ? null
+        : isIntroduced;
+  }
+
   /** Returns {@code introduced} for a failing group whose failing cases are {@code cases}. */
   @Nullable Boolean decideIntroduced(List<GroupMember> cases) {
     if (cases.stream().anyMatch(member -> isAbsentOnBaseline(member) || hasReturned(member))) {

@@ -47,7 +47,7 @@ final class BaselinePolicy {
     for (GroupHistory group : matrix.listGroups()) {
       if (group.hasColumn(campaign) && group.computeStatus(campaign).isFailing()) {
         GroupHistory.Column column = group.getColumn(campaign);
-        Boolean isIntroduced = backdating.decideIntroduced(column.listFailingCases(state));
+        Boolean isIntroduced = backdating.decideIntroduced(column);
         if ((isIntroduced == null || (isIntroduced && !column.wasReportedFailing()))
             && !succession.isMuted(group)
             && !(addsAlternativeSetting(state, campaign)

@@ -1,5 +1,6 @@
 package isofarm.coordinator.state;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import isofarm.api.report.ProgressSample;
 import isofarm.coordinator.command.Command;
 import isofarm.coordinator.command.LogEntry;
@@ -7,6 +8,8 @@ import isofarm.coordinator.command.Outcome;
 import isofarm.history.run.RunStatistics;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 
 /** The sums over a campaign's seed results, in bounded memory. */
 @Stored
@@ -15,11 +18,17 @@ final class CampaignCounters {
 
   private static final int MIN_FAILED_RUN_COUNT = 20;
   private static final int MIN_COMMITS_PER_RUN = 5;
+  private static final int MAX_PROGRAM_DIGEST_COUNT = 64;
 
   /** Below 1, because a run can be preempted before it fails. */
   private static final double MIN_FAILED_RUN_SHARE = 0.9;
 
   String build = "";
+
+  /** The workers' digests of a target without a bundle. Empty before format 4. */
+  @JsonInclude(JsonInclude.Include.NON_EMPTY)
+  final NavigableSet<String> programDigests = new TreeSet<>();
+
   RunStatistics statistics = RunStatistics.ZERO;
   long seedCount;
 
@@ -44,6 +53,9 @@ final class CampaignCounters {
   void addSeed(Outcome.Seed outcome) {
     if (build.isEmpty()) {
       build = outcome.build();
+    }
+    if (outcome.programDigest() != null && programDigests.size() < MAX_PROGRAM_DIGEST_COUNT) {
+      programDigests.add(outcome.programDigest());
     }
     statistics = statistics.addCounts(outcome.statistics());
     seedCount++;

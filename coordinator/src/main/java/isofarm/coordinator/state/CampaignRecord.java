@@ -191,6 +191,10 @@ final class CampaignRecord {
     return baselineId == null ? -1 : parseIndex(baselineId);
   }
 
+  boolean hasUsableBaseline() {
+    return baselineId != null && !grouping.hasAbandonedComparison;
+  }
+
   Campaign getCampaign() {
     return header.submission().campaign();
   }
@@ -225,6 +229,10 @@ final class CampaignRecord {
     return Objects.equals(
             header.submission().bundleHash(), earlier.header.submission().bundleHash())
         && counters.build.equals(earlier.counters.build)
+        && (earlier.counters.programDigests.isEmpty()
+            || earlier.counters.programDigests.containsAll(counters.programDigests))
+        && Objects.equals(target.binDir(), earlierTarget.binDir())
+        && Objects.equals(target.jdbc(), earlierTarget.jdbc())
         && target.command().equals(earlierTarget.command())
         && target.env().equals(earlierTarget.env())
         && target.settings().equals(earlierTarget.settings());

@@ -146,7 +146,9 @@ final class CauseRouting {
         && members.stream()
             .allMatch(
                 member ->
-                    backdating.findResult(member).isEmpty() || backdating.failsOnBaseline(member));
+                    (campaign.hasUsableBaseline()
+                            && backdating.findReportedResult(member).isEmpty())
+                        || backdating.failsOnBaseline(member));
   }
 
   /**

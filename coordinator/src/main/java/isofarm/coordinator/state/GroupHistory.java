@@ -2,8 +2,11 @@ package isofarm.coordinator.state;
 
 import isofarm.api.report.BuildSummary;
 import isofarm.api.report.GroupStatus;
+import isofarm.api.work.Task;
 import isofarm.api.work.Verdict;
 import isofarm.history.finding.CaseVerdict;
+import isofarm.history.finding.Fingerprint;
+import isofarm.history.finding.Label;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -59,6 +62,32 @@ final class GroupHistory {
               .filter(retest -> retest.getVerdict() == Verdict.REPRODUCED)
               .map(retest -> GroupMember.fromRetest(state, retest));
       return Stream.concat(members.stream(), reproduced).filter(GroupMember::isCase).toList();
+    }
+
+    /**
+     * Returns whether the campaign ended with an unreduced finding that only its fingerprint key
+     * links to the group.
+     */
+    boolean hasGuessedMember(FarmState state) {
+      Set<FindingRecord> reproductions =
+          campaign.retests.values().stream()
+              .flatMap(retest -> retest.findSuccessor(state).stream())
+              .collect(Collectors.toSet());
+      return campaign.state.hasEnded()
+          && members.stream()
+              .filter(member -> !reproductions.contains(member.finding()))
+              .filter(member -> GroupRules.isProvisional(GroupRules.getGroupId(state, member)))
+              .anyMatch(member -> !isExplainedMiss(state, member.finding()));
+    }
+
+    /** Returns whether {@code finding} did not replay, as is usual for the group's own bug. */
+    private boolean isExplainedMiss(FarmState state, FindingRecord finding) {
+      List<GroupMember> cases = listFailingCases(state);
+      return campaign.getJob(Task.Reduce.formatJobId(finding.id)).missCount > 0
+          && (!campaign.getCampaign().target().faults().isEmpty()
+              || finding.upload.fingerprint().key().contains(Fingerprint.RACE_PREFIX)
+              || cases.isEmpty()
+              || cases.stream().anyMatch(member -> member.getCase().label() == Label.FLAKY));
     }
 
     private boolean hasReproduction() {
@@ -218,7 +247,7 @@ final class GroupHistory {
             && column.retests().stream().allMatch(retest -> retest.getVerdict() == Verdict.ABSENT));
   }
 
-  private boolean isLapsed(Column column) {
+  boolean isLapsed(Column column) {
     Verdict verdict = computeVerdict(column.campaign());
     return verdict == Verdict.ALLOWED
         || (verdict == Verdict.UNDECIDABLE && hasLapsed(column.campaign()));

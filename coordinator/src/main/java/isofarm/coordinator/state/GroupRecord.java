@@ -1,7 +1,9 @@
 package isofarm.coordinator.state;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
@@ -35,6 +37,18 @@ final class GroupRecord {
   /** The findings that a provisional group had at its edits. Their later groups inherit those. */
   final NavigableSet<String> editedFindingIds = new TreeSet<>();
 
+  /** The latest campaign that the muting covered when one of the group's findings was deleted. */
+  @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+  int coveredCampaignIndex;
+
+  /** The variants that the muting covered at such deletions. */
+  @JsonInclude(JsonInclude.Include.NON_EMPTY)
+  final List<List<String>> coveredVariantKeys = new ArrayList<>();
+
+  /** The reproductions that replace the deleted findings of a muted provisional group. */
+  @JsonInclude(JsonInclude.Include.NON_EMPTY)
+  final NavigableSet<String> mutedSuccessorIds = new TreeSet<>();
+
   @JsonCreator
   GroupRecord(@JsonProperty("id") String id, @JsonProperty("campaign_name") String campaignName) {
     this.id = id;
@@ -47,6 +61,7 @@ final class GroupRecord {
         .filter(
             findingId ->
                 mutedCampaignIndex == null
+                    || mutedSuccessorIds.contains(findingId)
                     || CampaignRecord.parseIndex(findingId.split("-", 2)[0]) <= mutedCampaignIndex)
         .toList();
   }

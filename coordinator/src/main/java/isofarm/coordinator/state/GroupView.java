@@ -93,8 +93,7 @@ final class GroupView {
         && wasReportedOnSameBuild(example.getAnomaly())) {
       status = GroupStatus.STILL_FAILING;
     }
-    Boolean isIntroduced =
-        status.isFailing() ? backdating.decideIntroduced(column.listFailingCases(state)) : null;
+    Boolean isIntroduced = status.isFailing() ? backdating.decideIntroduced(column) : null;
     List<CampaignRecord> goodCampaigns =
         status == GroupStatus.FIXED ? group.listGoodCampaigns(campaign) : List.of();
     GroupHistory.RegressionRange range = group.computeRange(campaign);

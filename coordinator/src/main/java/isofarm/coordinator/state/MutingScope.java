@@ -3,6 +3,7 @@ package isofarm.coordinator.state;
 import static java.util.Objects.requireNonNullElse;
 
 import isofarm.api.work.TaskResult;
+import isofarm.coordinator.command.RetainedEdits;
 import isofarm.history.finding.CaseVerdict;
 import java.util.HashSet;
 import java.util.List;
@@ -40,11 +41,13 @@ final class MutingScope {
                     && each.mutedCampaignIndex < campaign.header.index());
   }
 
-  /** With a baseline, a reduction has shown that the finding is not introduced. */
+  /** With a usable baseline, a reduction has shown that the finding is not introduced. */
   boolean coversCampaign(CampaignRecord campaign) {
     return !hasEnded(campaign)
-        && (!GroupRules.isProvisional(group.id) || coversUnreducedFindings(campaign))
-        && (campaign.baselineId != null
+        && (GroupRules.isProvisional(group.id)
+            ? coversUnreducedFindings(campaign)
+            : hasMutedBuild(campaign) || !group.getColumn(campaign).hasGuessedMember(state))
+        && (campaign.hasUsableBaseline()
             || !hasUnseenVariant(group.getColumn(campaign), /* isCase= */ false));
   }
 
@@ -63,6 +66,11 @@ final class MutingScope {
         .allMatch(this::coversFailure);
   }
 
+  RetainedEdits.Muting describeScope(CampaignRecord campaign, List<String> successorIds) {
+    return new RetainedEdits.Muting(
+        muting.id, campaign.header.index(), List.copyOf(listSeenKeys(campaign)), successorIds);
+  }
+
   private boolean coversFailure(GroupHistory.Column column) {
     List<GroupHistory.Column> earlier =
         group.listColumnsBackFrom(column.campaign()).stream().skip(1).toList();
@@ -74,11 +82,23 @@ final class MutingScope {
             .orElse(state.campaigns.get(mutedIndex));
     boolean wasAbsent =
         earlier.isEmpty()
-            ? hasDeletedAbsence() || !hasMutedBuild(column.campaign())
-            : earlier.stream().takeWhile(each -> !each.isFailing()).anyMatch(group::isGood);
+            ? hasDeletedAbsence()
+                || (column.campaign().header.index() > muting.coveredCampaignIndex
+                    && !hasMutedBuild(column.campaign()))
+            : earlier.stream()
+                .takeWhile(each -> !each.isFailing())
+                .anyMatch(
+                    each -> group.isGood(each) || mayBeFixed(each, previous, column.campaign()));
     return !wasAbsent
         && !isAbsentSince(column, previous)
         && !hasUnseenVariant(column, /* isCase= */ true);
+  }
+
+  /** A lapse between two failures counts as a fix unless all three campaigns have one build. */
+  private boolean mayBeFixed(
+      GroupHistory.Column column, CampaignRecord previous, CampaignRecord next) {
+    return group.isLapsed(column)
+        && !(column.campaign().seemsUnchangedSince(previous) && next.seemsUnchangedSince(previous));
   }
 
   private boolean hasDeletedAbsence() {
@@ -104,15 +124,8 @@ final class MutingScope {
     if (hasMutedBuild(campaign)) {
       return false;
     }
-    List<GroupMember> seen =
-        group.listMembers(campaign.header.index()).stream()
-            .filter(member -> member.isCase() || hasMutedBuild(state.getCampaign(member.finding())))
-            .toList();
-    Set<List<Object>> seenKeys =
-        Stream.concat(seen.stream(), streamReproductions(campaign))
-            .map(MutingScope::getVariantKey)
-            .collect(Collectors.toSet());
-    Map<List<Object>, List<GroupMember>> membersByKey =
+    Set<List<String>> seenKeys = listSeenKeys(campaign);
+    Map<List<String>, List<GroupMember>> membersByKey =
         column.members().stream()
             .filter(member -> member.isCase() == isCase && member.findCause().isPresent())
             .collect(Collectors.groupingBy(MutingScope::getVariantKey));
@@ -123,13 +136,28 @@ final class MutingScope {
                     && !failsOnMutedBuild(campaign, entry.getValue()));
   }
 
+  private Set<List<String>> listSeenKeys(CampaignRecord campaign) {
+    Set<List<String>> keys = new HashSet<>(muting.coveredVariantKeys);
+    Stream<GroupMember> seen =
+        group.listMembers(campaign.header.index()).stream()
+            .filter(
+                member -> member.isCase() || hasMutedBuild(state.getCampaign(member.finding())));
+    Stream.concat(seen, streamReproductions(campaign))
+        .forEach(member -> keys.add(getVariantKey(member)));
+    return keys;
+  }
+
   /**
    * Returns the muted build's findings, and those that have reproduced them up to {@code campaign}.
    */
   private Stream<GroupMember> streamReproductions(CampaignRecord campaign) {
     Set<FindingRecord> findings = new HashSet<>();
     group.listMembers(mutedIndex + 1).forEach(member -> findings.add(member.finding()));
-    for (CampaignRecord later : state.campaigns.subList(mutedIndex, campaign.header.index() + 1)) {
+    muting.mutedSuccessorIds.stream()
+        .flatMap(id -> Stream.ofNullable(state.findings.get(id)))
+        .forEach(findings::add);
+    int endIndex = campaign.header.index() + 1;
+    for (CampaignRecord later : state.campaigns.subList(Math.min(mutedIndex, endIndex), endIndex)) {
       for (RetestRecord retest : later.retests.values()) {
         if (findings.contains(state.getFinding(retest.task().findingId()))) {
           retest
@@ -161,13 +189,26 @@ final class MutingScope {
 
   private boolean hasMutedBuild(CampaignRecord campaign) {
     return campaign.header.index() <= mutedIndex
-        || campaign.seemsUnchangedSince(state.campaigns.get(mutedIndex));
+        || campaign.seemsUnchangedSince(findMutedCampaign());
   }
 
-  private static List<Object> getVariantKey(GroupMember member) {
+  /** A muted campaign without a program digest is represented by the next one that has a digest. */
+  private CampaignRecord findMutedCampaign() {
+    CampaignRecord muted = state.campaigns.get(mutedIndex);
+    return muted.header.submission().bundleHash() != null
+        ? muted
+        : state.campaigns.subList(mutedIndex, state.campaigns.size()).stream()
+            .filter(each -> each.getCampaign().name().equals(muting.campaignName))
+            .filter(each -> !each.counters.programDigests.isEmpty())
+            .findFirst()
+            .filter(each -> each.seemsUnchangedSince(muted))
+            .orElse(muted);
+  }
+
+  private static List<String> getVariantKey(GroupMember member) {
     return member
         .findCause()
-        .map(cause -> List.<Object>of(cause.getPlainKey(), cause.variant()))
+        .map(cause -> List.of(cause.getPlainKey(), cause.variant()))
         .orElse(List.of());
   }
 
@@ -184,7 +225,8 @@ final class MutingScope {
                 muting.listMutedFindingIds().stream()
                     .flatMap(id -> Stream.ofNullable(state.findings.get(id))),
                 column.retests().stream().flatMap(retest -> retest.findSuccessor(state).stream()))
-            .map(finding -> finding.upload.fingerprint().key())
+            .flatMap(
+                finding -> Stream.of(finding.upload.fingerprint().key(), finding.getSightingKey()))
             .collect(Collectors.toSet());
     return column.members().stream()
         .allMatch(member -> seenKeys.contains(member.finding().upload.fingerprint().key()));

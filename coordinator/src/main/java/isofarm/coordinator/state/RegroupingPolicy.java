@@ -81,6 +81,7 @@ final class RegroupingPolicy {
         campaign.retests.size(),
         campaign.caseIds.size(),
         campaign.grouping.baselineResults.size(),
+        campaign.hasUsableBaseline(),
         Map.copyOf(campaign.grouping.routes));
   }
 

@@ -57,6 +57,10 @@ public final class StateView {
     return new SchedulingPolicy(state, timeouts);
   }
 
+  public Command planDeletion(String findingId) {
+    return EditRetention.planDeletion(state, findingId);
+  }
+
   public ArchivePolicy getArchives() {
     return new ArchivePolicy(state);
   }

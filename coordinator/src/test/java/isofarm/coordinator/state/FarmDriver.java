@@ -32,6 +32,7 @@ import isofarm.history.finding.ReplayCounts;
 import isofarm.replication.BlobHash;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -92,6 +93,14 @@ final class FarmDriver {
     }
     return coordinator.submitCampaign(
         new Submission("key" + counter++, campaign, BASE_SEED, bundleHash, queued, false));
+  }
+
+  void deleteFinding(String findingId) {
+    try {
+      var unused = coordinator.getServices().administration().deleteFinding(findingId);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   void cancelCampaign(String campaignId) {

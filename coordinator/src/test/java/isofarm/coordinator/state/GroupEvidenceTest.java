@@ -161,7 +161,7 @@ class GroupEvidenceTest {
     assertThat(nights.getFirstGroup().introduced()).isFalse();
 
     Outcome.Seed seed =
-        new Outcome.Seed(nights.build, RunStatistics.ZERO, Map.of(), false, 1, true);
+        new Outcome.Seed(nights.build, RunStatistics.ZERO, Map.of(), false, 1, true, null);
     farm.apply(
         new Command.RecordOffline(nights.campaignId, "worker", 1, 1, seed), ResultStatus.class);
 

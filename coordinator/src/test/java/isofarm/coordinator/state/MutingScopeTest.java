@@ -9,23 +9,18 @@ import isofarm.api.work.BaselineResult;
 import isofarm.api.work.Task;
 import isofarm.api.work.TaskResult;
 import isofarm.api.work.Verdict;
-import isofarm.config.TargetSpec;
 import isofarm.coordinator.command.Command;
 import isofarm.coordinator.command.Outcome;
 import isofarm.history.finding.Cause;
 import isofarm.history.finding.Fingerprint;
 import isofarm.history.finding.Label;
 import isofarm.report.ci.FailOn;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Muting and history cover only what the user saw. */
 class MutingScopeTest {
@@ -284,18 +279,147 @@ class MutingScopeTest {
     assertThat(nights.computeExitCode(FailOn.ANY)).isOne();
   }
 
-  @Test
-  @ExpectedToFail(value = "nights-22", withExceptions = AssertionError.class)
-  void variantOfABuildThatWasReplacedInPlaceIsNotMuted(@TempDir Path directory) throws IOException {
-    Path server = Files.writeString(directory.resolve("server"), "bug of GET");
-    nights.campaign =
-        nights.campaign.withTarget(TargetSpec.forCommand(List.of(server.toString(), "{port}")));
+  @ParameterizedTest
+  @CsvSource({"old,new,1", "old,old,0", ",new,1", ",old,0"})
+  void variantOfABuildThatWasReplacedInPlaceIsNotMuted(
+      String mutedDigest, String lastDigest, int expected) {
+    nights.programDigest = mutedDigest;
     muteFirstCase(false);
-    Files.writeString(server, "bugs of GET and SCAN");
+    for (String digest : List.of("old", lastDigest)) {
+      nights.programDigest = digest;
+      nights.startBuild("first", false);
+      nights.reportAllRetests(Verdict.REPRODUCED);
+    }
+    farm.publishCase("c3", "scan", "key");
+
+    assertThat(nights.computeExitCode(FailOn.ANY)).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"fixed,returned,1", "fixed,first,1", "first,first,0"})
+  void mutingEndsAtAReturnAfterALapseUnlessTheBuildIsUnchanged(
+      String secondBuild, String thirdBuild, int expected) {
+    muteFirstCase(false);
+    nights.startBuild(secondBuild, false);
+    nights.reportAllRetests(Verdict.UNDECIDABLE);
+    List.of(1, 2).forEach(index -> nights.recordSeed(index, Map.of()));
+    assertThat(nights.listStatuses()).containsExactly("g1 lapsed");
+    nights.startBuild(thirdBuild, false);
+    nights.reportAllRetests(Verdict.UNDECIDABLE);
+    farm.publishCase("c3", "get", "key");
+
+    assertThat(nights.computeExitCode(FailOn.ANY)).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true,get,0", "true,scan,1", "false,get,0", "false,scan,1"})
+  void deletionOfAMutedFindingKeepsTheScopeOfItsMuting(
+      boolean precedesReduction, String variant, int expected) {
     nights.startBuild("first", false);
+    String mutedId = farm.addFinding("c1", "fingerprint");
+    nights.editGroup(nights.getFirstGroup().id(), new GroupEdit.Mute(true));
+    nights.editGroup(nights.getFirstGroup().id(), new GroupEdit.Annotate("ticket 42"));
+    nights.startBuild("second", false);
+    String id =
+        farm.addFinding(
+            "c2", new Fingerprint("retest", List.of(Fingerprint.SAME_REPLIES)), null, null);
+    nights.reportVerdict(nights.listRetests().get(0), Verdict.REPRODUCED, id);
+    if (precedesReduction) {
+      farm.deleteFinding(mutedId);
+    }
+    Cause cause = FarmDriver.createCause("key", "get");
+    nights.reduceFinding(id, cause);
+    nights.publishFinding(id, farm.createCase(4, Label.CONFIRMED, cause));
+    farm.deleteFinding(mutedId);
+    nights.startBuild("third", false);
     nights.reportAllRetests(Verdict.REPRODUCED);
-    farm.publishCase("c2", "scan", "key");
+    farm.publishCase("c3", variant, "key");
+
+    assertThat(nights.computeExitCode(FailOn.ANY)).isEqualTo(expected);
+    assertThat(nights.getFirstGroup().note()).isEqualTo("ticket 42");
+  }
+
+  @Test
+  void deletionOfTheMutedCaseKeepsLaterCasesMuted() {
+    String caseId = muteFirstCase(false);
+    nights.startBuild("second", false);
+    nights.reportAllRetests(Verdict.REPRODUCED);
+    farm.publishCase("c2", "get", "key");
+    farm.deleteFinding(caseId);
+
+    assertThat(nights.computeExitCode(FailOn.ANY)).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"second,false,1", "second,true,0", "first,false,0"})
+  void fingerprintKeyAloneDoesNotMuteAFindingOfAChangedBuild(
+      String build, boolean isReduced, int expected) {
+    muteFirstCase(false);
+    nights.startBuild(build, false);
+    nights.reportAllRetests(Verdict.REPRODUCED);
+    String id = farm.addFinding("c2", "get");
+    if (isReduced) {
+      nights.reduceFinding(id, FarmDriver.createCause("key", "get"));
+    }
+
+    assertThat(nights.computeExitCode(FailOn.ANY)).isEqualTo(expected);
+  }
+
+  @Test
+  void variantThatWasReducedWithoutTheBaselineIsNotMuted() {
+    muteFirstCase(true);
+    nights.startBuild("second", true);
+    nights.reportAllRetests(Verdict.REPRODUCED);
+    reduceWithoutBaseline(FarmDriver.createCause("key", "scan"));
+
     assertThat(nights.computeExitCode(FailOn.ANY)).isOne();
+  }
+
+  @Test
+  void causeThatWasReducedWithoutTheBaselineIsNoFurtherCaseOfAnOlderGroup() {
+    nights.startBuild("first", true);
+    farm.publishCase("c1", "get", "key");
+    nights.startBuild("second", true);
+    nights.reportAllRetests(Verdict.REPRODUCED);
+    reduceWithoutBaseline(FarmDriver.createCause("key+scan", "scan"));
+
+    assertThat(nights.computeExitCode(FailOn.NEW)).isOne();
+  }
+
+  @Test
+  void unreducedFindingOfAnOlderGroupLeavesIntroducedUnknown() {
+    nights.startBuild("first", true);
+    farm.publishCase("c1", "get", "key");
+    nights.startBuild("second", true);
+    nights.reportAllRetests(Verdict.REPRODUCED);
+    farm.addFinding("c2", "get");
+
+    assertThat(nights.computeExitCode(FailOn.INTRODUCED)).isEqualTo(3);
+    nights.startBuild("third", true);
+    assertThat(farm.coordinator.getDefinition("c3").baselineId()).isEqualTo("c1");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"CONFIRMED,1", "FLAKY,0"})
+  void findingThatDoesNotReplayIsMutedOnlyWithAnIntermittentBug(Label label, int expected) {
+    nights.startBuild("first", false);
+    nights.publishFinding(
+        farm.addReducedFinding("c1", "get", "key"),
+        farm.createCase(4, label, FarmDriver.createCause("key", "get")));
+    nights.editGroup("g1", new GroupEdit.Mute(true));
+    nights.startBuild("second", false);
+    nights.reportAllRetests(Verdict.REPRODUCED);
+    farm.runTask(
+        new Task.Reduce(0, "c2", farm.addFinding("c2", "get"), false, 0),
+        new Outcome.Plain(FarmDriver.NOT_REPRODUCED));
+
+    assertThat(nights.computeExitCode(FailOn.ANY)).isEqualTo(expected);
+  }
+
+  private void reduceWithoutBaseline(Cause cause) {
+    farm.runTask(
+        new Task.Reduce(0, "c2", farm.addFinding("c2", "scan"), false, 0),
+        new Outcome.Reduced(farm.createSchedule(100), cause, true));
   }
 
   private String muteFirstCase(boolean hasBundle) {

@@ -36,6 +36,7 @@ final class NightDriver {
   String campaignId;
   String webhook;
   String build = "build-1";
+  String programDigest;
   Campaign campaign = Samples.createCampaign(Duration.ofHours(8));
 
   NightDriver() {
@@ -92,7 +93,7 @@ final class NightDriver {
             "worker",
             sequenceNumber,
             1,
-            new Outcome.Seed(build, statistics, sightingCounts, false)),
+            new Outcome.Seed(build, statistics, sightingCounts, false, 0, false, programDigest)),
         ResultStatus.class);
   }
 

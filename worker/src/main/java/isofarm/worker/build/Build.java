@@ -6,12 +6,16 @@ import isofarm.config.Campaign;
 import isofarm.execution.doctor.Preflight;
 import isofarm.shrinker.cause.CauseClassifier;
 import isofarm.target.CpuAffinity;
+import isofarm.target.Instance;
 import isofarm.target.InstancePool;
 import isofarm.target.Target;
 import isofarm.target.TargetInfo;
+import isofarm.target.bundle.ProgramDigest;
 import isofarm.worker.triage.Triage;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.locks.ReentrantLock;
@@ -51,6 +55,8 @@ public final class Build {
 
   private final ReentrantLock setupLock = new ReentrantLock();
   private volatile @Nullable Campaign checkedCampaign;
+  private final Instant openedAt = Instant.now();
+  private @Nullable String programDigest;
 
   Build(CampaignDefinition definition, Target target) {
     this.definition = definition;
@@ -106,6 +112,18 @@ public final class Build {
       profiles.remove(profiles.keySet().iterator().next());
     }
     return profile;
+  }
+
+  /** Returns null if the build has a bundle, or if {@code instance} has no process. */
+  public synchronized @Nullable String findProgramDigest(Instance instance) {
+    if (programDigest == null && definition.bundleHash() == null) {
+      List<Long> processIds = instance.listProcessIds();
+      if (!processIds.isEmpty()) {
+        programDigest =
+            ProgramDigest.computeDigest(definition.campaign().target(), processIds, openedAt);
+      }
+    }
+    return programDigest;
   }
 
   public Triage getTriage() {

@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One seed on one fresh instance. It hands its sightings to the outbox and to triage, and never
@@ -36,6 +37,7 @@ final class FuzzRun implements RunListener {
 
   private final Triage triage;
   private final Duration startTime;
+  private final @Nullable String programDigest;
   private long sightingCount;
 
   FuzzRun(
@@ -47,6 +49,7 @@ final class FuzzRun implements RunListener {
       Instance instance) {
     triage = instances.getBuild().getTriage();
     startTime = instances.getStartTime();
+    programDigest = instances.getBuild().findProgramDigest(instance);
     this.runner = runner;
     this.task = task;
     this.held = held;
@@ -104,6 +107,7 @@ final class FuzzRun implements RunListener {
         sightingCounts,
         run.failure() != null && TargetFailure.FATAL_NAMES.contains(run.failure().anomaly()),
         replayedSightingCount,
-        lacksBaseline);
+        lacksBaseline,
+        programDigest);
   }
 }
