@@ -5,4 +5,8 @@
 - **Cause:** The deadline ended the campaign whatever its workers held, and 20% of the seeds may be abandoned.
 - **Fix:** The campaign fails, with exit code 3, if more of its seeds lack a connected worker than slots are connected. For a minority no
   fix exists: a disconnected worker looks like a dead one, which must not fail a night. Its findings are `new` on the next night.
-- **Test:** `CampaignRulesTest.deadlineFailsACampaignWhoseWorkersAreDisconnected`.
+  Until the deadline, the coordinator receives the same messages from a worker that died without a finding as from one that was cut
+  off and then found one. Any rule thus gives both the same exit code, and waiting only moves the deadline. They differ if the last
+  heartbeat announced a sighting; a campaign without another sighting then fails too.
+- **Test:** `CampaignRulesTest.deadlineFailsACampaignWhoseWorkersAreDisconnected`, `silentWorkerThatReportedASpooledFindingFailsTheCampaign`
+  and `campaignThatFailedForDisconnectedWorkersReportsTheirLateFindings`.

@@ -7,3 +7,7 @@
   is `undecidable` without a replay, and keeps an earlier absence. A retired level is replaced by the campaign's.
   A value of a setting counts as retired if the campaign no longer lists it and the build does not start with it.
 - **Test:** `ChangedCampaignTest.groupStaysFixedAfterItsTaskIsRetired`
+
+A group that had not been fixed before its fault, node or setting was removed still kept exit code 3, since no later fuzzing counted
+for its lapse. `SearchCoverage` now takes three consecutive campaigns without it as a retirement. One restricted night lapses
+nothing, and neither does a narrower search. Test: `GroupEvidenceTest.groupLapsesInTheThirdNightWithoutItsFault`.

@@ -40,6 +40,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = Command.ExtendFuzzing.class, name = "extend-fuzzing"),
   @JsonSubTypes.Type(value = Command.RemoveBundles.class, name = "remove-bundles"),
   @JsonSubTypes.Type(value = Command.ArchiveCampaign.class, name = "archive-campaign"),
+  @JsonSubTypes.Type(value = Command.RecordComparison.class, name = "record-comparison"),
   @JsonSubTypes.Type(value = Command.RecordResult.class, name = "record-result"),
   @JsonSubTypes.Type(value = Command.RecordOffline.class, name = "record-offline"),
   @JsonSubTypes.Type(value = Command.RemoveWorker.class, name = "remove-worker"),
@@ -143,6 +144,9 @@ public sealed interface Command {
   record RecordOffline(
       String campaignId, String workerId, long sequenceNumber, long seed, Outcome.Seed outcome)
       implements Command {}
+
+  /** Adds the {@link Pruning#baselineEligibility} of a campaign that was archived without it. */
+  record RecordComparison(String campaignId, boolean complete) implements Command {}
 
   /** Releases a worker's leases and forgets it. */
   record RemoveWorker(String workerId) implements Command {}

@@ -13,12 +13,15 @@ import org.jspecify.annotations.Nullable;
  * @param findings by id, the findings that stay
  * @param baselineEligibility by campaign id, whether its records made it a baseline before they
  *     were pruned
+ * @param failures by the id of a campaign with a bundle, one failing member of each of its groups,
+ *     as the group id by member id
  */
 public record Pruning(
     Map<String, Set<String>> retestIds,
     Map<String, KeptFinding> findings,
-    @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, Boolean> baselineEligibility) {
-  public static final Pruning NONE = new Pruning(Map.of(), Map.of(), Map.of());
+    @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, Boolean> baselineEligibility,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, Map<String, String>> failures) {
+  public static final Pruning NONE = new Pruning(Map.of(), Map.of(), Map.of(), Map.of());
 
   /**
    * The properties of a finding that were derived from records which do not stay.

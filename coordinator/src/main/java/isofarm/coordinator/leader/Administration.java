@@ -23,9 +23,12 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The operations of the admin token. Each blocks until it is committed. */
 public final class Administration {
+  private static final Logger LOG = LoggerFactory.getLogger(Administration.class);
   private static final int MAX_NOTE_LENGTH = 16_384;
   private static final Duration MAX_DURATION = Duration.ofDays(3650);
   private static final Instant MAX_DEADLINE = Instant.parse("9999-01-01T00:00:00Z");
@@ -47,6 +50,7 @@ public final class Administration {
     boolean reopens =
         submission.resume()
             && state.readLocal(view -> view.hasUnfinishedWork(submission.idempotencyKey()));
+    recordArchivedComparisons(submission.campaign().name());
     String previousId =
         state.readLocal(view -> view.findPreviousBuild(submission.campaign().name())).orElse(null);
     Identifier id =
@@ -56,6 +60,22 @@ public final class Administration {
     // A concurrent submission can have taken the key.
     requireSameSubmission(submission);
     return id;
+  }
+
+  private void recordArchivedComparisons(String campaignName) {
+    for (String id : state.readLocal(view -> view.listUndecidedArchives(campaignName))) {
+      try {
+        state
+            .submitCommand(
+                archives.readCampaign(id, view -> view.describeComparison(id)), Boolean.class)
+            .join();
+      } catch (IOException | ApiException e) {
+        LOG.warn(
+            "the archive of campaign {} is unreadable, so an older build may be the baseline: {}",
+            id,
+            e.toString());
+      }
+    }
   }
 
   private void requireSameSubmission(Submission submission) {

@@ -25,8 +25,8 @@ final class WebhookSender {
   private static final Logger LOG = LoggerFactory.getLogger(WebhookSender.class);
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
-  /** The delay doubles from one second, so the attempts span about an hour. */
-  private static final int MAX_ATTEMPT_COUNT = 13;
+  /** The delay between attempts doubles from one second to 17 minutes. */
+  private static final int MAX_DOUBLING_COUNT = 10;
 
   private final ReplicatedState state;
   private final Map<String, Attempt> attempts = new HashMap<>();
@@ -64,13 +64,14 @@ final class WebhookSender {
   /** Returns the latest attempt, which is a new one that follows {@code start} if one is due. */
   private Attempt startDueAttempt(
       String groupId, Notification notification, URI endpoint, CompletableFuture<?> start) {
-    long now = System.nanoTime();
+    long now = state.getClock().getNanos();
     Attempt last = attempts.get(groupId);
     if (last != null && (!last.completion().isDone() || now - last.retryNanos() < 0)) {
       return last;
     }
-    int number = last == null ? 1 : Math.min(MAX_ATTEMPT_COUNT, last.number() + 1);
-    long retryNanos = now + TimeUnit.SECONDS.toNanos(1L << (number - 1));
+    int number = last == null ? 1 : last.number() + 1;
+    long retryNanos =
+        now + TimeUnit.SECONDS.toNanos(1L << Math.min(number - 1, MAX_DOUBLING_COUNT));
     Attempt attempt =
         new Attempt(
             number,
@@ -113,13 +114,12 @@ final class WebhookSender {
               boolean isDelivered = status / 100 == 2;
               if (!isDelivered) {
                 LOG.warn(
-                    "webhook attempt {} of {} for group {} failed: {}",
+                    "webhook attempt {} for group {} failed: {}",
                     number,
-                    MAX_ATTEMPT_COUNT,
                     groupId,
                     status == 0 ? "no reply" : "status " + status);
               }
-              return isDelivered || number == MAX_ATTEMPT_COUNT
+              return isDelivered
                   ? state.submitCommand(new Command.DismissNotification(groupId), Boolean.class)
                   : CompletableFuture.completedFuture(false);
             });

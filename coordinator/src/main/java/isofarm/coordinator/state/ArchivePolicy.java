@@ -78,12 +78,13 @@ public final class ArchivePolicy {
     FarmState part = new FarmState();
     part.clock = state.clock;
     part.groups.putAll(state.groups);
+    part.deletedFindingIds.addAll(state.deletedFindingIds);
     part.groupIdsByKey.putAll(state.groupIdsByKey);
     if (campaign.archive == null) {
       part.bundles.putAll(state.bundles);
       addReportInputs(part, campaign);
     } else {
-      part.deletedFindingIds.addAll(state.deletedFindingIds);
+
       state.listFindings(campaign.findingIds).stream()
           .filter(finding -> !finding.archived)
           .forEach(finding -> part.findings.put(finding.id, finding));

@@ -100,6 +100,9 @@ final class ArchiveRules {
     pruning
         .baselineEligibility()
         .forEach((id, isComplete) -> state.getCampaign(id).hadCompleteComparison = isComplete);
+    pruning
+        .failures()
+        .forEach((id, failures) -> state.getCampaign(id).archivedFailures.putAll(failures));
     // A campaign can have started since the leader's decision.
     Set<String> keptIds = new HashSet<>(pruning.findings().keySet());
     for (CampaignRecord campaign : state.campaigns) {
@@ -154,5 +157,7 @@ final class ArchiveRules {
     campaign.seeds.failureCauses.clear();
     campaign.seeds.offlineNumbers.clear();
     campaign.usage.clear();
+    campaign.repeatedJobIds.clear();
+    campaign.spoolingWorkerIds.clear();
   }
 }

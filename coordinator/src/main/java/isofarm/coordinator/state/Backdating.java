@@ -180,7 +180,9 @@ final class Backdating {
    */
   @Nullable Boolean decideIntroduced(GroupHistory.Column column) {
     Boolean isIntroduced = decideIntroduced(column.listFailingCases(state));
-    return Boolean.FALSE.equals(isIntroduced) && !isBuildUnchanged && column.hasGuessedMember(state)
+    return (Boolean.FALSE.equals(isIntroduced)
+            && !isBuildUnchanged
+            && column.hasGuessedMember(state))
         ? null
         : isIntroduced;
   }

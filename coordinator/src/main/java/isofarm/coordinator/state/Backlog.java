@@ -212,12 +212,14 @@ final class Backlog {
       boolean isRoutine =
           retest.controlCampaignId() == null
               && (!retest.uploadsReproduction() || retest.measuredReplays() != null);
+      // Repetitions that preceded first retests could fill every drain.
+      boolean isRepetition = campaign.repeatedJobIds.contains(retest.getJobId());
       jobs.add(
           Job.forTask(
               retest,
-              isRoutine ? JobClass.BACKGROUND : JobClass.REDUCTION,
+              isRoutine || isRepetition ? JobClass.BACKGROUND : JobClass.REDUCTION,
               Urgency.REQUIRED,
-              Job.Rank.DEFAULT));
+              isRepetition ? new Job.Rank(false, 1, 0) : Job.Rank.DEFAULT));
     }
     return jobs;
   }

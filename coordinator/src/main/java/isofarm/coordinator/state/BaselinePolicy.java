@@ -26,6 +26,20 @@ final class BaselinePolicy {
     return Optional.empty();
   }
 
+  /** Returns the ids of the archived campaigns that only their archives can judge as baselines. */
+  static List<String> listUndecidedArchives(FarmState state, String campaignName) {
+    List<CampaignRecord> campaigns = state.listCampaigns(campaignName);
+    return campaigns.stream()
+        .filter(each -> each.archive != null && each.hadCompleteComparison == null)
+        .filter(
+            each ->
+                findEarlierDecision(
+                        each, campaigns.subList(campaigns.indexOf(each) + 1, campaigns.size()))
+                    .isEmpty())
+        .map(CampaignRecord::getId)
+        .toList();
+  }
+
   /** An archived campaign's results are pruned, so the choice that was made with them stands. */
   private static Optional<Boolean> findEarlierDecision(
       CampaignRecord candidate, List<CampaignRecord> laterCampaigns) {

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -34,6 +35,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -105,6 +107,14 @@ final class CampaignRecord {
   /** The {@link CampaignPlan#earlierFindingCount} of the latest plan. */
   int plannedFindingCount;
 
+  /** See {@link CampaignPlan#repeatedJobIds}. */
+  @JsonInclude(JsonInclude.Include.NON_EMPTY)
+  final NavigableSet<String> repeatedJobIds = new TreeSet<>();
+
+  /** The workers whose last heartbeat announced an unsent sighting of this campaign (format 4). */
+  @JsonInclude(JsonInclude.Include.NON_EMPTY)
+  final NavigableSet<String> spoolingWorkerIds = new TreeSet<>();
+
   final List<MigratedFailure> migratedFailures = new ArrayList<>();
 
   /** If not null, this record keeps only what later campaigns need; see {@link PruningPolicy}. */
@@ -115,6 +125,10 @@ final class CampaignRecord {
 
   /** The result of {@link BaselinePolicy#hasCompleteComparison} before the pruning (format 4). */
   @Nullable Boolean hadCompleteComparison;
+
+  /** See {@link isofarm.coordinator.command.Pruning#failures}. */
+  @JsonInclude(JsonInclude.Include.NON_EMPTY)
+  final NavigableMap<String, String> archivedFailures = new TreeMap<>();
 
   /** The offline results and checkpoints that {@link #archive} lacks. */
   final List<Command> deferredChanges = new ArrayList<>();

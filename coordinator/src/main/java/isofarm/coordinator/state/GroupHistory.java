@@ -135,10 +135,12 @@ final class GroupHistory {
     Column own = getColumn(campaign);
     List<RetestRecord> retests = own.retests();
     Verdict verdict =
-        combineVerdicts(retests.stream().filter(retest -> !isUnfinishedRepetition(retest)))
+        combineVerdicts(
+                retests.stream().filter(retest -> !isUnfinishedRepetition(retest, campaign)))
             // Only a deleted absence leaves a column that has neither members nor retests.
             .orElse(retests.isEmpty() ? Verdict.ABSENT : Verdict.UNUSABLE);
     if (own.isFailing()
+        || (verdict != Verdict.ALLOWED && matrix.hasArchivedFailure(id, campaign))
         || (verdict != Verdict.ALLOWED
             && listColumnsBackFrom(campaign).stream()
                 .anyMatch(
@@ -156,12 +158,13 @@ final class GroupHistory {
    * Only a sample of the pending findings that have passed is repeated, so a smaller one serves
    * too.
    */
-  private boolean isUnfinishedRepetition(RetestRecord retest) {
+  private boolean isUnfinishedRepetition(RetestRecord retest, CampaignRecord campaign) {
     if (retest.result() != null) {
       return false;
     }
     ScheduleRow row = matrix.getRow(retest);
-    return row.finding().findLatestCause().isEmpty() && row.wasAbsent();
+    return row.finding().findLatestCause().isEmpty()
+        && (row.wasAbsent() || (row.hasPassed() && hasLapsed(campaign)));
   }
 
   private Optional<Verdict> combineVerdicts(Stream<RetestRecord> retests) {

@@ -80,6 +80,15 @@ final class LeaseRules {
     worker.spooledFindingCount = heartbeat.spooledFindingCount();
     worker.diskBytes = heartbeat.diskBytes();
     worker.unsentCampaignIds = heartbeat.unsentCampaignIds();
+    for (CampaignRecord campaign : state.listActiveCampaigns()) {
+      if (!worker.hasUnsentData(campaign.getId())) {
+        campaign.spoolingWorkerIds.remove(worker.identity.id());
+      } else if (!state.isEntryBeforeFormat4()
+          && worker.spooledFindingCount > 0
+          && List.of(campaign.getId()).equals(worker.unsentCampaignIds)) {
+        campaign.spoolingWorkerIds.add(worker.identity.id());
+      }
+    }
     Set<Integer> openIndexes =
         new HashSet<>(Objects.requireNonNullElse(heartbeat.openSlotIndexes(), List.of()));
     worker.taskIds.forEach(taskId -> openIndexes.add(state.getLease(taskId).grant.slot().index()));

@@ -55,6 +55,7 @@ final class PhasePolicy {
             phase.hasEnded()
                 ? SetupPolicy.findFailure(campaign)
                     .or(() -> findDisconnection(state, campaign))
+                    .or(() -> findUnsentSighting(campaign))
                     .orElse(null)
                 : null;
         // A finding that is committed after this decision must keep the campaign draining.
@@ -105,6 +106,18 @@ final class PhasePolicy {
             new TaskResult.Failed(
                 FailureKind.ERROR,
                 "most of its workers were disconnected at its end, so their spools may hold findings"));
+  }
+
+  /** If the campaign has a finding, an unsent sighting may be a duplicate of it. */
+  private static Optional<TaskResult.Failed> findUnsentSighting(CampaignRecord campaign) {
+    return campaign.spoolingWorkerIds.stream()
+        .findFirst()
+        .filter(unused -> campaign.sightings.counts.isEmpty())
+        .map(
+            workerId ->
+                new TaskResult.Failed(
+                    FailureKind.ERROR,
+                    "worker " + workerId + " announced a sighting, but did not upload it"));
   }
 
   /** Returns whether a drain of {@code campaign} has a seed or another job to wait for. */

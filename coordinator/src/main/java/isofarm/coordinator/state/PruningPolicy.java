@@ -79,7 +79,26 @@ final class PruningPolicy {
                 Collectors.toMap(
                     CampaignRecord::getId,
                     campaign -> BaselinePolicy.hasCompleteComparison(state, campaign)));
-    return new Pruning(retestIds, findings, eligibility);
+    Map<String, Map<String, String>> failures =
+        archived.stream()
+            .filter(
+                campaign ->
+                    campaign.archive == null && campaign.header.submission().bundleHash() != null)
+            .collect(Collectors.toMap(CampaignRecord::getId, policy::listFailures));
+    return new Pruning(retestIds, findings, eligibility, failures);
+  }
+
+  private Map<String, String> listFailures(CampaignRecord campaign) {
+    Map<String, String> groupIdsByMemberId = new TreeMap<>();
+    for (GroupHistory group : matrix.listGroups()) {
+      if (group.hasColumn(campaign)) {
+        GroupHistory.Column column = group.getColumn(campaign);
+        Stream.concat(column.listFailingCases(state).stream(), column.members().stream())
+            .findFirst()
+            .ifPresent(member -> groupIdsByMemberId.put(member.getId(), group.id));
+      }
+    }
+    return groupIdsByMemberId;
   }
 
   /** Keeps the recent retests, and the first by which each group passed a finding to another. */

@@ -36,12 +36,19 @@ final class RetestPolicy {
   private RetestPolicy() {}
 
   static CampaignPlan planCampaign(FarmState state, CampaignRecord campaign) {
-    List<Task.Retest> tasks =
-        selectRows(state, campaign.getCampaign().name(), campaign.header.index()).stream()
-            .map(row -> createTask(state, campaign, row))
-            .filter(task -> !campaign.retests.containsKey(task.getJobId()))
-            .toList();
-    return new CampaignPlan(tasks, countEarlierFindings(state, campaign));
+    List<Task.Retest> tasks = new ArrayList<>();
+    List<String> repeatedJobIds = new ArrayList<>();
+    for (ScheduleRow row :
+        selectRows(state, campaign.getCampaign().name(), campaign.header.index())) {
+      Task.Retest task = createTask(state, campaign, row);
+      if (!campaign.retests.containsKey(task.getJobId())) {
+        tasks.add(task);
+      }
+      if (row.finding().findLatestCause().isEmpty() && row.hasPassed()) {
+        repeatedJobIds.add(task.getJobId());
+      }
+    }
+    return new CampaignPlan(tasks, countEarlierFindings(state, campaign), repeatedJobIds);
   }
 
   /** Returns the retests for findings that reached an ended campaign after this one started. */
@@ -125,7 +132,8 @@ final class RetestPolicy {
         ? Optional.empty()
         : Optional.of(
             new Command.AddRetests(
-                campaign.getId(), new CampaignPlan(tasks, campaign.plannedFindingCount)));
+                campaign.getId(),
+                new CampaignPlan(tasks, campaign.plannedFindingCount, List.of())));
   }
 
   /**

@@ -13,6 +13,7 @@ final class RetestRules {
 
   static void applyPlan(FarmState state, CampaignRecord campaign, CampaignPlan plan) {
     campaign.plannedFindingCount = plan.earlierFindingCount();
+    campaign.repeatedJobIds.addAll(plan.repeatedJobIds());
     for (Task.Retest task : plan.retests()) {
       if (state.findings.containsKey(task.findingId())) {
         campaign.retests.putIfAbsent(task.getJobId(), new RetestRecord(task, null));

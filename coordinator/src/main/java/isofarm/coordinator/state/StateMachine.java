@@ -188,6 +188,8 @@ public final class StateMachine implements Application {
       CampaignRules.removeBundles(state, remove.hashes());
     } else if (command instanceof Command.DeleteFinding delete) {
       ArchiveRules.deleteFinding(state, delete);
+    } else if (command instanceof Command.RecordComparison comparison) {
+      state.getCampaign(comparison.campaignId()).hadCompleteComparison = comparison.complete();
     } else if (command instanceof Command.AddBundle bundle) {
       state.bundles.put(bundle.hash(), state.clock.getRetentionStart());
     } else if (command instanceof Command.RouteCause route) {

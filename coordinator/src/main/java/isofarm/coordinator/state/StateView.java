@@ -61,6 +61,15 @@ public final class StateView {
     return EditRetention.planDeletion(state, findingId);
   }
 
+  public List<String> listUndecidedArchives(String campaignName) {
+    return BaselinePolicy.listUndecidedArchives(state, campaignName);
+  }
+
+  public Command describeComparison(String campaignId) {
+    return new Command.RecordComparison(
+        campaignId, BaselinePolicy.hasCompleteComparison(state, state.getCampaign(campaignId)));
+  }
+
   public ArchivePolicy getArchives() {
     return new ArchivePolicy(state);
   }

@@ -1,6 +1,7 @@
 package isofarm.coordinator.state;
 
 import isofarm.api.report.BuildSummary;
+import isofarm.api.report.CaseSummary;
 import isofarm.api.work.Verdict;
 import isofarm.config.Campaign;
 import isofarm.coordinator.command.Command;
@@ -9,6 +10,7 @@ import isofarm.history.proof.TargetFailure;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +32,9 @@ final class VerdictMatrix {
 
   /** The pending findings that have followed their successors into another group. */
   private final Map<GroupMember, String> movedGroupIds = new HashMap<>();
+
+  /** The cache of {@link #listArchivedGroupIds}. */
+  private final Map<CampaignRecord, Set<String>> archivedGroupIds = new HashMap<>();
 
   VerdictMatrix(FarmState state, String campaignName) {
     this.state = state;
@@ -149,14 +154,52 @@ final class VerdictMatrix {
    * campaigns whose search covers that of {@code sighting}.
    */
   long countLaterCommits(Campaign sighting, CampaignRecord first, CampaignRecord last) {
-    return state.listCampaigns(first.getCampaign().name()).stream()
-        .filter(
-            each ->
-                first.header.index() < each.header.index()
-                    && each.header.index() <= last.header.index())
-        .filter(each -> SearchCoverage.coversCampaign(each.getCampaign(), sighting))
+    List<CampaignRecord> later =
+        state.listCampaigns(first.getCampaign().name()).stream()
+            .filter(
+                each ->
+                    first.header.index() < each.header.index()
+                        && each.header.index() <= last.header.index())
+            .toList();
+    Campaign reference =
+        SearchCoverage.chooseReference(
+            sighting,
+            later.stream()
+                .filter(each -> each.equals(last) || each.wasDeliveredBefore(last))
+                .map(CampaignRecord::getCampaign)
+                .toList());
+    return later.stream()
+        .filter(each -> SearchCoverage.coversCampaign(each.getCampaign(), sighting, reference))
         .mapToLong(each -> each.counters.statistics.committedCount())
         .sum();
+  }
+
+  /**
+   * Returns whether the group failed in an earlier, archived campaign on the build of {@code
+   * campaign}.
+   */
+  boolean hasArchivedFailure(String groupId, CampaignRecord campaign) {
+    return archivedGroupIds.computeIfAbsent(campaign, this::listArchivedGroupIds).contains(groupId);
+  }
+
+  private Set<String> listArchivedGroupIds(CampaignRecord campaign) {
+    Set<String> groupIds = new HashSet<>();
+    for (CampaignRecord earlier : state.listCampaigns(campaign.getCampaign().name())) {
+      if (earlier.header.index() < campaign.header.index()
+          && !earlier.archivedFailures.isEmpty()
+          && earlier.hasSameBuild(campaign)) {
+        earlier.archivedFailures.forEach(
+            (memberId, groupId) -> {
+              String findingId = CaseSummary.parseFindingId(memberId);
+              if (state.findings.containsKey(findingId)) {
+                groupIds.add(getGroupId(GroupMember.parseId(state, memberId)));
+              } else if (!state.deletedFindingIds.contains(findingId)) {
+                groupIds.add(GroupRules.resolveMerges(state, groupId));
+              }
+            });
+      }
+    }
+    return groupIds;
   }
 
   private boolean isOtherAnomaly(RetestRecord retest) {

@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import isofarm.api.campaign.CampaignState;
 import isofarm.api.campaign.Submission;
 import isofarm.api.work.FailureKind;
+import isofarm.api.work.Heartbeat;
 import isofarm.api.work.ResultStatus;
 import isofarm.api.work.Task;
 import isofarm.api.work.TaskResult;
@@ -17,6 +18,8 @@ import isofarm.config.TargetSpec;
 import isofarm.coordinator.Samples;
 import isofarm.coordinator.command.Command;
 import isofarm.coordinator.command.Outcome;
+import isofarm.report.ci.FailOn;
+import isofarm.report.ci.ReportVerdict;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -277,6 +280,36 @@ class CampaignRulesTest {
     }
 
     assertThat(getState(id)).isEqualTo(expected);
+  }
+
+  @Test
+  void silentWorkerThatReportedASpooledFindingFailsTheCampaign() {
+    String id =
+        farm.submitCampaign(
+            Samples.createCampaign(Duration.ofHours(1), FarmDriver.START.plusSeconds(200), null),
+            null,
+            false);
+    assertThat(farm.leaseTask("b")).isInstanceOf(Task.Fuzz.class);
+    farm.coordinator.sendHeartbeat(
+        new Heartbeat(farm.createIdentity("b"), List.of(), 1, 0, Duration.ZERO, List.of(id), null));
+
+    farm.advanceSeconds(205, "a");
+
+    assertThat(getState(id)).isEqualTo(CampaignState.FAILED);
+  }
+
+  @Test
+  void campaignThatFailedForDisconnectedWorkersReportsTheirLateFindings() {
+    String id = startCampaignWithDeadlineIn200Seconds();
+    assertThat(farm.leaseTask("b")).isInstanceOf(Task.Fuzz.class);
+    farm.advanceSeconds(175, "a", "b");
+    farm.advanceSeconds(30);
+    assertThat(getState(id)).isEqualTo(CampaignState.FAILED);
+
+    farm.addFinding(id, "key");
+
+    assertThat(ReportVerdict.judgeReport(farm.getReport(id), List.of(FailOn.NEW)).getExitCode())
+        .isOne();
   }
 
   @Test

@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Only a campaign that finished and delivered its verdict is a baseline or a report. */
 class DeliveredVerdictTest {
@@ -150,8 +151,10 @@ class DeliveredVerdictTest {
     assertThat(nights.getFirstGroup().lastGoodBuild().name()).isEqualTo("fixed");
   }
 
-  @Test
-  void campaignStaysTheBaselineAfterEveryCampaignIsArchived(@TempDir Path directory) {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void campaignStaysTheBaselineAfterEveryCampaignIsArchived(
+      boolean isFormat3, @TempDir Path directory) {
     NightDriver archiving = new NightDriver(new FarmDriver(directory));
     archiving.startBuild("first", true);
     archiving.farm.publishCase("c1", "x", "key");
@@ -163,6 +166,13 @@ class DeliveredVerdictTest {
     archiving.farm.coordinator.shiftWallClock(Duration.ofDays(8));
     archiving.farm.advanceSeconds(1);
     archiving.farm.coordinator.archiveDueCampaigns();
+    if (isFormat3) {
+      archiving
+          .farm
+          .machine
+          .readState(view -> view.state.campaigns)
+          .forEach(campaign -> campaign.hadCompleteComparison = null);
+    }
     archiving.startCampaign(archiving.farm.createHash());
     assertThat(archiving.farm.coordinator.getDefinition("c6").baselineId()).isEqualTo("c5");
   }

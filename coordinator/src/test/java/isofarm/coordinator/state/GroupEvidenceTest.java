@@ -10,16 +10,23 @@ import isofarm.api.work.ResultStatus;
 import isofarm.api.work.Task;
 import isofarm.api.work.TaskResult;
 import isofarm.api.work.Verdict;
+import isofarm.config.Campaign;
+import isofarm.config.FaultType;
 import isofarm.coordinator.command.Command;
 import isofarm.coordinator.command.Outcome;
+import isofarm.coordinator.queue.Job;
 import isofarm.history.finding.ReplayCounts;
 import isofarm.history.run.RunStatistics;
 import isofarm.report.ci.FailOn;
 import isofarm.report.ci.ReportVerdict;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -204,6 +211,83 @@ class GroupEvidenceTest {
     publishFirstCase();
     farm.advanceSeconds(3);
     assertThat(farm.machine.readState(StateView::listNotifications)).containsOnlyKeys("g1");
+  }
+
+  @Test
+  void groupLapsesInTheThirdNightWithoutItsFault() {
+    Campaign withoutFault = nights.campaign;
+    Campaign withFault =
+        withoutFault.withTarget(
+            withoutFault.target().withNodesAndFaults(1, List.of(FaultType.KILL)));
+    nights.campaign = withFault;
+    publishFirstCase();
+    nights.recordSeed(1, Map.of("x", 1));
+    nights.recordSeed(2, Map.of("x", 1));
+
+    List<Integer> exitCodes = new ArrayList<>();
+    for (int night = 0; night < 5; night++) {
+      nights.campaign = night < 4 ? withoutFault : withFault;
+      nights.startBuild("build-" + night, true);
+      nights.reportAllRetests(Verdict.UNDECIDABLE);
+      IntStream.range(0, night < 4 ? 9 : 1).forEach(index -> nights.recordSeed(index, Map.of()));
+      exitCodes.add(nights.computeExitCode(FailOn.ANY));
+    }
+
+    assertThat(exitCodes).containsExactly(3, 3, 0, 0, 3);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"ABSENT,true", "ABSENT,false", "UNDECIDABLE,true", "UNDECIDABLE,false"})
+  void nightsThatFinishFewRetestsStillClearAFlood(Verdict verdict, boolean hasBundle) {
+    nights.startBuild("flood", hasBundle);
+    IntStream.range(0, 30).forEach(index -> farm.addFinding("c1", "fingerprint" + index));
+
+    List<Integer> exitCodes = new ArrayList<>();
+    for (int night = 0; night < 7; night++) {
+      nights.startBuild("fixed-" + night, hasBundle);
+      for (int retestCount = 0; retestCount < 5; retestCount++) {
+        nights.reportVerdict(getNextRetest(), verdict, null);
+      }
+      exitCodes.add(nights.computeExitCode(FailOn.ANY));
+    }
+
+    assertThat(exitCodes).containsExactly(3, 3, 3, 3, 3, 0, 0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true,false,1", "true,true,0", "false,false,0"})
+  void archivedFailureCountsAgainstItsBundle(
+      boolean repeatsBundle, boolean isDeleted, int expected, @TempDir Path directory) {
+    NightDriver archiving = new NightDriver(new FarmDriver(directory));
+    String bundleHash = archiving.farm.createHash();
+    archiving.startNight(archiving.farm.createHash());
+    String caseId = archiving.farm.publishCase("c1", "x", "key");
+    for (int night = 2; night <= 12; night++) {
+      archiving.startNight(night == 3 ? bundleHash : archiving.farm.createHash());
+      archiving.reportAllRetests(Verdict.REPRODUCED);
+      archiving.farm.coordinator.archiveDueCampaigns();
+    }
+    archiving.farm.publishCase("c12", "x", "key");
+    if (isDeleted) {
+      archiving.farm.deleteFinding(caseId);
+    }
+    archiving.startNight(repeatsBundle ? bundleHash : archiving.farm.createHash());
+    while (!archiving.listRetests().isEmpty()) {
+      archiving.reportAllRetests(Verdict.ABSENT);
+    }
+
+    assertThat(archiving.computeExitCode(FailOn.ANY)).isEqualTo(expected);
+  }
+
+  /** Returns the retest that a drain starts next. */
+  private Task.Retest getNextRetest() {
+    return farm.machine.readState(
+        view ->
+            (Task.Retest)
+                view.state.getBacklog(view.state.getCampaign(nights.campaignId)).listJobs().stream()
+                    .min(Comparator.comparing(Job::jobClass).thenComparing(Job.ORDER))
+                    .orElseThrow()
+                    .task());
   }
 
   private void publishFirstCase() {

@@ -1,0 +1,51 @@
+package isofarm.coordinator.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+
+class WebhookRetryTest {
+  private static final int REFUSAL_COUNT = 20;
+
+  @Test
+  void callOutlastsAnOutageOfItsReceiver() throws IOException {
+    AtomicInteger requestCount = new AtomicInteger();
+    HttpServer receiver =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    receiver.createContext(
+        "/",
+        exchange -> {
+          exchange.sendResponseHeaders(
+              requestCount.incrementAndGet() > REFUSAL_COUNT ? 200 : 503, -1);
+          exchange.close();
+        });
+    receiver.start();
+    try {
+      NightDriver nights = new NightDriver();
+      nights.webhook = "http://127.0.0.1:" + receiver.getAddress().getPort();
+      nights.startNight(null);
+      nights.farm.publishCase("c1", "x", "key");
+      nights.finishNight();
+
+      await()
+          .atMost(Duration.ofMinutes(2))
+          .pollInterval(Duration.ofMillis(1))
+          .until(
+              () -> {
+                nights.farm.advanceSeconds(100);
+                return nights.farm.machine.readState(StateView::listNotifications).isEmpty();
+              });
+
+      assertThat(requestCount).hasValueGreaterThan(REFUSAL_COUNT);
+    } finally {
+      receiver.stop(0);
+    }
+  }
+}
