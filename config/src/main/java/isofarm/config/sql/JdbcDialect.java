@@ -44,6 +44,7 @@ public record JdbcDialect(
     // By default, HSQLDB and H2 acknowledge a commit half a second before they write it.
     boolean isDurable = faults.stream().anyMatch(fault -> fault != FaultType.PAUSE);
     Map<String, String> statements = new TreeMap<>(STANDARD_STATEMENTS);
+    Map<String, String> engineSettings = new TreeMap<>();
     String abortErrors = STANDARD_ABORT_ERRORS;
     List<String> javaOptions = List.of();
     switch (spec.url().split(":", 3)[1]) {
@@ -65,14 +66,14 @@ public record JdbcDialect(
       }
       // An interrupt is what cancels the blocked statement of a disconnected client.
       case "hsqldb" ->
-          statements.merge(
+          engineSettings.put(
               "create",
-              "; SET DATABASE TRANSACTION ROLLBACK ON INTERRUPT TRUE"
-                  + (isDurable ? "; SET FILES WRITE DELAY FALSE" : ""),
-              String::concat);
+              "SET DATABASE TRANSACTION ROLLBACK ON INTERRUPT TRUE"
+                  + (isDurable ? "; SET FILES WRITE DELAY FALSE" : ""));
       // H2 retries an insert of an uncommitted key in a busy loop, until its lock timeout.
       case "h2" -> {
-        statements.put("connect", "SET LOCK_TIMEOUT 50" + (isDurable ? "; SET WRITE_DELAY 0" : ""));
+        engineSettings.put(
+            "connect", "SET LOCK_TIMEOUT 50" + (isDurable ? "; SET WRITE_DELAY 0" : ""));
         abortErrors += "|^(HYT00|90131)";
       }
       // DuckDB's errors have no SQLSTATE, and an internal one may quote a conflict.
@@ -82,6 +83,11 @@ public record JdbcDialect(
       default -> {}
     }
     statements.putAll(spec.statements());
+    // The settings come first, so that the campaign's statement can change them.
+    engineSettings.forEach(
+        (name, settings) ->
+            statements.merge(
+                name, settings, (sql, prefix) -> sql.isEmpty() ? sql : prefix + "; " + sql));
     return new JdbcDialect(
         statements,
         abortErrors + (spec.abortErrors() == null ? "" : "|" + spec.abortErrors()),
