@@ -33,26 +33,34 @@ public final class Secrets {
       Pattern.compile(
           "\\{(?:secret:[^{}]+|(?:port|proxy|proxies|node|data_dir|setting)[\\w:.-]*)}");
   private static final Pattern ONLY_PLACEHOLDERS = Pattern.compile("(?:" + PLACEHOLDER + ")*");
+  private static final String NUMBERED_PREFIX = "ISOFARM_CREDENTIAL_";
   private static final String CREDENTIAL_WORD =
       "(?:password|passwd|passphrase|pwd|secret|token|credentials?|(?:access|api|license|private|secret)[-_]?key)";
   private static final Pattern CREDENTIAL_NAME = Pattern.compile("(?i)[\\w.-]*" + CREDENTIAL_WORD);
 
-  /**
-   * Matches {@code ://user:VALUE@}, {@code password=VALUE} or {@code --password VALUE}, with the
-   * value in a group. Only in a query does {@code &} end it, and elsewhere {@code ;}.
-   */
+  /** Each alternative has the value in its only group. */
   private static final Pattern EMBEDDED_CREDENTIAL =
       Pattern.compile(
-          "(?i)://[^/:@\\s]*:([^/\\s]+|(?!\\d+/)[^@{\\s]+(?:@[^/\\s]*)?)@|"
-              + "(?:[?&][\\w.-]*"
-              + CREDENTIAL_WORD
-              + "=([^&\\s]+))|"
-              + "(?:"
-              + CREDENTIAL_WORD
-              + "=|--[\\w.-]*"
-              + CREDENTIAL_WORD
-              + " +(?!--))"
-              + "((?:'[^']*'|\"[^\"]*\")?[^;\\s]*)");
+          String.join(
+              "|",
+              // ://user:VALUE@
+              "(?i)://[^/:\\s]*:([^/\\s]+|(?:(?<=://:)|(?!\\d+/))[^@{\\s]+(?:@[^/\\s]*)?)@",
+              // jdbc:oracle:thin:user/VALUE@
+              "jdbc:oracle:\\w+:[^/@\\s]+/(\"[^\"]*\"|[^@\\s]+)@",
+              // ?password=VALUE, which only & ends
+              "[?&][\\w.-]*" + CREDENTIAL_WORD + "=([^&\\s]+)",
+              // "--password=VALUE", unless the quotes contain a further option
+              "\"-[\\w.-]*" + CREDENTIAL_WORD + "=(?![^\"]*\\s-)([^\"]+)\"",
+              "'-[\\w.-]*" + CREDENTIAL_WORD + "=(?![^']*\\s-)([^']+)'",
+              // password=VALUE or --password VALUE, which ; ends outside quotes and braces
+              "(?:"
+                  + CREDENTIAL_WORD
+                  + "=|(?:--|(?<!\\S)-)[\\w.-]*"
+                  + CREDENTIAL_WORD
+                  + "(?:[ \\t]|\\\\\\R)++(?!--))"
+                  + "((?:'[^']*'|\"[^\"]*\"|\\{[^}]*(?:}}[^}]*)*})?[^;\\s]*)"));
+
+  private static final Pattern ENCLOSING_QUOTES = Pattern.compile("^['\"{]|['\"}]$");
 
   /**
    * Matches a whole word {@code --password=VALUE} or {@code PASSWORD=VALUE}, whose value can have
@@ -193,10 +201,25 @@ public final class Secrets {
     // quoted.
     Secrets embedded = new Secrets("");
     mapFields(spec, embedded::hideEmbeddedCredentials);
+    // The same holds for a script whose credentials were moved to the environment.
+    mapFields(
+        spec,
+        field -> {
+          String text =
+              REFERENCE
+                  .matcher(field.text())
+                  .replaceAll(
+                      reference ->
+                          Matcher.quoteReplacement(
+                              reference.group(1).contains(NUMBERED_PREFIX)
+                                  ? environment.getOrDefault(reference.group(1), reference.group())
+                                  : reference.group()));
+          return embedded.hideEmbeddedCredentials(new Field(field.section(), field.name(), text));
+        });
     embedded.values.forEach(
         (name, value) ->
             replacements.putIfAbsent(
-                value.replaceAll("^['\"]|['\"]$", ""),
+                ENCLOSING_QUOTES.matcher(value).replaceAll(""),
                 replacements.getOrDefault(value, "{secret:" + name + "}")));
     replacements.remove("");
     if (replacements.isEmpty()) {
@@ -245,7 +268,10 @@ public final class Secrets {
         .matcher(field.text())
         .replaceAll(
             match -> {
-              int group = match.start(1) >= 0 ? 1 : match.start(2) >= 0 ? 2 : 3;
+              int group = 1;
+              while (match.start(group) < 0) {
+                group++;
+              }
               return Matcher.quoteReplacement(
                   field.text().substring(match.start(), match.start(group))
                       + createNumberedReference(match.group(group))
@@ -268,7 +294,7 @@ public final class Secrets {
   }
 
   private String hideLiteral(String value) {
-    return createReference("ISOFARM_CREDENTIAL_" + (values.size() + 1), value);
+    return createReference(NUMBERED_PREFIX + (values.size() + 1), value);
   }
 
   private String createReference(String name, String value) {

@@ -85,7 +85,13 @@ class SecretsTest {
         "jdbc:db://host/kv?password=k7;hidden&ssl=false",
         "--passphrase=two hidden",
         "--url=db://user:hidden/x@host/db",
-        "db://user:a/hidden@b@host/db"
+        "db://user:a/hidden@b@host/db",
+        "db://me@corp:hidden@host/db",
+        "redis://:7/hidden@host",
+        "jdbc:oracle:thin:scott/hidden@host/db",
+        "jdbc:oracle:thin:scott/\"a@hidden\"@host/db",
+        "jdbc:sqlserver://host;password={x}};hidden};ssl=false",
+        "server \"--password=two hidden\""
       })
   void credentialWithPunctuationIsHiddenWhole(String word) {
     TargetSpec target = TargetSpec.forCommand(List.of("server", word));
@@ -95,6 +101,20 @@ class SecretsTest {
             Secrets.resolveReferences(
                 Secrets.moveCredentials(target, "", environment), environment))
         .isEqualTo(target);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "db://me@host:5432/db",
+        "db://me@host:{port}/db?owner=me@corp",
+        "jdbc:oracle:thin:@//host:1521/db",
+        "run reset-password now"
+      })
+  void wordWithoutCredentialStays(String word) {
+    TargetSpec target = TargetSpec.forCommand(List.of("server", word));
+
+    assertThat(Secrets.hideSecrets(target)).isEqualTo(target);
   }
 
   @Test
@@ -131,7 +151,11 @@ class SecretsTest {
         "API_TOKEN=another-one DB_PASSWORD=hidden-one exec server",
         "cd db; DB_PASSWORD='hidden-one' exec server",
         "cd db; DB_PASSWORD=hidden-one API_TOKEN='two hidden' exec server",
-        "exec server --password hidden-one"
+        "exec server --password hidden-one",
+        "exec server -password hidden-one",
+        "exec server --password \\\n  hidden-one",
+        "exec server '--password=hidden-one --verbose'",
+        "su -c 'DB_PASSWORD=hidden-one exec server'"
       })
   void passwordInShellScriptIsHiddenAndMasked(String script) {
     for (String option : List.of("-c", "-ec", "--command")) {
@@ -139,6 +163,9 @@ class SecretsTest {
 
       assertThat(Secrets.hideSecrets(target).toString()).doesNotContain("hidden");
       assertThat(Secrets.createLogMask(target, Map.of()).apply("got hidden-one."))
+          .matches("got \\{secret:\\w+}.");
+      TargetSpec moved = Secrets.moveCredentials(target, "", environment);
+      assertThat(Secrets.createLogMask(moved, environment).apply("got hidden-one."))
           .matches("got \\{secret:\\w+}.");
     }
   }
