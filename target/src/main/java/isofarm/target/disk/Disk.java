@@ -33,10 +33,14 @@ public final class Disk implements CallHandler {
   public static final Set<SystemCall> SYNC_CALLS = Set.of(SystemCall.FSYNC, SystemCall.FDATASYNC);
 
   private static final int MS_SYNC = 4;
+  private static final int PROT_WRITE = 2;
+  private static final int MAP_ANONYMOUS = 0x20;
+  private static final int MAP_SYNC = 0x80000;
 
   private final Path directory;
   private final boolean canLosePower;
   private final UndoLog undoLog = new UndoLog();
+  private final MetadataLog metadataLog;
   private final Queue<Notification> heldCalls = new ArrayDeque<>();
 
   /** Empty without a hold. */
@@ -50,6 +54,7 @@ public final class Disk implements CallHandler {
   public Disk(Path directory, boolean canLosePower) {
     this.directory = directory;
     this.canLosePower = canLosePower;
+    metadataLog = new MetadataLog(directory, undoLog::hasUnsyncedContent);
   }
 
   @Override
@@ -59,6 +64,8 @@ public final class Disk implements CallHandler {
     if (canLosePower) {
       calls.addAll(Set.of(SystemCall.SYNC, SystemCall.SYNCFS, SystemCall.MSYNC));
       calls.addAll(Set.of(SystemCall.IO_SUBMIT, SystemCall.IO_URING_SETUP));
+      calls.add(SystemCall.MMAP);
+      calls.addAll(MetadataCalls.PATH_CALLS);
     }
     return calls;
   }
@@ -66,7 +73,8 @@ public final class Disk implements CallHandler {
   @Override
   public synchronized void handleCall(Notification call) throws IOException {
     switch (call.getCall()) {
-      case SYNC, SYNCFS -> undoLog.recordSyncOfAllFiles();
+      case SYNC, SYNCFS -> markDurable();
+      case MMAP -> recordMapping(call);
       case IO_SUBMIT, IO_URING_SETUP -> throw createRefusal(call);
       case MSYNC -> {
         // Without MS_SYNC the call does nothing; stack unwinders test addresses with it.
@@ -75,7 +83,9 @@ public final class Disk implements CallHandler {
         }
       }
       default -> {
-        if (isInDirectory(call)) {
+        if (MetadataCalls.PATH_CALLS.contains(call.getCall())) {
+          MetadataCalls.recordCall(call, metadataLog);
+        } else if (isInDirectory(call)) {
           if (holdCall(call)) {
             return;
           }
@@ -97,9 +107,13 @@ public final class Disk implements CallHandler {
   }
 
   private static int getDescriptor(Notification call) {
-    boolean hasSourceFirst =
-        call.getCall() == SystemCall.SPLICE || call.getCall() == SystemCall.COPY_FILE_RANGE;
-    return (int) call.getArgument(hasSourceFirst ? 2 : 0);
+    return (int)
+        call.getArgument(
+            switch (call.getCall()) {
+              case SPLICE, COPY_FILE_RANGE -> 2;
+              case MMAP -> 4;
+              default -> 0;
+            });
   }
 
   private static Path getDescriptorPath(Notification call) {
@@ -144,9 +158,9 @@ public final class Disk implements CallHandler {
 
     try {
       if (canLosePower && isWrite) {
-        undoLog.recordWrite(
-            getDescriptorPath(call), FileWrite.decodeCall(call, getDescriptor(call)));
+        recordWrite(call);
       } else if (canLosePower) {
+        metadataLog.commitChanges();
         undoLog.recordSync(getDescriptorPath(call));
       }
     } catch (IOException e) {
@@ -154,6 +168,28 @@ public final class Disk implements CallHandler {
       if (call.isPending() && isInDirectory(call)) {
         throw e;
       }
+    }
+  }
+
+  private void recordWrite(Notification call) throws IOException {
+    FileWrite write = FileWrite.decodeCall(call, getDescriptor(call));
+    // A hole that fallocate punches is a deletion.
+    if (write.isWriteThrough() || call.getCall() == SystemCall.FALLOCATE) {
+      metadataLog.commitChanges();
+    }
+    metadataLog.recordWrite(getDescriptorPath(call));
+    undoLog.recordWrite(getDescriptorPath(call), write);
+    if (call.getCall() == SystemCall.FTRUNCATE) {
+      MetadataCalls.recordCall(call, metadataLog);
+    }
+  }
+
+  private void recordMapping(Notification call) throws IOException {
+    long flags = call.getArgument(3);
+    if ((call.getArgument(2) & PROT_WRITE) != 0
+        && (flags & MAP_ANONYMOUS) == 0
+        && isInDirectory(call)) {
+      undoLog.recordMapping(getDescriptorPath(call), (flags & MAP_SYNC) != 0);
     }
   }
 
@@ -200,6 +236,7 @@ public final class Disk implements CallHandler {
   /** Makes all that was written so far survive a power loss, as the kernel's writeback would. */
   public synchronized void markDurable() {
     try {
+      metadataLog.commitChanges();
       undoLog.recordSyncOfAllFiles();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -208,12 +245,14 @@ public final class Disk implements CallHandler {
 
   /** Closes the files of the undo log. Requires that the node has no process. */
   public synchronized void closeFiles() {
+    undoLog.forgetMappings();
     markDurable();
     undoLog.forgetWriteThroughFiles();
   }
 
   /** Reverts each file to its last sync. Requires that the node has no process. */
   public synchronized void dropUnsyncedData() throws IOException {
+    metadataLog.revertChanges();
     undoLog.revertFiles(directory);
   }
 }

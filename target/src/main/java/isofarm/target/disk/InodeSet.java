@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 
 /** A set of files by inode. An open descriptor keeps each inode number from being reused. */
@@ -52,11 +53,19 @@ final class InodeSet {
     for (Iterator<Integer> descriptors = descriptorsByInode.values().iterator();
         descriptors.hasNext(); ) {
       int descriptor = descriptors.next();
-      if (Files.getAttribute(Path.of("/proc/self/fd/" + descriptor), "unix:nlink").equals(0)) {
+      if (Files.getAttribute(getDescriptorPath(descriptor), "unix:nlink").equals(0)) {
         descriptors.remove();
         close(descriptor);
       }
     }
+  }
+
+  List<Path> listPaths() {
+    return descriptorsByInode.values().stream().map(InodeSet::getDescriptorPath).toList();
+  }
+
+  private static Path getDescriptorPath(int descriptor) {
+    return Path.of("/proc/self/fd/" + descriptor);
   }
 
   void removeAllFiles() {

@@ -31,6 +31,9 @@ final class UndoLog {
   /** The same for the memory of the saved pages: 16 MiB, a default WAL segment of PostgreSQL. */
   private static final int MAX_PAGE_COUNT = 4096;
 
+  /** Copying a larger mapped file would delay each of its syncs by several milliseconds. */
+  private static final int MAX_MAPPED_FILE_BYTES = 4 << 20;
+
   /** The open {@code file} keeps its inode number from being reused. */
   private record UnsyncedFile(RandomAccessFile file, long syncedSize, Map<Long, byte[]> pages) {}
 
@@ -41,6 +44,12 @@ final class UndoLog {
    * saved for a later write could lack its data.
    */
   private final InodeSet writeThroughInodes = new InodeSet();
+
+  /** No call announces a write through a mapping, so these files are saved whole at each sync. */
+  private final InodeSet mappedInodes = new InodeSet();
+
+  /** Files that the target treats as persistent memory, which it flushes without a call. */
+  private final InodeSet persistentMemoryInodes = new InodeSet();
 
   private int pageCount;
 
@@ -94,12 +103,44 @@ final class UndoLog {
   }
 
   void recordSync(Path path) throws IOException {
-    forgetFile(readInode(path));
+    Object inode = readInode(path);
+    forgetFile(inode);
+    if (mappedInodes.containsInode(inode)) {
+      saveMappedFile(path);
+    }
+  }
+
+  /**
+   * Records a shared, writable mapping of {@code path}, which {@code isSynchronous} with MAP_SYNC.
+   */
+  void recordMapping(Path path, boolean isSynchronous) throws IOException {
+    Object inode = readInode(path);
+    if (isSynchronous) {
+      persistentMemoryInodes.addFile(path, inode);
+      forgetFile(inode);
+    } else {
+      mappedInodes.addFile(path, inode);
+      saveMappedFile(path);
+    }
+  }
+
+  private void saveMappedFile(Path path) throws IOException {
+    long size = Files.size(path);
+    if (size <= MAX_MAPPED_FILE_BYTES && !persistentMemoryInodes.containsInode(readInode(path))) {
+      recordWrite(path, new FileWrite(0, size, /* isWriteThrough= */ false));
+    }
+  }
+
+  boolean hasUnsyncedContent(Object inode) {
+    return filesByInode.containsKey(inode);
   }
 
   void recordSyncOfAllFiles() throws IOException {
     for (Object inode : List.copyOf(filesByInode.keySet())) {
       forgetFile(inode);
+    }
+    for (Path path : mappedInodes.listPaths()) {
+      saveMappedFile(path);
     }
   }
 
@@ -130,6 +171,7 @@ final class UndoLog {
         }
       }
     }
+    forgetMappings();
     recordSyncOfAllFiles();
     forgetWriteThroughFiles();
   }
@@ -138,7 +180,12 @@ final class UndoLog {
     writeThroughInodes.removeAllFiles();
   }
 
-  private static Object readInode(Path path) throws IOException {
+  void forgetMappings() {
+    mappedInodes.removeAllFiles();
+    persistentMemoryInodes.removeAllFiles();
+  }
+
+  static Object readInode(Path path) throws IOException {
     return Files.readAttributes(path, BasicFileAttributes.class).fileKey();
   }
 

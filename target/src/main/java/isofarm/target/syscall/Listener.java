@@ -28,11 +28,13 @@ final class Listener implements AutoCloseable {
 
   private static final int BPF_LOAD_WORD = 0x20;
   private static final int BPF_JUMP_IF_EQUAL = 0x15;
+  private static final int BPF_JUMP_IF_ANY_BIT = 0x45;
   private static final int BPF_RETURN = 0x06;
   private static final int RETURN_ALLOW = 0x7fff0000;
   private static final int RETURN_NOTIFY = 0x7fc00000;
   private static final int NUMBER_OFFSET = 0;
   private static final int ARCHITECTURE_OFFSET = 4;
+  private static final int ARGUMENTS_OFFSET = 16;
   static final int AUDIT_ARCH_X86_64 = 0xc000003e;
 
   private static final int NOTIFICATION_WORD_COUNT = 10;
@@ -69,14 +71,23 @@ final class Listener implements AutoCloseable {
 
   private static long[] compileFilter(Collection<SystemCall> calls) {
     long notify = encodeInstruction(BPF_RETURN, 0, 0, RETURN_NOTIFY);
+    long allow = encodeInstruction(BPF_RETURN, 0, 0, RETURN_ALLOW);
     LongStream.Builder program = LongStream.builder();
     program.add(encodeInstruction(BPF_LOAD_WORD, 0, 0, ARCHITECTURE_OFFSET));
     program.add(encodeInstruction(BPF_JUMP_IF_EQUAL, 1, 0, AUDIT_ARCH_X86_64)).add(notify);
     program.add(encodeInstruction(BPF_LOAD_WORD, 0, 0, NUMBER_OFFSET));
     for (SystemCall call : calls) {
-      program.add(encodeInstruction(BPF_JUMP_IF_EQUAL, 0, 1, call.number)).add(notify);
+      if (call.interceptedFlags == 0) {
+        program.add(encodeInstruction(BPF_JUMP_IF_EQUAL, 0, 1, call.number)).add(notify);
+      } else {
+        int flagsOffset = ARGUMENTS_OFFSET + call.flagsArgumentIndex * Long.BYTES;
+        program.add(encodeInstruction(BPF_JUMP_IF_EQUAL, 0, 4, call.number));
+        program.add(encodeInstruction(BPF_LOAD_WORD, 0, 0, flagsOffset));
+        program.add(encodeInstruction(BPF_JUMP_IF_ANY_BIT, 0, 1, call.interceptedFlags));
+        program.add(notify).add(allow);
+      }
     }
-    return program.add(encodeInstruction(BPF_RETURN, 0, 0, RETURN_ALLOW)).build().toArray();
+    return program.add(allow).build().toArray();
   }
 
   private static long encodeInstruction(long code, long skipIfTrue, long skipIfFalse, int operand) {

@@ -1,6 +1,7 @@
 package isofarm.target.syscall;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -13,6 +14,7 @@ import java.util.Map;
 public final class Notification {
   private static final int FLAG_CONTINUE = 1;
   private static final int FIRST_ARGUMENT_INDEX = 4;
+  private static final int PATH_MAX = 4096;
 
   private final Listener listener;
   private final SystemCall call;
@@ -61,6 +63,22 @@ public final class Notification {
       memory.seek(address);
       memory.readFully(bytes);
       return bytes;
+    }
+  }
+
+  /** Reads a NUL-terminated path in UTF-8. */
+  public String readString(long address) throws IOException {
+    try (RandomAccessFile memory = openMemory()) {
+      byte[] bytes = new byte[PATH_MAX];
+      memory.seek(address);
+      // The read ends early at an unmapped page.
+      int byteCount = memory.read(bytes);
+      for (int length = 0; length < byteCount; length++) {
+        if (bytes[length] == 0) {
+          return new String(bytes, 0, length, UTF_8);
+        }
+      }
+      throw new IOException("the string at address " + address + " has no terminator");
     }
   }
 

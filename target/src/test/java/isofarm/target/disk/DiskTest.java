@@ -13,13 +13,14 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(120)
 class DiskTest {
@@ -154,15 +155,70 @@ class DiskTest {
   }
 
   @Test
-  @ExpectedToFail(value = "known-24", withExceptions = AssertionError.class)
   void powerLossRevertsRenameInUnsyncedDirectory() throws Exception {
     powerLossKeepsSyncedData(
         "old", "g = open('g', O_CREAT | O_RDWR); write(g, b'new'); fsync(g); rename('g', 'file')");
   }
 
   @Test
-  @ExpectedToFail(value = "known-24", withExceptions = AssertionError.class)
   void powerLossRevertsUnsyncedMappedWrite() throws Exception {
     powerLossKeepsSyncedData("old", "mmap.mmap(f, 3).write(b'new')");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '#',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          file=old g=new    # rename('g', 'file', src_dir_fd=(d := open('.', 0)), dst_dir_fd=d)
+          file=old g=new    # rename('file', 'h'); rename(getcwd() + '/g', '../data/file')
+          file=new          # rename('g', 'file'); fsync(open('.', 0))
+          file=new          # rename('g', 'file'); fdatasync(g)
+          file=new          # rename('g', 'file'); write(open('../h', O_CREAT | O_RDWR | O_DSYNC), b'x')
+          file=xld h=new    # rename('g', 'h'); write(open('file', O_RDWR | O_DSYNC), b'x')
+          h=new             # rename('g', 'h'); unlink('file')
+          h=new             # unlink('file'); rename('g', 'h'); link('h', '../link')
+          g=new             # unlink('file'); rename('g', 'h')
+          file=old g=new    # open('h', O_CREAT)
+          file=old g=new    # open('file', O_CREAT)
+          file=old g=new h= # fsync(open('h', O_CREAT))
+          file=new h=       # rename('g', 'file'); write(open('h', O_CREAT | O_RDWR), b'x')
+          file=old g=new    # rename('g', 'h'); ftruncate(f, 1)
+          file=old g=new    # write(f, b'longer'); truncate('file', 2); open('file', O_RDWR | O_TRUNC)
+          file=o g=new      # ftruncate(f, 1); fsync(f)
+          file=ol h=new     # rename('g', 'h'); ftruncate(f, 2); ftruncate(f, 1)
+          file=o h=new      # rename('g', 'h'); ftruncate(f, 1); write(f, b'x')
+          file=ald g=new    # m = mmap.mmap(f, 3); m.write(b'a'); fsync(f); m.write(b'b')
+          file=ald g=new    # import ctypes; ctypes.CDLL(None).mmap(0, 3, 3, 0x80003, f, 0); mmap.mmap(f, 3).write(b'a')
+          """)
+  void powerLossRevertsOnlyASuffixOfTheUnsyncedChanges(String expectedFiles, String statements)
+      throws Exception {
+    startScript("g = open('g', O_CREAT | O_RDWR); write(g, b'new'); fsync(g); " + statements)
+        .awaitSuccess();
+
+    disk.dropUnsyncedData();
+
+    List<String> files = new ArrayList<>();
+    for (File file : requireNonNull(directory.toFile().listFiles())) {
+      files.add(file.getName() + "=" + Files.readString(file.toPath()));
+    }
+    assertThat(files).containsExactlyInAnyOrder(expectedFiles.split(" "));
+    assertThat(parent).isDirectoryNotContaining("glob:**.replaced-*");
+  }
+
+  @Test
+  void mappingIsFollowedAfterTheDiskIsMarkedDurable() throws Exception {
+    disk.beginHold(Disk.SYNC_CALLS, 0, 1);
+    SupervisedScript script =
+        startScript("m = mmap.mmap(f, 3); m.write(b'a'); fsync(open('.', 0)); m.write(b'b')");
+    awaitHeldCall(script);
+    disk.markDurable();
+    disk.endHold();
+    script.awaitSuccess();
+
+    disk.dropUnsyncedData();
+
+    assertThat(directory.resolve("file")).hasContent("ald");
   }
 }
