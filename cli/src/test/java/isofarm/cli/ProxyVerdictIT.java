@@ -162,6 +162,24 @@ class ProxyVerdictIT {
   }
 
   @Test
+  void disconnectReleasesTheLocksOfAWaiterBesideIdleTransaction() throws Exception {
+    try (IsofarmProcess proxy = startProxy("locking=1");
+        Connection holder = new Connection(proxy);
+        Connection successor = new Connection(proxy)) {
+      assertThat(holder.callCommands(BEGIN, "PUT x 1")).isEqualTo("+OK");
+      try (Connection waiter = new Connection(proxy)) {
+        assertThat(waiter.callCommands(BEGIN, "PUT y 1")).isEqualTo("+OK");
+        waiter.sendRequest("PUT x 2");
+      }
+
+      assertThat(successor.callCommands(BEGIN, "PUT y 2", "COMMIT")).isEqualTo("+OK");
+      assertThat(holder.callCommands("COMMIT")).isEqualTo("+OK");
+      proxy.getHandle().destroy();
+      assertExit(proxy, 0, "");
+    }
+  }
+
+  @Test
   void auditFindsLostCommitsAfterSignal() throws Exception {
     try (IsofarmProcess proxy = startProxy("dropped=k.*[147]");
         Connection client = new Connection(proxy)) {

@@ -36,6 +36,9 @@ final class Client {
 
   boolean isOutstanding;
 
+  /** The time of the latest release or reply. */
+  long progressNanos = System.nanoTime();
+
   /** Whether a statement of the open transaction returned -ERR, so that only ROLLBACK is valid. */
   boolean mustRollBack;
 

@@ -97,6 +97,10 @@ public final class ProxySource implements StatementSource, AutoCloseable {
   @Override
   public @Nullable Release chooseRelease() {
     pollClients(0);
+    Client abandoned = findAbandonedWaiter();
+    if (abandoned != null) {
+      return new Release(abandoned.session, new Action.Disconnect());
+    }
     List<Client> runnableClients = listRunnableClients();
     if (runnableClients.isEmpty()) {
       pollClients(POLL_MILLIS);
@@ -115,10 +119,36 @@ public final class ProxySource implements StatementSource, AutoCloseable {
     }
     Release release = new Release(client.session, client.heldRequests.removeFirst());
     client.isOutstanding = true;
+    client.progressNanos = System.nanoTime();
     outstandingReleases.put(client.session, release);
     operationCount += release.request().verb().isOperation() ? 1 : 0;
     barrier.recordRelease();
     return release;
+  }
+
+  /**
+   * Returns a disconnected client whose statement has waited for {@code statement_timeout} beside a
+   * transaction that was idle as long. Without such a transaction the statement stays outstanding,
+   * so that a client with a short timeout does not hide a hang.
+   */
+  private @Nullable Client findAbandonedWaiter() {
+    long limitNanos = System.nanoTime() - instance.getDriver().getStatementTimeout().toNanos();
+    Client waiter = null;
+    boolean hasIdleTransaction = false;
+    for (Client client : clients) {
+      if (client.progressNanos - limitNanos > 0) {
+        continue;
+      }
+      if (client.socket.isDisconnected()) {
+        waiter = client.isOutstanding ? client : waiter;
+      } else {
+        hasIdleTransaction |=
+            client.session != Client.UNNUMBERED
+                && !client.isWaiting()
+                && client.state.isInTransaction();
+      }
+    }
+    return hasIdleTransaction ? waiter : null;
   }
 
   private void pollClients(long timeoutMillis) {
@@ -199,10 +229,10 @@ public final class ProxySource implements StatementSource, AutoCloseable {
   @Override
   public void acceptReply(int session, Reply reply) {
     Request request = requireNonNull(outstandingReleases.remove(session)).request();
-    router.forwardReply(
-        clients.stream().filter(client -> client.session == session).findAny().orElseThrow(),
-        request,
-        reply);
+    Client client =
+        clients.stream().filter(each -> each.session == session).findAny().orElseThrow();
+    client.progressNanos = System.nanoTime();
+    router.forwardReply(client, request, reply);
   }
 
   @Override
