@@ -5,7 +5,17 @@
 - **Cause:** Until the supervisor has received a call, any signal cancels it.
 - **Fix:** The kernel cannot be told otherwise, and adding `SA_RESTART` would hang a target that relies on an interrupted `read`. A gap in the
   notifications' numbers shows a cancelled call, and `sigaction` is intercepted to learn of such handlers. If a server has both, a later crash, hang
-  or error makes the run inconclusive, with the cause. An anomaly that follows an ignored `EINTR` is still reported. The changes that always survive a
-  power loss are unchanged.
-- **Test:** `FaultReplayTest.crashIsInconclusiveOnlyIfInterceptionCanHaveCausedEintr`. Expected failures in `DiskTest`:
-  `powerLossRevertsRenameInUnsyncedDirectory` and `powerLossRevertsUnsyncedMappedWrite`.
+  or error makes the run inconclusive, with the cause. So does an anomaly, which an ignored `EINTR` can cause. `WAIT_KILLABLE_RECV` was set
+  already; it protects only a call that has been received. A gap shows at the next call, so the last call before a kill escapes.
+- **Test:** `FaultReplayTest.crashIsInconclusiveOnlyIfInterceptionCanHaveCausedEintr`, `OwnActionsIT`.
+
+# `power-loss` kept unsynced renames, creations, truncations and mapped writes
+
+- **Symptom:** A store that acknowledged a rename without syncing its directory passed, as did one that never synced a mapping.
+- **Cause:** Only write calls had an undo log.
+- **Fix:** `MetadataLog` reverts the changes since the last sync of any file, in reverse order, which is what ext4 can lose. The rules of POSIX would
+  accuse databases that sync a new file but not its directory. Deletions stay, because SQLite at `synchronous = FULL` commits by one. `UndoLog` copies a mapped file of
+  up to 4 MiB at its mapping and at each sync.
+- **Test:** `DiskTest.powerLossRevertsOnlyASuffixOfTheUnsyncedChanges` and three more. About 270 power losses of PostgreSQL, MySQL, MariaDB, Derby,
+  RocksDB, etcd and SQLite in four journal modes gave no sighting.
+- **Cost:** Calls that change names, and shared mappings, are intercepted too.

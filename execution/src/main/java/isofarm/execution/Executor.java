@@ -119,6 +119,8 @@ public final class Executor {
           driver.getStatementTimeout(),
           sessions.computeTimeout().multipliedBy(MAX_TIMEOUTS_PER_HANG))) {
         throw new InconclusiveException("statement_timeout expired while isofarm was suspended");
+      } else if (faults != null) {
+        faults.checkSuspensions();
       }
     }
     instance.checkDiskSpace(exception.getFailure().cause());
@@ -382,7 +384,7 @@ public final class Executor {
     if (action instanceof Action.Batch) {
       return; // The source plans the batches.
     } else if (action instanceof Action.Delay delay) {
-      Thread.sleep(release.raced() ? 0 : delay.millis());
+      suspensions.sleepMillis(release.raced() ? 0 : delay.millis());
     } else if (action instanceof Action.Clear) {
       if (driver.getInfo().features().contains(Feature.RESET) && !sessions.hasActiveSession()) {
         var unused = instance.resetData();
@@ -404,6 +406,9 @@ public final class Executor {
   }
 
   private void checkHealth() throws InterruptedException {
+    if (raceTimer != null) {
+      raceTimer.resumeThread(); // The suspended thread may be the one that answers.
+    }
     if (faults != null) {
       faults.checkHealth();
     } else {

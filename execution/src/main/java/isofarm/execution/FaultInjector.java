@@ -1,6 +1,7 @@
 package isofarm.execution;
 
 import isofarm.base.Durations;
+import isofarm.base.InconclusiveException;
 import isofarm.base.InvalidInputException;
 import isofarm.history.proof.TargetFailure;
 import isofarm.history.step.Action;
@@ -251,6 +252,16 @@ final class FaultInjector implements FaultState {
             driver.getStatementTimeout().multipliedBy(STATEMENT_TIMEOUTS_PER_RECOVERY)));
   }
 
+  /** Throws {@link InconclusiveException} if suspensions explain a missing restart or recovery. */
+  void checkSuspensions() {
+    for (Duration timeout : List.of(deployment.getSpec().startTimeout(), getRecoveryTimeout())) {
+      if (SuspensionMonitor.INSTANCE.explainsTimeout(timeout, timeout)) {
+        throw new InconclusiveException(
+            "the timeout of a recovery expired while isofarm was suspended");
+      }
+    }
+  }
+
   boolean isDisrupted() {
     return !unrecoveredNodes.isEmpty() || deployment.hasActiveFault();
   }
@@ -323,7 +334,7 @@ final class FaultInjector implements FaultState {
 
   @Override
   public long getClockMillis() {
-    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+    return TimeUnit.NANOSECONDS.toMillis(SuspensionMonitor.INSTANCE.getRunningNanos());
   }
 
   @Override

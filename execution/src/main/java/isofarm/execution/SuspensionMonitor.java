@@ -2,18 +2,24 @@ package isofarm.execution;
 
 import isofarm.target.DaemonThreadFactory;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 
 /**
  * Detects intervals in which this process did not run, as in a paused virtual machine or container.
  * The target was then most likely suspended too, so a timeout that includes one proves no hang.
  */
-final class SuspensionMonitor {
+public final class SuspensionMonitor {
   private static final long TICK_MILLIS = 100;
-  private static final long MINIMUM_SUSPENSION_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long MINIMUM_SUSPENSION_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-  static final SuspensionMonitor INSTANCE = new SuspensionMonitor();
+  /** This many suspensions take over eight minutes. */
+  private static final int MAX_SUSPENSION_COUNT = 1000;
+
+  public static final SuspensionMonitor INSTANCE = new SuspensionMonitor(System::nanoTime);
 
   static {
     var unused =
@@ -21,28 +27,56 @@ final class SuspensionMonitor {
             .scheduleWithFixedDelay(INSTANCE::recordTick, 0, TICK_MILLIS, TimeUnit.MILLISECONDS);
   }
 
-  private long tickNanos = System.nanoTime();
-  private long suspensionNanos;
-  private long suspensionEndNanos;
+  private record Suspension(long durationNanos, long endNanos) {}
 
-  private SuspensionMonitor() {}
+  private final LongSupplier clock;
+  private final Deque<Suspension> suspensions = new ArrayDeque<>();
+  private long tickNanos;
+  private long suspendedNanos;
+
+  SuspensionMonitor(LongSupplier clock) {
+    this.clock = clock;
+    tickNanos = clock.getAsLong();
+  }
 
   private synchronized void recordTick() {
-    long nowNanos = System.nanoTime();
+    long nowNanos = clock.getAsLong();
     if (nowNanos - tickNanos >= MINIMUM_SUSPENSION_NANOS) {
-      suspensionNanos = nowNanos - tickNanos;
-      suspensionEndNanos = nowNanos;
+      suspendedNanos += nowNanos - tickNanos;
+      suspensions.add(new Suspension(nowNanos - tickNanos, nowNanos));
+      if (suspensions.size() > MAX_SUSPENSION_COUNT) {
+        suspensions.removeFirst();
+      }
     }
     tickNanos = nowNanos;
   }
 
+  /** Returns a monotonic time that does not advance during suspensions. */
+  public synchronized long getRunningNanos() {
+    recordTick();
+    return tickNanos - suspendedNanos;
+  }
+
+  /** Sleeps for {@code millis} of {@link #getRunningNanos}. */
+  void sleepMillis(long millis) throws InterruptedException {
+    long remainingNanos = TimeUnit.MILLISECONDS.toNanos(millis);
+    long endNanos = getRunningNanos() + remainingNanos;
+    while (remainingNanos > 0) {
+      TimeUnit.NANOSECONDS.sleep(remainingNanos);
+      remainingNanos = endNanos - getRunningNanos();
+    }
+  }
+
   /**
-   * Returns whether a suspension took half of {@code timeout}, during the {@code wait} that has
-   * just ended.
+   * Returns whether suspensions took half of {@code timeout}, during the {@code wait} that has just
+   * ended.
    */
   synchronized boolean explainsTimeout(Duration timeout, Duration wait) {
     recordTick();
-    return suspensionNanos > timeout.toNanos() / 2
-        && tickNanos - suspensionEndNanos < wait.toNanos();
+    return suspensions.stream()
+            .filter(suspension -> tickNanos - suspension.endNanos() < wait.toNanos())
+            .mapToLong(Suspension::durationNanos)
+            .sum()
+        > timeout.toNanos() / 2;
   }
 }

@@ -248,6 +248,9 @@ final class RaceRunner {
       sightings.add(
           new Sighting(failure, new Fingerprint(keyPrefix + plain.key(), features), steps.size()));
     }
+    if (!sightings.isEmpty()) {
+      instance.checkInterruptions();
+    }
     sightingCount += sightings.size();
     failures.forEach(failure -> violatedModels.addAll(HistorySurvey.listViolatedModels(failure)));
     listener.acceptSightings(steps, sightings);

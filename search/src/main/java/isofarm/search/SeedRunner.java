@@ -7,6 +7,7 @@ import isofarm.checker.recovery.SuspectedWrite;
 import isofarm.config.Campaign;
 import isofarm.config.ConsistencyModel;
 import isofarm.execution.Executor;
+import isofarm.execution.SuspensionMonitor;
 import isofarm.execution.replay.UnknownOutcomeCheck;
 import isofarm.history.proof.Anomaly;
 import isofarm.history.proof.Failure;
@@ -99,9 +100,11 @@ public final class SeedRunner {
 
   /** Returns early if the thread is interrupted, for which the executor's next step throws. */
   private void pauseRun(long millis) {
-    long endNanos = System.nanoTime() + Duration.ofMillis(millis).toNanos();
-    while (endNanos - System.nanoTime() > 0 && !Thread.currentThread().isInterrupted()) {
-      LockSupport.parkNanos(Math.min(PROGRESS_INTERVAL.toNanos(), endNanos - System.nanoTime()));
+    SuspensionMonitor clock = SuspensionMonitor.INSTANCE;
+    long endNanos = clock.getRunningNanos() + Duration.ofMillis(millis).toNanos();
+    while (endNanos - clock.getRunningNanos() > 0 && !Thread.currentThread().isInterrupted()) {
+      LockSupport.parkNanos(
+          Math.min(PROGRESS_INTERVAL.toNanos(), endNanos - clock.getRunningNanos()));
       var unused = listener.acceptProgress(generator.summarizeCounts());
     }
   }
@@ -274,6 +277,9 @@ public final class SeedRunner {
             failure ->
                 !reportedSightings.add(
                     new SightingKey(failure.anomaly(), failure.proof().listCoreTransactions())));
+    if (!prefixLengths.isEmpty()) {
+      instance.checkInterruptions();
+    }
     reportFailures(steps, prefixLengths);
     reportTargetFailures(steps);
     return new CheckedPrefix(steps.size(), history, anomalies);
