@@ -3,6 +3,8 @@
 - **Found by:** An independent model tester of the connectors and fault injection.
 - **Symptom:** A harmless "address already in use" hid crashes, and a taken port with another message was a crash.
 - **Cause:** `TargetProcess.hasLostPort` searched the log, at any time.
-- **Fix:** It binds the node's own TCP ports, before the start and at the exit, and only for a start that was never ready. A port that is taken only
-  between those two moments is not noticed.
-- **Test:** `FaultReplayTest.crashBesideHarmlessPortWarningIsCrash` and `restartOnTakenPortIsInconclusiveWithoutLogMessage`.
+- **Fix:** It binds the node's own TCP ports, before the start and at the exit, and only for a start that was never ready. During a restart, `PortMonitor` also
+  looks for a foreign listener every 5 ms. isofarm's own search for a free port could take a restarting node's port for a moment, and now binds with `SO_REUSEADDR`.
+  A port that is held for under 10 ms, or without listening, and is free again at the exit, is not noticed; only intercepting `bind` would show that.
+- **Test:** `FaultReplayTest.crashBesideHarmlessPortWarningIsCrash`, `restartIsRepeatedIfItsPortWasTakenOnlyBeforeItsExit` and
+  `restartOnTakenPortIsInconclusiveWithoutLogMessage`.

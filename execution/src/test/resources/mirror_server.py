@@ -35,6 +35,14 @@ if "unpack" in options:
 if "timer" in options:
     signal.signal(signal.SIGALRM, lambda *_: None)
     signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGALRM])
+if "user-signal" in options:
+    signal.signal(signal.SIGUSR1, lambda *_: None)
+    print("offset file" if "FAKETIME_TIMESTAMP_FILE" in os.environ else "signal-safe", flush=True)
+if "brief-port-loss" in options and is_restart and not os.path.exists(address_path + ".started"):
+    open(address_path + ".started", "w").close()
+    while not os.path.exists(address_path + ".released"):
+        threading.Event().wait(0.01)
+    os._exit(1)
 if "silent" in options:
     sys.excepthook = lambda *_: os._exit(1)
 log = open(log_path, "w+" if "volatile" in options else "a+")

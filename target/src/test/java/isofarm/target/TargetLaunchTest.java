@@ -318,8 +318,20 @@ class TargetLaunchTest {
   }
 
   @Test
-  @ExpectedToFail(
-      "known-27: a crash leaves the files in /dev/shm that were created after the start")
+  void crashRemovesOnlyTheSharedFileThatTheTargetHadMappedForSeconds() throws Exception {
+    Path ownFile = Path.of("/dev/shm/isofarm-test-" + UUID.randomUUID());
+    Path unmappedFile = Path.of(ownFile + "-unmapped");
+
+    runBeforeCrash(
+        "open('%s', 'w'); file = os.open('%s', os.O_RDWR | os.O_CREAT); os.ftruncate(file, 1); mapping = mmap.mmap(file, 1); time.sleep(5)"
+            .formatted(unmappedFile, ownFile));
+
+    assertThat(List.of(Files.deleteIfExists(ownFile), Files.deleteIfExists(unmappedFile)))
+        .containsExactly(false, true);
+  }
+
+  @Test
+  @ExpectedToFail(value = "known-27", withExceptions = AssertionError.class)
   void crashLeavesNoSharedFileThatWasCreatedAfterTheStart() throws Exception {
     Path file = Path.of("/dev/shm/isofarm-test-" + UUID.randomUUID());
 

@@ -16,8 +16,10 @@ import isofarm.history.step.Request;
 import isofarm.history.step.Step;
 import isofarm.history.step.Verb;
 import isofarm.target.Instance;
+import isofarm.target.NodeState;
 import isofarm.target.Target;
 import isofarm.target.Targets;
+import isofarm.target.routing.RoutingDriver;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -26,6 +28,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -275,6 +278,76 @@ class FaultReplayTest {
             .isInstanceOf(InconclusiveException.class)
             .hasMessageContaining("one of its ports is in use");
       }
+    }
+  }
+
+  @Test
+  void restartIsRepeatedIfItsPortWasTakenOnlyBeforeItsExit() throws Exception {
+    try (Target target = Targets.openTarget(createSpec(1, "brief-port-loss"), directory);
+        Instance instance = target.startInstance()) {
+      RoutingDriver driver = (RoutingDriver) instance.getDriver();
+      Path addressFile = instance.getDataDirectory().resolve("../../addresses");
+      int port = Integer.parseInt(Files.readString(addressFile).strip().split(":", -1)[1]);
+      driver.changeNodeState(1, NodeState.KILLED);
+      driver.changeNodeState(1, NodeState.RUNNING);
+      while (!Files.exists(Path.of(addressFile + ".started"))) {
+        Thread.sleep(1);
+      }
+      try (ServerSocket unused = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+        Thread.sleep(2000);
+      }
+      Files.createFile(Path.of(addressFile + ".released"));
+
+      assertThat(driver.awaitReadiness(1, TestTargets.LONG_TIMEOUT)).isTrue();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void serverWithASignalHandlerGetsTheSignalSafeClock(int nodeCount) throws Exception {
+    TargetSpec spec =
+        createSpec(nodeCount, "user-signal")
+            .withNodesAndFaults(nodeCount, List.of(FaultType.CLOCK));
+    try (Target target = Targets.openTarget(spec, directory);
+        Instance instance = target.startInstance()) {
+      assertThat(instance.readLog()).contains("signal-safe").doesNotContain("offset file");
+    }
+  }
+
+  @Test
+  void signalHandlerIsRefusedIfNoStepWouldReachASecond() throws Exception {
+    TargetSpec spec =
+        TestTargets.createMirrorSpec(1, Duration.ofMillis(1900), "user-signal")
+            .withNodesAndFaults(1, List.of(FaultType.CLOCK));
+
+    assertThatThrownBy(() -> replaySteps(spec, parseSteps(WRITE)))
+        .isInstanceOf(InvalidInputException.class)
+        .hasMessageContaining("statement_timeout");
+  }
+
+  @Test
+  void delayExcludesASuspensionOfThisProcess() throws Exception {
+    try (Target target = Targets.openTarget(createSpec(1, ""), directory);
+        Instance instance = target.startInstance()) {
+      FutureTask<Replay> replay =
+          new FutureTask<>(
+              () ->
+                  ScheduleReplay.replaySchedule(
+                      instance, parseSteps("0 sleep 4000"), ReplayObserver.NONE));
+      Thread thread = new Thread(replay);
+      long startNanos = System.nanoTime();
+      thread.start();
+      while (thread.isAlive() && thread.getState() != Thread.State.TIMED_WAITING) {
+        Thread.onSpinWait();
+      }
+      String pid = Long.toString(ProcessHandle.current().pid());
+      new ProcessBuilder("sh", "-c", "kill -STOP $0; sleep 2; kill -CONT $0", pid)
+          .start()
+          .waitFor();
+
+      assertThat(replay.get().failures()).isEmpty();
+      assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+          .isGreaterThan(Duration.ofMillis(5900));
     }
   }
 

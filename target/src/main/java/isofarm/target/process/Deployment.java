@@ -198,6 +198,10 @@ public final class Deployment implements AutoCloseable {
     return namesOnlyProxies;
   }
 
+  boolean needsSignalSafeClock() {
+    return processes.stream().anyMatch(process -> process.getClock().hasUnsafeHandler());
+  }
+
   boolean hasLostPort() {
     return processes.stream().anyMatch(TargetProcess::hasLostPort);
   }

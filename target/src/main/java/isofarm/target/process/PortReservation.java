@@ -23,6 +23,8 @@ record PortReservation(int port, MachineLock lock) implements AutoCloseable {
   static PortReservation reservePort() throws IOException {
     for (int attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
       try (SocketChannel socket = SocketChannel.open(StandardProtocolFamily.INET)) {
+        // The port may be that of a restarting node, which this option still lets bind it.
+        socket.setOption(StandardSocketOptions.SO_REUSEADDR, true);
         int port = socket.bind(new InetSocketAddress(LOOPBACK, 0)).socket().getLocalPort();
         MachineLock lock = MachineLock.tryLock(MachineLock.Resource.PORT, port);
         if (lock != null) {

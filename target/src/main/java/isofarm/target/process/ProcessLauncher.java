@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +23,9 @@ import java.util.function.UnaryOperator;
 public final class ProcessLauncher implements AutoCloseable {
   private static final long STOP_SIGNAL_DELAY_MILLIS = 500;
   private static final int MAX_START_ATTEMPTS = 5;
+
+  /** With this {@code statement_timeout}, a quarter of the clock steps reach a second. */
+  private static final Duration MIN_WHOLE_SECOND_STEP_TIMEOUT = Duration.ofSeconds(4);
 
   private static volatile CompletableFuture<?> shutdownBarrier =
       CompletableFuture.completedFuture(true);
@@ -37,6 +41,9 @@ public final class ProcessLauncher implements AutoCloseable {
   private final AtomicInteger processCount = new AtomicInteger();
   private volatile boolean isClosed;
   private volatile boolean alwaysRedirects;
+
+  /** Set once a server is known to have a signal handler that may read the time. */
+  private volatile boolean usesSignalSafeClock;
 
   /** Set once the command is known to have another program listen for it, as containers do. */
   private volatile boolean delegatesListening;
@@ -199,9 +206,17 @@ public final class ProcessLauncher implements AutoCloseable {
         }
       } catch (InterruptedException | RuntimeException e) {
         deployment.close();
-        throw e;
+        if (!deployment.needsSignalSafeClock()
+            || spec.statementTimeout().compareTo(MIN_WHOLE_SECOND_STEP_TIMEOUT) < 0) {
+          throw e;
+        }
+        usesSignalSafeClock = true;
       }
     }
+  }
+
+  boolean usesSignalSafeClock() {
+    return usesSignalSafeClock;
   }
 
   String maskSecrets(String text) {

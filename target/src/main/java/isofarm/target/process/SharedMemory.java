@@ -6,7 +6,6 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -44,16 +43,51 @@ final class SharedMemory {
   private final Set<String> ownSegmentIds = new HashSet<>();
   private List<Long> latestPids = List.of();
   private long recordedModificationMillis = POSIX_DIRECTORY.lastModified();
+  private long polledModificationMillis = recordedModificationMillis;
+  private Set<Object> polledInodes = Set.of();
 
   /**
    * Notes the files that live processes have mapped. Costs one system call if there is no new file.
    */
-  void recordFiles(Supplier<List<ProcessStatus>> processes) {
+  synchronized void recordFiles(Supplier<List<ProcessStatus>> processes) {
     long modificationMillis = POSIX_DIRECTORY.lastModified();
     if (modificationMillis != recordedModificationMillis) {
       recordedModificationMillis = modificationMillis;
       processes.get().forEach(process -> ownInodes.addAll(listMappedInodes(process.pid())));
     }
+  }
+
+  /**
+   * Notes the files that were new at the previous call and are mapped now, since a mapping follows
+   * the creation. After a crash, nothing shows which files a process had mapped.
+   */
+  synchronized void pollFiles(Supplier<List<ProcessStatus>> processes) {
+    if (!ownInodes.containsAll(polledInodes)) {
+      processes.get().stream()
+          .flatMap(process -> listMappedInodes(process.pid()).stream())
+          .filter(polledInodes::contains)
+          .forEach(ownInodes::add);
+    }
+    long modificationMillis = POSIX_DIRECTORY.lastModified();
+    polledInodes =
+        modificationMillis == polledModificationMillis ? Set.of() : listNewFiles().keySet();
+    polledModificationMillis = modificationMillis;
+  }
+
+  /** Returns the files that did not exist when the command started, by inode. */
+  private Map<Object, Path> listNewFiles() {
+    Map<Object, Path> filesByInode = new HashMap<>();
+    for (String name : listFileNames()) {
+      Path file = POSIX_DIRECTORY.toPath().resolve(name);
+      try {
+        if (!earlierFileNames.contains(name)) {
+          filesByInode.put(Files.getAttribute(file, "unix:ino", LinkOption.NOFOLLOW_LINKS), file);
+        }
+      } catch (IOException e) {
+        // Its owner has removed it since the listing.
+      }
+    }
+    return filesByInode;
   }
 
   /** Notes the processes that may have crashed by the next {@link #recordSegments}. */
@@ -81,7 +115,7 @@ final class SharedMemory {
   }
 
   /** Removes the recorded objects that remain after the command has ended. */
-  void removeObjects() throws IOException {
+  synchronized void removeObjects() throws IOException {
     for (Segment segment : ownSegmentIds.isEmpty() ? List.<Segment>of() : listSegments()) {
       if (ownSegmentIds.contains(segment.id()) && !segment.isAttached()) {
         new ProcessBuilder("ipcrm", "-m", segment.id())
@@ -91,17 +125,7 @@ final class SharedMemory {
             .join();
       }
     }
-    Map<Object, Path> filesByInode = new HashMap<>();
-    for (String name : ownInodes.isEmpty() ? Set.<String>of() : listFileNames()) {
-      Path file = POSIX_DIRECTORY.toPath().resolve(name);
-      try {
-        if (!earlierFileNames.contains(name)) {
-          filesByInode.put(Files.getAttribute(file, "unix:ino", LinkOption.NOFOLLOW_LINKS), file);
-        }
-      } catch (NoSuchFileException e) {
-        // Its owner has removed it since the listing.
-      }
-    }
+    Map<Object, Path> filesByInode = ownInodes.isEmpty() ? new HashMap<>() : listNewFiles();
     filesByInode.keySet().retainAll(ownInodes);
     if (!filesByInode.isEmpty()) {
       ProcessHandle.allProcesses()

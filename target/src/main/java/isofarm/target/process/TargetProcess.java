@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import isofarm.config.FaultType;
 import isofarm.config.Protocol;
 import isofarm.history.proof.TargetFailure;
+import isofarm.target.DaemonThreadFactory;
 import isofarm.target.NodeState;
 import isofarm.target.TargetFailureException;
 import isofarm.target.disk.Disk;
@@ -20,6 +21,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
@@ -54,6 +57,10 @@ public final class TargetProcess implements AutoCloseable {
 
   /** A dying process closes its sockets shortly before its exit code is available. */
   private static final Duration EXIT_DELAY = Duration.ofSeconds(1);
+
+  private static final long PORT_POLL_MILLIS = 5;
+  private static final ScheduledExecutorService MONITOR =
+      Executors.newSingleThreadScheduledExecutor(new DaemonThreadFactory("target-monitor"));
 
   private final ProcessLauncher launcher;
   private Map<String, String> extraEnvironment = Map.of();
@@ -132,6 +139,11 @@ public final class TargetProcess implements AutoCloseable {
           && launcher.getSpec().protocol() != Protocol.H2
           && launcher.getSpec().nodes() == 1) {
         clock.enableSignalSafety();
+      } else if (launcher.usesSignalSafeClock()) {
+        clock.enableSignalSafety();
+        if (launcher.getSpec().nodes() > 1) {
+          clock.enableStartAlignment();
+        }
       }
       clock.addToEnvironment(builder.environment());
     }
@@ -139,6 +151,7 @@ public final class TargetProcess implements AutoCloseable {
     usesPort = placeholders.isDefined("port");
     port = reserveAddress("port").getPort();
     spawnProcess();
+    MONITOR.execute(this::monitorSharedMemory);
   }
 
   private synchronized void spawnProcess() throws IOException {
@@ -216,7 +229,29 @@ public final class TargetProcess implements AutoCloseable {
     log.awaitEndOfStream();
     log.appendNote(RESTART_NOTE);
     spawnProcess();
+    monitorPorts(
+        getProcess(),
+        new PortMonitor(
+            placeholders.getReservations().stream().map(PortReservation::port).toList(),
+            this::ownsSocket));
     launcher.checkOpen();
+  }
+
+  /** Notices a port that is taken at the bind of {@code started}, and free again at its exit. */
+  private synchronized void monitorPorts(Process started, PortMonitor monitor) {
+    if (isStarting && started.equals(process) && started.isAlive() && monitor.hasUnboundPort()) {
+      hadTakenPort = hadTakenPort || monitor.pollForeignListener();
+      var unused =
+          MONITOR.schedule(
+              () -> monitorPorts(started, monitor), PORT_POLL_MILLIS, TimeUnit.MILLISECONDS);
+    }
+  }
+
+  private void monitorSharedMemory() {
+    if (!isClosed.get() && Files.exists(directory)) {
+      sharedMemory.pollFiles(() -> getTree().listProcesses());
+      var unused = MONITOR.schedule(this::monitorSharedMemory, 1, TimeUnit.SECONDS);
+    }
   }
 
   /** Returns once no thread of the command runs. */
@@ -356,7 +391,10 @@ public final class TargetProcess implements AutoCloseable {
   }
 
   private boolean ownsListener(int listenerPort) {
-    Set<String> sockets = SocketTable.findListeners(listenerPort);
+    return ownsSocket(SocketTable.findListeners(listenerPort));
+  }
+
+  private boolean ownsSocket(Set<String> sockets) {
     return tree != null
         && (SocketTable.isOpenIn(getProcess().pid(), sockets)
             || getTree().listProcesses().stream()

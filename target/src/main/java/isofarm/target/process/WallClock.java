@@ -17,15 +17,31 @@ import java.time.Instant;
 import java.util.Collection;
 import java.util.Locale;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
 
 /** The wall clock of one node, which libfaketime offsets by the amount in a file. */
 public final class WallClock {
-  /** SIGALRM, SIGVTALRM and SIGPROF, as bits of a signal mask. */
-  private static final long TIMER_SIGNALS = (1L << 13) | (1L << 25) | (1L << 26);
+  /**
+   * The signals that a running server gets, as bits of a signal mask: USR1, USR2, ALRM, CHLD, URG,
+   * VTALRM, PROF, IO, and the real-time signals from 34, which glibc does not use itself.
+   */
+  private static final long ASYNCHRONOUS_SIGNALS =
+      IntStream.concat(IntStream.of(10, 12, 14, 17, 23, 26, 27, 29), IntStream.rangeClosed(34, 64))
+          .mapToLong(WallClock::getSignalBit)
+          .sum();
+
+  /** A JVM's handlers of SIGUSR2 and SIGRTMAX-2 do not read the time. */
+  private static final long JVM_SIGNALS = getSignalBit(12) | getSignalBit(62);
+
+  private static final int MAX_START_ERROR_MILLIS = 50;
 
   private final Path offsetFile;
   private int offsetMillis;
   private boolean isSignalSafe;
+  private boolean alignsStarts;
+  private boolean hasUnsafeHandler;
   private long startSeconds;
 
   WallClock(Path offsetFile) {
@@ -35,14 +51,22 @@ public final class WallClock {
   /**
    * Makes the clock readable in a signal handler: the library then takes the time at the process's
    * start from stat(2), where it would allocate memory to read the offset. Offsets are truncated to
-   * whole seconds, and each start has an error of up to a second, so this suits only a single node.
+   * whole seconds, and each start has an error of up to a second.
    */
   void enableSignalSafety() {
     isSignalSafe = true;
   }
 
+  /** Delays each start until a whole second, so that the signal-safe clocks of nodes agree. */
+  void enableStartAlignment() {
+    alignsStarts = true;
+  }
+
   /** Called before each start of the command. */
   void prepareStart() throws IOException {
+    while (alignsStarts && System.currentTimeMillis() % 1000 > MAX_START_ERROR_MILLIS) {
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(1));
+    }
     if (isSignalSafe) {
       startSeconds = Math.round(System.currentTimeMillis() / 1000.0);
       writeOffset(offsetMillis);
@@ -139,10 +163,27 @@ public final class WallClock {
     if (!isSignalSafe
         && members.stream()
             .filter(member -> member.pid() == server.pid() || member.parentPid() == server.pid())
-            .anyMatch(member -> (member.readHandledSignals() & TIMER_SIGNALS) != 0)) {
+            .anyMatch(WallClock::handlesAsynchronousSignal)) {
+      hasUnsafeHandler = true;
       throw new InvalidInputException(
-          "faults: clock can crash a server that handles SIGALRM, SIGVTALRM or SIGPROF, since libfaketime allocates memory if the handler reads the time");
+          "faults: clock can crash a server that handles a signal such as SIGALRM or SIGUSR1, unless it steps by whole seconds; set target.statement_timeout to at least 4s");
     }
+  }
+
+  /** Returns whether {@link #checkSignalSafety} has thrown. */
+  boolean hasUnsafeHandler() {
+    return hasUnsafeHandler;
+  }
+
+  private static boolean handlesAsynchronousSignal(ProcessStatus process) {
+    long signals = process.readHandledSignals() & ASYNCHRONOUS_SIGNALS;
+    return (signals & ~JVM_SIGNALS) != 0
+        || (signals != 0
+            && !ProcessStatus.readProcessFile(process.pid(), "maps").contains("/libjvm.so"));
+  }
+
+  private static long getSignalBit(int signal) {
+    return 1L << (signal - 1);
   }
 
   /** Returns the section name table of a 64-bit program. The offsets are those of elf(5). */
