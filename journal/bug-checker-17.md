@@ -9,5 +9,5 @@
   such operation would leave a history with a `:reconnect` unchecked. So a removal with an unusual name can still cause an anomaly.
 - **Test:** `FileVerdictTest.skippedWriteMayExplainAReadOfACompositeKey`, `skippedRemovalOfAllKeysMayExplainARead` and
   `integerWithASignEqualsThePlainOne`.
-- **Open:** The tokenizer skips the prefix of `#:a{:b 1}` like a tag, so a read of `{:a/b 1}` is garbage. The expected failure is
-  `namespacedMapEqualsItsExpansion`.
+- **Namespaced maps:** The tokenizer skipped the prefix of `#:a{:b 1}` like a tag, so a read of `{:a/b 1}` was garbage. It now
+  qualifies the keys. The tests are `namespacedMapEqualsItsExpansion` and `namespaceQualifiesOnlyTheKeysOfItsMap`.

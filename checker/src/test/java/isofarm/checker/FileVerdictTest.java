@@ -19,7 +19,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FileVerdictTest {
   private static CheckResult checkText(String text, ConsistencyModel model) throws IOException {
@@ -197,7 +196,6 @@ class FileVerdictTest {
   }
 
   @Test
-  @ExpectedToFail(value = "checker-17", withExceptions = AssertionError.class)
   void namespacedMapEqualsItsExpansion() throws IOException {
     CheckResult verdict =
         checkLines(
@@ -205,5 +203,24 @@ class FileVerdictTest {
             formatOperation("txn", "[[:r :x {:a/b 1}]]"));
 
     assertThat(verdict.anomalies()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "#:a {:b :c :d/e 2 :_/f 3}, {:f 3 :a/b :c :d/e 2}, true",
+    "#:a{b c 1 2 true 3 \"s\" 4}, {a/b c 1 2 true 3 \"s\" 4}, true",
+    "#:a{:b {:c 1} [:d] #:e{:f 1} :g 2}, {:a/b {:c 1} [:d] {:e/f 1} :a/g 2}, true",
+    "#:a{#_ :x :b #_ [:y] :c :d #tag :e}, {:a/b :c :a/d :e}, true",
+    "#:a{:b 1}, {:b 1}, false",
+    "#:a{:b 1}, #:c{:b 1}, false"
+  })
+  void namespaceQualifiesOnlyTheKeysOfItsMap(String written, String read, boolean isEqual)
+      throws IOException {
+    CheckResult verdict =
+        checkLines(
+            formatOperation("txn", "[[:w :x " + written + "]]"),
+            formatOperation("txn", "[[:r :x " + read + "]]"));
+
+    assertThat(verdict.anomalies().isEmpty()).isEqualTo(isEqual);
   }
 }

@@ -20,7 +20,6 @@ import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
-import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 
 /** Reads a history in any supported format, which it recognizes from the content. */
 public final class HistoryFiles {
@@ -54,14 +53,7 @@ public final class HistoryFiles {
   public static History readHistory(InputStream source) throws IOException {
     InputStream input = new BufferedInputStream(source, BUFFER_BYTES);
     if (peekPrefix(input).startsWith(GZIP_MAGIC)) {
-      // The JDK's decoder ends silently at a later member whose header is truncated or corrupt.
-      input =
-          new BufferedInputStream(
-              GzipCompressorInputStream.builder()
-                  .setInputStream(input)
-                  .setDecompressConcatenated(true)
-                  .get(),
-              BUFFER_BYTES);
+      input = new BufferedInputStream(new GzipMembers(input), BUFFER_BYTES);
     }
     if (peekPrefix(input).startsWith(BYTE_ORDER_MARK)) {
       input.skipNBytes(BYTE_ORDER_MARK.length());

@@ -6,6 +6,8 @@ import isofarm.base.InvalidInputException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The tokens of EDN, and of the Clojure printer's additions to it. Tags are dropped, and lists are
@@ -16,6 +18,11 @@ final class EdnTokenizer implements Tokenizer {
   private static final int MAXIMUM_TOKEN_BYTES = 16 << 20;
   private static final int NAME_CACHE_BITS = 10;
   private static final int NO_TOKEN = 0;
+
+  /** The scalars of {@link Token#OTHER} that are not symbols. */
+  private static final Pattern LITERAL =
+      Pattern.compile("(?s)[+-]?[0-9].*|\\\\.*|true|false|-?Inf|NaN");
+
   private static final boolean[] DELIMITERS = new boolean[256];
 
   static {
@@ -40,6 +47,12 @@ final class EdnTokenizer implements Tokenizer {
   private int depth;
   private int discardDepth;
 
+  /** By depth, the namespace of a map with the prefix {@code #:namespace}, and its form count. */
+  private final @Nullable String[] namespaces = new String[MAXIMUM_DEPTH + 1];
+
+  private final int[] formCounts = new int[MAXIMUM_DEPTH + 1];
+  private @Nullable String nextNamespace;
+
   private String text = "";
   private final long[] cachedNameBytes = new long[1 << NAME_CACHE_BITS];
   private final String[] cachedNames = new String[1 << NAME_CACHE_BITS];
@@ -60,6 +73,27 @@ final class EdnTokenizer implements Tokenizer {
 
   @Override
   public long readToken() throws IOException {
+    int formDepth = depth;
+    String namespace = namespaces[formDepth];
+    long token = readUnqualifiedToken();
+    if (namespace != null && formCounts[formDepth]++ % 2 == 0) {
+      qualifyKey(token, namespace);
+    }
+    return token;
+  }
+
+  /** A keyword or symbol without a namespace gets that of its map, and {@code _/name} has none. */
+  private void qualifyKey(long token, String namespace) {
+    if (token == Token.KEYWORD || (token == Token.OTHER && !LITERAL.matcher(text).matches())) {
+      if (text.startsWith("_/")) {
+        text = text.substring(2);
+      } else if (text.indexOf('/') <= 0) {
+        text = namespace + "/" + text;
+      }
+    }
+  }
+
+  private long readUnqualifiedToken() throws IOException {
     while (true) {
       tokenStart = position;
       int next = readByte();
@@ -110,6 +144,9 @@ final class EdnTokenizer implements Tokenizer {
     }
     openingLines[depth] = lineNumber;
     closers[depth++] = (byte) closer;
+    namespaces[depth] = token == Token.MAP_START ? nextNamespace : null;
+    formCounts[depth] = 0;
+    nextNamespace = null;
     return token;
   }
 
@@ -222,6 +259,9 @@ final class EdnTokenizer implements Tokenizer {
       position++; // The rest of ##Inf or #'name is read as a symbol.
     } else {
       skipAtom();
+      if (next == ':') {
+        nextNamespace = new String(buffer, tokenStart + 2, position - tokenStart - 2, UTF_8);
+      }
     }
     return false;
   }
@@ -232,7 +272,7 @@ final class EdnTokenizer implements Tokenizer {
     }
     int outerDepth = depth;
     do {
-      if (readToken() == Token.END_OF_INPUT || depth < outerDepth) {
+      if (readUnqualifiedToken() == Token.END_OF_INPUT || depth < outerDepth) {
         throw createError("expected a form after #_");
       }
     } while (depth > outerDepth);

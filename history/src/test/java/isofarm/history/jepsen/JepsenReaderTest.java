@@ -255,6 +255,20 @@ class JepsenReaderTest {
     }
   }
 
+  @Test
+  void gzipMayHaveZeroPaddingOnlyAfterItsLastMember() throws IOException {
+    byte[] member = compressText("{:type :ok, :process 0, :f :txn, :value [[:r :x nil]]}\n");
+    for (int paddingBytes : new int[] {1, 2, 512, 200_000}) {
+      byte[] padded = Arrays.copyOf(member, 2 * member.length + paddingBytes);
+      byte[] interrupted = padded.clone();
+      System.arraycopy(member, 0, padded, member.length, member.length);
+      System.arraycopy(member, 0, interrupted, member.length + paddingBytes, member.length);
+
+      assertThat(readBytes(padded).getTransactionCount()).isEqualTo(2);
+      assertThatThrownBy(() -> readBytes(interrupted)).hasMessageContaining("zero padding");
+    }
+  }
+
   private static History readBytes(byte[] bytes) throws IOException {
     return HistoryFiles.readHistory(new ByteArrayInputStream(bytes));
   }
