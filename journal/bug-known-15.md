@@ -1,10 +1,14 @@
 # check passed invalid histories
 
 - **Found by:** the checker's oracle test
-- **Symptom:** Up to 23% of small invalid histories had no proof, and many of them exit code 0.
-- **Cause:** Unknown transactions are no vertices, and the exact check had silent bounds and no atomic models.
-- **Fix:** Partial. `Omissions` lists the further searches, each of which gives exit code 3. Still open: a transaction that
-  inserts a key after a concurrent insert and delete is checked only as read committed, since no rule can excuse one key of it;
-  and beyond 16 transactions, an anomaly that needs a long case analysis or an unread unknown write. Exit code 3 for every history
-  without a complete execution was rejected, because correct engines with unknown outcomes would get it.
-- **Test:** `SearchBoundTest`, with one expected failure; `ModelImplicationTest`; `CorrectDatabaseTest`
+- **Symptom:** Up to 23% of small invalid histories had no proof, and many of them exit code 0. So had a write skew of a transaction that
+  reinserts a key, half of an unknown delete after 16 unrelated transactions, and a write skew of blind deletes under `repeatable-read`.
+- **Cause:** Unknown transactions are no vertices, and the exact check had silent bounds and no atomic models. A reinserting transaction
+  counted as read committed, and under `repeatable-read` every delete could miss its row.
+- **Fix:** `Omissions` lists the further searches, each of which gives exit code 3. It checks reinserting transactions again at their own
+  level. `InvalidParts` searches 16 transactions, unknown ones included, around each that a guessed execution does not explain, on keys
+  with any number of accesses. The number of inconclusive results on 7,800 histories of correct engines did not change.
+- **Open:** an anomaly that needs a case analysis of more than 16 transactions. Exit code 3 for every history without a complete execution
+  was rejected, because correct engines with unknown outcomes would get it.
+- **Test:** `SearchBoundTest`, with one expected failure; `EmbeddedHistoryTest`; `ModelImplicationTest`; `CorrectDatabaseTest`
+- **Cost:** `check` also guesses an execution for a history of registers, and searches near each read of an unknown commit.

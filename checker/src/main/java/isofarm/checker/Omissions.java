@@ -9,6 +9,7 @@ import isofarm.checker.graph.EventOrder;
 import isofarm.checker.graph.ModelRules;
 import isofarm.checker.inference.Inference;
 import isofarm.config.ConsistencyModel;
+import isofarm.history.proof.Anomaly;
 import isofarm.history.step.Outcome;
 import isofarm.history.table.History;
 import java.util.ArrayList;
@@ -17,6 +18,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Names what may hide an anomaly in a history in which none was proved. */
 record Omissions(
@@ -50,13 +52,40 @@ record Omissions(
           .forEach(
               anomaly ->
                   omissions.add(
-                      "transactions "
-                          + anomaly.proof().listCoreTransactions()
-                          + " show "
-                          + anomaly.anomaly()
+                      describeAnomaly(anomaly)
                           + " if those with an unknown outcome committed, and an aborted read if not"));
     }
+    if (omissions.isEmpty()
+        && history.hasReinsertedKey()
+        && model != ConsistencyModel.READ_COMMITTED) {
+      omissions.addAll(checkReinsertingTransactions());
+    }
     return omissions;
+  }
+
+  /**
+   * A proof treats a transaction that reinserts a key as read committed. Only its write conflict on
+   * that key is excused, and only by the models that rest on write conflicts.
+   */
+  private List<String> checkReinsertingTransactions() {
+    boolean skipsKeys =
+        !model.implies(ConsistencyModel.SERIALIZABLE) && !model.promisesOnlyAtomicVisibility();
+    CheckResult result =
+        history.assumeDeclaredModels(skipsKeys, () -> Checker.checkHistory(history, model, 1));
+    return Stream.concat(
+            result.anomalies().stream().map(Omissions::describeAnomaly),
+            result.omissions().stream()
+                .filter(omission -> !history.listOmissions().contains(omission)))
+        .limit(1)
+        .map(
+            cause ->
+                cause
+                    + ", unless a transaction that inserts a key after a concurrent insert and delete is only read committed")
+        .toList();
+  }
+
+  private static String describeAnomaly(Anomaly anomaly) {
+    return "transactions " + anomaly.proof().listCoreTransactions() + " show " + anomaly.anomaly();
   }
 
   private void addOmission(List<String> omissions, String cause, BitSet keys) {

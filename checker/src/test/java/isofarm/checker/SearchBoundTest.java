@@ -1,5 +1,6 @@
 package isofarm.checker;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import isofarm.checker.verifier.ProofVerifier;
@@ -13,7 +14,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An anomaly beyond a bound of the search is proved, or makes the result inconclusive. */
 class SearchBoundTest {
@@ -91,13 +91,57 @@ class SearchBoundTest {
   }
 
   @Test
-  @ExpectedToFail(value = "known-15", withExceptions = AssertionError.class)
   void writeSkewOfAReinsertingTransactionDoesNotPass() {
     assertThat(
             isPassed(
                 "1:r:x 2:r:y 3:w:z:1 3:c 3:d1:z 3:c 1:w:z:2 1:w:y:1 2:w:x:2 1:c 2:c",
                 ConsistencyModel.SERIALIZABLE))
         .isFalse();
+  }
+
+  @Test
+  void snapshotIsolationExcusesOnlyTheReinsertedKey() {
+    String reinsertion =
+        "1:r:x 2:r:x 3:w:z:1 3:c 3:r:z:1 3:w:y:1 3:d1:z 3:c 1:r:y 1:w:z:2 1:w:x:1 1:c 3:r:z:2 3:c ";
+    ConsistencyModel model = ConsistencyModel.STRONG_SNAPSHOT_ISOLATION;
+    assertThat(isPassed(reinsertion + "2:c", model)).isTrue();
+    assertThat(isPassed(reinsertion + "2:w:x:2 2:c", model)).isFalse();
+  }
+
+  @Test
+  void serialReinsertionPasses() {
+    assertThat(ConsistencyModel.values())
+        .allMatch(model -> isPassed("1:r:x 3:w:z:1 3:c 3:d1:z 3:c 1:w:z:2 1:c 3:r:z:2 3:c", model));
+  }
+
+  @Test
+  void writeSkewOfBlindDeletesPassesUnderRepeatableReadOnlyWithAPhantom() {
+    ConsistencyModel model = ConsistencyModel.REPEATABLE_READ;
+    assertThat(isPassed("3:w:x:1 3:w:y:1 3:c 1:d:y 1:r:x:1 2:r:y:1 2:d:x 1:c 2:c", model))
+        .isFalse();
+    assertThat(isPassed("1:d:y 3:w:x:1 3:w:y:1 3:c 1:r:x:1 2:r:y:1 1:c 2:d:x 2:c", model)).isTrue();
+  }
+
+  @Test
+  void halfOfAnUnknownDeleteDoesNotPassOnOftenDeletedKeys() {
+    for (ConsistencyModel model :
+        List.of(ConsistencyModel.STRICT_SERIALIZABLE, ConsistencyModel.STRONG_SNAPSHOT_ISOLATION)) {
+      String history = useLocks(40) + PARTIAL_UNKNOWN_DELETE;
+      assertThat(isPassed(history, model)).isFalse();
+      assertThat(isPassed(history.replace("3:r:y:1", "3:r:y"), model)).isTrue();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(value = "known-15", withExceptions = AssertionError.class)
+  void longCycleThroughAnUnknownDeleteDoesNotPass() {
+    String chain =
+        IntStream.range(0, 30)
+            .mapToObj(index -> "3:r:k%d:1 3:w:k%d:1 3:c ".formatted(index, index + 1))
+            .collect(Collectors.joining());
+    String history = "1:w:x:1 1:w:y:1 1:w:z:1 1:c 2:d:x 2:d:y 2:u 3:r:z:1 3:r:x 3:w:k0:1 3:c " + chain + "3:r:k30:1 ";
+    assertThat(isPassed(history + "3:r:y 3:c", ConsistencyModel.SERIALIZABLE)).isTrue();
+    assertThat(isPassed(history + "3:r:y:1 3:c", ConsistencyModel.SERIALIZABLE)).isFalse();
   }
 
   @Test
@@ -115,7 +159,6 @@ class SearchBoundTest {
   }
 
   @Test
-  @ExpectedToFail(value = "known-15", withExceptions = AssertionError.class)
   void halfOfAnUnknownDeleteDoesNotPassInALongHistory() {
     assertThat(
             isPassed(

@@ -72,6 +72,11 @@ final class SimulatedRun {
   private final List<SimulatedTransaction> lateCommits = new ArrayList<>();
 
   SimulatedRun(long seed, Workload requested) {
+    this(seed, requested, false);
+  }
+
+  /** With {@code loadsKeys}, a first transaction writes every key in any workload. */
+  SimulatedRun(long seed, Workload requested, boolean loadsKeys) {
     random = new SplittableRandom(seed);
     mixesLevels = requested == Workload.MIXED_LEVELS;
     workload = mixesLevels ? Workload.values()[random.nextInt(requested.ordinal())] : requested;
@@ -83,7 +88,7 @@ final class SimulatedRun {
     repeatsValues =
         workload == Workload.REPEATED_VALUES
             || (workload == Workload.MIXED_WRITES && random.nextBoolean());
-    if (workload == Workload.LOADED_REGISTER) {
+    if (loadsKeys || workload == Workload.LOADED_REGISTER) {
       loadKeys();
       transactionLimit += 2;
     }

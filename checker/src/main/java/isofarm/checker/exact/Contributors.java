@@ -98,11 +98,32 @@ final class Contributors {
   /** Returns whether {@code access} is a delete that counted a row of another transaction. */
   boolean requiresRow(int access) {
     int transaction = history.getTransaction(access);
-    return history.isRowDelete(access)
-        && history.isCommitted(transaction)
-        && listPossibleWrites(history.getKey(access))
+    if (!history.isRowDelete(access) || !history.isCommitted(transaction)) {
+      return false;
+    }
+    IntList writes = listPossibleWrites(history.getKey(access));
+    int index = Collections.binarySearch(writes, access);
+    return index == 0 || history.getTransaction(writes.getInt(index - 1)) != transaction;
+  }
+
+  /** Returns false only if no other transaction can insert the key while {@code delete} is open. */
+  boolean mayHaveConcurrentInsert(int delete) {
+    int deleter = history.getTransaction(delete);
+    return !isSmallKey(history.getKey(delete))
+        || listPossibleWrites(history.getKey(delete))
             .intStream()
-            .noneMatch(write -> write < access && history.getTransaction(write) == transaction);
+            .filter(write -> history.getVerb(write) != Verb.DELETE)
+            .map(history::getTransaction)
+            .anyMatch(
+                other ->
+                    other != deleter
+                        && !history.precedesInRealTime(other, deleter)
+                        && !history.precedesInRealTime(deleter, other));
+  }
+
+  /** Returns whether an invalid part becomes a proof, which the verifier has to accept. */
+  boolean isForProof() {
+    return !includesUnknown;
   }
 
   boolean isSharedKey(int key) {

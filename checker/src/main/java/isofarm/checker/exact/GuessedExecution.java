@@ -11,6 +11,7 @@ import isofarm.config.ConsistencyModel;
 import isofarm.history.proof.EdgeType;
 import isofarm.history.step.Verb;
 import isofarm.history.table.History;
+import isofarm.history.table.KeyType;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -150,7 +151,8 @@ final class GuessedExecution {
         access < history.getAccessEnd(transaction);
         access++) {
       int key = history.getKey(access);
-      if (ignoredAccesses.get(access) && history.getVerb(access).isRead()) {
+      if (history.getKeyType(key) == KeyType.INCONSISTENT
+          || (ignoredAccesses.get(access) && history.getVerb(access).isRead())) {
         continue;
       }
       IntArrayList writes = writesByKey.getOrDefault(key, new IntArrayList());
@@ -207,7 +209,9 @@ final class GuessedExecution {
         level.implies(ConsistencyModel.SNAPSHOT_ISOLATION)
             || (level == ConsistencyModel.REPEATABLE_READ
                 && level == model
-                && chain.states.getLong(version) != StateHashes.ABSENT);
+                && (chain.states.getLong(version) != StateHashes.ABSENT
+                    || (history.getVerb(read.access).isRead()
+                        && !ModelRules.forModel(level).isPredicateRead(history, read.access))));
     if (isRepeatable && version + 1 < chain.writes.size()) {
       addAntiDependency(read.access, chain.writes.getInt(version + 1));
     } else if (isRepeatable) {

@@ -53,6 +53,9 @@ final class Member {
   /** Whether the outcome is unknown, so that an execution may lack this transaction. */
   final boolean isOptional;
 
+  /** The mask of the keys whose row, if it exists, a delete of this transaction cannot miss. */
+  long visibleKeys;
+
   Member(int transaction, ConsistencyModel model, boolean isOptional) {
     this.isOptional = isOptional;
     this.transaction = transaction;
@@ -86,7 +89,7 @@ final class Member {
     for (Read read : reads) {
       keys &= read.acceptsAnyValue ? ~(1L << read.key) : -1;
     }
-    return model.implies(ConsistencyModel.SNAPSHOT_ISOLATION) ? 0 : keys;
+    return model.implies(ConsistencyModel.SNAPSHOT_ISOLATION) ? 0 : keys & ~visibleKeys;
   }
 
   /** Applies the writes to {@code keys}, without the leading deletes of {@code skippedDeletes}. */

@@ -1,6 +1,7 @@
 package isofarm.checker.exact;
 
 import isofarm.checker.inference.KeyAccesses;
+import isofarm.history.step.Outcome;
 import isofarm.history.step.Verb;
 import isofarm.history.table.History;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -29,10 +30,17 @@ final class Neighborhood {
    */
   static IntList listTransactions(
       History history, KeyAccesses keys, BitSet undecidedReads, int center) {
+    return listTransactions(history, keys, undecidedReads, center, false);
+  }
+
+  /** {@code isExtended} doubles the size and admits unknown outcomes, which no proof can have. */
+  static IntList listTransactions(
+      History history, KeyAccesses keys, BitSet undecidedReads, int center, boolean isExtended) {
+    int size = isExtended ? Part.MAXIMUM_TRANSACTIONS : MAXIMUM_SIZE;
     IntList members = new IntArrayList();
     IntSet seen = new IntOpenHashSet(new int[] {center});
     LongHeapPriorityQueue candidates = new LongHeapPriorityQueue(new long[] {center});
-    while (!candidates.isEmpty() && members.size() < MAXIMUM_SIZE) {
+    while (!candidates.isEmpty() && members.size() < size) {
       int member = (int) candidates.dequeueLong();
       members.add(member);
       for (int access = history.getAccessStart(member);
@@ -50,7 +58,9 @@ final class Neighborhood {
         for (int rank = Math.max(keys.getStart(key), ownRank - KEY_DISTANCE); rank < end; rank++) {
           int other = history.getTransaction(keys.getAccess(rank));
           if ((isWrite || history.getVerb(keys.getAccess(rank)).isWrite())
-              && history.isCommitted(other)
+              && (isExtended
+                  ? history.getOutcome(other) != Outcome.ABORTED
+                  : history.isCommitted(other))
               && !isLarge(history, other)
               && seen.add(other)) {
             candidates.enqueue(measureDistance(history, center, other) << Integer.SIZE | other);

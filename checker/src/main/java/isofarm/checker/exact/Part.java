@@ -15,7 +15,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /** Some accesses of transactions, with all the writes that they need. */
 final class Part {
@@ -41,13 +43,18 @@ final class Part {
 
   /** Adds {@code access} with its closure, unless that is unknown or exceeds the size limits. */
   void addAccess(int access) {
-    IntList closure =
-        accesses.contains(access) || closureCount == MAXIMUM_CLOSURES
-            ? null
-            : contributors.listClosure(access);
+    addAccess(access, contributors::listClosure);
+  }
+
+  void addAccess(int access, IntFunction<@Nullable IntList> listClosure) {
+    IntList closure = accesses.contains(access) || isFull() ? null : listClosure.apply(access);
     if (closure != null && !followsOwnOverwrite(access, closure)) {
       addClosure(closure);
     }
+  }
+
+  boolean isFull() {
+    return closureCount == MAXIMUM_CLOSURES;
   }
 
   /** Adds the writes that may have inserted the row that a delete of this part counted. */
@@ -156,6 +163,11 @@ final class Part {
       Member member = members.get(order.indexOf(history.getTransaction(access)));
       int key = keys.indexOf(history.getKey(access));
       Verb verb = history.getVerb(access);
+      if (member.model == ConsistencyModel.REPEATABLE_READ
+          && !contributors.isForProof()
+          && excludesPhantom(access)) {
+        member.visibleKeys |= 1L << key;
+      }
       if (verb.isWrite()) {
         member.writes.add(new Member.Write(key, verb == Verb.APPEND, contributors.getText(access)));
       } else {
@@ -180,6 +192,13 @@ final class Part {
       }
     }
     return members;
+  }
+
+  /** Repeatable read locks a row that it has read, and a phantom needs a concurrent writer. */
+  private boolean excludesPhantom(int access) {
+    return history.getVerb(access).isRead()
+        ? history.getValue(access) != History.NONE
+        : history.getVerb(access) == Verb.DELETE && !contributors.mayHaveConcurrentInsert(access);
   }
 
   /** Returns the members in the order of their commits, which is most often an execution. */
@@ -210,12 +229,24 @@ final class Part {
         int other = members.get(index).transaction;
         if ((rules.includesProcessOrder() && history.precedesInSession(other, member.transaction))
             || ((addsRealTimeOrder || rules.includesRealTimeOrder())
-                && history.precedesInRealTime(other, member.transaction))) {
+                && history.precedesInRealTime(other, member.transaction))
+            || (member.isOptional && precedesUnknown(other, member.transaction, rules))) {
           member.predecessors |= 1 << index;
         }
       }
     }
     return members;
+  }
+
+  /** A transaction with an unknown outcome may commit late, but not before it began. */
+  private boolean precedesUnknown(int first, int unknown, ModelRules rules) {
+    return history.isOrdered(first)
+        && history.getOwnModel(unknown) == null
+        && history.getEndPosition(first) < history.getStartPosition(unknown)
+        && (rules.includesRealTimeOrder()
+            || (rules.includesProcessOrder()
+                && history.getSession(first) != History.NONE
+                && history.getSession(first) == history.getSession(unknown)));
   }
 
   private Member.Read createRead(
@@ -239,7 +270,10 @@ final class Part {
     // Repeatable read locks no absent row.
     boolean mayBeStale =
         reader.model == ConsistencyModel.READ_COMMITTED
-            || (reader.model == ConsistencyModel.REPEATABLE_READ && result == null);
+            || (reader.model == ConsistencyModel.REPEATABLE_READ
+                && result == null
+                && (contributors.isForProof()
+                    || ModelRules.forModel(reader.model).isPredicateRead(history, read)));
     return new Member.Read(read, key, result, ownSuffix, false, mayBeStale, writers, bit);
   }
 }

@@ -50,12 +50,28 @@ public final class UndecidedKeys {
     contributors = new Contributors(history, keys, true);
     undecidedAccesses = inference.findBlindDeletes();
     undecidedAccesses.or(inference.getUndecidedReads());
-    if (!decideWholeHistory() && !undecidedAccesses.isEmpty()) {
-      BitSet unexplained = findUnexplainedTransactions(getGraphOrder);
+    if (decideWholeHistory()) {
+      return;
+    }
+    if (!undecidedAccesses.isEmpty()) {
+      BitSet unexplained = findUnexplainedTransactions(findIgnoredAccesses(), getGraphOrder);
       unexplained.stream()
           .takeWhile(transaction -> invalidKeys.isEmpty())
           .forEach(center -> searchNeighborhood(center, unexplained));
     }
+    // The dependency graph decides a history of lists.
+    if (invalidKeys.isEmpty()
+        && !IntStream.range(0, history.getSymbols().getKeyCount())
+            .allMatch(this::isListOrUnwritten)) {
+      invalidKeys.or(
+          new InvalidParts(history, inference, contributors, model)
+              .findInvalidKeys(findUnexplainedTransactions(new BitSet(), getGraphOrder)));
+    }
+  }
+
+  private boolean isListOrUnwritten(int key) {
+    return inference.isList(key)
+        || streamAccesses(key).allMatch(access -> history.getVerb(access).isRead());
   }
 
   /** Returns the keys of a part that has no valid execution. */
@@ -81,8 +97,7 @@ public final class UndecidedKeys {
   /**
    * Tries the order of the replies, with early and with late snapshots, and then that of the graph.
    */
-  private BitSet findUnexplainedTransactions(Supplier<int[]> getGraphOrder) {
-    BitSet ignored = findIgnoredAccesses();
+  private BitSet findUnexplainedTransactions(BitSet ignored, Supplier<int[]> getGraphOrder) {
     int[] replyOrder =
         IntStream.range(0, history.getTransactionCount()).filter(history::isCommitted).toArray();
     IntArrays.stableSort(
@@ -133,7 +148,6 @@ public final class UndecidedKeys {
           undecidedKeys.set(key);
         }
         if (mayFindUnknown
-            || history.getKeyType(key) == KeyType.INCONSISTENT
             || (model.promisesOnlyAtomicVisibility() && history.mayMissReplacedRow(access))) {
           ignored.set(access);
         }
@@ -202,7 +216,8 @@ public final class UndecidedKeys {
   private IntStream streamUndecidedKeys(int transaction) {
     return IntStream.range(history.getAccessStart(transaction), history.getAccessEnd(transaction))
         .filter(undecidedAccesses::get)
-        .map(history::getKey);
+        .map(history::getKey)
+        .filter(key -> history.getKeyType(key) != KeyType.INCONSISTENT);
   }
 
   private IntStream streamAccesses(int key) {

@@ -5,8 +5,10 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +30,7 @@ public final class OwnModels {
 
   private final List<Step> steps;
   private final IntSet reinserterIds = new IntOpenHashSet();
+  private final Set<String> reinsertedKeys = new HashSet<>();
 
   public OwnModels(List<Step> steps, List<Transaction> transactions) {
     this.steps = steps;
@@ -62,6 +65,7 @@ public final class OwnModels {
       } else if (!row.isCertainlyPresent) {
         if (row.deletedRowInsertIndex >= transaction.id() && row.deleterId != transaction.id()) {
           reinserterIds.add(transaction.id());
+          reinsertedKeys.add(operation.request().first());
         }
         row.isCertainlyPresent = transaction.isCommitted();
         row.insertIndex = transaction.endIndex();
@@ -74,5 +78,10 @@ public final class OwnModels {
     return reinserterIds.contains(transaction.id())
         ? ConsistencyModel.READ_COMMITTED
         : TransactionMode.findOwnModel(steps.get(transaction.id()));
+  }
+
+  /** Returns the keys that a transaction inserts after a concurrent insert and delete. */
+  public Set<String> getReinsertedKeys() {
+    return reinsertedKeys;
   }
 }

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -48,7 +49,10 @@ public final class History {
   private final BitSet partialTransactions = new BitSet();
   private final BitSet repeatableReadTransactions = new BitSet();
   private final BitSet rowDeletes = new BitSet();
-  private final Int2ObjectOpenHashMap<ConsistencyModel> ownModels = new Int2ObjectOpenHashMap<>();
+  private Int2ObjectOpenHashMap<ConsistencyModel> ownModels = new Int2ObjectOpenHashMap<>();
+  private final Int2ObjectOpenHashMap<ConsistencyModel> declaredModels =
+      new Int2ObjectOpenHashMap<>();
+  private Set<String> reinsertedKeys = Set.of();
 
   /** Empty if the identifiers ascend. Those of Jepsen's unfinished invocations do not. */
   private final Long2IntOpenHashMap transactionOfId = new Long2IntOpenHashMap();
@@ -177,6 +181,44 @@ public final class History {
   /** Records that the transaction that is being added runs below the level of the others. */
   void setOwnModel(ConsistencyModel model) {
     ownModels.put(transactionCount, model);
+  }
+
+  /** Records the weaker model that the transaction that is being added began with. */
+  void setDeclaredModel(ConsistencyModel model) {
+    declaredModels.put(transactionCount, model);
+  }
+
+  void setReinsertedKeys(Set<String> names) {
+    reinsertedKeys = names;
+  }
+
+  /** Returns whether a transaction has a weaker model than it began with, as it reinserts a key. */
+  public boolean hasReinsertedKey() {
+    return !reinsertedKeys.isEmpty();
+  }
+
+  /**
+   * Returns the result of {@code check} on this history with each transaction at the level that it
+   * began with. No other thread may use the history meanwhile.
+   */
+  public <T> T assumeDeclaredModels(boolean skipsReinsertedKeys, Supplier<T> check) {
+    Int2ObjectOpenHashMap<ConsistencyModel> recordedModels = ownModels;
+    Set<String> recordedKeys = reinsertedKeys;
+    BitSet recordedSkippedKeys = (BitSet) skippedKeys.clone();
+    for (int key = 0; skipsReinsertedKeys && key < symbols.getKeyCount(); key++) {
+      if (reinsertedKeys.contains(symbols.formatKey(key))) {
+        skippedKeys.set(key);
+      }
+    }
+    ownModels = declaredModels;
+    reinsertedKeys = Set.of();
+    try {
+      return check.get();
+    } finally {
+      ownModels = recordedModels;
+      reinsertedKeys = recordedKeys;
+      skippedKeys.and(recordedSkippedKeys);
+    }
   }
 
   /** Returns the model of a transaction below the level of the others, and otherwise null. */

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
@@ -116,10 +117,13 @@ public final class StepTabulator {
     tabulator.history.setFaults(split.getFaults());
     transactions.forEach(tabulator::classifyKeys);
     OwnModels ownModels = new OwnModels(steps, transactions);
+    tabulator.history.setReinsertedKeys(ownModels.getReinsertedKeys());
     for (Transaction transaction : transactions) {
       ConsistencyModel ownModel = ownModels.findModel(transaction);
       if (ownModel != null) {
         tabulator.history.setOwnModel(ownModel);
+        Optional.ofNullable(TransactionMode.findOwnModel(steps.get(transaction.id())))
+            .ifPresent(tabulator.history::setDeclaredModel);
       }
       if (TransactionMode.requestsRepeatableRead(steps.get(transaction.id()))) {
         tabulator.history.markRepeatableRead();
