@@ -6,5 +6,6 @@
 - **Fix:** `OrderedRepetition` repeats a blind write that appears lost on new keys, through the same nodes. A read of the key
   itself would hide a defect of blind writes, so the transaction reads another key of the earlier writer. Cost: about five
   transactions for each kind of write at the end of such a run, and two statement timeouts before a lost blind delete is proved. A
-  transaction without any read has [its own repetition](bug-checker-18.md). **Open:** a loss that needs a recovery is not repeated.
-- **Test:** `WriteAuditTest`, with the expected failure `blindOverwriteThatARecoveryLosesDoesNotPass`; `LostWriteTest`
+  transaction without any read has [its own repetition](bug-checker-18.md). If the write went missing after kills and is still
+  missing, `Restarts` repeats those kills after each repetition. A loss that needs a partition, or a kill inside a commit, is not repeated.
+- **Test:** `WriteAuditTest`, with `blindOverwriteThatARecoveryLosesDoesNotPass`; `LostWriteTest`

@@ -1,6 +1,5 @@
 package isofarm.checker;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import isofarm.checker.verifier.ProofVerifier;
@@ -14,6 +13,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An anomaly beyond a bound of the search is proved, or makes the result inconclusive. */
 class SearchBoundTest {
@@ -139,7 +139,10 @@ class SearchBoundTest {
         IntStream.range(0, 30)
             .mapToObj(index -> "3:r:k%d:1 3:w:k%d:1 3:c ".formatted(index, index + 1))
             .collect(Collectors.joining());
-    String history = "1:w:x:1 1:w:y:1 1:w:z:1 1:c 2:d:x 2:d:y 2:u 3:r:z:1 3:r:x 3:w:k0:1 3:c " + chain + "3:r:k30:1 ";
+    String history =
+        "1:w:x:1 1:w:y:1 1:w:z:1 1:c 2:d:x 2:d:y 2:u 3:r:z:1 3:r:x 3:w:k0:1 3:c "
+            + chain
+            + "3:r:k30:1 ";
     assertThat(isPassed(history + "3:r:y 3:c", ConsistencyModel.SERIALIZABLE)).isTrue();
     assertThat(isPassed(history + "3:r:y:1 3:c", ConsistencyModel.SERIALIZABLE)).isFalse();
   }

@@ -156,13 +156,22 @@ public final class ReadSources {
     return !(rules.includesProcessOrder() && history.precedesInSession(first, second))
         && !(rules.includesRealTimeOrder() && history.precedesInRealTime(first, second))
         && !followsObservation(source, write)
-        && !(hasQuietPeriodBetween(source, write) && isFirstOfSession(second));
+        && !followsQuietPeriodInSession(source, write);
   }
 
-  /** A session that was in use earlier may have drawn its timestamp then. */
-  private boolean isFirstOfSession(int transaction) {
-    return IntStream.iterate(transaction - 1, each -> each >= 0, each -> each - 1)
-        .noneMatch(each -> history.getSession(each) == history.getSession(transaction));
+  /**
+   * A connection may have drawn its timestamp at its last use, which a pool can hide. So the
+   * session's previous transaction must follow the quiet period too.
+   */
+  private boolean followsQuietPeriodInSession(int source, int write) {
+    if (!hasQuietPeriodBetween(source, write)) {
+      return false;
+    }
+    int writer = history.getTransaction(write);
+    int quietIndex =
+        requireNonNull(history.getFaults().getQuietPeriods().lowerKey(getStart(write)));
+    return IntStream.range(~history.findTransaction(quietIndex), writer)
+        .anyMatch(each -> history.getSession(each) == history.getSession(writer));
   }
 
   /**

@@ -21,12 +21,21 @@ import org.jspecify.annotations.Nullable;
  *
  * @param followsDelete whether the key had been deleted before the write
  * @param sourceNode the node of the earlier write
+ * @param writerStart the position at which the transaction of the write began
  */
 public record SuspectedWrite(
-    Verb verb, boolean followsDelete, String key, int sourceNode, int writerNode, int readerNode) {
+    Verb verb,
+    boolean followsDelete,
+    String key,
+    int sourceNode,
+    int writerNode,
+    int readerNode,
+    int writerStart,
+    int readerStart) {
 
   /**
-   * Returns one write for each verb and earlier state, on the keys that pass {@code isSelectedKey}.
+   * Returns one write for each verb and earlier state, with and without a later fault, on the keys
+   * that pass {@code isSelectedKey}.
    */
   public static List<SuspectedWrite> findSuspectedWrites(
       History history, Predicate<String> isSelectedKey) {
@@ -39,7 +48,9 @@ public record SuspectedWrite(
       for (int read : listLastReads(history, keys, key)) {
         SuspectedWrite write = examineRead(history, keys, read);
         if (write != null && isSelectedKey.test(write.key)) {
-          writesByKind.put(List.of(write.verb, write.followsDelete), write);
+          boolean precedesFault =
+              history.getFaults().hasFaultDuring(write.writerStart, write.readerStart);
+          writesByKind.put(List.of(write.verb, write.followsDelete, precedesFault), write);
         }
       }
     }
@@ -80,8 +91,10 @@ public record SuspectedWrite(
     String key = history.getSymbols().formatKey(history.getKey(read));
     int writerNode = history.getNode(history.getTransaction(write));
     int readerNode = history.getNode(reader);
+    int readerStart = history.getStartPosition(reader);
     if (isDeleteOfNoRow(history, read)) {
-      return new SuspectedWrite(Verb.DELETE, false, key, writerNode, readerNode, readerNode);
+      return new SuspectedWrite(
+          Verb.DELETE, false, key, writerNode, readerNode, readerNode, readerStart, readerStart);
     } else if (result.getSources().isEmpty()
         || history.getKeyType(history.getKey(read)) == KeyType.LIST) {
       return null; // The loss of an insert or of a list element needs no order.
@@ -93,6 +106,8 @@ public record SuspectedWrite(
         key,
         sourceNode,
         writerNode,
-        readerNode);
+        readerNode,
+        history.getStartPosition(history.getTransaction(write)),
+        readerStart);
   }
 }

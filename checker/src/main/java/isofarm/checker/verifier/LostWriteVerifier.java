@@ -141,7 +141,7 @@ final class LostWriteVerifier {
               ? other.end() <= writer.end() || other.start() > writer.end()
               : other.precedesUnder(model, writer)
                   || wasReadByWriter(source)
-                  || (isVisibleToWriter(other) && isWriterFirstOfSession());
+                  || (isVisibleToWriter(other) && wasSessionUsedSinceQuietPeriod());
       require(isHarmless, "transaction " + source.transaction() + " may have superseded the write");
     }
   }
@@ -186,14 +186,15 @@ final class LostWriteVerifier {
                                     && isOnlySource(each, sources)));
   }
 
-  private boolean isWriterFirstOfSession() {
-    for (int id = 0; id < write.transaction(); id++) {
+  private boolean wasSessionUsedSinceQuietPeriod() {
+    Integer quietIndex = history.getFaults().getQuietPeriods().lowerKey(getSummary(write).start());
+    for (int id = Objects.requireNonNull(quietIndex); id < write.transaction(); id++) {
       Summary earlier = history.findTransaction(id);
       if (earlier != null && earlier.session() == getSummary(write).session()) {
-        return false;
+        return true;
       }
     }
-    return true;
+    return false;
   }
 
   private boolean isVisibleToWriter(Summary other) {

@@ -28,6 +28,13 @@ record AuditLimits(Map<Limit, Long> limits) {
         .orElseThrow();
   }
 
+  /**
+   * Returns whether a transaction may read two keys and write one, or write a key and its witness.
+   */
+  boolean allowsWitness() {
+    return getWriteCount() >= 2 && getOperationCount() >= 3;
+  }
+
   int getOperationCount() {
     return getLimit(Limit.TRANSACTION_OPERATIONS);
   }

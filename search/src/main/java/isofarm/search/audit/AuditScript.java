@@ -74,6 +74,20 @@ public final class AuditScript implements StatementSource {
         });
   }
 
+  /** Retries a failed transaction. After a restart, a node may fail one for each of its peers. */
+  void addRetriedTransaction(
+      int node, List<Request> operations, Consumer<List<String>> onCommit, int retryCount) {
+    addTransaction(
+        node,
+        operations,
+        onCommit,
+        () -> {
+          if (retryCount > 0) {
+            addRetriedTransaction(node, operations, onCommit, retryCount - 1);
+          }
+        });
+  }
+
   private void startTransaction(int node, List<Request> operations) {
     int session = sessionsByNode.computeIfAbsent(node, this::connectSession);
     presentKeys.clear();

@@ -20,6 +20,7 @@ final class OrderedRepetition {
   private final AuditScript script;
   private final VisibilityWait wait;
   private final SuspectedWrite write;
+  private final Restarts restarts;
   private final String keyPrefix;
   private final List<String> keys;
 
@@ -34,11 +35,13 @@ final class OrderedRepetition {
       AuditScript script,
       VisibilityWait wait,
       SuspectedWrite write,
+      Restarts restarts,
       int number,
       Consumer<List<String>> confirmLoss) {
     this.script = script;
     this.wait = wait;
     this.write = write;
+    this.restarts = restarts;
     this.confirmLoss = confirmLoss;
     keyPrefix = script.getLimits().createKeyPrefix(write.key(), number);
     // The largest transaction reads and writes each key, and writes the witness.
@@ -58,6 +61,10 @@ final class OrderedRepetition {
       preparation.addAll(WriteAudit.createReads(keys));
     }
     preparation.addAll(createWrites(write.followsDelete() ? Verb.DELETE : Verb.PUT, keys));
+    if (!script.getLimits().allowsWitness()) {
+      addWrites(write.sourceNode(), List.copyOf(preparation));
+      preparation.clear();
+    }
     preparation.addAll(createWrites(Verb.PUT, orderKeys.subList(1, 2)));
     addWrites(write.sourceNode(), preparation);
     addWrites(write.sourceNode(), createWrites(Verb.PUT, orderKeys.subList(0, 1)));
@@ -71,6 +78,7 @@ final class OrderedRepetition {
         presentKeys -> {
           if (presentKeys.containsAll(orderKeys)) {
             wait.restartTimeout();
+            restarts.addInstructions(script);
             addReads(this::examineResult);
           } else {
             retry.run();
@@ -92,7 +100,12 @@ final class OrderedRepetition {
   private void deleteVisibleRows(List<String> presentKeys) {
     script.addAction(0, wait.createQuietPeriod(true));
     addRepetition(
-        presentKeys, readKeys -> addReads(remainingKeys -> confirmLoss.accept(keys)), () -> {});
+        presentKeys,
+        readKeys -> {
+          restarts.addInstructions(script);
+          addReads(remainingKeys -> confirmLoss.accept(keys));
+        },
+        () -> {});
   }
 
   private void repeatAfterInterval(Runnable action, Runnable onTimeout) {
@@ -114,7 +127,8 @@ final class OrderedRepetition {
   }
 
   private void addReads(Consumer<List<String>> onCommit) {
-    script.addTransaction(write.readerNode(), WriteAudit.createReads(keys), onCommit, () -> {});
+    script.addRetriedTransaction(
+        write.readerNode(), WriteAudit.createReads(keys), onCommit, restarts.nodeCount());
   }
 
   private void addWrites(int node, List<Request> operations) {

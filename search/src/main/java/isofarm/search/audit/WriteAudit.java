@@ -1,5 +1,6 @@
 package isofarm.search.audit;
 
+import isofarm.checker.inference.KeyAccesses;
 import isofarm.checker.recovery.LostWrites;
 import isofarm.checker.recovery.MissingWrite;
 import isofarm.checker.recovery.SuspectedWrite;
@@ -9,7 +10,9 @@ import isofarm.history.step.Action;
 import isofarm.history.step.Request;
 import isofarm.history.step.Step;
 import isofarm.history.step.TransactionMode;
+import isofarm.history.step.Transactions;
 import isofarm.history.step.Verb;
+import isofarm.history.table.History;
 import isofarm.history.table.StepTabulator;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -131,18 +134,62 @@ public final class WriteAudit {
             limits.partitionKeys(keys).forEach(batch -> addRetriedReads(script, node, batch, 0)));
     script.addInstruction(
         () -> addConfirmation(script, sample.stream().map(MissingWrite::getKey).toList()));
-    suspectedWrites.forEach(write -> script.addInstruction(() -> addRepetition(script, write)));
-    suspectedWrites.forEach(
-        write -> script.addInstruction(() -> addWriteOnlyRepetition(script, write)));
+    addRepetitions(script, suspectedWrites, Restarts.NONE);
+    int nodeCount = Transactions.splitSteps(history.get()).getFaults().getHighestNode();
+    for (SuspectedWrite write : suspectedWrites) {
+      for (Restarts restarts : Restarts.findRestarts(history.get(), write, nodeCount)) {
+        script.addInstruction(() -> addRecoveryRepetitions(script, write, restarts));
+      }
+    }
     return script;
   }
 
-  /** Only a proof has a quiet period, and each further proof costs another statement_timeout. */
-  private boolean lacksProof() {
-    return history.get().stream().noneMatch(step -> step.action() instanceof Action.Quiesce);
+  private void addRepetitions(AuditScript script, List<SuspectedWrite> writes, Restarts restarts) {
+    for (SuspectedWrite write : writes) {
+      // A delete of no row is a read, whose proof needs no witness.
+      if (limits.allowsWitness() || write.verb() == Verb.DELETE) {
+        script.addInstruction(() -> addRepetition(script, write, restarts));
+      }
+      if (!limits.allowsWitness() && limits.getOperationCount() > 1) {
+        script.addInstruction(() -> addWriteOnlyRepetition(script, write, restarts, true));
+      }
+    }
+    for (SuspectedWrite write : writes) {
+      script.addInstruction(() -> addWriteOnlyRepetition(script, write, restarts, false));
+    }
   }
 
-  private void addWriteOnlyRepetition(AuditScript script, SuspectedWrite write) {
+  /** A recovery may have lost {@code write}. One that was only late is visible by now. */
+  private void addRecoveryRepetitions(AuditScript script, SuspectedWrite write, Restarts restarts) {
+    if (!lacksProof()) {
+      return;
+    }
+    restarts.addRecovery(script);
+    script.addRetriedTransaction(
+        write.readerNode(),
+        createReads(List.of(write.key())),
+        presentKeys -> {
+          if (hasSuspectedWrite(0, write.key())) {
+            addRepetitions(script, List.of(write), restarts);
+          }
+        },
+        restarts.nodeCount());
+  }
+
+  /** Each attempt at a proof costs a statement_timeout and a quiet period, so a run makes two. */
+  private boolean lacksProof() {
+    List<Step> steps = history.get();
+    long periodCount =
+        steps.stream().filter(step -> step.action() instanceof Action.Quiesce).count();
+    if (periodCount != 1) {
+      return periodCount == 0;
+    }
+    History table = StepTabulator.tabulateSteps(steps);
+    return LostWrites.findAnomalies(table, new KeyAccesses(table), model).isEmpty();
+  }
+
+  private void addWriteOnlyRepetition(
+      AuditScript script, SuspectedWrite write, Restarts restarts, boolean readsFirst) {
     if (lacksProof()) {
       String key = limits.createKeyPrefix(write.key(), ++confirmationCount) + 1;
       int firstIndex = history.get().size();
@@ -150,26 +197,29 @@ public final class WriteAudit {
               script,
               new VisibilityWait(statementTimeout, sleeper),
               write,
+              restarts,
+              readsFirst,
               key,
-              () -> hasSuspectedWrite(firstIndex),
+              () -> hasSuspectedWrite(firstIndex, key),
               () -> addConfirmation(script, List.of(key)))
           .addInstructions();
     }
   }
 
-  private boolean hasSuspectedWrite(int firstIndex) {
+  private boolean hasSuspectedWrite(int firstIndex, String key) {
     List<Step> steps = history.get();
     return !SuspectedWrite.findSuspectedWrites(
-            StepTabulator.tabulateSteps(steps.subList(firstIndex, steps.size())), key -> true)
+            StepTabulator.tabulateSteps(steps.subList(firstIndex, steps.size())), key::equals)
         .isEmpty();
   }
 
-  private void addRepetition(AuditScript script, SuspectedWrite write) {
+  private void addRepetition(AuditScript script, SuspectedWrite write, Restarts restarts) {
     if (lacksProof()) {
       new OrderedRepetition(
               script,
               new VisibilityWait(statementTimeout, sleeper),
               write,
+              restarts,
               ++confirmationCount,
               keys -> addConfirmation(script, keys))
           .addInstructions();

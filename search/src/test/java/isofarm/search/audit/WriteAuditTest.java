@@ -18,17 +18,20 @@ import isofarm.history.step.Verb;
 import isofarm.history.table.History;
 import isofarm.history.table.StepTabulator;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Audits a serial store with a simulated clock, at read committed. */
 class WriteAuditTest {
@@ -43,6 +46,10 @@ class WriteAuditTest {
     DROPS_BLIND_OVERWRITES(true),
     DROPS_PUTS_AFTER_A_DELETE(true),
     DROPS_BLIND_DELETES(true),
+    DROPS_BLIND_OVERWRITES_AFTER_A_READ(true),
+
+    /** Each transaction takes the oldest of 16 connections, with the time of its last use. */
+    ORDERS_WRITES_BY_POOLED_TIMESTAMPS(false),
     DELETES_NO_ROW(true);
 
     final boolean losesWrites;
@@ -52,7 +59,7 @@ class WriteAuditTest {
     }
   }
 
-  private record Version(@Nullable String value, long visibleMillis) {}
+  private record Version(@Nullable String value, long visibleMillis, boolean isBlindOverwrite) {}
 
   private final List<Step> steps = new ArrayList<>();
   private final Map<String, List<Version>> versionsByKey = new HashMap<>();
@@ -61,6 +68,8 @@ class WriteAuditTest {
   private Map<Limit, Long> limits = Map.of();
   private long nowMillis;
   private int lastSession;
+  private final Deque<Long> pooledTimestamps = new ArrayDeque<>(Collections.nCopies(16, -1L));
+  private Action.@Nullable Kill lossyKill;
 
   @ParameterizedTest
   @EnumSource(Behavior.class)
@@ -70,6 +79,9 @@ class WriteAuditTest {
     runTransaction("PUT a 2", "DELETE b");
     runTransaction("GET c", "PUT c 2", "GET d", "DELETE d");
     runTransaction("PUT d 3");
+    if (behavior == Behavior.DROPS_BLIND_OVERWRITES_AFTER_A_READ) {
+      runTransaction("GET e", "PUT a 3");
+    }
     runTransaction("GET a", "GET b", "GET c", "GET d");
 
     runAudit();
@@ -119,10 +131,17 @@ class WriteAuditTest {
       if (release.isRequest()) {
         script.acceptReply(release.session(), runRequest(release.session(), release.request()));
       } else {
-        nowMillis += release.action() instanceof Action.Delay delay ? delay.millis() : 0;
-        steps.add(new Step(release.session(), release.action(), Reply.OK, 0));
+        runAction(release.session(), release.action());
       }
     }
+  }
+
+  private void runAction(int session, Action action) {
+    nowMillis += action instanceof Action.Delay delay ? delay.millis() : 0;
+    if (action.equals(lossyKill)) {
+      versionsByKey.values().forEach(versions -> versions.removeIf(Version::isBlindOverwrite));
+    }
+    steps.add(new Step(session, action, Reply.OK, 0));
   }
 
   private void runTransaction(String... operations) {
@@ -150,6 +169,10 @@ class WriteAuditTest {
       applyWrite(request);
     } else {
       readKeys.clear();
+      if (request.verb() == Verb.COMMIT) {
+        pooledTimestamps.removeFirst();
+        pooledTimestamps.addLast(nowMillis - 1);
+      }
     }
     steps.add(new Step(session, request, reply, 0));
     return reply;
@@ -169,6 +192,12 @@ class WriteAuditTest {
               case DROPS_WRITE_ONLY_OVERWRITES -> readKeys.isEmpty();
               case ORDERS_EARLY_SESSIONS_FIRST -> readKeys.isEmpty() && lastSession <= 5;
               case DROPS_BLIND_OVERWRITES -> !isDelete && !readKeys.contains(write.first());
+              case DROPS_BLIND_OVERWRITES_AFTER_A_READ ->
+                  !readKeys.isEmpty() && !readKeys.contains(write.first());
+              case ORDERS_WRITES_BY_POOLED_TIMESTAMPS ->
+                  readKeys.isEmpty()
+                      && pooledTimestamps.getFirst()
+                          < versions.get(versions.size() - 1).visibleMillis;
               case DROPS_BLIND_DELETES -> isDelete && !readKeys.contains(write.first());
               case DROPS_PUTS_AFTER_A_DELETE -> versions.get(versions.size() - 1).value == null;
               default -> false;
@@ -178,23 +207,70 @@ class WriteAuditTest {
       versions.add(
           new Version(
               isDelete ? null : write.second(),
-              nowMillis + (isHidden ? STATEMENT_TIMEOUT.toMillis() : 0)));
+              nowMillis + (isHidden ? STATEMENT_TIMEOUT.toMillis() : 0),
+              !versions.isEmpty() && !readKeys.contains(write.first())));
     }
   }
 
-  @Test
-  @ExpectedToFail(value = "known-12", withExceptions = AssertionError.class)
-  void blindOverwriteThatARecoveryLosesDoesNotPass() {
-    runTransaction("PUT a 1");
-    runTransaction("PUT a 2");
-    steps.add(new Step(0, new Action.Kill(1, false), Reply.OK, 0));
-    versionsByKey.values().forEach(versions -> versions.remove(1));
-    steps.add(new Step(0, new Action.Start(1), Reply.OK, 0));
-    runTransaction("GET a");
+  @ParameterizedTest
+  @CsvSource({"1, 1", "1, 8", "3, 8"})
+  void blindOverwriteThatARecoveryLosesDoesNotPass(int killedNode, long writeLimit) {
+    behavior = Behavior.DELETES_NO_ROW;
+    limits = Map.of(Limit.TRANSACTION_WRITES, writeLimit);
+    lossyKill = new Action.Kill(killedNode, /* losesPower= */ true);
+    runOverwriteAndRestart(lossyKill);
 
     runAudit();
 
-    assertThat(Checker.checkSteps(steps, MODEL))
-        .matches(result -> !result.anomalies().isEmpty() || !result.isConclusive());
+    assertThat(Checker.checkSteps(steps, MODEL).anomalies())
+        .isNotEmpty()
+        .allMatch(anomaly -> anomaly.anomaly().equals("lost-commit"))
+        .allMatch(anomaly -> ProofVerifier.verifyProof(steps, MODEL, anomaly).isEmpty());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"HIDES_CHANGES_UNTIL_THE_TIMEOUT, 1", "ORDERS_EARLY_SESSIONS_FIRST, 3"})
+  void correctStoreIsRestartedOnlyWhileAWriteIsMissing(Behavior storeBehavior, int killCount) {
+    behavior = storeBehavior;
+    lastSession = 2; // The sessions of the audit are then not early ones.
+    runOverwriteAndRestart(new Action.Kill(1));
+
+    runAudit();
+
+    assertThat(Checker.checkSteps(steps, MODEL).anomalies()).isEmpty();
+    assertThat(steps).filteredOn(step -> step.action() instanceof Action.Kill).hasSize(killCount);
+  }
+
+  private void runOverwriteAndRestart(Action.Kill kill) {
+    runTransaction("PUT a 1");
+    runTransaction("PUT a 2");
+    runAction(0, kill);
+    runAction(0, new Action.Start(kill.node()));
+    runTransaction("GET a");
+  }
+
+  @ParameterizedTest
+  @EnumSource(Behavior.class)
+  void provesLossesWithOneWritePerTransaction(Behavior storeBehavior) {
+    behavior = storeBehavior;
+    limits = Map.of(Limit.TRANSACTION_WRITES, 1L);
+    List.of("a", "b", "d", "e").forEach(key -> runTransaction("PUT " + key + " 1"));
+    runTransaction("PUT a 2");
+    runTransaction("DELETE b");
+    runTransaction("GET d", "DELETE d");
+    runTransaction("PUT d 3");
+    runTransaction("GET c", "PUT e 2");
+    runTransaction("GET a", "GET b", "GET d", "GET e");
+
+    runAudit();
+
+    assertThat(Checker.checkSteps(steps, MODEL).anomalies().isEmpty())
+        .isNotEqualTo(behavior.losesWrites);
+    assertThat(IntStream.range(1, steps.size()))
+        .noneMatch(index -> isWrite(steps.get(index - 1)) && isWrite(steps.get(index)));
+  }
+
+  private static boolean isWrite(Step step) {
+    return step.isOperation() && step.request().verb().isWrite();
   }
 }
