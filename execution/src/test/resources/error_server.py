@@ -5,6 +5,7 @@ Usage: error_server.py PORT MODE
 
 import itertools
 import os
+import random
 import socketserver
 import sys
 import threading
@@ -26,6 +27,9 @@ commit_numbers = itertools.count(1)
 delete_numbers = itertools.count()
 valid_threads = set()
 mutex = threading.Lock()
+random.seed(1)
+if MODE.endswith("-after-warning"):
+    print("warning: inotify_add_watch: No space left on device", flush=True)
 
 
 def answer_request(verb, write_count):
@@ -49,7 +53,11 @@ def answer_request(verb, write_count):
             return None
     if MODE == "garbage" and verb == "GET":
         return "$1000000\r\n" + "g" * 1000000
-    if MODE == "full-disk" and verb == "COMMIT":
+    if MODE == "close-at-random" and verb in ("PUT", "DELETE", "COMMIT"):
+        return None if random.random() < 0.1 else "+OK"
+    if MODE == "crash-after-warning" and commit_number == 2:
+        os._exit(5)
+    if MODE.startswith("full-disk") and verb == "COMMIT":
         print("cannot write the log: No space left on device", flush=True)
         os._exit(1)
     if MODE.startswith("slow-commit") and verb == "COMMIT":

@@ -73,6 +73,15 @@ class VaryingErrorTextTest {
   }
 
   @Test
+  void storedErrorWithAMaskedCodeStillReproduces() throws Exception {
+    Finding stored = recordFinding(failDeletes(() -> "ERR delete failed (?)"));
+
+    Shrunk result = Shrunk.shrinkFinding(stored, failDeletes(() -> "ERR delete failed (2101)"));
+
+    assertMaskedCase(result, "-ERR delete failed (?)");
+  }
+
+  @Test
   void errorWithATraceIdOfLettersGetsACase() throws Exception {
     Replayer replayer = failDeletes(() -> "ERR trace " + createTraceId() + ": no write buffer");
 

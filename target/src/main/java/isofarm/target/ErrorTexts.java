@@ -10,6 +10,11 @@ public final class ErrorTexts {
   private static final int MAX_INPUT_LENGTH = 1000;
   private static final int MAX_TEMPLATE_LENGTH = 160;
 
+  /** A number that is all the detail of a failure, as in "commit failed (2101)". */
+  private static final Pattern FAILURE_CODE =
+      Pattern.compile(
+          "(?i:failed|failure|exception|refused|rejected|aborted)(?: ?[(\\[]|: | with )-?\\d{3,6}(?=[)\\],;]|: |\\.?$)");
+
   /**
    * An error code, with the text that marks it as one: a number or SQLSTATE that starts the
    * message, a number after a word such as "code", or a vendor's code such as ORA-00600 or E11000.
@@ -29,7 +34,8 @@ public final class ErrorTexts {
           // A number in JSON without spaces.
           + "|(?<=\":)-?\\d[\\d.]*";
 
-  private static final Pattern TOKEN = Pattern.compile("(" + CODE + ")|" + VALUE);
+  private static final Pattern TOKEN =
+      Pattern.compile("(" + CODE + "|" + FAILURE_CODE + ")|" + VALUE);
 
   /** Quoted text that is a message, not a key or value: several words, or a capitalized name. */
   private static final Pattern QUOTED_MESSAGE =
@@ -56,6 +62,13 @@ public final class ErrorTexts {
     }
     template = template.replaceAll(" +", " ");
     return Texts.keepHead(template, MAX_TEMPLATE_LENGTH).strip();
+  }
+
+  /** Returns {@code template} as it is stored in findings of format 3 and earlier. */
+  public static String maskFailureCodes(String template) {
+    return FAILURE_CODE
+        .matcher(template)
+        .replaceAll(code -> code.group().replaceAll("-?\\d+", "?"));
   }
 
   private static String maskTokens(String text) {

@@ -11,8 +11,10 @@ import isofarm.target.routing.RoutingDriver;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.IntUnaryOperator;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** One running database: its sessions and its nodes. One thread uses an instance at a time. */
@@ -28,6 +30,9 @@ public final class Instance implements AutoCloseable {
   private final @Nullable Deployment deployment;
   private boolean isResetForbidden;
 
+  /** The target became ready despite these lines, so they explain no failure. */
+  private final Set<String> harmlessLogLines;
+
   /** Creates an instance of a database whose processes isofarm does not control. */
   public Instance(Driver driver) {
     this(driver, null);
@@ -36,6 +41,7 @@ public final class Instance implements AutoCloseable {
   private Instance(Driver driver, @Nullable Deployment deployment) {
     this.driver = driver;
     this.deployment = deployment;
+    harmlessLogLines = findDiskFullLines();
   }
 
   /**
@@ -107,10 +113,19 @@ public final class Instance implements AutoCloseable {
     Path directory = getDataDirectory();
     if (directory != null
         && (requireNonNull(directory.getParent()).toFile().getUsableSpace() < MIN_USABLE_BYTES
-            || DISK_FULL.matcher(errorText + readLog()).find())) {
+            || DISK_FULL.matcher(errorText).find()
+            || !harmlessLogLines.containsAll(findDiskFullLines()))) {
       throw new InconclusiveException(
           "the target failed with no space left on the disk of " + directory);
     }
+  }
+
+  private Set<String> findDiskFullLines() {
+    return readLog()
+        .lines()
+        .filter(DISK_FULL.asPredicate())
+        .map(ErrorTexts::maskValues)
+        .collect(Collectors.toSet());
   }
 
   /**

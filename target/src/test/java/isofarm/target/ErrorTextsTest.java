@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ErrorTextsTest {
   @ParameterizedTest
@@ -26,6 +25,11 @@ class ErrorTextsTest {
       UNKNOWN a.DbException: [1020] key 'k1' | UNKNOWN a.DbException: [1020] key ?
       ERR write failed (errno=5, offset=4096) | ERR write failed (errno=5, offset=?)
       ERR failed with error 251 on 127.0.0.1:4000 | ERR failed with error 251 on ?
+      ERR commit failed: 2101 | ERR commit failed: 2101
+      ERR put of k7 rejected with -30792, retry | ERR put of ? rejected with -30792, retry
+      ERR a.StoreException(4100) | ERR a.StoreException(4100)
+      ERR write failed (4096 bytes), failed 300 times | ERR write failed (? bytes), failed ? times
+      ERR duplicate key (k)=(1234) in page [5678] | ERR duplicate key (k)=(?) in page [?]
       ERR bad: ORA-00600 in block 77 | ERR bad: ORA-00600 in block ?
       ERR {"code":14,"name":"Unavailable","rev":812} | ERR {"code":14,?:"Unavailable",?:?}
       """)
@@ -55,7 +59,6 @@ class ErrorTextsTest {
   }
 
   @Test
-  @ExpectedToFail(value = "known-14", withExceptions = AssertionError.class)
   void errorCodesWithoutAMarkerStayDistinct() {
     assertThat(ErrorTexts.maskValues("ERR commit failed (2101)"))
         .isNotEqualTo(ErrorTexts.maskValues("ERR commit failed (4100)"));

@@ -16,6 +16,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * Decides which {@link UnknownOutcome}s of an ended run are failures: those that replay. It repeats
@@ -38,6 +39,11 @@ public final class UnknownOutcomeCheck {
   private static final double DEFECT_CLOSE_RATE = 0.25;
 
   private static final double CHANCE_CLOSE_RATE = 0.05;
+
+  /**
+   * The share for a defect that spares the other verbs. The test separates it from chance at 7%.
+   */
+  private static final double SINGLE_VERB_CLOSE_RATE = 0.1;
 
   /** Bounds the evidence of one repetition, so that a brief outage cannot decide the test. */
   private static final double MAX_REPETITION_RATIO = 3;
@@ -180,11 +186,25 @@ public final class UnknownOutcomeCheck {
                 < CHANCE_CLOSE_RATE * countStatements(executor, verb))) {
       return false;
     }
+    return exceedsChanceCloseRate(slice, verb, DEFECT_CLOSE_RATE, false)
+        || exceedsChanceCloseRate(slice, verb, SINGLE_VERB_CLOSE_RATE, true);
+  }
+
+  /** With {@code sparesOtherVerbs}, a connection that closes at another verb rejects the defect. */
+  private boolean exceedsChanceCloseRate(
+      Slice slice, Verb verb, double defectRate, boolean sparesOtherVerbs)
+      throws InterruptedException {
     double ratio = 1;
     while (MIN_CLOSE_RATIO <= ratio && ratio < bounds.upper()) {
       var unused = repeatSlice(slice);
       long statementCount = countStatements(latestExecutor, verb);
-      if (statementCount == 0 || !canRepeat()) {
+      if (statementCount == 0
+          || !canRepeat()
+          || (sparesOtherVerbs
+              && Stream.of(Verb.values())
+                  .anyMatch(
+                      other ->
+                          other != verb && latestExecutor.countClosedConnections(other) > 0))) {
         return false;
       }
       long closedCount = latestExecutor.countClosedConnections(verb);
@@ -192,9 +212,9 @@ public final class UnknownOutcomeCheck {
           Math.min(
               MAX_REPETITION_RATIO,
               Math.exp(
-                  closedCount * Math.log(DEFECT_CLOSE_RATE / CHANCE_CLOSE_RATE)
+                  closedCount * Math.log(defectRate / CHANCE_CLOSE_RATE)
                       + (statementCount - closedCount)
-                          * Math.log((1 - DEFECT_CLOSE_RATE) / (1 - CHANCE_CLOSE_RATE))));
+                          * Math.log((1 - defectRate) / (1 - CHANCE_CLOSE_RATE))));
     }
     return ratio >= bounds.upper();
   }

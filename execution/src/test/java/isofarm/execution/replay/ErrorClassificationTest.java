@@ -30,7 +30,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which errors, unknown outcomes and delays are failures of the target. */
 @Timeout(120)
@@ -145,7 +144,8 @@ class ErrorClassificationTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"full-disk", "PUT -ERR No space left on device"})
+  @ValueSource(
+      strings = {"full-disk", "full-disk-after-warning", "PUT -ERR No space left on device"})
   void fullDiskIsInconclusive(String mode) throws Exception {
     startServer(mode, "");
     assertThatThrownBy(() -> executeRun(TWO_COMMITS, Map.of()))
@@ -166,6 +166,29 @@ class ErrorClassificationTest {
     startServer(mode, "");
 
     assertThat(executeRun(TWO_COMMITS, Map.of()).listFailures()).hasSize(failureCount);
+  }
+
+  @Test
+  void connectionThatClosesAtATenthOfAllStatementsIsNoFailure() throws Exception {
+    startServer("close-at-random", "");
+    String lines =
+        IntStream.rangeClosed(1, 30)
+            .mapToObj("%1$d BEGIN\n%1$d PUT x 1\n%1$d DELETE y\n%1$d COMMIT"::formatted)
+            .collect(Collectors.joining("\n"));
+
+    Executor executor = executeRun(lines, Map.of());
+
+    assertThat(executor.getErrorCounts()).containsKeys("CLOSED at PUT", "CLOSED at COMMIT");
+    assertThat(executor.listFailures()).isEmpty();
+  }
+
+  @Test
+  void fullDiskMessageOfTheStartExplainsNoCrash() throws Exception {
+    startServer("crash-after-warning", "");
+
+    assertThat(executeRun(TWO_COMMITS, Map.of()).listFailures())
+        .singleElement()
+        .isInstanceOf(TargetFailure.Crash.class);
   }
 
   @Test
@@ -208,7 +231,6 @@ class ErrorClassificationTest {
   }
 
   @Test
-  @ExpectedToFail(value = "known-14", withExceptions = AssertionError.class)
   void connectionThatClosesAtEveryTenthDeleteIsFailure() throws Exception {
     startServer("close-every-10", "");
 

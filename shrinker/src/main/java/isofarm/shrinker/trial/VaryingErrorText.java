@@ -5,6 +5,7 @@ import isofarm.history.proof.Failure;
 import isofarm.history.proof.TargetFailure.ErrorReply;
 import isofarm.history.run.ReplayMode;
 import isofarm.shrinker.schedule.Recording;
+import isofarm.target.ErrorTexts;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -71,16 +72,16 @@ public final class VaryingErrorText {
 
   /** Returns {@code reference} if its wildcards match {@code failure}, or else {@code failure}. */
   static Failure applyWildcards(Failure reference, Failure failure) {
-    if (!(reference instanceof ErrorReply template
-        && failure instanceof ErrorReply error
-        && template.cause().contains(WILDCARD))) {
+    if (!(reference instanceof ErrorReply template && failure instanceof ErrorReply error)) {
       return failure;
     }
     String regex =
         Stream.of(template.cause().split(Pattern.quote(WILDCARD), -1))
             .map(Pattern::quote)
             .collect(Collectors.joining(WORD, "", template.cause().endsWith(WILDCARD) ? ".*" : ""));
-    return error.cause().matches(regex) ? reference : failure;
+    return error.cause().matches(regex) || ErrorTexts.maskFailureCodes(error.cause()).matches(regex)
+        ? reference
+        : failure;
   }
 
   private static List<String> listErrorTexts(Replay replay) {
