@@ -128,6 +128,12 @@ final class Part {
 
   /** Decides this part, also under the atomic models, for which {@link #violates} has no proof. */
   SearchResult decideModel(ConsistencyModel model) {
+    // Snapshot isolation implies the atomic models, and its search has far fewer states.
+    if (model.promisesOnlyAtomicVisibility()
+        && !mixingRule.hasMixedKey()
+        && searchOrders(ConsistencyModel.SNAPSHOT_ISOLATION, true) == SearchResult.VALID) {
+      return SearchResult.VALID;
+    }
     SearchResult result =
         searchOrders(model, true) == SearchResult.VALID
             ? SearchResult.VALID
