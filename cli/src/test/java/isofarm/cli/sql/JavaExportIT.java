@@ -16,6 +16,7 @@ import isofarm.history.finding.RunOrigin;
 import isofarm.history.proof.Failure;
 import isofarm.history.proof.TargetFailure;
 import isofarm.history.step.Reply;
+import isofarm.history.step.Request;
 import isofarm.history.step.Step;
 import isofarm.history.step.Verb;
 import isofarm.report.export.ExportFormat;
@@ -32,6 +33,7 @@ class JavaExportIT {
   private static final ReplayCounts RELIABLE = new ReplayCounts(20, 20);
 
   @TempDir Path directory;
+  private String statements = "";
 
   @Test
   void failedConnectionIsInconclusive() throws Exception {
@@ -95,6 +97,29 @@ class JavaExportIT {
     assertExit(3, new Counterexample(steps, recorded.failure()), RELIABLE, MVCC_URL);
   }
 
+  @Test
+  void twoRowsOfOneKeyReproduce() throws Exception {
+    String query = "SELECT v FROM isofarm_kv WHERE k = $key";
+    statements = "get: '%1$s UNION ALL %1$s'".formatted(query);
+
+    assertExit(1, createWrongRead("1", new Reply.Value("1 | 1")), RELIABLE, MVCC_URL);
+  }
+
+  @Test
+  void emptyValueDoesNotReproduceAnAbsentRow() throws Exception {
+    assertExit(0, createWrongRead("", Reply.NIL), RELIABLE, MVCC_URL);
+  }
+
+  /** A transaction puts {@code value}, and its read of that key gets {@code reply}. */
+  private static Counterexample createWrongRead(String value, Reply reply) {
+    List<Step> steps =
+        new ArrayList<>(parseSteps("1 BEGIN serializable\n1 PUT x 1\n1 GET x\n1 COMMIT"));
+    steps.set(1, new Step(1, new Request(Verb.PUT, "x", value), Reply.OK, 0));
+    steps.set(2, new Step(1, steps.get(2).action(), reply, 0));
+    return new Counterexample(
+        steps, Checker.checkSteps(steps, ConsistencyModel.SERIALIZABLE).anomalies().get(0));
+  }
+
   /** Every read is recorded as nil. */
   private static List<Step> parseSteps(String schedule) {
     return Schedules.parseSteps(schedule).stream()
@@ -134,8 +159,8 @@ class JavaExportIT {
         CampaignFile.readCampaign(
             Files.writeString(
                 directory.resolve("c.yaml"),
-                "isolation: serializable\ntarget: {protocol: jdbc, statement_timeout: 3s, driver: %s, url: '%s'}"
-                    .formatted(driver, MVCC_URL)));
+                "isolation: serializable\ntarget: {protocol: jdbc, statement_timeout: 3s, driver: %s, url: '%s', statements: {%s}}"
+                    .formatted(driver, MVCC_URL, statements)));
     RunOrigin origin = RunOrigin.forCampaign(campaign, 1, Json.MAPPER.createObjectNode(), "build");
     Path program =
         Files.writeString(

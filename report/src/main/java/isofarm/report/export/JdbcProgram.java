@@ -121,7 +121,7 @@ final class JdbcProgram {
     } else if (reply instanceof Reply.Rows rows) {
       return rows.keysAndValues().toString();
     }
-    return reply instanceof Reply.Value value ? "[" + value.text() + "]" : "[]";
+    return reply instanceof Reply.Value value ? "[" + value.text() + "]" : "nil";
   }
 
   private static String quoteString(String text) {
