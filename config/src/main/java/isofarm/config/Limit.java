@@ -28,12 +28,24 @@ public enum Limit {
   long parseValue(String text) {
     return switch (this) {
       case TRANSACTION_TIME -> ScalarParsers.parseTimeout(text).toMillis();
-      case TRANSACTION_BYTES, KEY_BYTES, VALUE_BYTES -> ScalarParsers.parseByteCount(text);
+      // Below these sizes, nearly every generated write would be replaced by ROLLBACK.
+      case KEY_BYTES -> parseByteCountFrom(text, 14);
+      case VALUE_BYTES -> parseByteCountFrom(text, 4);
+      case TRANSACTION_BYTES -> parseByteCountFrom(text, 20);
       // Two sessions and the control connection.
       case CONNECTIONS -> parseCountFrom(text, 3);
       case OPEN_TRANSACTIONS -> parseCountFrom(text, 2);
       default -> ScalarParsers.parseCount(text);
     };
+  }
+
+  private static long parseByteCountFrom(String text, int minimum) {
+    long byteCount = ScalarParsers.parseByteCount(text);
+    if (byteCount < minimum) {
+      throw new InvalidInputException(
+          "generated transactions need at least " + minimum + " bytes, got " + byteCount);
+    }
+    return byteCount;
   }
 
   private static int parseCountFrom(String text, int minimum) {

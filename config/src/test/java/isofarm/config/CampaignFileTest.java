@@ -96,6 +96,9 @@ class CampaignFileTest {
   @CsvSource({
     "writes: 5, unknown key 'target.limits.writes'",
     "connections: 2, at least 3",
+    "key_bytes: 8, need at least 14 bytes",
+    "transaction_bytes: 12, need at least 20 bytes",
+    "value_bytes: 2, need at least 4 bytes",
     "key_bytes: 1K, expected a positive size",
     "scan_rows: 0, expected a positive integer"
   })
