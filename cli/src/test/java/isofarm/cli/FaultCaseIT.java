@@ -3,8 +3,8 @@ package isofarm.cli;
 import static isofarm.cli.IsofarmProcess.runIsofarm;
 import static isofarm.cli.IsofarmProcess.writeStandinCampaign;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import isofarm.base.Json;
 import isofarm.cli.IsofarmProcess.Result;
 import isofarm.history.finding.Case;
 import isofarm.history.finding.Label;
@@ -16,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Matcher;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -70,14 +71,28 @@ class FaultCaseIT {
   void seedFixesTheScheduleOfARunWithKills() throws Exception {
     Path campaign = writeKillCampaign();
     runSeed(campaign, "first");
+    // The first restart of the second run is slow, which lengthens the interval after it.
+    List<String> slowCommand =
+        new ArrayList<>(
+            List.of(
+                "sh",
+                "-c",
+                "echo >> {data_dir}/../starts; [ $(wc -l < {data_dir}/../starts) != 2 ] || sleep 7; exec \"$@\"",
+                "sh"));
+    slowCommand.addAll(StandinCommand.build(BUGGY_ENGINE.split(" ")));
+    Files.writeString(
+        campaign,
+        Files.readString(campaign)
+            .replaceFirst(
+                "command: .*",
+                Matcher.quoteReplacement(
+                    "command: " + Json.MAPPER.writeValueAsString(slowCommand))));
     runSeed(campaign, "second");
 
-    long offset =
-        Files.mismatch(findFile("first", "schedule.jsonl"), findFile("second", "schedule.jsonl"));
-    // Two runs can be equal by chance, which is no unexpected pass. Remove this with the
-    // annotation.
-    assumeTrue(offset != -1);
-    assertThat(offset).isEqualTo(-1);
+    assertThat(
+            Files.mismatch(
+                findFile("first", "schedule.jsonl"), findFile("second", "schedule.jsonl")))
+        .isEqualTo(-1);
   }
 
   private Path writeKillCampaign() throws IOException {

@@ -48,7 +48,7 @@ class FaultSourceTest {
     private long clockMillis;
     private final StatementSource source;
     private final int nodeCount;
-    private final SplittableRandom random = new SplittableRandom(7);
+    private final SplittableRandom random;
     private final Map<Integer, Integer> nodesBySession = new HashMap<>();
     private final Map<Integer, SessionState> openSessions = new TreeMap<>();
     private final Set<Integer> blockedSessions = new TreeSet<>();
@@ -63,6 +63,18 @@ class FaultSourceTest {
         long seed,
         FaultTolerance tolerance,
         String... disabledFeatures) {
+      this(new SplittableRandom(7), nodeCount, faults, seed, tolerance, disabledFeatures);
+    }
+
+    /** {@code random} decides the target's replies. */
+    ProtocolMonitor(
+        SplittableRandom random,
+        int nodeCount,
+        List<FaultType> faults,
+        long seed,
+        FaultTolerance tolerance,
+        String... disabledFeatures) {
+      this.random = random;
       this.nodeCount = nodeCount;
       Campaign campaign = SearchFixtures.createCampaign("portfolio", 0, 8_000, disabledFeatures);
       generator =
@@ -234,6 +246,39 @@ class FaultSourceTest {
         .extracting(Action::getName)
         .containsOnly(expectedNames.split(" "));
     assertThat(run.activeFaults).isEmpty();
+  }
+
+  @Test
+  void seedFixesTheFirstFaultOfEachLaterOutageWhateverTheReplies() {
+    List<String> first = listFirstFaults(1);
+    List<String> second = listFirstFaults(2);
+
+    int count = Math.min(first.size(), second.size());
+    assertThat(first.subList(1, count)).hasSizeGreaterThan(5).isEqualTo(second.subList(1, count));
+  }
+
+  private static List<String> listFirstFaults(long replySeed) {
+    List<FaultType> types = List.of(FaultType.KILL, FaultType.PAUSE, FaultType.CLOCK);
+    List<String> faults = new ArrayList<>();
+    boolean isRecovered = true;
+    Set<String> activeSubjects = new HashSet<>();
+    for (Action action :
+        new ProtocolMonitor(
+                new SplittableRandom(replySeed), 2, types, 1, new FaultTolerance(), "batch")
+            .listActions()) {
+      if (action.startsFault()) {
+        if (isRecovered) {
+          faults.add(action.toString());
+        }
+        isRecovered = false;
+        activeSubjects.add(action.formatSubject());
+      } else if (action instanceof Action.NodeAction) {
+        activeSubjects.remove(action.formatSubject());
+      } else if (action instanceof Action.AwaitRecovery) {
+        isRecovered = activeSubjects.isEmpty();
+      }
+    }
+    return faults;
   }
 
   @Test

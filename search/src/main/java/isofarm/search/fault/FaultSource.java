@@ -36,11 +36,13 @@ public final class FaultSource implements StatementSource {
   private final SideRounds sideRounds;
   private final WriteAudit audit;
   private final SeededRandom random;
+  private final SeededRandom outageSeeds;
   private final Load load;
   private final Script script;
   private @Nullable FaultRun run;
   private LongSupplier clock = () -> 0;
   private @Nullable AuditScript auditScript;
+  private boolean hasHadOutage;
   private long startMillis;
   private int stepCount;
   private int operationCount;
@@ -60,6 +62,7 @@ public final class FaultSource implements StatementSource {
     this.info = info;
     this.parameters = parameters;
     random = new SeededRandom(seed);
+    outageSeeds = new SeededRandom(~seed);
     // An audit has a connection of its own to each node.
     int connectionLimit =
         campaign.search().disabledFeatures().contains("extra-sessions")
@@ -103,7 +106,12 @@ public final class FaultSource implements StatementSource {
       return true;
     }
     long outageStartMillis = clock.getAsLong();
-    Outage outage = new Outage(faultRun, OutageSettings.drawSettings(settings, random), probes);
+    // From the first outage on, the draws of the load depend on time.
+    SeededRandom faultRandom = hasHadOutage ? new SeededRandom(outageSeeds.drawSeed()) : random;
+    hasHadOutage = true;
+    Outage outage =
+        new Outage(
+            faultRun, OutageSettings.drawSettings(settings, faultRandom), probes, faultRandom);
     outage.addInstructions();
     int timeoutMillis = (int) campaign.target().startTimeout().toMillis();
     load.nodes.forEach(node -> script.addAction(new Action.AwaitRecovery(node, timeoutMillis)));

@@ -54,6 +54,10 @@ final class Outage {
   private final Script script;
   private final OutageTimer timer;
   private final SeededRandom random;
+
+  /** Chooses the faults. The load does not draw from it, because its draws depend on replies. */
+  private final SeededRandom faultRandom;
+
   private final OutageSettings settings;
   private final Probes probes;
 
@@ -79,7 +83,8 @@ final class Outage {
   private int startedCount;
   private boolean hasHadLongestInterval;
 
-  Outage(FaultRun run, OutageSettings settings, Probes probes) {
+  Outage(FaultRun run, OutageSettings settings, Probes probes, SeededRandom faultRandom) {
+    this.faultRandom = faultRandom;
     this.run = run;
     this.settings = settings;
     this.probes = probes;
@@ -88,9 +93,9 @@ final class Outage {
     timer = run.timer;
     random = run.random;
     needsMeasurement = timer.getMeasuredTimeouts() == null && load.nodes.size() > 2;
-    int randomNode = random.drawElement(load.nodes);
+    int randomNode = faultRandom.drawElement(load.nodes);
     firstNode =
-        needsMeasurement || random.drawChance(LEADER_PERCENT)
+        needsMeasurement || faultRandom.drawChance(LEADER_PERCENT)
             ? run.getLeaderOr(randomNode)
             : randomNode;
   }
@@ -300,7 +305,7 @@ final class Outage {
   private List<Fault> drawFaults(int node, Map<List<Integer>, Integer> commitMessageCounts) {
     List<Integer> peers = new ArrayList<>(load.nodes);
     peers.remove(Integer.valueOf(node));
-    random.shuffleElements(peers);
+    faultRandom.shuffleElements(peers);
     // The caller may discard this draw, so the node is not yet faulty.
     int faultyCount = faultyNodes.size() + (faultyNodes.contains(node) ? 0 : 1);
     List<Integer> sparePeers =
@@ -310,7 +315,8 @@ final class Outage {
             .toList();
     FaultKind kind =
         run.kinds.get(
-            random.drawWeightedIndex(run.kinds.stream().mapToInt(FaultKind::getWeight).toArray()));
+            faultRandom.drawWeightedIndex(
+                run.kinds.stream().mapToInt(FaultKind::getWeight).toArray()));
     return kind.drawFaults(
         new FaultSite(
             node,
@@ -319,7 +325,7 @@ final class Outage {
             startedCount == 0 && !heldRounds.isEmpty() && !needsMeasurement,
             commitMessageCounts,
             run.restartsSplitNodes),
-        random);
+        faultRandom);
   }
 
   private void addFaultStarts(List<Fault> faults) {
