@@ -7,3 +7,6 @@
   absolute wall-clock timer of those three is therefore early or late by the offset during a step. A library of our own would be C, and isofarm is
   Java.
 - **Test:** `WallClockTest.absoluteMonotonicTimersAreUnchanged`.
+- **Open:** A target that relies on such a timer not expiring early, as in a commit wait, can be accused. Renaming cannot select by clock, and libfaketime
+  has no setting for that. Under interception, the supervisor would have to hold the sleep, which no signal could then interrupt.
+  `WallClockTest.absoluteWallClockTimerFollowsTheOffset` is expected to fail.

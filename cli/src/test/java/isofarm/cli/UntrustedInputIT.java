@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -106,7 +107,12 @@ class UntrustedInputIT {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"doctor a.yaml", "run a.yaml --slots 1 --out out"})
+  @ValueSource(
+      strings = {
+        "doctor a.yaml",
+        "fuzz a.yaml --seed 1 --out out",
+        "run a.yaml --slots 1 --out out"
+      })
   void escapeSequenceInTargetLogIsPrintedAsText(String arguments) throws Exception {
     Files.writeString(directory.resolve("server.sh"), "printf '\\033]0;marker\\007\\n'; exit 1");
     Files.writeString(
@@ -118,6 +124,32 @@ class UntrustedInputIT {
     assertThat(result.stdout() + result.stderr())
         .contains("\\x1b]0;marker")
         .doesNotContain("\u001b");
+  }
+
+  @Test
+  void escapeSequenceInTheLogOfACrashOrAClientIsPrintedAsText() throws Exception {
+    Path server = IsofarmProcess.ROOT.resolve("execution/src/test/resources/error_server.py");
+    String print = "printf '\\033]0;marker\\007\\n'; ";
+    Files.writeString(
+        directory.resolve("server.sh"),
+        print + "exec python3 '" + server + "' $1 crash-after-unknown");
+    Files.writeString(
+        directory.resolve("a.yaml"),
+        "target: {command: [sh, server.sh, '{port}']}\nisolation: serializable\n");
+    Files.writeString(directory.resolve("client.sh"), print + "exit 1");
+    Files.writeString(
+        directory.resolve("b.yaml"),
+        Files.readString(directory.resolve("a.yaml"))
+            + "client_command: [sh, client.sh, '{port}']\n");
+
+    for (IsofarmProcess.Result result :
+        List.of(
+            runIsofarm(directory, "fuzz", "a.yaml", "--seed", 1, "--out", "fuzz"),
+            runIsofarm(directory, "proxy", "b.yaml", "--out", "proxy"))) {
+      assertThat(result.stdout() + result.stderr())
+          .contains("\\x1b]0;marker")
+          .doesNotContain("\u001b");
+    }
   }
 
   private Path writeCase(String targetFields) throws IOException {

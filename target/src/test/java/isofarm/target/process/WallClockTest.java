@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class WallClockTest {
   private final ProcessBuilder builder =
@@ -86,6 +87,34 @@ class WallClockTest {
       process.outputWriter(UTF_8).append('\n').flush();
 
       assertThat(process.inputReader(UTF_8).lines()).containsExactly("True");
+    } finally {
+      process.destroy();
+      clock.removeSharedMemory(process.pid());
+    }
+  }
+
+  @Test
+  @ExpectedToFail(value = "targets-3", withExceptions = AssertionError.class)
+  void absoluteWallClockTimerFollowsTheOffset(@TempDir Path directory) throws Exception {
+    WallClock clock = new WallClock(directory.resolve("clock"));
+    Process process =
+        startWithClock(
+            clock,
+            """
+        import ctypes, time
+        input()
+        libc = ctypes.CDLL(None)
+        timer = libc.timerfd_create(time.CLOCK_REALTIME, 0)
+        times = (ctypes.c_long * 4)(0, 0, int(time.time()) + 600, 0)
+        libc.timerfd_settime(timer, 1, times, None)
+        libc.timerfd_gettime(timer, times)
+        print(times[2])
+        """);
+    try {
+      clock.setOffset(-3_600_000);
+      process.outputWriter(UTF_8).append('\n').flush();
+
+      assertThat(Long.parseLong(process.inputReader(UTF_8).readLine())).isBetween(300L, 600L);
     } finally {
       process.destroy();
       clock.removeSharedMemory(process.pid());
