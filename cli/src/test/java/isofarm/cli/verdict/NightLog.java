@@ -14,12 +14,12 @@ import java.util.stream.Stream;
  */
 final class NightLog {
   private final List<Night> nights = new ArrayList<>();
-  private final List<JsonNode> reports = new ArrayList<>();
+  /** The indexes of the nights that were killed or starved. */
+  private final Set<Integer> incompleteIndexes = new HashSet<>();
 
-  /** {@code report} is the missing node for a killed night. */
-  void addNight(Night night, JsonNode report) {
+  void addNight(Night night, boolean hasVerdict) {
+    if (!hasVerdict) { incompleteIndexes.add(nights.size()); }
     nights.add(night);
-    reports.add(report);
   }
 
   int countNights() {
@@ -28,24 +28,35 @@ final class NightLog {
 
   /**
    * Returns the verdict of a reliable case on a correct build with a bundle: {@code fixed} for its
-   * first absence since it failed, and {@code absent} afterwards. A night with a bug can end before
-   * the retest or mask its result, so only its report tells whether it counts. Both verdicts are
-   * returned only if a killed night would have changed the expectation.
+   * first absence since it failed, and {@code absent} afterwards. Both verdicts are returned only if a night that may have ended before the retest, or masked its result, would have changed the expectation.
    */
-  Set<String> predictVerdicts(JsonNode retestedCase, Kind kind) {
+  Set<String> predictVerdicts(int campaignNumber, Kind kind) {
     Set<String> expected = new HashSet<>(Set.of("fixed"));
-    int campaignNumber = Integer.parseInt(retestedCase.get("campaign_id").asText().substring(1));
     for (int index = campaignNumber; index < nights.size(); index++) {
-      Night night = nights.get(index);
-      JsonNode report = reports.get(index);
-      String next = night.hasKind(kind) ? "fixed" : "absent";
-      if (report.isMissingNode()) {
-        expected.add(next);
-      } else if (night.isCorrectExcept(Kind.CORRECT)
-          || (!night.hasKind(Kind.UNUSABLE)
-              && hasVerdict(
-                  report, retestedCase, night.hasKind(kind) ? "still-failing" : "fixed"))) {
-        expected = new HashSet<>(Set.of(next));
+      if (decidesRetests(index, kind)) { expected.clear(); }
+      expected.add(nights.get(index).hasKind(kind) ? "fixed" : "absent");
+    }
+    return expected;
+  }
+
+  /**
+   * Returns whether an earlier night can have left a schedule of {@code kind} that only a lapse decides: one of a nondeterministic build, or a pending finding without a control.
+   */
+  boolean mayNeedLapse(Kind kind, boolean usesBundle) {
+    return nights.stream().anyMatch(night -> night.hasKind(kind) && (!usesBundle || night.isNondeterministic()));
+  }
+
+  /** Returns the permitted statuses of the next night's failing groups of {@code kind}. */
+  Set<String> predictFailingStatuses(Kind kind, boolean usesBundle) {
+    Set<String> expected = new HashSet<>(Set.of("new"));
+    boolean hasFailed = false;
+    for (int index = 0; index < nights.size(); index++) {
+      if (nights.get(index).hasKind(kind)) {
+        hasFailed = true;
+        if (!incompleteIndexes.contains(index)) { expected.add("still-failing"); }
+      } else if (hasFailed) {
+        expected.add("regressed");
+        if (decidesRetests(index, kind) && !mayNeedLapse(kind, usesBundle)) { expected.remove("still-failing"); }
       }
     }
     return expected;
@@ -70,12 +81,8 @@ final class NightLog {
         : Set.of(true, false);
   }
 
-  private static boolean hasVerdict(JsonNode report, JsonNode retestedCase, String verdict) {
-    return report
-        .get("groups")
-        .valueStream()
-        .flatMap(group -> group.get("retests").valueStream())
-        .filter(retest -> retest.at("/case/id").equals(retestedCase.get("id")))
-        .anyMatch(retest -> retest.at("/result/verdict").asText().equals(verdict));
-  }
+  private boolean decidesRetests(int index, Kind kind) {
+ Night night = nights.get(index);
+ return !incompleteIndexes.contains(index) && night.ending() == Night.Ending.DRAINED && night.isCorrectExcept(kind);
+}
 }

@@ -106,7 +106,7 @@ class NightSequenceIT {
       Result result = runner.runNight(night, seed, fuzzSeconds, groupEdits);
       System.out.print(result.stdout());
       if (night.ending() == Ending.KILLED && result.exitCode() > 3) {
-        oracle.recordNightWithoutVerdict(night, MissingNode.getInstance());
+        oracle.recordNightWithoutVerdict(night);
         return;
       }
       JsonNode report = runner.readReport();
@@ -114,7 +114,7 @@ class NightSequenceIT {
         oracle.checkNight(night, result.exitCode(), report);
         return;
       }
-      oracle.recordNightWithoutVerdict(night, report);
+      oracle.recordNightWithoutVerdict(night);
     }
     throw new AssertionError("too few statements in every attempt at " + night);
   }

@@ -1,5 +1,6 @@
 package isofarm.coordinator.state;
 
+import java.util.HashSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import isofarm.api.campaign.CampaignState;
@@ -63,16 +64,20 @@ class NightEventSimulationTest {
   /** The build of the last muting, until another build is tested. */
   private Build mutedBuild;
 
-  /** A superset of the bugs of any permissible baseline; null before the first finished night. */
-  private Set<Integer> baselineBugs;
+  /** The builds that may be the next baseline; empty before the first finished night. */
+  private final Set<Build> baselineBuilds = new HashSet<>();
+
+  /** The bugs that some build has lacked since the oldest of {@link #baselineBuilds}. */
+  private final Set<Integer> absentBugs = new TreeSet<>();
+
+  /** The findings that have a case. */
+  private final Set<String> caseIds = new HashSet<>();
 
   /** The bugs with a deleted finding, which may have been their only report. */
   private final Set<Integer> deletedBugs = new TreeSet<>();
 
-  /**
-   * Whether the previous night may be no baseline. Its absent retests then replace a comparison.
-   */
-  private boolean mayHaveSkippedNight;
+  /** Whether every build answers BUILD alike, so that only its files identify it. */
+  private boolean hasConstantReply;
 
   private enum Event {
     NONE,
@@ -97,7 +102,7 @@ class NightEventSimulationTest {
   @MethodSource("listSeeds")
   void noEventHidesABugOrFailsACorrectBuild(int seed) {
     random = new Random(new SplittableRandom(seed).nextLong());
-    boolean hasBundles = random.nextInt(3) > 0;
+    boolean hasBundles = random.nextInt(3) > 0; hasConstantReply = seed % 2 == 1;
     for (int night = 0; night < NIGHT_COUNT; night++) {
       if (build == null || random.nextInt(3) > 0) {
         build = new Build("build-" + night, hasBundles ? farm.createHash() : null, drawBugs());
@@ -151,7 +156,8 @@ class NightEventSimulationTest {
                 .withDisabledFeatures(
                     event == Event.CHANGED_SETTINGS ? List.of("scan") : List.of()));
     nights.startCampaign(build.bundleHash());
-    nights.build = build.name();
+    nights.build = hasConstantReply ? "constant" : build.name(); nights.programDigest = build.bundleHash() == null ? build.name() : null;
+IntStream.range(0, BUG_COUNT).filter(bug -> !build.bugs().contains(bug)).forEach(absentBugs::add);
     nights.recordSeed(0, Map.of());
     buildsByCampaignId.put(nights.campaignId, build);
     mutedBuild = build.equals(mutedBuild) ? build : null;
@@ -159,7 +165,8 @@ class NightEventSimulationTest {
   }
 
   private void endNight(Event event) {
-    Set<Integer> earlierBaselineBugs = baselineBugs == null ? Set.of() : Set.copyOf(baselineBugs);
+Set<Build> earlierBaselineBuilds = Set.copyOf(baselineBuilds);
+Set<Integer> earlierAbsentBugs = Set.copyOf(absentBugs);
     if (event == Event.CANCELLATION) {
       farm.cancelCampaign(nights.campaignId);
       assertExitCode(List.of(1, 3), FailOn.ANY);
@@ -167,14 +174,6 @@ class NightEventSimulationTest {
       nights.finishNight();
       checkFinishedNight(isDrained && event != Event.FAILED_BASELINE_START);
     }
-    mayHaveSkippedNight =
-        !isDrained
-            || Set.of(
-                    Event.CANCELLATION,
-                    Event.OVERLAP,
-                    Event.LATE_UPLOAD,
-                    Event.FAILED_BASELINE_START)
-                .contains(event);
     // CI cancels a superseded job.
     if (overlappingId != null) {
       farm.cancelCampaign(overlappingId);
@@ -182,14 +181,19 @@ class NightEventSimulationTest {
     overlappingId = event == Event.OVERLAP ? nights.campaignId : null;
     if (event == Event.LATE_UPLOAD) {
       uploadLateFindings();
-      baselineBugs.addAll(earlierBaselineBugs);
+if (!earlierBaselineBuilds.isEmpty() && !build.bugs().isEmpty()) {
+  if (!earlierBaselineBuilds.contains(build) && !mutedBugs.containsAll(build.bugs().stream().filter(bug -> !hasCase(bug)).toList())) { baselineBuilds.clear(); }
+  baselineBuilds.addAll(earlierBaselineBuilds);
+  absentBugs.addAll(earlierAbsentBugs);
+}
     } else if (event == Event.DELETION && !triggersByFindingId.isEmpty()) {
       String id =
           List.copyOf(triggersByFindingId.keySet()).get(random.nextInt(triggersByFindingId.size()));
-      farm.apply(new Command.DeleteFinding(id), Boolean.class);
-      deletedBugs.add(triggersByFindingId.remove(id).bug());
-      // A muting passes from a provisional group only through its findings.
-      mutedBuild = null;
+farm.deleteFinding(id);
+ int bug = triggersByFindingId.remove(id).bug();
+ deletedBugs.add(bug);
+ // Nothing links a later finding to a muted provisional group that has lost all of its own.
+ if (!caseIds.remove(id) && !listSightedBugs().contains(bug) && build.bugs().contains(bug)) { mutedBuild = null; }
       trace.add("deleted " + id);
     } else if (event == Event.MUTING) {
       nights
@@ -240,19 +244,25 @@ class NightEventSimulationTest {
 
   private void checkIntroducedBugs(
       Set<Integer> sightedBugs, Set<Integer> unmutedBugs, boolean isCompared) {
-    if (baselineBugs == null || build.bundleHash() == null) {
-      if (!unmutedBugs.isEmpty()) {
-        assertExitCode(List.of(3), FailOn.INTRODUCED);
-      }
-    } else if (!baselineBugs.containsAll(unmutedBugs)) {
-      assertExitCode(isCompared ? List.of(1) : List.of(1, 3), FailOn.INTRODUCED);
-    }
-    if (baselineBugs == null || isCompared || sightedBugs.isEmpty()) {
-      baselineBugs = new TreeSet<>(build.bugs());
-    } else if (baselineBugs.containsAll(sightedBugs) || !isDrained || mayHaveSkippedNight) {
-      baselineBugs.addAll(build.bugs());
-    }
-  }
+List<Integer> addedBugs = unmutedBugs.stream().filter(bug -> baselineBuilds.stream().noneMatch(each -> each.bugs().contains(bug))).toList();
+ if (baselineBuilds.isEmpty() || build.bundleHash() == null) {
+   if (!unmutedBugs.isEmpty()) { assertExitCode(List.of(3), FailOn.INTRODUCED); }
+ } else if (!addedBugs.isEmpty()) {
+   assertExitCode(isCompared ? List.of(1) : List.of(1, 3), FailOn.INTRODUCED);
+ } else if (isCompared && Collections.disjoint(sightedBugs, absentBugs) && baselineBuilds.stream().allMatch(each -> each.bugs().containsAll(sightedBugs))) {
+   assertExitCode(List.of(0), FailOn.INTRODUCED);
+ }
+ if (baselineBuilds.isEmpty() || isCompared || sightedBugs.isEmpty()) {
+   baselineBuilds.clear();
+   absentBugs.clear();
+   baselineBuilds.add(build);
+ } else if (unmutedBugs.stream().allMatch(this::hasCase) && (!isDrained || absentBugs.containsAll(addedBugs))) {
+   // A drained night without a comparison had a failed start of the baseline. Only an earlier absence then decides an added bug.
+   baselineBuilds.add(build);
+ }
+}
+
+private boolean hasCase(int bug) { return caseIds.stream().anyMatch(id -> triggersByFindingId.get(id).bug() == bug); }
 
   private void compareBuilds(Task.Backdate task, boolean otherBuildsStart) {
     int bug = triggersByFindingId.get(task.findingId()).bug();
@@ -289,7 +299,7 @@ class NightEventSimulationTest {
     }
     if (stageCount == 2) {
       nights.publishFinding(id, farm.createCase(4, Label.CONFIRMED, cause));
-      trace.add("published");
+      caseIds.add(id); trace.add("published");
     }
     return id;
   }
