@@ -1,5 +1,9 @@
 package isofarm.shrinker;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import isofarm.checker.Checker;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import isofarm.config.ConsistencyModel;
@@ -49,28 +53,30 @@ class CaseMigrationTest {
     assertThat(createMigration(crash, "read-committed").findAllowedReason()).isEmpty();
   }
 
-  /** An earlier rule took a stale read after an own append for a loss. */
   @Test
   void proofThatTheVerifierRejectsIsAllowed() {
-    List<Step> steps =
-        Scripts.parseScript("1 APPEND x 1,; 1 COMMIT; 1 GET x; 1 COMMIT", build.getIsolation());
-    steps.set(4, new Step(1, steps.get(4).action(), Reply.NIL, 0));
-    Proof proof =
-        new Proof(
-            List.of(),
-            List.of(
-                new Observation(0, 0, Verb.APPEND, "x", "1,"),
-                new Observation(3, 0, Verb.GET, "x", null)));
-    Anomaly stored =
-        new Anomaly(
-            "lost-append", "lost-append", "lost-append", ConsistencyModel.READ_COMMITTED, proof);
+    Finding staleRead = createStaleRead("internal");
 
-    assertThat(
-            createMigration(
-                    build.createFinding(new Counterexample(steps, stored)), "snapshot-isolation")
-                .findAllowedReason()
-                .orElseThrow())
-        .startsWith("a corrected rule of the checker rejects the stored proof of lost-append");
+    assertThat(createMigration(staleRead, "snapshot-isolation").findAllowedReason().orElseThrow())
+        .startsWith("a corrected rule of the checker rejects the stored proof of internal");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lossWithoutAQuietPeriodIsReplayedWithOne(boolean losesAppend) {
+    List<Step> steps = new ArrayList<>(createMigration(createStaleRead("lost-append"), "read-committed").migrateCase().counterexample().steps());
+
+    steps.replaceAll(step -> (step.reply().equals(Reply.NIL) && !losesAppend) ? new Step(step.session(), step.action(), new Reply.Value("1,"), 0) : step);
+
+    assertThat(Checker.checkSteps(steps, ConsistencyModel.READ_COMMITTED).anomalies()).hasSize(losesAppend ? 1 : 0);
+  }
+
+  /** Returns a stale read after an append, which an earlier rule took for {@code anomaly}. */
+  private Finding createStaleRead(String anomaly) { List<Step> steps = Scripts.parseScript("1 APPEND x 1,; 1 COMMIT; 1 GET x; 1 COMMIT", build.getIsolation());
+    steps.replaceAll(step -> step.hasVerb(Verb.GET) ? new Step(step.session(), step.action(), Reply.NIL, 0) : step);
+    int readerIndex = steps.stream().map(step -> step.hasVerb(Verb.BEGIN)).toList().lastIndexOf(true);
+    Proof proof = new Proof(List.of(), List.of(new Observation(0, 0, Verb.APPEND, "x", "1,"), new Observation(readerIndex, 0, Verb.GET, "x", null)));
+    return build.createFinding(new Counterexample(steps, new Anomaly(anomaly, anomaly, anomaly, ConsistencyModel.READ_COMMITTED, proof)));
   }
 
   private static CaseMigration createMigration(Finding finding, String level) {

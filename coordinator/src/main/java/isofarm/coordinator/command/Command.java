@@ -145,7 +145,7 @@ public sealed interface Command {
       String campaignId, String workerId, long sequenceNumber, long seed, Outcome.Seed outcome)
       implements Command {}
 
-  /** Adds the {@link Pruning#baselineEligibility} of a campaign that was archived without it. */
+  /** Stores a campaign's {@link Pruning#baselineEligibility} without a pruning. */
   record RecordComparison(String campaignId, boolean complete) implements Command {}
 
   /** Releases a worker's leases and forgets it. */

@@ -120,9 +120,7 @@ public final class Administration {
       // The state machine cannot tell whether an archive holds the finding.
       StateView.StoredFinding unused = archives.getFinding(findingId);
     }
-    state
-        .submitCommand(state.readLocal(view -> view.planDeletion(findingId)), Boolean.class)
-        .join();
+    for (Command command : state.readLocal(view -> view.planDeletion(findingId))) { state.submitCommand(command, Boolean.class).join(); }
     return new Identifier(findingId);
   }
 

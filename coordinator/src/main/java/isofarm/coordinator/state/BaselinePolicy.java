@@ -1,5 +1,6 @@
 package isofarm.coordinator.state;
 
+import isofarm.api.campaign.CampaignState;
 import isofarm.history.run.EvidenceRules;
 import java.util.List;
 import java.util.Optional;
@@ -38,6 +39,14 @@ final class BaselinePolicy {
                     .isEmpty())
         .map(CampaignRecord::getId)
         .toList();
+  }
+
+  /** Returns the ids of the finished campaigns that a deletion of the finding could judge anew. */
+  static List<String> listDependentCampaigns(FarmState state, String findingId) {
+    return state.campaigns.stream()
+      .filter(each -> each.state == CampaignState.FINISHED && each.archive == null && each.hadCompleteComparison == null)
+      .filter(each -> each.findingIds.contains(findingId) || each.retests.values().stream().anyMatch(retest -> retest.task().findingId().equals(findingId)))
+      .map(CampaignRecord::getId).toList();
   }
 
   /** An archived campaign's results are pruned, so the choice that was made with them stands. */

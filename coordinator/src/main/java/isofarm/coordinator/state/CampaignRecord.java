@@ -123,7 +123,7 @@ final class CampaignRecord {
   /** Whether a finding was added, changed or deleted after {@link #archive} was written. */
   boolean archiveOutdated;
 
-  /** The result of {@link BaselinePolicy#hasCompleteComparison} before the pruning (format 4). */
+  /** The result of {@link BaselinePolicy#hasCompleteComparison} before a pruning or a deletion (format 4). */
   @Nullable Boolean hadCompleteComparison;
 
   /** See {@link isofarm.coordinator.command.Pruning#failures}. */

@@ -23,8 +23,7 @@ final class FindingRules {
     finding.acknowledgedAt = state.clock.getWallTime();
     state.findings.put(id, finding);
     state.deletedFindingIds.remove(id);
-    ArchiveRules.markUnarchived(state, finding);
-    countFinding(campaign, finding);
+    ArchiveRules.markUnarchived(state, finding); if (campaign.archive == null) { campaign.hadCompleteComparison = null; } countFinding(campaign, finding);
     if (campaign.counters.build.isEmpty()) {
       campaign.counters.build = upload.origin().build();
     }

@@ -1,5 +1,6 @@
 package isofarm.coordinator.state;
 
+import java.util.ArrayList;
 import isofarm.api.campaign.CampaignDefinition;
 import isofarm.api.campaign.Submission;
 import isofarm.api.work.FailureKind;
@@ -57,9 +58,12 @@ public final class StateView {
     return new SchedulingPolicy(state, timeouts);
   }
 
-  public Command planDeletion(String findingId) {
-    return EditRetention.planDeletion(state, findingId);
-  }
+  /** Returns the commands that delete a finding, in their order. */
+ public List<Command> planDeletion(String findingId) {
+  List<Command> commands = new ArrayList<>();
+  BaselinePolicy.listDependentCampaigns(state, findingId).forEach(id -> commands.add(describeComparison(id)));
+  commands.add(EditRetention.planDeletion(state, findingId));
+  return commands; }
 
   public List<String> listUndecidedArchives(String campaignName) {
     return BaselinePolicy.listUndecidedArchives(state, campaignName);

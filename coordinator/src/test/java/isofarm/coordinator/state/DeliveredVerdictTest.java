@@ -203,6 +203,20 @@ class DeliveredVerdictTest {
     assertThat(getBaselineId("c4")).isEqualTo(expectedId);
   }
 
+  @ParameterizedTest
+ @CsvSource({"ABSENT,c2", "UNUSABLE,c1"})
+ void deletionDoesNotChangeTheBaseline(Verdict verdict, String expectedId) {
+   String caseId = farm.publishCase("c2", "x", "key");
+   nights.reportAllComparisons(verdict);
+   if (verdict == Verdict.ABSENT) { farm.addReducedFinding("c2", "y", "key"); }
+   nights.finishNight();
+
+   farm.deleteFinding(caseId);
+   nights.startCampaign(farm.createHash());
+
+   assertThat(getBaselineId("c3")).isEqualTo(expectedId);
+ }
+
   private void assertThirdNightReportsNewGroup() {
     nights.startNight(farm.createHash());
     nights.reportAllRetests(Verdict.REPRODUCED);

@@ -1,5 +1,6 @@
 package isofarm.coordinator.state;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import isofarm.api.campaign.GroupEdit;
@@ -415,6 +416,18 @@ class MutingScopeTest {
 
     assertThat(nights.computeExitCode(FailOn.ANY)).isEqualTo(expected);
   }
+
+  @Test
+ @ExpectedToFail(value = "known-4", withExceptions = AssertionError.class)
+ void addedVariantOfAnUnmutedGroupDoesNotPassWithoutABaseline() {
+    nights.startBuild("first", false);
+    farm.publishCase("c1", "get", "key");
+    nights.startBuild("second", false);
+    nights.reportAllRetests(Verdict.REPRODUCED);
+    farm.publishCase("c2", "scan", "key");
+
+    assertThat(nights.computeExitCode(FailOn.NEW, FailOn.REGRESSED)).isNotZero();
+ }
 
   private void reduceWithoutBaseline(Cause cause) {
     farm.runTask(

@@ -201,6 +201,8 @@ farm.deleteFinding(id);
           .groups()
           .forEach(group -> nights.editGroup(group.id(), new GroupEdit.Mute(true)));
       mutedBugs.addAll(listSightedBugs());
+ // A muted group needs no comparison.
+ baselineBuilds.add(build);
       mutedBuild = build;
     }
   }

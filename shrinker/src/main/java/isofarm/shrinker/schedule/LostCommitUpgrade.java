@@ -15,7 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * In format 2, one read after a kill proved a lost or partial commit. A replay of such a schedule
+ * In format 2, one read after a kill proved a lost or partial commit. Up to format 3, a lost append needed no session order. A replay of such a schedule
  * would now show no anomaly, and so report an unfixed bug as absent. This class appends the steps
  * that the proof needs: a later write, a quiet period, and the cited reads again.
  */
@@ -24,6 +24,7 @@ final class LostCommitUpgrade {
   private static final int QUIET_MILLIS = 2_000;
 
   private static final String MARKER_KEY = "~audit";
+ private static final String LOST_APPEND = "lost-append";
 
   private final List<Step> steps;
   private final Transactions transactions;
@@ -38,14 +39,15 @@ final class LostCommitUpgrade {
   /** Returns the steps of {@code stored}. Appended ones have the replies of a reproduction. */
   static List<Step> addEvidence(Counterexample stored) {
     if (!(stored.failure() instanceof Anomaly anomaly)
-        || !anomaly.adyaClass().equals("recovery")
+        || !List.of("recovery", LOST_APPEND).contains(anomaly.adyaClass())
         || stored.steps().stream().anyMatch(step -> step.action() instanceof Action.Quiesce)
         || ProofVerifier.verifyProof(stored.steps(), anomaly.weakestViolatedModel(), anomaly)
             .isEmpty()) {
       return stored.steps();
     }
     List<Observation> cited = anomaly.proof().observations();
-    LostCommitUpgrade upgrade = new LostCommitUpgrade(stored.steps());
+    if (anomaly.adyaClass().equals(LOST_APPEND)) { cited = List.of(cited.get(0), cited.get(cited.size() - 1)); }
+ LostCommitUpgrade upgrade = new LostCommitUpgrade(stored.steps());
     upgrade.beginOnNodeOf(cited.get(0));
     upgrade.addStep(new Request(Verb.PUT, MARKER_KEY, "1"), Reply.OK);
     upgrade.addStep(Request.COMMIT, Reply.OK);
