@@ -64,9 +64,11 @@ record Night(List<Behavior> behaviors, String failOn, Ending ending, boolean tog
   }
 
   /** Returns whether a behavior of the build has a probability between 0 and 1. */
- boolean isNondeterministic() { return behaviors.stream().anyMatch(each -> each.setting.contains(" 0.")); }
+  boolean isNondeterministic() {
+    return behaviors.stream().anyMatch(each -> each.setting.contains(" 0."));
+  }
 
- /** Returns whether the build is correct apart from behaviors of {@code kind}. */
+  /** Returns whether the build is correct apart from behaviors of {@code kind}. */
   boolean isCorrectExcept(Kind kind) {
     return behaviors.stream().allMatch(each -> each.kind == kind || each.kind == Kind.CORRECT);
   }

@@ -1,6 +1,5 @@
 package isofarm.cli.verdict;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import isofarm.cli.verdict.Behavior.Kind;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -14,11 +13,14 @@ import java.util.stream.Stream;
  */
 final class NightLog {
   private final List<Night> nights = new ArrayList<>();
+
   /** The indexes of the nights that were killed or starved. */
   private final Set<Integer> incompleteIndexes = new HashSet<>();
 
   void addNight(Night night, boolean hasVerdict) {
-    if (!hasVerdict) { incompleteIndexes.add(nights.size()); }
+    if (!hasVerdict) {
+      incompleteIndexes.add(nights.size());
+    }
     nights.add(night);
   }
 
@@ -28,22 +30,28 @@ final class NightLog {
 
   /**
    * Returns the verdict of a reliable case on a correct build with a bundle: {@code fixed} for its
-   * first absence since it failed, and {@code absent} afterwards. Both verdicts are returned only if a night that may have ended before the retest, or masked its result, would have changed the expectation.
+   * first absence since it failed, and {@code absent} afterwards. Both verdicts are returned only
+   * if a night that may have ended before the retest, or masked its result, would have changed the
+   * expectation.
    */
   Set<String> predictVerdicts(int campaignNumber, Kind kind) {
     Set<String> expected = new HashSet<>(Set.of("fixed"));
     for (int index = campaignNumber; index < nights.size(); index++) {
-      if (decidesRetests(index, kind)) { expected.clear(); }
+      if (decidesRetests(index, kind)) {
+        expected.clear();
+      }
       expected.add(nights.get(index).hasKind(kind) ? "fixed" : "absent");
     }
     return expected;
   }
 
   /**
-   * Returns whether an earlier night can have left a schedule of {@code kind} that only a lapse decides: one of a nondeterministic build, or a pending finding without a control.
+   * Returns whether an earlier night can have left a schedule of {@code kind} that only a lapse
+   * decides: one of a nondeterministic build, or a pending finding without a control.
    */
   boolean mayNeedLapse(Kind kind, boolean usesBundle) {
-    return nights.stream().anyMatch(night -> night.hasKind(kind) && (!usesBundle || night.isNondeterministic()));
+    return nights.stream()
+        .anyMatch(night -> night.hasKind(kind) && (!usesBundle || night.isNondeterministic()));
   }
 
   /** Returns the permitted statuses of the next night's failing groups of {@code kind}. */
@@ -53,10 +61,14 @@ final class NightLog {
     for (int index = 0; index < nights.size(); index++) {
       if (nights.get(index).hasKind(kind)) {
         hasFailed = true;
-        if (!incompleteIndexes.contains(index)) { expected.add("still-failing"); }
+        if (!incompleteIndexes.contains(index)) {
+          expected.add("still-failing");
+        }
       } else if (hasFailed) {
         expected.add("regressed");
-        if (decidesRetests(index, kind) && !mayNeedLapse(kind, usesBundle)) { expected.remove("still-failing"); }
+        if (decidesRetests(index, kind) && !mayNeedLapse(kind, usesBundle)) {
+          expected.remove("still-failing");
+        }
       }
     }
     return expected;
@@ -82,7 +94,9 @@ final class NightLog {
   }
 
   private boolean decidesRetests(int index, Kind kind) {
- Night night = nights.get(index);
- return !incompleteIndexes.contains(index) && night.ending() == Night.Ending.DRAINED && night.isCorrectExcept(kind);
-}
+    Night night = nights.get(index);
+    return !incompleteIndexes.contains(index)
+        && night.ending() == Night.Ending.DRAINED
+        && night.isCorrectExcept(kind);
+  }
 }

@@ -100,7 +100,8 @@ final class NightOracle {
   }
 
   /** A killed or starved night reports no bug, but its retests may have shown one absent. */
-  void recordNightWithoutVerdict(Night night) { log.addNight(night, /* hasVerdict= */ false);
+  void recordNightWithoutVerdict(Night night) {
+    log.addNight(night, /* hasVerdict= */ false);
     bugStates.replaceAll(
         (kind, state) ->
             state == BugState.FAILING && !night.hasKind(kind) ? BugState.UNDECIDED : state);
@@ -114,8 +115,10 @@ final class NightOracle {
     assertThat(report.at("/seeds/issued").asLong()).as("issued seeds").isPositive();
     report.get("groups").forEach(group -> checkRetests(night, group));
     checkExitCode(night, exitCode, groups);
- if (exitCode == 3 && night.isCorrectExcept(Kind.CORRECT)) { assertThat(report.at("/verdict/reason").asText()).contains("a lapse needs more fuzzing"); }
- groups.forEach(group -> checkGroup(night, group));
+    if (exitCode == 3 && night.isCorrectExcept(Kind.CORRECT)) {
+      assertThat(report.at("/verdict/reason").asText()).contains("a lapse needs more fuzzing");
+    }
+    groups.forEach(group -> checkGroup(night, group));
     for (Kind kind : List.of(Kind.ANOMALY, Kind.TARGET_FAILURE)) {
       checkBug(night, kind, groups.stream().filter(group -> group.kind() == kind).toList());
     }
@@ -137,12 +140,16 @@ final class NightOracle {
             .as("%s on a correct build", retest)
             .isIn(
                 usesBundle
-                    ? log.predictVerdicts(Integer.parseInt(retest.at("/case/campaign_id").asText().substring(1)), Group.parseGroup(group).kind())
+                    ? log.predictVerdicts(
+                        Integer.parseInt(retest.at("/case/campaign_id").asText().substring(1)),
+                        Group.parseGroup(group).kind())
                     : Set.of("absent"));
       }
     }
     // On a build with another bug, that one can make a pending finding undecidable.
- if (!mayBeUndecidable || (night.isCorrectExcept(Kind.CORRECT) && !log.mayNeedLapse(Group.parseGroup(group).kind(), usesBundle))) {
+    if (!mayBeUndecidable
+        || (night.isCorrectExcept(Kind.CORRECT)
+            && !log.mayNeedLapse(Group.parseGroup(group).kind(), usesBundle))) {
       assertThat(group.get("verdict").asText()).as("%s", group).isNotEqualTo("undecidable");
     }
   }
@@ -212,7 +219,8 @@ final class NightOracle {
     } else if (night.isCorrectExcept(kind)) {
       assertThat(statuses).as(description).isNotEmpty();
     }
-    if (!statuses.isEmpty()) { assertThat(statuses).as(description).isSubsetOf(log.predictFailingStatuses(kind, usesBundle));
+    if (!statuses.isEmpty()) {
+      assertThat(statuses).as(description).isSubsetOf(log.predictFailingStatuses(kind, usesBundle));
       switch (state) {
         case UNREPORTED -> assertThat(statuses).as(description).containsOnly("new");
         case FAILING -> assertThat(statuses).as(description).doesNotContain("regressed");

@@ -7,7 +7,6 @@ import static isofarm.cli.verdict.Behavior.SOME_COMMITS_DELAYED;
 import static isofarm.cli.verdict.Behavior.STALE_SNAPSHOTS;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.MissingNode;
 import isofarm.cli.IsofarmProcess.Result;
 import isofarm.cli.verdict.Night.Ending;
 import java.nio.file.Path;

@@ -50,6 +50,9 @@ public final class Administration {
     boolean reopens =
         submission.resume()
             && state.readLocal(view -> view.hasUnfinishedWork(submission.idempotencyKey()));
+    if (reopens) {
+      submitCommands(state.readLocal(view -> view.planResumption(submission.idempotencyKey())));
+    }
     recordArchivedComparisons(submission.campaign().name());
     String previousId =
         state.readLocal(view -> view.findPreviousBuild(submission.campaign().name())).orElse(null);
@@ -60,6 +63,10 @@ public final class Administration {
     // A concurrent submission can have taken the key.
     requireSameSubmission(submission);
     return id;
+  }
+
+  private void submitCommands(List<Command> commands) {
+    commands.forEach(command -> state.submitCommand(command, Boolean.class).join());
   }
 
   private void recordArchivedComparisons(String campaignName) {
@@ -120,7 +127,7 @@ public final class Administration {
       // The state machine cannot tell whether an archive holds the finding.
       StateView.StoredFinding unused = archives.getFinding(findingId);
     }
-    for (Command command : state.readLocal(view -> view.planDeletion(findingId))) { state.submitCommand(command, Boolean.class).join(); }
+    submitCommands(state.readLocal(view -> view.planDeletion(findingId)));
     return new Identifier(findingId);
   }
 

@@ -44,7 +44,7 @@ final class Announcements {
                 member ->
                     status == GroupStatus.NEW
                         || (status == GroupStatus.REGRESSED
-                            && backdating.isAbsentOnBaseline(member)))
+                            && Boolean.TRUE.equals(backdating.decideIntroduced(List.of(member)))))
             .findFirst()
             .ifPresent(
                 member ->

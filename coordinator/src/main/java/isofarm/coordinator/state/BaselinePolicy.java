@@ -1,6 +1,7 @@
 package isofarm.coordinator.state;
 
 import isofarm.api.campaign.CampaignState;
+import isofarm.config.TargetSpec;
 import isofarm.history.run.EvidenceRules;
 import java.util.List;
 import java.util.Optional;
@@ -44,9 +45,18 @@ final class BaselinePolicy {
   /** Returns the ids of the finished campaigns that a deletion of the finding could judge anew. */
   static List<String> listDependentCampaigns(FarmState state, String findingId) {
     return state.campaigns.stream()
-      .filter(each -> each.state == CampaignState.FINISHED && each.archive == null && each.hadCompleteComparison == null)
-      .filter(each -> each.findingIds.contains(findingId) || each.retests.values().stream().anyMatch(retest -> retest.task().findingId().equals(findingId)))
-      .map(CampaignRecord::getId).toList();
+        .filter(
+            each ->
+                each.state == CampaignState.FINISHED
+                    && each.archive == null
+                    && each.hadCompleteComparison == null)
+        .filter(
+            each ->
+                each.findingIds.contains(findingId)
+                    || each.retests.values().stream()
+                        .anyMatch(retest -> retest.task().findingId().equals(findingId)))
+        .map(CampaignRecord::getId)
+        .toList();
   }
 
   /** An archived campaign's results are pruned, so the choice that was made with them stands. */
@@ -87,16 +97,20 @@ final class BaselinePolicy {
 
   /**
    * The baseline can then replay no new case, so skipping the campaign would never give a verdict.
+   * An added fault or node counts as such a setting.
    */
   private static boolean addsAlternativeSetting(FarmState state, CampaignRecord campaign) {
-    return campaign.getBaselineIndex() >= 0
-        && !state
-            .campaigns
-            .get(campaign.getBaselineIndex())
-            .getCampaign()
-            .target()
-            .settings()
-            .keySet()
-            .containsAll(campaign.getCampaign().target().alternatives().keySet());
+    if (campaign.getBaselineIndex() < 0) {
+      return false;
+    }
+    TargetSpec baseline = state.campaigns.get(campaign.getBaselineIndex()).getCampaign().target();
+    TargetSpec target = campaign.getCampaign().target();
+    return !baseline.faults().containsAll(target.faults())
+        || baseline.nodes() < target.nodes()
+        || target.alternatives().entrySet().stream()
+            .anyMatch(
+                setting ->
+                    !setting.getValue().stream()
+                        .allMatch(value -> baseline.listsSetting(setting.getKey(), value)));
   }
 }

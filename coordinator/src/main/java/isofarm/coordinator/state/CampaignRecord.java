@@ -123,7 +123,10 @@ final class CampaignRecord {
   /** Whether a finding was added, changed or deleted after {@link #archive} was written. */
   boolean archiveOutdated;
 
-  /** The result of {@link BaselinePolicy#hasCompleteComparison} before a pruning or a deletion (format 4). */
+  /**
+   * The result of {@link BaselinePolicy#hasCompleteComparison} before a pruning, deletion or
+   * resumption (format 4).
+   */
   @Nullable Boolean hadCompleteComparison;
 
   /** See {@link isofarm.coordinator.command.Pruning#failures}. */
@@ -249,6 +252,7 @@ final class CampaignRecord {
         && Objects.equals(target.jdbc(), earlierTarget.jdbc())
         && target.command().equals(earlierTarget.command())
         && target.env().equals(earlierTarget.env())
+        && target.alternatives().equals(earlierTarget.alternatives())
         && target.settings().equals(earlierTarget.settings());
   }
 

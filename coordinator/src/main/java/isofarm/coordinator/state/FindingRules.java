@@ -23,7 +23,11 @@ final class FindingRules {
     finding.acknowledgedAt = state.clock.getWallTime();
     state.findings.put(id, finding);
     state.deletedFindingIds.remove(id);
-    ArchiveRules.markUnarchived(state, finding); if (campaign.archive == null) { campaign.hadCompleteComparison = null; } countFinding(campaign, finding);
+    ArchiveRules.markUnarchived(state, finding);
+    if (campaign.archive == null && Boolean.TRUE.equals(campaign.hadCompleteComparison)) {
+      campaign.hadCompleteComparison = null;
+    }
+    countFinding(campaign, finding);
     if (campaign.counters.build.isEmpty()) {
       campaign.counters.build = upload.origin().build();
     }

@@ -240,8 +240,12 @@ final class LeaseRules {
 
   /** Registers a worker or marks it live. */
   private static WorkerRecord recordContact(FarmState state, WorkerIdentity identity) {
+    boolean isNew = !state.workers.containsKey(identity.id());
     WorkerRecord worker =
         state.workers.computeIfAbsent(identity.id(), unused -> new WorkerRecord(identity));
+    if (isNew && !state.isEntryBeforeFormat4()) {
+      worker.joinedMillis = state.getNow();
+    }
     setLive(state, worker, false);
     worker.identity = identity;
     setLive(state, worker, true);

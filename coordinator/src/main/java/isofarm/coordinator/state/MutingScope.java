@@ -44,6 +44,7 @@ final class MutingScope {
   /** With a usable baseline, a reduction has shown that the finding is not introduced. */
   boolean coversCampaign(CampaignRecord campaign) {
     return !hasEnded(campaign)
+        && (!campaign.grouping.hasAbandonedComparison || hasMutedBuild(campaign))
         && (GroupRules.isProvisional(group.id)
             ? coversUnreducedFindings(campaign)
             : hasMutedBuild(campaign) || !group.getColumn(campaign).hasGuessedMember(state))
@@ -111,8 +112,20 @@ final class MutingScope {
   /** A baseline that is older than the {@code previous} failure says nothing about a return. */
   private boolean isAbsentSince(GroupHistory.Column column, CampaignRecord previous) {
     Backdating backdating = new Backdating(state, column.campaign());
-    return column.campaign().getBaselineIndex() >= previous.header.index()
+    boolean isBaselineLater =
+        column.campaign().getCampaign().baseline() == null
+            ? column.campaign().getBaselineIndex() >= previous.header.index()
+            : !mayBeNewerThanNamedBaseline(previous);
+    return isBaselineLater
         && column.listFailingCases(state).stream().anyMatch(backdating::isAbsentOnBaseline);
+  }
+
+  private boolean mayBeNewerThanNamedBaseline(CampaignRecord campaign) {
+    return campaign.getCampaign().baseline() != null
+        && group.hasColumn(campaign)
+        && !Boolean.FALSE.equals(
+            new Backdating(state, campaign)
+                .decideIntroduced(group.getColumn(campaign).listFailingCases(state)));
   }
 
   /**

@@ -100,7 +100,7 @@ final class PhasePolicy {
     }
     // A worker that stops in order also leaves pending seeds, but no record.
     seedCount += Math.min(campaign.seeds.pending.size(), expiredSlotCount);
-    return seedCount <= slotCount
+    return (seedCount <= slotCount && !LostWorkers.mayHideFailure(state, campaign))
         ? Optional.empty()
         : Optional.of(
             new TaskResult.Failed(

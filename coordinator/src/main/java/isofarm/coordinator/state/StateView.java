@@ -1,6 +1,5 @@
 package isofarm.coordinator.state;
 
-import java.util.ArrayList;
 import isofarm.api.campaign.CampaignDefinition;
 import isofarm.api.campaign.Submission;
 import isofarm.api.work.FailureKind;
@@ -11,6 +10,7 @@ import isofarm.coordinator.command.ScheduleRef;
 import isofarm.coordinator.command.Timeouts;
 import java.net.URI;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -59,11 +59,13 @@ public final class StateView {
   }
 
   /** Returns the commands that delete a finding, in their order. */
- public List<Command> planDeletion(String findingId) {
-  List<Command> commands = new ArrayList<>();
-  BaselinePolicy.listDependentCampaigns(state, findingId).forEach(id -> commands.add(describeComparison(id)));
-  commands.add(EditRetention.planDeletion(state, findingId));
-  return commands; }
+  public List<Command> planDeletion(String findingId) {
+    List<Command> commands = new ArrayList<>();
+    BaselinePolicy.listDependentCampaigns(state, findingId)
+        .forEach(id -> commands.add(describeComparison(id)));
+    commands.add(EditRetention.planDeletion(state, findingId));
+    return commands;
+  }
 
   public List<String> listUndecidedArchives(String campaignName) {
     return BaselinePolicy.listUndecidedArchives(state, campaignName);
@@ -72,6 +74,17 @@ public final class StateView {
   public Command describeComparison(String campaignId) {
     return new Command.RecordComparison(
         campaignId, BaselinePolicy.hasCompleteComparison(state, state.getCampaign(campaignId)));
+  }
+
+  /**
+   * Returns the commands that keep a resumed campaign's later results from making it a baseline.
+   */
+  public List<Command> planResumption(String idempotencyKey) {
+    return state.campaigns.stream()
+        .filter(each -> each.header.submission().idempotencyKey().equals(idempotencyKey))
+        .filter(each -> each.state.hasEnded() && each.archive == null)
+        .map(each -> describeComparison(each.getId()))
+        .toList();
   }
 
   public ArchivePolicy getArchives() {

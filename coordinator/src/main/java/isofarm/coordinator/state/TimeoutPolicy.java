@@ -45,7 +45,10 @@ public final class TimeoutPolicy {
             new Command.ExpireWorker(
                 worker.identity.id(),
                 "the worker on " + worker.identity.host() + " stopped responding"));
-      } else if (!worker.live && silentMillis >= LOST_WORKER_RETENTION_MILLIS) {
+      } else if (!worker.live
+          && silentMillis >= LOST_WORKER_RETENTION_MILLIS
+          && state.listActiveCampaigns().stream()
+              .noneMatch(campaign -> LostWorkers.wasLostDuring(worker, campaign))) {
         decisions.add(new Command.RemoveWorker(worker.identity.id()));
       }
     }

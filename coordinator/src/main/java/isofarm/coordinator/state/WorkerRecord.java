@@ -1,6 +1,7 @@
 package isofarm.coordinator.state;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import isofarm.api.work.WorkerIdentity;
 import java.util.ArrayDeque;
@@ -22,6 +23,11 @@ final class WorkerRecord {
   final NavigableSet<Long> taskIds = new TreeSet<>();
   boolean live;
   long heardMillis;
+
+  /** The time of the first contact; 0 before format 4. */
+  @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+  long joinedMillis;
+
   long seedCount;
   long transactionCount;
   long fuzzMillis;

@@ -23,6 +23,8 @@ import isofarm.report.ci.ReportVerdict;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -310,6 +312,25 @@ class CampaignRulesTest {
 
     assertThat(ReportVerdict.judgeReport(farm.getReport(id), List.of(FailOn.NEW)).getExitCode())
         .isOne();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"a,200,FAILED", "a,4000,FAILED", "a b,200,FINISHED", "a replacement,200,FINISHED"})
+  void campaignFailsIfMostWorkersStayDisconnectedAlthoughTheirSeedsWereReassigned(
+      String connectedIds, int seconds, CampaignState expected) {
+    String id = farm.submitCampaign(Duration.ofSeconds(seconds));
+    Map<String, Task> tasks = new TreeMap<>();
+    List.of("a", "b", "c").forEach(workerId -> tasks.put(workerId, farm.leaseTask(workerId)));
+    farm.advanceSeconds(2, "a", "b", "c");
+    List.of("a", "b")
+        .forEach(
+            workerId -> farm.reportOutcome(workerId, tasks.get(workerId), FarmDriver.SEED_OUTCOME));
+    farm.advanceSeconds(100, connectedIds.split(" "));
+    farm.reportOutcome("a", farm.leaseTask("a"), FarmDriver.SEED_OUTCOME);
+
+    farm.advanceSeconds(seconds + 1000, connectedIds.split(" "));
+
+    assertThat(getState(id)).isEqualTo(expected);
   }
 
   @Test

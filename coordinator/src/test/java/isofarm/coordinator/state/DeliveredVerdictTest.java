@@ -7,13 +7,12 @@ import isofarm.api.campaign.GroupEdit;
 import isofarm.api.campaign.Identifier;
 import isofarm.api.campaign.Submission;
 import isofarm.api.work.Verdict;
-import isofarm.config.CampaignFile;
 import isofarm.coordinator.command.Command;
 import isofarm.coordinator.command.Outcome;
+import isofarm.history.finding.Label;
 import isofarm.history.run.RunStatistics;
 import isofarm.report.ci.FailOn;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
@@ -111,16 +110,8 @@ class DeliveredVerdictTest {
   void resumedCancellationEndsAsCancelled() {
     farm.addFinding("c2", "x");
     farm.cancelCampaign("c2");
-    Submission first =
-        farm.machine.readState(view -> view.state.getCampaign("c2").header.submission());
-    farm.coordinator.submitCampaign(
-        new Submission(
-            first.idempotencyKey(),
-            first.campaign(),
-            first.baseSeed(),
-            first.bundleHash(),
-            false,
-            true));
+
+    resumeSecondNight();
     assertThat(farm.getSummary("c2").state()).isEqualTo(CampaignState.DRAINING);
     changePhase(CampaignState.DRAINING, CampaignState.FINISHED);
     assertThat(farm.getSummary("c2").state()).isEqualTo(CampaignState.CANCELLED);
@@ -183,18 +174,7 @@ class DeliveredVerdictTest {
       String causeKey, String expectedId, @TempDir Path directory) throws IOException {
     farm.publishCase("c2", "x", "key");
     nights.reportAllComparisons(Verdict.ABSENT);
-    nights.campaign =
-        nights.campaign.withTarget(
-            CampaignFile.readCampaign(
-                    Files.writeString(
-                        directory.resolve("c.yaml"),
-                        """
-  isolation: serializable
-  target:
-    command: [server, '{port}', '{setting:cache}']
-    settings: {cache: [1MB, 2MB]}
-  """))
-                .target());
+    nights.setAlternatives(directory, "[1MB, 2MB]");
     nights.startNight(farm.createHash());
     nights.reportAllRetests(Verdict.REPRODUCED);
     farm.publishCase("c3", "x", causeKey);
@@ -204,18 +184,80 @@ class DeliveredVerdictTest {
   }
 
   @ParameterizedTest
- @CsvSource({"ABSENT,c2", "UNUSABLE,c1"})
- void deletionDoesNotChangeTheBaseline(Verdict verdict, String expectedId) {
-   String caseId = farm.publishCase("c2", "x", "key");
-   nights.reportAllComparisons(verdict);
-   if (verdict == Verdict.ABSENT) { farm.addReducedFinding("c2", "y", "key"); }
-   nights.finishNight();
+  @CsvSource({"ABSENT,c2", "UNUSABLE,c1"})
+  void deletionDoesNotChangeTheBaseline(Verdict verdict, String expectedId) {
+    String caseId = farm.publishCase("c2", "x", "key");
+    nights.reportAllComparisons(verdict);
+    if (verdict == Verdict.ABSENT) {
+      farm.addReducedFinding("c2", "y", "key");
+    }
+    nights.finishNight();
 
-   farm.deleteFinding(caseId);
-   nights.startCampaign(farm.createHash());
+    farm.deleteFinding(caseId);
+    nights.startCampaign(farm.createHash());
 
-   assertThat(getBaselineId("c3")).isEqualTo(expectedId);
- }
+    assertThat(getBaselineId("c3")).isEqualTo(expectedId);
+  }
+
+  @Test
+  void addedValueOfASettingDoesNotHoldTheBaseline(@TempDir Path directory) throws IOException {
+    nights.setAlternatives(directory, "[1MB, 2MB]");
+    nights.startNight(farm.createHash());
+    farm.publishCase("c3", "x", "key");
+    nights.reportAllComparisons(Verdict.ABSENT);
+    nights.setAlternatives(directory, "[1MB, 3MB]");
+    nights.startNight(farm.createHash());
+    nights.reportAllRetests(Verdict.REPRODUCED);
+    farm.publishCase("c4", "x", "key");
+    nights.reportAllComparisons(Verdict.UNUSABLE);
+
+    nights.startNight(farm.createHash());
+
+    assertThat(getBaselineId("c5")).isEqualTo("c4");
+  }
+
+  @Test
+  void comparisonThatAResumptionCompletesMakesNoBaseline() {
+    String id = farm.addReducedFinding("c2", "x", "key");
+    nights.finishNight();
+    resumeSecondNight();
+    nights.publishFinding(
+        id, farm.createCase(4, Label.CONFIRMED, FarmDriver.createCause("key", "x")));
+    nights.reportAllComparisons(Verdict.ABSENT);
+    changePhase(CampaignState.DRAINING, CampaignState.FINISHED);
+
+    nights.startCampaign(farm.createHash());
+
+    assertThat(getBaselineId("c3")).isEqualTo("c1");
+  }
+
+  @Test
+  void bugThatReturnsAfterACancelledNightIsAnnounced() {
+    farm.publishCase("c2", "x", "key");
+    nights.reportAllComparisons(Verdict.ABSENT);
+    nights.startBuild("fixed", true);
+    nights.reportAllRetests(Verdict.ABSENT);
+    farm.cancelCampaign("c3");
+    nights.webhook = Submission.WEBHOOK_VARIABLE;
+    nights.startBuild("returned", true);
+
+    nights.reportAllRetests(Verdict.REPRODUCED);
+
+    assertThat(farm.machine.readState(StateView::listNotifications)).containsOnlyKeys("g1");
+  }
+
+  private void resumeSecondNight() {
+    Submission first =
+        farm.machine.readState(view -> view.state.getCampaign("c2").header.submission());
+    farm.coordinator.submitCampaign(
+        new Submission(
+            first.idempotencyKey(),
+            first.campaign(),
+            first.baseSeed(),
+            first.bundleHash(),
+            false,
+            true));
+  }
 
   private void assertThirdNightReportsNewGroup() {
     nights.startNight(farm.createHash());

@@ -1,6 +1,5 @@
 package isofarm.coordinator.state;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import isofarm.api.campaign.GroupEdit;
@@ -10,18 +9,24 @@ import isofarm.api.work.BaselineResult;
 import isofarm.api.work.Task;
 import isofarm.api.work.TaskResult;
 import isofarm.api.work.Verdict;
+import isofarm.config.Campaign;
+import isofarm.config.TargetSpec;
 import isofarm.coordinator.command.Command;
 import isofarm.coordinator.command.Outcome;
 import isofarm.history.finding.Cause;
 import isofarm.history.finding.Fingerprint;
 import isofarm.history.finding.Label;
 import isofarm.report.ci.FailOn;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Muting and history cover only what the user saw. */
 class MutingScopeTest {
@@ -418,8 +423,8 @@ class MutingScopeTest {
   }
 
   @Test
- @ExpectedToFail(value = "known-4", withExceptions = AssertionError.class)
- void addedVariantOfAnUnmutedGroupDoesNotPassWithoutABaseline() {
+  @ExpectedToFail(value = "known-4", withExceptions = AssertionError.class)
+  void addedVariantOfAnUnmutedGroupDoesNotPassWithoutABaseline() {
     nights.startBuild("first", false);
     farm.publishCase("c1", "get", "key");
     nights.startBuild("second", false);
@@ -427,7 +432,58 @@ class MutingScopeTest {
     farm.publishCase("c2", "scan", "key");
 
     assertThat(nights.computeExitCode(FailOn.NEW, FailOn.REGRESSED)).isNotZero();
- }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"REPRODUCED,1", "ABSENT,0"})
+  void mutingEndsWhenANamedBaselineHasFixedTheBug(Verdict firstVerdict, int expected) {
+    Campaign base = nights.campaign;
+    nights.campaign =
+        new Campaign(
+            base.name(),
+            base.target(),
+            base.isolation(),
+            base.model(),
+            base.search(),
+            base.duration(),
+            base.drainTimeout(),
+            null,
+            null,
+            TargetSpec.forCommand(List.of("main", "{port}")));
+    muteFirstCase(true);
+    nights.reportAllComparisons(firstVerdict);
+    nights.startBuild("branch", true);
+    nights.reportAllRetests(Verdict.REPRODUCED);
+    nights.reportAllComparisons(Verdict.ABSENT);
+
+    assertThat(nights.computeExitCode(FailOn.INTRODUCED)).isEqualTo(expected);
+  }
+
+  @Test
+  void mutingDoesNotHideAnAbandonedComparison() {
+    muteFirstCase(true);
+    nights.startBuild("second", true);
+    nights.reportAllRetests(Verdict.REPRODUCED);
+    reduceWithoutBaseline(FarmDriver.createCause("key", "get"));
+
+    assertThat(nights.computeExitCode(FailOn.INTRODUCED)).isEqualTo(3);
+    nights.startBuild("third", true);
+    nights.reportAllRetests(Verdict.REPRODUCED);
+    assertThat(farm.coordinator.getDefinition("c3").baselineId()).isEqualTo("c1");
+    assertThat(nights.computeExitCode(FailOn.ANY)).isZero();
+  }
+
+  @Test
+  void changedAlternativeIsAChangedBuild(@TempDir Path directory) throws IOException {
+    nights.setAlternatives(directory, "[1MB, 2MB]");
+    muteFirstCase(false);
+    nights.setAlternatives(directory, "[1MB, 3MB]");
+    nights.startBuild("first", false);
+    nights.reportAllRetests(Verdict.REPRODUCED);
+    farm.publishCase("c2", "scan", "key");
+
+    assertThat(nights.computeExitCode(FailOn.ANY)).isOne();
+  }
 
   private void reduceWithoutBaseline(Cause cause) {
     farm.runTask(

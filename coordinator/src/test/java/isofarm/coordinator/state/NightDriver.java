@@ -11,6 +11,7 @@ import isofarm.api.work.Task;
 import isofarm.api.work.TaskResult;
 import isofarm.api.work.Verdict;
 import isofarm.config.Campaign;
+import isofarm.config.CampaignFile;
 import isofarm.coordinator.Samples;
 import isofarm.coordinator.command.Command;
 import isofarm.coordinator.command.Outcome;
@@ -22,6 +23,9 @@ import isofarm.history.run.RunStatistics;
 import isofarm.history.step.Verb;
 import isofarm.report.ci.FailOn;
 import isofarm.report.ci.ReportVerdict;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -185,6 +189,18 @@ final class NightDriver {
     startNight(hasBundle ? farm.createHash() : null);
     build = buildName;
     recordSeed(0, Map.of());
+  }
+
+  /** Gives later campaigns a setting with the YAML list {@code values}. */
+  void setAlternatives(Path directory, String values) throws IOException {
+    String text =
+        "{isolation: serializable, target: {command: [server, '{port}', '{setting:cache}'], settings: {cache: "
+            + values
+            + "}}}";
+    campaign =
+        campaign.withTarget(
+            CampaignFile.readCampaign(Files.writeString(directory.resolve("c.yaml"), text))
+                .target());
   }
 
   GroupSummary getFirstGroup() {

@@ -1,6 +1,5 @@
 package isofarm.coordinator.state;
 
-import java.util.HashSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import isofarm.api.campaign.CampaignState;
@@ -20,6 +19,7 @@ import isofarm.report.ci.ReportVerdict;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -102,7 +102,8 @@ class NightEventSimulationTest {
   @MethodSource("listSeeds")
   void noEventHidesABugOrFailsACorrectBuild(int seed) {
     random = new Random(new SplittableRandom(seed).nextLong());
-    boolean hasBundles = random.nextInt(3) > 0; hasConstantReply = seed % 2 == 1;
+    boolean hasBundles = random.nextInt(3) > 0;
+    hasConstantReply = seed % 2 == 1;
     for (int night = 0; night < NIGHT_COUNT; night++) {
       if (build == null || random.nextInt(3) > 0) {
         build = new Build("build-" + night, hasBundles ? farm.createHash() : null, drawBugs());
@@ -156,8 +157,11 @@ class NightEventSimulationTest {
                 .withDisabledFeatures(
                     event == Event.CHANGED_SETTINGS ? List.of("scan") : List.of()));
     nights.startCampaign(build.bundleHash());
-    nights.build = hasConstantReply ? "constant" : build.name(); nights.programDigest = build.bundleHash() == null ? build.name() : null;
-IntStream.range(0, BUG_COUNT).filter(bug -> !build.bugs().contains(bug)).forEach(absentBugs::add);
+    nights.build = hasConstantReply ? "constant" : build.name();
+    nights.programDigest = build.bundleHash() == null ? build.name() : null;
+    IntStream.range(0, BUG_COUNT)
+        .filter(bug -> !build.bugs().contains(bug))
+        .forEach(absentBugs::add);
     nights.recordSeed(0, Map.of());
     buildsByCampaignId.put(nights.campaignId, build);
     mutedBuild = build.equals(mutedBuild) ? build : null;
@@ -165,8 +169,8 @@ IntStream.range(0, BUG_COUNT).filter(bug -> !build.bugs().contains(bug)).forEach
   }
 
   private void endNight(Event event) {
-Set<Build> earlierBaselineBuilds = Set.copyOf(baselineBuilds);
-Set<Integer> earlierAbsentBugs = Set.copyOf(absentBugs);
+    Set<Build> earlierBaselineBuilds = Set.copyOf(baselineBuilds);
+    Set<Integer> earlierAbsentBugs = Set.copyOf(absentBugs);
     if (event == Event.CANCELLATION) {
       farm.cancelCampaign(nights.campaignId);
       assertExitCode(List.of(1, 3), FailOn.ANY);
@@ -181,19 +185,25 @@ Set<Integer> earlierAbsentBugs = Set.copyOf(absentBugs);
     overlappingId = event == Event.OVERLAP ? nights.campaignId : null;
     if (event == Event.LATE_UPLOAD) {
       uploadLateFindings();
-if (!earlierBaselineBuilds.isEmpty() && !build.bugs().isEmpty()) {
-  if (!earlierBaselineBuilds.contains(build) && !mutedBugs.containsAll(build.bugs().stream().filter(bug -> !hasCase(bug)).toList())) { baselineBuilds.clear(); }
-  baselineBuilds.addAll(earlierBaselineBuilds);
-  absentBugs.addAll(earlierAbsentBugs);
-}
+      if (!earlierBaselineBuilds.isEmpty() && !build.bugs().isEmpty()) {
+        if (!earlierBaselineBuilds.contains(build)
+            && !mutedBugs.containsAll(
+                build.bugs().stream().filter(bug -> !hasCase(bug)).toList())) {
+          baselineBuilds.clear();
+        }
+        baselineBuilds.addAll(earlierBaselineBuilds);
+        absentBugs.addAll(earlierAbsentBugs);
+      }
     } else if (event == Event.DELETION && !triggersByFindingId.isEmpty()) {
       String id =
           List.copyOf(triggersByFindingId.keySet()).get(random.nextInt(triggersByFindingId.size()));
-farm.deleteFinding(id);
- int bug = triggersByFindingId.remove(id).bug();
- deletedBugs.add(bug);
- // Nothing links a later finding to a muted provisional group that has lost all of its own.
- if (!caseIds.remove(id) && !listSightedBugs().contains(bug) && build.bugs().contains(bug)) { mutedBuild = null; }
+      farm.deleteFinding(id);
+      int bug = triggersByFindingId.remove(id).bug();
+      deletedBugs.add(bug);
+      // Nothing links a later finding to a muted provisional group that has lost all of its own.
+      if (!caseIds.remove(id) && !listSightedBugs().contains(bug) && build.bugs().contains(bug)) {
+        mutedBuild = null;
+      }
       trace.add("deleted " + id);
     } else if (event == Event.MUTING) {
       nights
@@ -201,8 +211,8 @@ farm.deleteFinding(id);
           .groups()
           .forEach(group -> nights.editGroup(group.id(), new GroupEdit.Mute(true)));
       mutedBugs.addAll(listSightedBugs());
- // A muted group needs no comparison.
- baselineBuilds.add(build);
+      // A muted group needs no comparison.
+      baselineBuilds.add(build);
       mutedBuild = build;
     }
   }
@@ -246,25 +256,36 @@ farm.deleteFinding(id);
 
   private void checkIntroducedBugs(
       Set<Integer> sightedBugs, Set<Integer> unmutedBugs, boolean isCompared) {
-List<Integer> addedBugs = unmutedBugs.stream().filter(bug -> baselineBuilds.stream().noneMatch(each -> each.bugs().contains(bug))).toList();
- if (baselineBuilds.isEmpty() || build.bundleHash() == null) {
-   if (!unmutedBugs.isEmpty()) { assertExitCode(List.of(3), FailOn.INTRODUCED); }
- } else if (!addedBugs.isEmpty()) {
-   assertExitCode(isCompared ? List.of(1) : List.of(1, 3), FailOn.INTRODUCED);
- } else if (isCompared && Collections.disjoint(sightedBugs, absentBugs) && baselineBuilds.stream().allMatch(each -> each.bugs().containsAll(sightedBugs))) {
-   assertExitCode(List.of(0), FailOn.INTRODUCED);
- }
- if (baselineBuilds.isEmpty() || isCompared || sightedBugs.isEmpty()) {
-   baselineBuilds.clear();
-   absentBugs.clear();
-   baselineBuilds.add(build);
- } else if (unmutedBugs.stream().allMatch(this::hasCase) && (!isDrained || absentBugs.containsAll(addedBugs))) {
-   // A drained night without a comparison had a failed start of the baseline. Only an earlier absence then decides an added bug.
-   baselineBuilds.add(build);
- }
-}
+    List<Integer> addedBugs =
+        unmutedBugs.stream()
+            .filter(bug -> baselineBuilds.stream().noneMatch(each -> each.bugs().contains(bug)))
+            .toList();
+    if (baselineBuilds.isEmpty() || build.bundleHash() == null) {
+      if (!unmutedBugs.isEmpty()) {
+        assertExitCode(List.of(3), FailOn.INTRODUCED);
+      }
+    } else if (!addedBugs.isEmpty()) {
+      assertExitCode(isCompared ? List.of(1) : List.of(1, 3), FailOn.INTRODUCED);
+    } else if (isCompared
+        && Collections.disjoint(sightedBugs, absentBugs)
+        && baselineBuilds.stream().allMatch(each -> each.bugs().containsAll(sightedBugs))) {
+      assertExitCode(List.of(0), FailOn.INTRODUCED);
+    }
+    if (baselineBuilds.isEmpty() || isCompared || sightedBugs.isEmpty()) {
+      baselineBuilds.clear();
+      absentBugs.clear();
+      baselineBuilds.add(build);
+    } else if (unmutedBugs.stream().allMatch(this::hasCase)
+        && (!isDrained || absentBugs.containsAll(addedBugs))) {
+      // A drained night without a comparison had a failed start of the baseline. Only an earlier
+      // absence then decides an added bug.
+      baselineBuilds.add(build);
+    }
+  }
 
-private boolean hasCase(int bug) { return caseIds.stream().anyMatch(id -> triggersByFindingId.get(id).bug() == bug); }
+  private boolean hasCase(int bug) {
+    return caseIds.stream().anyMatch(id -> triggersByFindingId.get(id).bug() == bug);
+  }
 
   private void compareBuilds(Task.Backdate task, boolean otherBuildsStart) {
     int bug = triggersByFindingId.get(task.findingId()).bug();
@@ -301,7 +322,8 @@ private boolean hasCase(int bug) { return caseIds.stream().anyMatch(id -> trigge
     }
     if (stageCount == 2) {
       nights.publishFinding(id, farm.createCase(4, Label.CONFIRMED, cause));
-      caseIds.add(id); trace.add("published");
+      caseIds.add(id);
+      trace.add("published");
     }
     return id;
   }

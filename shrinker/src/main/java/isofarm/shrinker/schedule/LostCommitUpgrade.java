@@ -15,16 +15,17 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * In format 2, one read after a kill proved a lost or partial commit. Up to format 3, a lost append needed no session order. A replay of such a schedule
- * would now show no anomaly, and so report an unfixed bug as absent. This class appends the steps
- * that the proof needs: a later write, a quiet period, and the cited reads again.
+ * In format 2, one read after a kill proved a lost or partial commit. Up to format 3, a lost append
+ * needed no session order. A replay of such a schedule would now show no anomaly, and so report an
+ * unfixed bug as absent. This class appends the steps that the proof needs: a later write, a quiet
+ * period, and the cited reads again.
  */
 final class LostCommitUpgrade {
   /** The quiet period of a campaign with the default {@code statement_timeout}. */
   private static final int QUIET_MILLIS = 2_000;
 
   private static final String MARKER_KEY = "~audit";
- private static final String LOST_APPEND = "lost-append";
+  private static final String LOST_APPEND = "lost-append";
 
   private final List<Step> steps;
   private final Transactions transactions;
@@ -46,8 +47,10 @@ final class LostCommitUpgrade {
       return stored.steps();
     }
     List<Observation> cited = anomaly.proof().observations();
-    if (anomaly.adyaClass().equals(LOST_APPEND)) { cited = List.of(cited.get(0), cited.get(cited.size() - 1)); }
- LostCommitUpgrade upgrade = new LostCommitUpgrade(stored.steps());
+    if (anomaly.adyaClass().equals(LOST_APPEND)) {
+      cited = List.of(cited.get(0), cited.get(cited.size() - 1));
+    }
+    LostCommitUpgrade upgrade = new LostCommitUpgrade(stored.steps());
     upgrade.beginOnNodeOf(cited.get(0));
     upgrade.addStep(new Request(Verb.PUT, MARKER_KEY, "1"), Reply.OK);
     upgrade.addStep(Request.COMMIT, Reply.OK);

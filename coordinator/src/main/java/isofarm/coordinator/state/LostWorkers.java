@@ -1,0 +1,46 @@
+package isofarm.coordinator.state;
+
+import isofarm.api.report.GroupStatus;
+import java.util.List;
+import java.util.function.Predicate;
+
+/** Evaluates the workers whose leases have expired, and whose spools may hold findings. */
+final class LostWorkers {
+  private LostWorkers() {}
+
+  static boolean wasLostDuring(WorkerRecord worker, CampaignRecord campaign) {
+    return !worker.live && campaign.startedAt != null && worker.heardMillis >= campaign.startMillis;
+  }
+
+  /** Returns whether the campaign could pass although it has lost most of its slots. */
+  static boolean mayHideFailure(FarmState state, CampaignRecord campaign) {
+    return hasLostMajority(state, campaign)
+        && new GroupView(state, campaign)
+            .listGroups().stream()
+                .noneMatch(
+                    group ->
+                        !group.muted()
+                            && group.status() == GroupStatus.NEW
+                            && !Boolean.FALSE.equals(group.introduced()));
+  }
+
+  /** Workers that joined after a loss replace the slots of the lost ones, as after a restart. */
+  private static boolean hasLostMajority(FarmState state, CampaignRecord campaign) {
+    List<WorkerRecord> live =
+        state.workers.values().stream().filter(worker -> worker.live).toList();
+    List<WorkerRecord> lost =
+        state.workers.values().stream().filter(worker -> wasLostDuring(worker, campaign)).toList();
+    return lost.stream()
+        .mapToLong(worker -> worker.heardMillis)
+        .distinct()
+        .anyMatch(
+            millis ->
+                countSlots(lost, each -> each.joinedMillis <= millis && millis <= each.heardMillis)
+                        - countSlots(live, each -> each.joinedMillis >= millis)
+                    > state.liveSlotCount);
+  }
+
+  private static long countSlots(List<WorkerRecord> workers, Predicate<WorkerRecord> filter) {
+    return workers.stream().filter(filter).mapToLong(worker -> worker.identity.slotCount()).sum();
+  }
+}
