@@ -333,6 +333,23 @@ class CampaignRulesTest {
     assertThat(getState(id)).isEqualTo(expected);
   }
 
+  @ParameterizedTest
+  @CsvSource({"c1,DRAINING", "c2,FINISHED"})
+  void drainWaitsOnlyForTheSpoolOfItsOwnCampaign(String spooledId, CampaignState expected) {
+    NightDriver nights = new NightDriver(farm);
+    nights.campaign = Samples.createCampaign(Duration.ofSeconds(3));
+    nights.startBuild("first", false);
+
+    for (int second = 0; second < 8; second++) {
+      farm.coordinator.sendHeartbeat(
+          new Heartbeat(
+              farm.createIdentity("a"), List.of(), 1, 0, Duration.ZERO, List.of(spooledId), null));
+      farm.advanceSeconds(1);
+    }
+
+    assertThat(getState("c1")).isEqualTo(expected);
+  }
+
   @Test
   void workerThatDeregistersIsNotDisconnected() {
     String id = startCampaignWithDeadlineIn200Seconds();

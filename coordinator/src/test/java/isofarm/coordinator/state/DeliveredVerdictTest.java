@@ -6,6 +6,7 @@ import isofarm.api.campaign.CampaignState;
 import isofarm.api.campaign.GroupEdit;
 import isofarm.api.campaign.Identifier;
 import isofarm.api.campaign.Submission;
+import isofarm.api.work.ResultStatus;
 import isofarm.api.work.Verdict;
 import isofarm.coordinator.command.Command;
 import isofarm.coordinator.command.Outcome;
@@ -16,6 +17,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
+import java.util.function.Function;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -244,6 +246,32 @@ class DeliveredVerdictTest {
     nights.reportAllRetests(Verdict.REPRODUCED);
 
     assertThat(farm.machine.readState(StateView::listNotifications)).containsOnlyKeys("g1");
+  }
+
+  @Test
+  void firstCampaignWithoutSeedIsNoBaseline() {
+    NightDriver empty = new NightDriver();
+    empty.startNight(empty.farm.createHash());
+    empty.endCampaign();
+
+    empty.startCampaign(empty.farm.createHash());
+
+    assertThat(empty.farm.coordinator.getDefinition("c2").baselineId()).isNull();
+  }
+
+  @Test
+  void lateOfflineResultChangesTheRevisionThatAnArchivingChecks() {
+    nights.finishNight();
+    Function<StateView, String> query =
+        view -> ArchiveRules.computeRevision(view.state, view.state.getCampaign("c2"));
+    String revision = farm.machine.readState(query);
+
+    farm.apply(
+        new Command.AmendCampaign(
+            "c2", new Command.RecordOffline("c2", "late", 0, 1, FarmDriver.SEED_OUTCOME)),
+        ResultStatus.class);
+
+    assertThat(farm.machine.readState(query)).isNotEqualTo(revision);
   }
 
   private void resumeSecondNight() {

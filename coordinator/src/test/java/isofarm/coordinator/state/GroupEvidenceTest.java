@@ -2,6 +2,7 @@ package isofarm.coordinator.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import isofarm.api.campaign.GroupEdit;
 import isofarm.api.campaign.Submission;
 import isofarm.api.report.GroupStatus;
 import isofarm.api.work.BaselineResult;
@@ -52,7 +53,8 @@ class GroupEvidenceTest {
   @Test
   void retestOfIntroducedCaseGetsThePlainCauseKey() {
     nights.startBuild("good", true);
-    publishFirstCase();
+    nights.startBuild("first", true);
+    farm.publishCase("c2", "x", FarmDriver.createCause("key", "x").asIntroduced().key());
     nights.reportAllComparisons(Verdict.ABSENT);
     nights.startBuild("partly fixed", true);
     assertThat(nights.listRetests()).extracting(Task.Retest::causeKey).containsExactly("key");
@@ -288,6 +290,19 @@ class GroupEvidenceTest {
                     .min(Comparator.comparing(Job::jobClass).thenComparing(Job.ORDER))
                     .orElseThrow()
                     .task());
+  }
+
+  @Test
+  void callForAGroupThatEndsMutedLeavesTheOutbox() {
+    nights.webhook = Submission.WEBHOOK_VARIABLE;
+    publishFirstCase();
+    nights.editGroup("g1", new GroupEdit.Mute(true));
+    nights.finishNight();
+
+    farm.advanceSeconds(3);
+
+    int callCount = farm.machine.readState(view -> view.state.notifications.size());
+    assertThat(callCount).isZero();
   }
 
   private void publishFirstCase() {

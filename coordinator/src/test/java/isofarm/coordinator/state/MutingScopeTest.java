@@ -139,7 +139,9 @@ class MutingScopeTest {
     nights.startBuild(build, false);
     nights.reportAllRetests(Verdict.REPRODUCED);
     farm.addFinding("c2", "get");
+
     assertThat(nights.computeExitCode(FailOn.ANY)).isEqualTo(expected);
+    assertThat(nights.getReport().groups()).filteredOn(GroupSummary::provisional).hasSize(expected);
   }
 
   @Test
@@ -481,6 +483,17 @@ class MutingScopeTest {
     nights.startBuild("first", false);
     nights.reportAllRetests(Verdict.REPRODUCED);
     farm.publishCase("c2", "scan", "key");
+
+    assertThat(nights.computeExitCode(FailOn.ANY)).isOne();
+  }
+
+  @Test
+  void mutingEndsAtAReturnWithoutABaseline() {
+    muteFirstCase(false);
+    nights.startBuild("fixed", false);
+    nights.reportAllRetests(Verdict.ABSENT);
+    nights.startBuild("returned", false);
+    nights.reportAllRetests(Verdict.REPRODUCED);
 
     assertThat(nights.computeExitCode(FailOn.ANY)).isOne();
   }
