@@ -10,7 +10,6 @@ import isofarm.api.work.WorkerIdentity;
 import isofarm.worker.outbox.Outbox;
 import isofarm.worker.task.HeldTask;
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -30,6 +29,7 @@ final class WorkerState {
   /** By the id of the lease's request, because a restored cluster issues task ids again. */
   private final Map<String, HeldTask> tasks = new ConcurrentSkipListMap<>();
 
+  private final Map<String, String> campaignIdsByRequestId = new ConcurrentHashMap<>();
   private final Map<HeldTask, String> campaignIdsByOfflineRun = new ConcurrentHashMap<>();
   private final Set<Integer> openSlotIndexes = new ConcurrentSkipListSet<>();
   private final AtomicLong requestCount = new AtomicLong();
@@ -89,6 +89,7 @@ final class WorkerState {
 
   HeldTask holdTask(Task task, String requestId) {
     HeldTask held = new HeldTask(task.taskId());
+    campaignIdsByRequestId.put(requestId, task.campaignId());
     tasks.put(requestId, held);
     // An instruction can overtake the lease reply.
     endTasks();
@@ -97,6 +98,7 @@ final class WorkerState {
 
   void forgetTask(TaskReport report) {
     tasks.remove(requireNonNull(report.requestId()));
+    campaignIdsByRequestId.remove(report.requestId());
   }
 
   /** Registers a run without a lease. The next heartbeat reply ends it. */
@@ -143,10 +145,20 @@ final class WorkerState {
   }
 
   private void endTasks() {
-    Set<Long> endingIds = new HashSet<>(instructions.droppedTaskIds());
-    endingIds.addAll(instructions.expiringTaskIds());
-    tasks.values().stream()
-        .filter(task -> endingIds.contains(task.describeProgress().taskId()))
-        .forEach(HeldTask::requestEnd);
+    HeartbeatReply reply = instructions;
+    tasks.forEach(
+        (requestId, task) -> {
+          long taskId = task.describeProgress().taskId();
+          boolean isExpiring = reply.expiringTaskIds().contains(taskId);
+          if (isExpiring
+              && !reply
+                  .fuzzingCampaignIds()
+                  .contains(campaignIdsByRequestId.getOrDefault(requestId, ""))) {
+            task.markDraining();
+          }
+          if (isExpiring || reply.droppedTaskIds().contains(taskId)) {
+            task.requestEnd();
+          }
+        });
   }
 }

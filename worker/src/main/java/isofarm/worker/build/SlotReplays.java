@@ -12,9 +12,11 @@ import isofarm.history.step.Step;
 import isofarm.shrinker.BaselineComparison;
 import isofarm.shrinker.ShrinkListener;
 import isofarm.shrinker.Shrinker;
+import isofarm.shrinker.trial.RunComparison;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -115,6 +117,12 @@ public final class SlotReplays {
     } catch (BaselineUnavailableException e) {
       return false;
     }
+  }
+
+  /** Replays {@code steps} of a run on the baseline. Requires {@link #hasBaseline}. */
+  public RunComparison replayRunOnBaseline(List<Step> steps) throws InterruptedException {
+    return RunComparison.replayHistory(
+        steps, instances.getCampaign().model(), Objects.requireNonNull(baseline));
   }
 
   /**

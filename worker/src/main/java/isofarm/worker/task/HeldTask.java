@@ -10,6 +10,7 @@ public final class HeldTask {
   private final AtomicLong progress = new AtomicLong();
   private volatile long transactionCount;
   private volatile boolean isEnding;
+  private volatile boolean isDraining;
   private @Nullable Thread interruptibleThread;
 
   public HeldTask(long taskId) {
@@ -26,6 +27,15 @@ public final class HeldTask {
 
   public Heartbeat.HeldTask describeProgress() {
     return new Heartbeat.HeldTask(taskId, progress.get(), transactionCount);
+  }
+
+  /** Records that the task has to end only because its campaign has begun to drain. */
+  public void markDraining() {
+    isDraining = true;
+  }
+
+  boolean isDraining() {
+    return isDraining;
   }
 
   public boolean isEnding() {

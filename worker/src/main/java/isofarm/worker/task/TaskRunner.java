@@ -4,6 +4,7 @@ import isofarm.api.work.Task;
 import isofarm.api.work.TaskResult;
 import isofarm.api.work.WorkerIdentity;
 import isofarm.base.TimeSource;
+import isofarm.config.Campaign;
 import isofarm.config.TargetSpec;
 import isofarm.search.RunResult;
 import isofarm.search.SeedRunner;
@@ -18,6 +19,11 @@ import isofarm.worker.replay.SpreadReplayer;
 import isofarm.worker.triage.SightingExaminer;
 import isofarm.worker.triage.Triage;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 
 /** Runs the tasks of one slot. */
 public record TaskRunner(
@@ -26,6 +32,13 @@ public record TaskRunner(
     SlotBuilds builds,
     WorkerIdentity worker,
     TimeSource clock) {
+  private static final Duration MAX_GRACE_PERIOD = Duration.ofSeconds(30);
+
+  /** The drain keeps most of its time for the reduction of what the grace period finds. */
+  private static final int DRAIN_TO_GRACE_PERIOD_RATIO = 4;
+
+  /** A deadline leaves the drain a tenth of the campaign's time. */
+  private static final int FUZZING_TO_DRAIN_RATIO = 9;
 
   public TaskResult runTask(Task task, HeldTask held) throws IOException, InterruptedException {
     if (task instanceof Task.Fuzz fuzz) {
@@ -75,6 +88,8 @@ public record TaskRunner(
       throws IOException, InterruptedException {
     SlotInstances instances = builds.getInstances(task.campaignId());
     long startNanos = clock.getNanos();
+    Triage triage = instances.getBuild().getTriage();
+    Duration startAge = triage.measureAge(startNanos);
     TargetSpec target = instances.getCampaign().target().drawSettings(task.seed());
     builds.selectSettings(target);
     Instance instance = instances.acquireInstanceForRun(task.parameters().races());
@@ -94,14 +109,11 @@ public record TaskRunner(
       // A race run has lowered the priority of its instance.
       isReusable = result.failure() == null && !task.parameters().races().racesStatements();
     } finally {
+      triage.closeRun(task.seed(), !task.parameters().races().racesStatements());
       instances.returnInstance(instance, isReusable);
     }
-    instances
-        .getBuild()
-        .getTriage()
-        .addRun(clock.getNanos() - startNanos, result.statistics().statementCount());
-    Triage triage = instances.getBuild().getTriage();
-    if (held.isEnding() || !triage.hasWork()) {
+    triage.addRun(clock.getNanos() - startNanos, result.statistics().statementCount());
+    if ((held.isEnding() && !held.isDraining()) || !triage.hasWork()) {
       return run.createResult(result, 0, /* lacksBaseline= */ false);
     }
     SlotInstances baseline =
@@ -109,24 +121,47 @@ public record TaskRunner(
             ? null
             : builds.findBaseline(instances, clock);
     SlotReplays replays = new SlotReplays(instances, baseline, clock, held::recordProgress);
-    int replayedCount = examineSightings(task.campaignId(), held, triage, replays);
-    return run.createResult(result, replayedCount, replays.lacksBaseline());
-  }
-
-  /**
-   * Returns the number of replayed sightings. The end of the lease ends triage, but keeps the run's
-   * result.
-   */
-  private int examineSightings(String campaignId, HeldTask held, Triage triage, SlotReplays replays)
-      throws InterruptedException {
     SightingExaminer examiner =
         new SightingExaminer(
             triage,
             replays,
-            candidate -> outbox.addCandidate(builds.qualifyId(campaignId), candidate));
+            candidate -> outbox.addCandidate(builds.qualifyId(task.campaignId()), candidate));
+    runUntilEnd(held, examiner::examineSightings);
+    if (held.isDraining() && replays.hasBaseline()) {
+      HeldTask gracePeriod = new HeldTask(task.taskId());
+      Duration timeout =
+          computeGracePeriod(
+              instances.getCampaign(), startAge.plusNanos(clock.getNanos() - startNanos));
+      CompletableFuture.delayedExecutor(timeout.toNanos(), TimeUnit.NANOSECONDS, Runnable::run)
+          .execute(gracePeriod::requestEnd);
+      runUntilEnd(gracePeriod, examiner::finishComparisons);
+    }
+    return run.createResult(result, examiner.getReplayedCount(), replays.lacksBaseline());
+  }
+
+  /** Returns how long the last sightings may be compared with the baseline during the drain. */
+  private static Duration computeGracePeriod(Campaign campaign, Duration fuzzingTime) {
+    Duration drainTime =
+        Collections.min(
+            List.of(
+                campaign.drainTimeout(),
+                fuzzingTime.dividedBy(campaign.deadline() == null ? 1 : FUZZING_TO_DRAIN_RATIO)));
+    return Collections.min(
+        List.of(MAX_GRACE_PERIOD, drainTime.dividedBy(DRAIN_TO_GRACE_PERIOD_RATIO)));
+  }
+
+  private interface TriageAction {
+    void runStages() throws InterruptedException;
+  }
+
+  /** The end of {@code held} ends {@code action}, but keeps the run's result. */
+  private static void runUntilEnd(HeldTask held, TriageAction action) throws InterruptedException {
+    if (held.isEnding()) {
+      return;
+    }
     held.allowInterrupts();
     try {
-      examiner.examineSightings();
+      action.runStages();
     } catch (InterruptedException e) {
       if (!held.isEnding()) {
         throw e;
@@ -134,7 +169,6 @@ public record TaskRunner(
     } finally {
       held.forbidInterrupts();
     }
-    return examiner.getReplayedCount();
   }
 
   private TaskResult runReplay(Task.Replay task, HeldTask held, SlotInstances instances)

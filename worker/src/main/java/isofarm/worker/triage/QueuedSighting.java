@@ -32,6 +32,15 @@ final class QueuedSighting {
   /** The earlier reductions that did not reproduce the failure. */
   int missCount;
 
+  /**
+   * Whether its run has been compared with the baseline, and no replay has shown its failure there.
+   * It changes only under the lock of {@link Triage}, while the sighting is in no queue.
+   */
+  boolean isUnmatched;
+
+  /** Whether a limit has removed it from its queue. Guarded by the lock of {@link Triage}. */
+  boolean isDropped;
+
   double priority;
 
   QueuedSighting(RunPrefix run, Sighting sighting, long sequenceNumber) {

@@ -11,7 +11,9 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -60,17 +62,32 @@ public final class SightingExaminer {
 
   /** An interrupt returns the current sighting to the queue, with its progress. */
   public void examineSightings() throws InterruptedException {
+    runWithPermit(triage::hasComparisonTime, triage::chooseStage);
+  }
+
+  /** Only compares the ended runs and their unmatched sightings, until one shows a regression. */
+  public void finishComparisons() throws InterruptedException {
+    runWithPermit(
+        () -> !triage.hasRegression(),
+        () -> triage.hasRegression() ? null : triage.chooseComparisonStage());
+  }
+
+  private void runWithPermit(BooleanSupplier mayCompareRun, Supplier<@Nullable Stage> chooseStage)
+      throws InterruptedException {
     if (triage.slotPermits.tryAcquire()) {
       try {
-        runStages();
+        compareRuns(mayCompareRun);
+        runStages(chooseStage);
       } finally {
         triage.slotPermits.release();
       }
     }
   }
 
-  private void runStages() throws InterruptedException {
-    for (Stage stage = triage.chooseStage(); stage != null; stage = triage.chooseStage()) {
+  private void runStages(Supplier<@Nullable Stage> chooseStage) throws InterruptedException {
+
+    for (Stage stage = chooseStage.get(); stage != null; stage = chooseStage.get()) {
+      boolean hasTakenUnmatched = false;
       boolean isBatched = replays.hasBaseline() && stage.isScreening();
       for (int count = isBatched ? SLICES_PER_BATCH : 1; count > 0; count--) {
         boolean mayChangeSettings =
@@ -78,11 +95,57 @@ public final class SightingExaminer {
                 >= START_TIMES_PER_SETTINGS * replays.getStartTime().toNanos();
         QueuedSighting queued =
             triage.takeSighting(stage, each -> mayChangeSettings || hasPoolSettings(each));
-        if (queued != null) {
+        if (queued != null && hasTakenUnmatched && !queued.isUnmatched) {
+          // The precedence of unmatched sightings does not extend to the rest of their batch.
+          triage.queueSighting(queued);
+          break;
+        } else if (queued != null) {
+          hasTakenUnmatched = queued.isUnmatched;
           examineSighting(queued);
         }
       }
     }
+  }
+
+  private void compareRuns(BooleanSupplier mayCompareRun) throws InterruptedException {
+    while (mayCompareRun.getAsBoolean()) {
+      RunSightings run = triage.takeRun();
+      if (run == null) {
+        return;
+      } else if (replays.hasBaseline()) {
+        compareRun(run);
+      }
+    }
+  }
+
+  private void compareRun(RunSightings run) throws InterruptedException {
+    long startNanos = replays.getNanos();
+    int sightingCount = run.unmatched().size();
+    replays.startBudget(Long.MAX_VALUE);
+    try {
+      run.removeRecurring(replays);
+    } catch (InterruptedException | RuntimeException e) {
+      if (Thread.interrupted() || e instanceof InterruptedException) {
+        triage.queueRun(run);
+        throw new InterruptedException();
+      }
+      // The baseline may lack a feature of the run, which most slices do not use.
+      LOGGER.debug("the baseline did not replay a run with {} sightings", sightingCount, e);
+    } finally {
+      long nanos = replays.getNanos() - startNanos;
+      triage.addTime(Stage.CONTROL, nanos);
+      triage.addComparisonTime(nanos);
+      try {
+        java.nio.file.Files.writeString(
+            java.nio.file.Path.of(
+                System.getenv().getOrDefault("ISOFARM_TRIAGE_LOG", "/tmp/retest/x") + ".runs"),
+            sightingCount + ">" + run.unmatched().size() + "/" + nanos / 1000000 + "ms ",
+            java.nio.file.StandardOpenOption.CREATE,
+            java.nio.file.StandardOpenOption.APPEND);
+      } catch (java.io.IOException e) {
+      } // DEBUG
+    }
+    triage.prioritizeUnmatched(run);
   }
 
   private boolean hasPoolSettings(QueuedSighting queued) {
@@ -124,6 +187,7 @@ public final class SightingExaminer {
     } finally {
       long nanos = replays.getNanos() - startNanos;
       triage.addTime(stage, nanos);
+      triage.addComparisonTime(stage.isScreening() && queued.isUnmatched ? nanos : 0);
       TriageLog.recordStage(queued, nextStage, nanos);
       if (nextStage != null) {
         queued.stage = nextStage;

@@ -6,8 +6,12 @@ import isofarm.history.finding.Cause;
 import isofarm.search.Sighting;
 import isofarm.worker.outbox.RunPrefix;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -38,6 +42,15 @@ public final class Triage {
   /** The sightings after which half of the runs end. Their triage takes a few seconds. */
   private static final int SIGHTINGS_PER_RUN = 256;
 
+  /** The share of triage's time in which the search for a regression precedes all other stages. */
+  private static final double COMPARISON_SHARE = 0.75;
+
+  /** Once a slice has passed on the baseline, its reduction needs the time. */
+  private static final double COMPARISON_SHARE_AFTER_REGRESSION = 0.25;
+
+  /** The first comparisons include the start and the warm-up of the baseline. */
+  private static final Duration INITIAL_COMPARISON_TIME = Duration.ofSeconds(10);
+
   private static final int MAX_SIGHTINGS_PER_STAGE = 4096;
 
   /** A queued sighting keeps its run in memory. This many steps take about 100 MB. */
@@ -45,10 +58,13 @@ public final class Triage {
 
   private static final Comparator<QueuedSighting> BEST_FIRST =
       Comparator.comparing((QueuedSighting each) -> each.stage == Stage.EXPLAINED)
+          .thenComparing(each -> !each.isUnmatched)
           .thenComparingDouble(each -> -each.priority)
           .thenComparingLong(each -> each.sequenceNumber);
 
   private final Map<Stage, NavigableSet<QueuedSighting>> queues = new EnumMap<>(Stage.class);
+  private final Map<Long, List<QueuedSighting>> sightingsByRunningSeed = new HashMap<>();
+  private final Deque<RunSightings> uncomparedRuns = new ArrayDeque<>();
   final Semaphore slotPermits;
   private final KnownCauses allCauses = new KnownCauses();
 
@@ -69,6 +85,9 @@ public final class Triage {
   private long reductionNanos;
   private long retryNanos;
 
+  /** The part of {@link #screeningNanos} that went to whole runs and to unmatched sightings. */
+  private long comparisonNanos;
+
   /** The time that the runs so far have granted to triage. */
   private long grantedNanos;
 
@@ -77,8 +96,11 @@ public final class Triage {
    */
   private long lastNewCauseNanos = Duration.ofSeconds(10).toNanos();
 
+  private @Nullable Long firstRunNanos;
   private long statementCount;
   private boolean hasIntroducedCause;
+
+  private boolean hasRegression;
 
   /** Creates a queue whose sightings at most {@code slotLimit} slots examine at once. */
   public Triage(int slotLimit) {
@@ -100,7 +122,76 @@ public final class Triage {
   }
 
   public synchronized void addSightings(RunPrefix run, List<Sighting> sightings) {
-    sightings.forEach(each -> queueSighting(new QueuedSighting(run, each, sightingCount++)));
+    for (Sighting sighting : sightings) {
+      QueuedSighting queued = new QueuedSighting(run, sighting, sightingCount++);
+      sightingsByRunningSeed
+          .computeIfAbsent(run.origin().seed(), unused -> new ArrayList<>())
+          .add(queued);
+      queueSighting(queued);
+    }
+  }
+
+  /**
+   * Queues the run of {@code seed}, which has ended, for its comparison with the baseline.
+   *
+   * @param hasOneHistory false for a race run, whose sightings are in separate blocks
+   */
+  public synchronized void closeRun(long seed, boolean hasOneHistory) {
+    List<QueuedSighting> sightings = sightingsByRunningSeed.remove(seed);
+    if (sightings != null) {
+      queueRun(new RunSightings(sightings, hasOneHistory));
+    }
+  }
+
+  /** Returns the time from the first call to this one. */
+  public synchronized Duration measureAge(long nowNanos) {
+    firstRunNanos = firstRunNanos == null ? nowNanos : firstRunNanos;
+    return Duration.ofNanos(nowNanos - firstRunNanos);
+  }
+
+  /** A full queue drops its oldest run. */
+  synchronized void queueRun(RunSightings run) {
+    while (uncomparedRuns.stream().mapToLong(RunSightings::countRetainedSteps).sum()
+        > MAX_RETAINED_STEP_COUNT) {
+      uncomparedRuns.remove();
+    }
+    uncomparedRuns.add(run);
+  }
+
+  synchronized @Nullable RunSightings takeRun() {
+    return uncomparedRuns.poll();
+  }
+
+  /** Preemptions can leave triage far less time than the runs have granted. */
+  synchronized boolean hasComparisonTime() {
+    double share = hasRegression ? COMPARISON_SHARE_AFTER_REGRESSION : COMPARISON_SHARE;
+    return comparisonNanos - INITIAL_COMPARISON_TIME.toNanos()
+        < (long) (share * (double) Math.min(grantedNanos, getTriageNanos()));
+  }
+
+  /**
+   * Moves the remaining sightings of {@code run} to the front of their queues, also dropped ones.
+   */
+  synchronized void prioritizeUnmatched(RunSightings run) {
+    for (QueuedSighting queued : run.unmatched()) {
+      boolean isWaiting = queued.isDropped || getQueue(queued.stage).remove(queued);
+      queued.isUnmatched = true;
+      if (isWaiting) {
+        queueSighting(queued);
+      }
+    }
+  }
+
+  /** Returns the stage of the next unmatched sighting to screen, or null if there is none. */
+  synchronized @Nullable Stage chooseComparisonStage() {
+    return Stream.of(Stage.CONTROL, Stage.SLICING)
+        .filter(stage -> hasSightings(stage) && getQueue(stage).first().isUnmatched)
+        .findFirst()
+        .orElse(null);
+  }
+
+  synchronized void addComparisonTime(long nanos) {
+    comparisonNanos += nanos;
   }
 
   /** Records a run that has ended. */
@@ -113,12 +204,15 @@ public final class Triage {
   }
 
   public synchronized boolean hasWork() {
-    return chooseStage() != null;
+    return (!uncomparedRuns.isEmpty() && hasComparisonTime()) || chooseStage() != null;
   }
 
   /** Returns the stage whose turn it is, or null if it is that of fuzzing. */
   synchronized @Nullable Stage chooseStage() {
-    if (getTriageNanos() >= grantedNanos) {
+    Stage comparisonStage = hasComparisonTime() && !hasRegression ? chooseComparisonStage() : null;
+    if (comparisonStage != null) {
+      return comparisonStage;
+    } else if (getTriageNanos() >= grantedNanos) {
       return null;
     }
     Stage leastServed =
@@ -177,6 +271,9 @@ public final class Triage {
 
   /** Adds {@code queued} to the queue of its stage. A full queue drops its last sighting. */
   synchronized void queueSighting(QueuedSighting queued) {
+    hasRegression |= queued.isIntroduced;
+    queued.isDropped = false;
+    queued.isUnmatched &= queued.isIntroduced || !queued.isCompared;
     queued.priority =
         Math.scalb(
             getCauses(queued).scoreFingerprint(queued.sighting.fingerprint()),
@@ -184,7 +281,7 @@ public final class Triage {
     NavigableSet<QueuedSighting> queue = getQueue(queued.stage);
     queue.add(queued);
     if (queue.size() > MAX_SIGHTINGS_PER_STAGE) {
-      queue.pollLast();
+      requireNonNull(queue.pollLast()).isDropped = true;
     }
   }
 
@@ -199,6 +296,10 @@ public final class Triage {
   /** Returns the trigger conditions of the causes that could explain {@code queued}, best first. */
   synchronized List<Set<String>> listKnownConditions(QueuedSighting queued) {
     return getCauses(queued).listConditions(queued.sighting.fingerprint());
+  }
+
+  synchronized boolean hasRegression() {
+    return hasRegression;
   }
 
   synchronized boolean hasIntroducedCause() {
@@ -251,9 +352,9 @@ public final class Triage {
         stepCount += run.getValue();
       }
     }
-    queues
-        .values()
-        .forEach(queue -> queue.removeIf(each -> evictedSeeds.contains(each.run.origin().seed())));
+    listSightings()
+        .forEach(each -> each.isDropped = evictedSeeds.contains(each.run.origin().seed()));
+    queues.values().forEach(queue -> queue.removeIf(each -> each.isDropped));
   }
 
   private List<QueuedSighting> listSightings() {

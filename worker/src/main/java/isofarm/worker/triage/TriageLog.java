@@ -58,6 +58,7 @@ final class TriageLog {
         .put("fingerprint_key", queued.sighting.fingerprint().key())
         .put("stage", EnumNames.formatName(queued.stage))
         .put("introduced", queued.isIntroduced)
+        .put("unmatched", queued.isUnmatched)
         .put("priority", queued.priority)
         .put("step_count", queued.schedule.steps().size());
     try {

@@ -1,7 +1,6 @@
 package isofarm.worker.triage;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import isofarm.base.InconclusiveException;
@@ -40,7 +39,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Triage of real runs on in-process builds. Only replays advance the clock. */
 class SightingExaminerTest implements TimeSource {
@@ -139,16 +137,26 @@ class SightingExaminerTest implements TimeSource {
   }
 
   @Test
-  @ExpectedToFail(value = "unexamined-regression", withExceptions = AssertionError.class)
   void rareRegressionIsOfferedAlthoughAFloodExceedsTheTimeOfTriage() throws Exception {
     examineFlood(
         openBuild(Bug.LOST_UPDATE, Bug.GC_IGNORES_READERS), openBuild(Bug.LOST_UPDATE), 10);
 
-    // Triage can reach the bug by chance, which is no unexpected pass. Remove this with the
-    // annotation.
-    assumeTrue(
-        candidates.stream().noneMatch(each -> each.sampleKey().equals("unreduced/introduced")));
     assertThat(candidates).extracting(Candidate::sampleKey).contains("unreduced/introduced");
+  }
+
+  @Test
+  void sightingsThatRecurOnTheBaselineAreScreenedAfterTheRegression() throws Exception {
+    replayTime = Duration.ofSeconds(30);
+
+    int replayedCount =
+        examineFlood(
+            openBuild(Bug.LOST_UPDATE, Bug.GC_IGNORES_READERS), openBuild(Bug.LOST_UPDATE), 10);
+    SightingExaminer examiner =
+        new SightingExaminer(openBuilds.get(0).getBuild().getTriage(), replays, candidates::add);
+    examiner.finishComparisons();
+
+    assertThat(candidates).extracting(Candidate::sampleKey).contains("unreduced/introduced");
+    assertThat(replayedCount + examiner.getReplayedCount()).isLessThan(sightingCount / 4);
   }
 
   @Test
@@ -209,6 +217,7 @@ class SightingExaminerTest implements TimeSource {
             }
           });
       build.returnInstance(instance, true);
+      triage.closeRun(seed, !parameters.races().racesStatements());
     }
     triage.addRun(fuzzingReplayCount * replayTime.toNanos(), 10L * fuzzingReplayCount);
     replays = new SlotReplays(build, baseline, this, () -> nanos += replayTime.toNanos());

@@ -1,0 +1,61 @@
+package isofarm.worker.triage;
+
+import isofarm.shrinker.trial.RunComparison;
+import isofarm.worker.build.SlotReplays;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * The sightings of one run that are not known to recur on the baseline. It belongs to the queue of
+ * {@link Triage} or to one slot.
+ */
+record RunSightings(List<QueuedSighting> unmatched, boolean hasOneHistory) {
+  /** The screening of one sighting takes about as long as the replay of this many steps. */
+  private static final int STEPS_PER_SCREENING = 200;
+
+  /** A replay reports no progress, so it must end well within the progress timeout. */
+  private static final int MAX_REPLAYED_STEP_COUNT = 200_000;
+
+  /** A replay is repeated only if it has matched one in this many of the remaining sightings. */
+  private static final int SIGHTINGS_PER_REQUIRED_MATCH = 4;
+
+  int countRetainedSteps() {
+    return unmatched.stream().mapToInt(each -> each.run.steps().size()).max().orElse(0);
+  }
+
+  /**
+   * Replays the run on the baseline, and removes the sightings that recur. Further replays match
+   * those of an intermittent bug.
+   */
+  void removeRecurring(SlotReplays replays) throws InterruptedException {
+    unmatched.sort(Comparator.comparingInt(each -> each.sighting.stepCount()));
+    for (int count = countWorthReplaying();
+        hasOneHistory && count > 0;
+        count = countWorthReplaying()) {
+      QueuedSighting last = unmatched.get(count - 1);
+
+      replays.selectSettings(last.run.origin().target());
+      RunComparison comparison = replays.replayRunOnBaseline(last.getHistory().steps());
+      List<QueuedSighting> covered = unmatched.subList(0, count);
+      covered.removeIf(each -> comparison.showsFailure(each.sighting.failure()));
+      if ((count - covered.size()) * SIGHTINGS_PER_REQUIRED_MATCH < count) {
+        return;
+      }
+    }
+  }
+
+  /** Returns the number of sightings in the prefix whose replay saves the most screening. */
+  private int countWorthReplaying() {
+    int bestCount = 0;
+    long bestSaving = 0;
+    for (int count = 1; count <= unmatched.size(); count++) {
+      int stepCount = unmatched.get(count - 1).sighting.stepCount();
+      long saving = (count - 1L) * STEPS_PER_SCREENING - stepCount;
+      if (saving > bestSaving && stepCount <= MAX_REPLAYED_STEP_COUNT) {
+        bestCount = count;
+        bestSaving = saving;
+      }
+    }
+    return bestCount;
+  }
+}
