@@ -15,4 +15,5 @@
   The first time bound let slow starts or one stall end the search silently. It now excludes starts, needs two slow replays, never
   applies below the sizes of the run that found the case, and is named in the reason. Exit code 3 at the bound was rejected: a slow
   target, whose search generates no such sizes either, could then never pass.
-- **Test:** `AbsenceTest`, `LaggingBuildTest`
+- **Test:** `AbsenceTest`, `LaggingBuildTest`, `ReplayEvidenceIT.storedCommandIsNoControlAfterARebuildInPlace`,
+  `replayFailsIfOnlyANeighborHasTheAnomaly`

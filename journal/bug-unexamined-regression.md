@@ -1,4 +1,4 @@
-# A rare added bug can pass in the flood of an old one (open)
+# A rare added bug passed in the flood of an old one
 
 - **Found by:** a model that ran the yardstick
 - **Symptom:** One bug was added to four old ones on each of `lsm`, `sharded` and `locking`, with 45 s of fuzzing on four cores of
@@ -6,7 +6,10 @@
   introduced.
 - **Cause:** Triage examined 672 of 2,813 sightings, and the yardstick found the bug in none of the slices that it replayed. In a
   separate sample of fuzzing, 1 of 200 sightings showed it. So it was probably sighted, and then never compared with the baseline.
-- **Fix:** None. Sightings that did pass on the baseline are now stored at once (bug-dropped-regression.md), which does not reach
-  this case. Exit code 3 for any unexamined sighting was rejected: every changed build with a common old bug would get it.
-  Examining all of them would stall fuzzing, and miss the bugs that need long runs.
-- **Test:** `SightingExaminerTest.rareRegressionIsOfferedAlthoughAFloodExceedsTheTimeOfTriage`, expected to fail
+- **Fix:** One replay of a whole run on the baseline tells which of its proofs recur (`RunComparison`). The other sightings are
+  examined first, also for a short time after fuzzing. They are only candidates, so the evidence for `introduced` is unchanged. Cost: with a
+  changed build, triage examines fewer sightings of old bugs, and a drain can take up to 30 s longer.
+  Exit code 3 for any unexamined sighting was rejected: every changed build with a common intermittent bug would get it.
+- **Still open:** An intermittent old bug leaves a third to a half of its sightings unmatched, which can exceed the time of triage.
+- **Test:** `SightingExaminerTest.rareRegressionIsOfferedAlthoughAFloodExceedsTheTimeOfTriage`,
+  `sightingsThatRecurOnTheBaselineAreScreenedAfterTheRegression`, `GracePeriodTest`

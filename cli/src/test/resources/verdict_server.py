@@ -35,6 +35,7 @@ commits: list[dict[bytes, bytes | None]] = []
 commit_times: list[float] = []
 commit_indexes: dict[bytes, list[int]] = {}
 delayed_transactions: list[Transaction] = []
+committed_begin_times: list[float] = [0.0]
 
 
 def draw_behavior(name: str) -> bool:
@@ -58,6 +59,7 @@ class Transaction:
             self.snapshot = max(0, self.snapshot - 1)
         if draw_behavior("lag_snapshot"):
             self.snapshot = count_replicated_commits()
+        self.begin_time = time.monotonic()
         self.writes: dict[bytes, bytes | None] = {}
         self.verbs: dict[bytes, bytes] = {}
         self.read_ranges: list[tuple[bytes, bytes]] = []
@@ -98,6 +100,8 @@ class Transaction:
         return OK
 
     def has_conflict(self) -> bool:
+        if self.begin_time > committed_begin_times[-1] and draw_behavior("skip_younger_validation"):
+            return False
         return any(
             key in self.writes or any(start <= key < end for start, end in self.read_ranges)
             for index in range(self.snapshot, len(commits))
@@ -120,6 +124,7 @@ class Transaction:
                 if not draw_behavior(f"drop_{verb.decode().lower()}"):
                     commit_indexes.setdefault(key, []).append(len(commits))
             commits.append(self.writes)
+            committed_begin_times.append(self.begin_time)
             commit_times.append(time.monotonic())
         return OK
 

@@ -391,4 +391,72 @@ class AbsenceTest {
     assertThat(createRetest(finding, 20, slowBuild).decideVerdict().reason())
         .contains(expectedReason);
   }
+
+  @Test
+  void anomalyOnOtherTransactionsOfTheOriginalIsAnotherBug() throws Exception {
+    Finding original =
+        oldBuild.recordFinding(LOST_UPDATE + LOST_UPDATE.replace("account", "other"));
+    String citedKey = original.counterexample().failure().proof().listEvidence().get(0).key();
+    // The build has the bug only in the half of the original that its proof does not cite.
+    Replayer build =
+        new SynchronousReplayer(
+            (schedule, mode) -> {
+              Replay fixed = fixedBuild.replaySchedule(schedule, mode).join();
+              List<Step> steps = new ArrayList<>(fixed.steps());
+              if (Scripts.formatScript(schedule).contains("other")) {
+                int startIndex = citedKey.equals("account") ? steps.size() / 2 : 0;
+                for (int index = startIndex; index < startIndex + steps.size() / 2; index++) {
+                  steps.set(index, original.counterexample().steps().get(index));
+                }
+              }
+              return fixed.withSteps(steps);
+            });
+
+    for (boolean isIncluded : List.of(true, false)) {
+      RetestResult result =
+          createRetest(lostUpdate, 20, build)
+              .withOriginal(original.counterexample())
+              .withOtherAnomalies(isIncluded)
+              .decideVerdict();
+
+      assertThat(result.verdict()).isEqualTo(CaseVerdict.ABSENT);
+      assertThat(result.reproduction() != null).isEqualTo(isIncluded);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"90, STILL_FAILING", "101, ABSENT"})
+  void thresholdJustBelowAScanLimitStillFails(int threshold, CaseVerdict expected)
+      throws Exception {
+    Finding finding =
+        oldBuild.recordFinding(
+            "3 PUT r1 1; 3 PUT r2 1; 3 PUT r3 1; 3 COMMIT; 1 SCAN r s;" + LOST_UPDATE);
+    Replayer build =
+        new SynchronousReplayer(
+            (schedule, mode) -> {
+              long rowCount =
+                  schedule.stream()
+                      .filter(step -> step.hasVerb(Verb.PUT))
+                      .map(step -> step.request().first())
+                      .filter(key -> key.startsWith("r"))
+                      .distinct()
+                      .count();
+              boolean isRefused = rowCount > 100;
+              Reply refusal = new Reply.Failure("ABORTED too many rows");
+              return (rowCount >= threshold && !isRefused ? oldBuild : fixedBuild)
+                  .replaySchedule(schedule, mode)
+                  .join()
+                  .mapSteps(
+                      steps ->
+                          steps.stream()
+                              .map(
+                                  step ->
+                                      isRefused && step.hasVerb(Verb.SCAN)
+                                          ? new Step(step.session(), step.action(), refusal, 0)
+                                          : step)
+                              .toList());
+            });
+
+    assertThat(createRetest(finding, 20, build).decideVerdict().verdict()).isEqualTo(expected);
+  }
 }

@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import isofarm.api.campaign.Submission;
 import isofarm.api.work.Task;
 import isofarm.api.work.TaskResult;
+import isofarm.api.work.Verdict;
 import isofarm.config.Campaign;
 import isofarm.config.TargetSpec;
 import isofarm.shim.Feature;
+import isofarm.standin.engine.Bug;
 import isofarm.worker.build.SlotBuilds;
 import isofarm.worker.load.SlotCores;
 import isofarm.worker.load.StartConcurrency;
@@ -20,6 +22,8 @@ import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class BackdateTaskTest {
   @Test
@@ -44,18 +48,38 @@ class BackdateTaskTest {
       Task task =
           new Task.Backdate(
               0, "c1", farm.getReport().cases().get(0).id(), List.of(badId, goodId), false, null);
-      WorkerContext context = farm.workers.get(0).context();
-      farm.workers.get(0).slots().forEach(Slot::close);
+      assertThat(runTask(farm, task)).isEqualTo(new TaskResult.Backdated(goodId, badId, null));
+    }
+  }
 
-      try (SlotBuilds builds =
-          new SlotBuilds(
-              context.builds(), StartConcurrency.createSerial(), SlotCores.createUnpinned())) {
-        TaskRunner runner =
-            new TaskRunner(
-                context.link(), context.outbox(), builds, context.state().getIdentity(), farm);
-        assertThat(runner.runTask(task, new HeldTask(0)))
-            .isEqualTo(new TaskResult.Backdated(goodId, badId, null));
-      }
+  /** A correct engine loses updates at read committed. */
+  @ParameterizedTest
+  @CsvSource({"snapshot-isolation, ABSENT", "read-committed, REPRODUCED"})
+  void baselineGetsTheIsolationLevelOfThePresentCampaign(
+      String isolation, Verdict expected, @TempDir Path directory) throws Exception {
+    try (SimulatedFarm farm =
+        new SimulatedFarm(directory, 1, Set.of(Bug.LOST_UPDATE), Duration.ofHours(1), 1)) {
+      farm.runUntil(report -> !report.cases().isEmpty());
+      String caseId = farm.getReport().cases().get(0).id();
+      farm.addProgram("correct", () -> farm.startInstance(Set.of(), EnumSet.allOf(Feature.class)));
+      farm.submitCampaign("correct", "snapshot-isolation", "snapshot-isolation");
+      farm.submitCampaign("in-memory", isolation, "snapshot-isolation");
+
+      TaskResult result = runTask(farm, new Task.Backdate(0, "c3", caseId, List.of(), false, "c2"));
+
+      assertThat(((TaskResult.Backdated) result).baseline().verdict()).isEqualTo(expected);
+    }
+  }
+
+  private static TaskResult runTask(SimulatedFarm farm, Task task) throws Exception {
+    WorkerContext context = farm.workers.get(0).context();
+    farm.workers.get(0).slots().forEach(Slot::close);
+    try (SlotBuilds builds =
+        new SlotBuilds(
+            context.builds(), StartConcurrency.createSerial(), SlotCores.createUnpinned())) {
+      return new TaskRunner(
+              context.link(), context.outbox(), builds, context.state().getIdentity(), farm)
+          .runTask(task, new HeldTask(0));
     }
   }
 }

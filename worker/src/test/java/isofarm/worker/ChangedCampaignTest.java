@@ -98,6 +98,22 @@ class ChangedCampaignTest {
 
   @Test
   void flakyCaseIsReproducedWhileItsConfirmedScheduleFails() throws Exception {
+    assertThat(retestWithoutTimer())
+        .filteredOn(result -> result.reason().contains("its confirmed schedule"))
+        .extracting(RetestSummary.Result::verdict)
+        .containsOnly(CaseVerdict.STILL_FAILING);
+  }
+
+  @Test
+  void confirmedScheduleDoesNotCountWhileTheMaskedCaseOfItsFindingFails() throws Exception {
+    farm.hasMaskedCases = true;
+
+    assertThat(retestWithoutTimer())
+        .anyMatch(result -> result.verdict() == CaseVerdict.ABSENT)
+        .noneMatch(result -> result.reason().contains("its confirmed schedule"));
+  }
+
+  private List<RetestSummary.Result> retestWithoutTimer() throws Exception {
     runBrokenNight(Bug.GC_IGNORES_READERS);
     farm.addProgram(
         "without-timer",
@@ -105,12 +121,26 @@ class ChangedCampaignTest {
     farm.restartWorker(0, true);
     farm.replyMapping = ChangedCampaignTest::replaceMaintenanceByTimer;
 
-    assertThat(runNight("without-timer", SNAPSHOT, SNAPSHOT))
-        .flatExtracting(GroupSummary::retests)
+    return runNight("without-timer", SNAPSHOT, SNAPSHOT).stream()
+        .flatMap(group -> group.retests().stream())
         .map(RetestSummary::result)
-        .filteredOn(result -> result.reason().contains("its confirmed schedule"))
-        .extracting(RetestSummary.Result::verdict)
-        .containsOnly(CaseVerdict.STILL_FAILING);
+        .toList();
+  }
+
+  @Test
+  void groupStaysFixedAfterTheTaskOfItsConfirmedScheduleIsRetired() throws Exception {
+    runBrokenNight(Bug.GC_IGNORES_READERS);
+    assertThat(runNight("in-memory", SNAPSHOT, SNAPSHOT))
+        .extracting(GroupSummary::status)
+        .containsOnly(GroupStatus.FIXED);
+    farm.addProgram(
+        "without-tasks",
+        () -> farm.startInstance(Set.of(), EnumSet.complementOf(EnumSet.of(Feature.MAINTAIN))));
+    farm.replyMapping = ChangedCampaignTest::replaceMaintenanceByTimer;
+
+    assertThat(runNight("without-tasks", SNAPSHOT, SNAPSHOT))
+        .extracting(GroupSummary::status)
+        .containsOnly(GroupStatus.FIXED);
   }
 
   /** Changes a retested case and its finding into those that a timer would have given. */

@@ -74,6 +74,10 @@ final class SimulatedFarm implements TimeSource, AutoCloseable {
   final AtomicInteger startCount = new AtomicInteger();
   double faultProbability;
   boolean isDiskFull;
+
+  /** Whether the confirmed schedule of each finding is also its masked case. */
+  boolean hasMaskedCases;
+
   BiFunction<String, Object, Object> replyMapping = (methodName, reply) -> reply;
 
   private final Path directory;
@@ -252,6 +256,10 @@ final class SimulatedFarm implements TimeSource, AutoCloseable {
     if (arguments[0] instanceof ReplayBatch) {
       // No other slot can run while the driver is in this task.
       return new ReplayBatchReply(List.of(), List.of(), 0);
+    } else if (hasMaskedCases
+        && method.getName().equals("getRetestCase")
+        && (boolean) arguments[1]) {
+      return coordinator.getConfirmedCase((String) arguments[0]);
     } else if (!Thread.currentThread().equals(driver)) {
       return deliverRequest(method, arguments);
     }

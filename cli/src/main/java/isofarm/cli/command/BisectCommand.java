@@ -76,7 +76,9 @@ public final class BisectCommand implements Callable<Integer> {
       TargetSpec spec = campaign.target().withListedSettingsOf(stored.origin().target());
       try (LocalTarget target = LocalTarget.openTemporary(spec, slots.count, 0);
           LocalTarget control = ControlOption.openTarget(controlSpec, stored)) {
-        result = target.retestCase(stored, campaign, original, control);
+        result =
+            target.retestCase(
+                stored, campaign, original, control, /* includesOtherAnomalies= */ false);
         Counterexample other = result.reproduction();
         controlHasOtherFailure =
             result.verdict() == CaseVerdict.FIXED

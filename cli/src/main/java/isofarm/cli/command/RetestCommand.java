@@ -118,7 +118,11 @@ public final class RetestCommand implements Callable<Integer> {
     try (LocalTarget target = new LocalTarget(configured, slots.count, 0);
         LocalTarget control = ControlOption.openTarget(spec, retested)) {
       return target.retestCase(
-          retested, campaign, ReportCases.findOriginal(reportDirectory, retested.id()), control);
+          retested,
+          campaign,
+          ReportCases.findOriginal(reportDirectory, retested.id()),
+          control,
+          /* includesOtherAnomalies= */ true);
     }
   }
 

@@ -67,7 +67,8 @@ public final class LocalTarget implements AutoCloseable {
       Case stored,
       Campaign campaign,
       @Nullable Counterexample original,
-      @Nullable LocalTarget control)
+      @Nullable LocalTarget control,
+      boolean includesOtherAnomalies)
       throws InterruptedException {
     CaseMigration migration = new CaseMigration(stored, campaign.isolation(), campaign.model());
     Optional<String> allowedReason = migration.findAllowedReason();
@@ -78,6 +79,7 @@ public final class LocalTarget implements AutoCloseable {
         new Retest(migration.migrateCase(), replayer, campaign)
             .withOriginal(original == null ? null : migration.migrateSchedule(original))
             .withControl(control == null ? null : control.replayer)
+            .withOtherAnomalies(includesOtherAnomalies)
             .withNeighbors(readInfo(), null)
             .decideVerdict());
   }

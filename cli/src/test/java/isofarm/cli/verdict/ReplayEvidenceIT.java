@@ -6,20 +6,30 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import isofarm.base.Json;
 import isofarm.cli.IsofarmProcess.Result;
+import isofarm.config.CampaignFile;
+import isofarm.history.finding.Case;
+import isofarm.history.finding.Finding;
+import isofarm.history.format.CaseFormat;
+import isofarm.history.format.FindingFormat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** A case is absent only on a build that works. */
 class ReplayEvidenceIT {
+  private static final Path LOST_UPDATE_FILE =
+      ROOT.resolve("testdata/format-1/report/cases/c1-8b4f6ea2bc75.json");
+
   @TempDir static Path reports;
   @TempDir Path directory;
 
@@ -97,6 +107,59 @@ class ReplayEvidenceIT {
     assertThat(result.stderr()).contains("model read-committed of --campaign");
   }
 
+  @Test
+  void storedCommandIsNoControlAfterARebuildInPlace() throws Exception {
+    Path campaign = writeCampaign(directory, Behavior.PLAIN);
+    Files.writeString(
+        campaign, Files.readString(campaign).replace("serializable", "snapshot-isolation"));
+    ObjectNode stored = (ObjectNode) Json.MAPPER.readTree(LOST_UPDATE_FILE.toFile());
+    stored.set("target", Json.MAPPER.valueToTree(CampaignFile.readCampaign(campaign).target()));
+    Files.writeString(directory.resolve("case.json"), stored.toString());
+    Files.copy(reports.resolve("lost-update/report.json"), directory.resolve("report.json"));
+
+    Result retest = runIsofarm(directory, "retest", ".", "--campaign=" + campaign, "--yes");
+
+    assertThat(retest.exitCode()).as(retest.stdout() + retest.stderr()).isZero();
+    assertThat(retest.stdout()).contains("no control was replayed");
+  }
+
+  @Test
+  void replayFailsIfOnlyANeighborHasTheAnomaly() throws Exception {
+    Path campaign = writeCampaign(directory, Behavior.PLAIN);
+    Files.writeString(directory.resolve("build.txt"), "skip_younger_validation 1\n");
+
+    Result replay =
+        runIsofarm(directory, "replay", LOST_UPDATE_FILE, "--campaign=" + campaign, "--json");
+
+    assertThat(replay.exitCode()).as(replay.stdout()).isOne();
+    assertThat(replay.parseJson().path("hits").asInt()).isZero();
+    assertThat(replay.parseJson().path("variant").asText()).contains("neighbor");
+  }
+
+  /** Only the case's original finding has a scan. */
+  @ParameterizedTest
+  @CsvSource({"PLAIN, 125", "SCANS_FAIL, 0"})
+  void bisectSkipsAFailureInAVariantUnlessTheControlHasIt(
+      Behavior controlBehavior, int expectedExitCode) throws Exception {
+    Case original = CaseFormat.readCase(reports.resolve("lost-update/case.json"));
+    Files.write(
+        Files.createDirectory(directory.resolve("findings")).resolve("c1-ab.finding"),
+        FindingFormat.encodeFinding(new Finding(original.origin(), original.counterexample())));
+    Path caseFile =
+        Files.copy(
+            LOST_UPDATE_FILE,
+            Files.createDirectory(directory.resolve("cases")).resolve("c1-ab.json"));
+    Path campaign = writeCampaign(directory, Behavior.SCANS_FAIL);
+    Path control =
+        writeCampaign(directory.resolve("control"), Behavior.NO_VALIDATION, controlBehavior);
+
+    Result bisect =
+        runIsofarm(directory, "bisect", caseFile, "--campaign=" + campaign, "--control=" + control);
+
+    assertThat(bisect.exitCode()).as(bisect.stdout()).isEqualTo(expectedExitCode);
+    assertThat(bisect.stdout()).contains("another bug");
+  }
+
   private Result runExport(Path script) throws IOException, InterruptedException {
     List<String> command = new ArrayList<>(List.of("python3", script.toString(), "--"));
     command.addAll(Builds.createCommand(directory.resolve("export-starts")));
@@ -106,8 +169,8 @@ class ReplayEvidenceIT {
     return new Result(process.waitFor(), output, "");
   }
 
-  private static Path writeCampaign(Path buildDirectory, Behavior behavior) throws IOException {
-    Builds.writeBuild(buildDirectory, List.of(behavior));
+  private static Path writeCampaign(Path buildDirectory, Behavior... behaviors) throws IOException {
+    Builds.writeBuild(buildDirectory, List.of(behaviors));
     String command =
         Json.MAPPER.writeValueAsString(Builds.createCommand(buildDirectory.resolve("starts")));
     return Files.writeString(

@@ -37,6 +37,7 @@ public final class Retest {
   private @Nullable TargetInfo target;
   private @Nullable String causeKey;
   private boolean includesNeighbors;
+  private boolean includesOtherAnomalies;
 
   private ReplayCounts variantCounts = new ReplayCounts(0, 0);
   private @Nullable ReplayCounts controlCounts;
@@ -83,6 +84,15 @@ public final class Retest {
   /** Adds the finding from which the case was reduced. */
   public Retest withOriginal(@Nullable Counterexample finding) {
     original = finding;
+    return this;
+  }
+
+  /**
+   * Also reports the anomalies on other transactions of the original finding. They concern the
+   * build, but not the case: a long history shows most bugs of a build.
+   */
+  public Retest withOtherAnomalies(boolean isIncluded) {
+    includesOtherAnomalies = isIncluded;
     return this;
   }
 
@@ -242,6 +252,9 @@ public final class Retest {
         if (showsOwnBug(search, variant, /* isRelated= */ true)) {
           return Optional.of(variant);
         }
+      }
+      if (includesOtherAnomalies && original != null && reproduction == null) {
+        reproduction = search.findAnyFailure(original).orElse(null);
       }
       Recording stored = Recording.fromCounterexample(storedCase.counterexample());
       // Only a published case needs all of its units.

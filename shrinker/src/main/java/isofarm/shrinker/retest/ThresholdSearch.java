@@ -153,7 +153,9 @@ record ThresholdSearch(
     long shortestNanos = Long.MAX_VALUE;
     int limit = maximumFactor;
     int factor = Amplification.FACTOR;
+    boolean hasMetRefusal = false;
     while (factor < limit) {
+      int previousFactor = factor;
       factor = Math.min(limit, factor * Amplification.FACTOR);
       int nextFactor = Math.min(limit, factor * Amplification.FACTOR);
       Variant variant = createVariant.apply(factor);
@@ -170,12 +172,38 @@ record ThresholdSearch(
         reachableFactor =
             Math.max(reachableFactor, budgetNanos * factor / Math.max(1, nanos - shortestNanos));
       } while (reachableFactor < nextFactor && ++attemptCount < SLOW_ATTEMPT_COUNT);
+      if (!hasMetRefusal && search.wasRefused()) {
+        hasMetRefusal = true;
+        Optional<Variant> failing =
+            bisectFactors(
+                previousFactor == Amplification.FACTOR ? 1 : previousFactor, factor, createVariant);
+        if (failing.isPresent()) {
+          return failing;
+        }
+      }
       if (reachableFactor < nextFactor) {
         limit = (int) reachableFactor;
         search.recordTimeBound(limit);
       }
     }
     return Optional.empty();
+  }
+
+  /** A threshold can lie just below a limit on the rows of a scan or on the size of a value. */
+  private Optional<Variant> bisectFactors(
+      int acceptedFactor, int refusedFactor, IntFunction<Variant> createVariant)
+      throws InterruptedException {
+    int factor = (acceptedFactor + refusedFactor) / 2;
+    if (factor == acceptedFactor) {
+      return Optional.empty();
+    }
+    Variant variant = createVariant.apply(factor);
+    if (check.showsOwnBug(variant)) {
+      return Optional.of(variant);
+    }
+    return search.wasRefused()
+        ? bisectFactors(acceptedFactor, factor, createVariant)
+        : bisectFactors(factor, refusedFactor, createVariant);
   }
 
   private Optional<Variant> multiplyOpenTransactions() {

@@ -11,7 +11,9 @@ import isofarm.history.finding.ReplayCounts;
 import isofarm.history.proof.Anomaly;
 import isofarm.history.run.ReplayMode;
 import isofarm.history.step.Action;
+import isofarm.history.step.Reply;
 import isofarm.history.step.Step;
+import isofarm.history.step.Verb;
 import isofarm.shrinker.schedule.Recording;
 import isofarm.shrinker.schedule.Reordering;
 import isofarm.shrinker.schedule.Schedule;
@@ -51,6 +53,7 @@ final class VariantSearch {
   private final ReplayEvaluator evaluator;
   private final SequentialTest test;
   private int hitCount;
+  private boolean wasRefused;
   private int timeBoundFactor = Integer.MAX_VALUE;
 
   VariantSearch(Case storedCase, Replayer build, double floor) {
@@ -88,12 +91,7 @@ final class VariantSearch {
             "a neighbor of the stored schedule",
             Reordering.listNeighbors(stored.schedule(), hasNeighbors ? MAXIMUM_NEIGHBOR_COUNT : 0));
     if (original != null && !original.equals(storedCase.counterexample())) {
-      Recording finding = Recording.fromCounterexample(original);
-      variants.add(
-          new Variant(
-              "the original finding",
-              finding.schedule(),
-              new FailureMatcher(storedCase.origin().model(), finding, Criterion.OWN_PROOF)));
+      variants.add(createOriginalVariant(original, Criterion.OWN_PROOF));
     }
     return variants;
   }
@@ -142,6 +140,23 @@ final class VariantSearch {
     return new Variant(name, schedule, matcher, matcher);
   }
 
+  /**
+   * Returns a failure on any transactions of {@code original}, unless that is the stored schedule.
+   */
+  Optional<Counterexample> findAnyFailure(Counterexample original) throws InterruptedException {
+    return original.equals(storedCase.counterexample())
+        ? Optional.empty()
+        : findFailure(createOriginalVariant(original, Criterion.ANY));
+  }
+
+  private Variant createOriginalVariant(Counterexample original, Criterion criterion) {
+    Recording finding = Recording.fromCounterexample(original);
+    return new Variant(
+        "the original finding",
+        finding.schedule(),
+        new FailureMatcher(storedCase.origin().model(), finding, criterion));
+  }
+
   /** Returns a failure of any type. An anomaly counts only on a fresh instance. */
   Optional<Counterexample> findFailure(Variant variant) throws InterruptedException {
     // A long schedule needs accumulated state, which a reset may not clear.
@@ -162,11 +177,25 @@ final class VariantSearch {
 
   private Optional<Counterexample> runTrial(Variant variant, ReplayMode mode)
       throws InterruptedException {
+    wasRefused = true;
+    Oracle oracle =
+        (schedule, trace) -> {
+          wasRefused &= trace.steps().stream().anyMatch(VariantSearch::isRefusal);
+          return variant.oracle().matchTrace(schedule, trace);
+        };
     return evaluator
-        .runTrial(
-            new Trial(variant.schedule(), variant.oracle(), test, test.countMissesToLow(0, 0)),
-            mode)
+        .runTrial(new Trial(variant.schedule(), oracle, test, test.countMissesToLow(0, 0)), mode)
         .map(Recording::toCounterexample);
+  }
+
+  /** Returns whether a scan or an append failed in each replay of the last variant. */
+  boolean wasRefused() {
+    return wasRefused;
+  }
+
+  private static boolean isRefusal(Step step) {
+    return step.reply() instanceof Reply.Failure
+        && (step.hasVerb(Verb.SCAN) || step.hasVerb(Verb.APPEND));
   }
 
   /** Records that a count was multiplied by at most {@code factor}, for lack of time. */

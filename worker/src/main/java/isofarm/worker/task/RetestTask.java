@@ -24,10 +24,12 @@ import isofarm.history.finding.RunOrigin;
 import isofarm.history.format.FindingFormat;
 import isofarm.history.step.Step;
 import isofarm.shrinker.retest.CaseMigration;
+import isofarm.shrinker.retest.ReplaySeries;
 import isofarm.shrinker.retest.Retest;
 import isofarm.shrinker.retest.RetestResult;
 import isofarm.target.TargetInfo;
 import isofarm.worker.build.SlotInstances;
+import isofarm.worker.outbox.CoordinatorLink;
 import isofarm.worker.replay.SpreadReplayer;
 import java.io.IOException;
 import java.util.List;
@@ -47,9 +49,9 @@ record RetestTask(TaskRunner runner, Task.Retest task, SlotInstances instances) 
     boolean mayPass = result.verdict() == Verdict.ABSENT || result.verdict() == Verdict.UNDECIDABLE;
     Optional<Case> confirmed =
         mayPass && published.label() == Label.FLAKY && published.minimality() != null
-            ? fetchConfirmedCase()
+            ? fetchCase(api -> api.getConfirmedCase(task.findingId()))
             : Optional.empty();
-    if (confirmed.isEmpty()) {
+    if (confirmed.isEmpty() || failsMaskedCase(replayer)) {
       return result;
     }
     // A fix can end the occasional failures of a flaky case, and leave its reliable schedule
@@ -60,14 +62,42 @@ record RetestTask(TaskRunner runner, Task.Retest task, SlotInstances instances) 
         : new TaskResult.Retested(
             reliable.verdict(),
             "its confirmed schedule: " + reliable.reason(),
-            result.replays(),
+            reliable.replays().runs() == 0 ? reliable.replays() : result.replays(),
             result.controlReplays(),
             reliable.findingId());
   }
 
-  private Optional<Case> fetchConfirmedCase() throws InterruptedException {
+  /**
+   * The confirmed schedule of a finding with a masked case can show the masked bug, which is
+   * retested in its own group.
+   */
+  private boolean failsMaskedCase(Replayer replayer) throws InterruptedException {
+    Case masked =
+        task.retained()
+            ? null
+            : fetchCase(api -> api.getRetestCase(task.findingId(), true)).orElse(null);
+    Campaign campaign = instances.getCampaign();
+    if (masked == null
+        || findUnsupportedStep(campaign.target(), instances.fetchTargetInfo(), masked)
+            .isPresent()) {
+      return false;
+    }
+    Case migrated = new CaseMigration(masked, campaign.isolation(), campaign.model()).migrateCase();
+    Finding finding = new Finding(migrated.origin(), migrated.counterexample());
+    ReplaySeries series = new ReplaySeries(finding, migrated.replays(), replayer);
+    return series.replayUntilDecided().reproduction() != null;
+  }
+
+  private static Optional<String> findUnsupportedStep(
+      TargetSpec target, TargetInfo info, Case stored) {
+    List<Step> steps = stored.counterexample().steps();
+    return ActionSupport.findProblem(target, steps)
+        .or(() -> FeatureSupport.findProblem(info, steps));
+  }
+
+  private Optional<Case> fetchCase(CoordinatorLink.Query<Case> query) throws InterruptedException {
     try {
-      return Optional.of(runner.link().awaitCall(api -> api.getConfirmedCase(task.findingId())));
+      return Optional.of(runner.link().awaitCall(query));
     } catch (ApiException e) {
       if (e.getCode() != ErrorCode.NOT_FOUND) {
         throw e;
@@ -101,9 +131,7 @@ record RetestTask(TaskRunner runner, Task.Retest task, SlotInstances instances) 
       return createResultWithoutRuns(
           Verdict.UNDECIDABLE, findUnlistedSetting(stored.origin().target()).orElseThrow(() -> e));
     }
-    List<Step> steps = stored.counterexample().steps();
-    Optional<String> problem =
-        ActionSupport.findProblem(target, steps).or(() -> FeatureSupport.findProblem(info, steps));
+    Optional<String> problem = findUnsupportedStep(target, info, stored);
     if (problem.isPresent()) {
       return createResultWithoutRuns(Verdict.UNDECIDABLE, problem.get());
     }
@@ -120,6 +148,7 @@ record RetestTask(TaskRunner runner, Task.Retest task, SlotInstances instances) 
               .withMeasuredCounts(measuredCounts)
               .withOriginal(
                   FeatureSupport.findProblem(info, original.steps()).isEmpty() ? original : null)
+              .withOtherAnomalies(true)
               .withNeighbors(info, task.causeKey())
               .decideVerdict();
     }

@@ -120,7 +120,7 @@ public final class SightingExaminer {
 
   private void compareRun(RunSightings run) throws InterruptedException {
     long startNanos = replays.getNanos();
-    int sightingCount = run.unmatched().size();
+
     replays.startBudget(Long.MAX_VALUE);
     try {
       run.removeRecurring(replays);
@@ -130,20 +130,12 @@ public final class SightingExaminer {
         throw new InterruptedException();
       }
       // The baseline may lack a feature of the run, which most slices do not use.
-      LOGGER.debug("the baseline did not replay a run with {} sightings", sightingCount, e);
+      LOGGER.debug(
+          "the baseline did not replay a run with {} sightings", run.unmatched().size(), e);
     } finally {
       long nanos = replays.getNanos() - startNanos;
       triage.addTime(Stage.CONTROL, nanos);
       triage.addComparisonTime(nanos);
-      try {
-        java.nio.file.Files.writeString(
-            java.nio.file.Path.of(
-                System.getenv().getOrDefault("ISOFARM_TRIAGE_LOG", "/tmp/retest/x") + ".runs"),
-            sightingCount + ">" + run.unmatched().size() + "/" + nanos / 1000000 + "ms ",
-            java.nio.file.StandardOpenOption.CREATE,
-            java.nio.file.StandardOpenOption.APPEND);
-      } catch (java.io.IOException e) {
-      } // DEBUG
     }
     triage.prioritizeUnmatched(run);
   }
