@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -28,6 +29,7 @@ import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.protocol.exceptions.RaftException;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
@@ -104,8 +106,7 @@ final class RaftReceiver {
           .setTerm(division.getInfo().getCurrentTerm())
           .build();
     }
-    RequestVoteReplyProto reply =
-        request.getPreVote() ? writeToDisk(() -> server.requestVote(request)) : castVote(request);
+    RequestVoteReplyProto reply = request.getPreVote() ? requestVote(request) : castVote(request);
     if (!request.getPreVote()) {
       directorySync.syncVote();
       gate.checkNotStopped();
@@ -118,6 +119,31 @@ final class RaftReceiver {
   private synchronized RequestVoteReplyProto castVote(RequestVoteRequestProto request)
       throws IOException {
     awaitLastAppend();
+    return requestVote(request);
+  }
+
+  /**
+   * Ratis refuses a candidate outside the local membership, although a newer log can have added it.
+   * Such a vote is recorded as one for this replica, and only in a new term, so it is the only one.
+   */
+  private RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+    RaftPeerId candidateId = RaftPeerId.valueOf(request.getServerRequest().getRequestorId());
+    if (division.getRaftConf().getCurrentPeers().stream()
+        .noneMatch(peer -> peer.getId().equals(candidateId))) {
+      synchronized (division) {
+        TermIndex lastEntry =
+            Objects.requireNonNullElse(
+                division.getRaftLog().getLastEntryTermIndex(), TermIndex.valueOf(0, 0));
+        if (!division.getInfo().isLeader()
+            && TermIndex.valueOf(request.getCandidateLastEntry()).compareTo(lastEntry) > 0
+            && (request.getPreVote()
+                || request.getCandidateTerm() > division.getInfo().getCurrentTerm())) {
+          RequestVoteRequestProto.Builder alias = request.toBuilder();
+          alias.getServerRequestBuilder().setRequestorId(server.getId().toByteString());
+          return writeToDisk(() -> server.requestVote(alias.build()));
+        }
+      }
+    }
     return writeToDisk(() -> server.requestVote(request));
   }
 

@@ -38,6 +38,7 @@ import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
+import org.apache.ratis.proto.RaftProtos.TermIndexProto;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.util.ProtoUtils;
@@ -156,6 +157,19 @@ class RaftRaceTest {
     assertThat(node.findFailure()).isEmpty();
   }
 
+  /** The replica has missed the membership change that added d and e. */
+  @Test
+  void unknownCandidateWithANewerLogGetsTheOnlyVoteOfItsTerm() throws IOException {
+    TermIndexProto lastEntry = TermIndexProto.newBuilder().setTerm(1).setIndex(9).build();
+
+    assertThat(requestVote("d", 2)).isFalse();
+    assertThat(requestVote("d", 2, lastEntry)).isTrue();
+    assertThat(requestVote("e", 2, lastEntry)).isFalse();
+    assertThat(requestVote("b", 2, lastEntry)).isFalse();
+    assertThat(requestVote("b", 3, lastEntry)).isTrue();
+    assertThat(requestVote("d", 3, lastEntry)).isFalse();
+  }
+
   private boolean isVoterBlockedIn(String className) {
     Thread thread = voterThread.getNow(null);
     return thread != null
@@ -182,6 +196,11 @@ class RaftRaceTest {
 
   /** Returns whether a grants its vote to a candidate with an empty log. */
   private boolean requestVote(String candidateId, long term) throws IOException {
+    return requestVote(candidateId, term, TermIndexProto.getDefaultInstance());
+  }
+
+  private boolean requestVote(String candidateId, long term, TermIndexProto lastEntry)
+      throws IOException {
     return client.callPeer(
         peers.get(0),
         PeerMethod.REQUEST_VOTE,
@@ -190,6 +209,7 @@ class RaftRaceTest {
           RequestVoteRequestProto.newBuilder()
               .setServerRequest(createHeader(candidateId))
               .setCandidateTerm(term)
+              .setCandidateLastEntry(lastEntry)
               .build()
               .writeDelimitedTo(connection.getOutput());
           return RaftMessages.readMessage(
