@@ -76,6 +76,9 @@ final class BaselinePolicy {
     Backdating backdating = new Backdating(state, campaign);
     boolean hasIntroducedGroup = false;
     VerdictMatrix matrix = new VerdictMatrix(state, campaign.getCampaign().name());
+    if (campaign.sightings.countLost() > 0 || mayHaveMissedReturn(matrix, campaign)) {
+      return false;
+    }
     GroupSuccession succession = new GroupSuccession(state, campaign, matrix);
     for (GroupHistory group : matrix.listGroups()) {
       if (group.hasColumn(campaign) && group.computeStatus(campaign).isFailing()) {
@@ -112,5 +115,12 @@ final class BaselinePolicy {
                 setting ->
                     !setting.getValue().stream()
                         .allMatch(value -> baseline.listsSetting(setting.getKey(), value)));
+  }
+
+  private static boolean mayHaveMissedReturn(VerdictMatrix matrix, CampaignRecord campaign) {
+    return campaign.retests.values().stream()
+        .filter(retest -> retest.result() == null)
+        .map(matrix::getRow)
+        .anyMatch(row -> row.isCase() && row.wasAbsent());
   }
 }

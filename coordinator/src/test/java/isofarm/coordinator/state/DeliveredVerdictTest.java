@@ -274,6 +274,29 @@ class DeliveredVerdictTest {
     assertThat(farm.machine.readState(query)).isNotEqualTo(revision);
   }
 
+  @Test
+  void campaignWithALostSightingIsNoBaseline() {
+    nights.recordSeed(0, Map.of("lost", 1));
+
+    nights.startNight(farm.createHash());
+
+    assertThat(getBaselineId("c3")).isEqualTo("c1");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"ABSENT,c3", "REPRODUCED,c4"})
+  void campaignThatDidNotRetestAFixedCaseIsNoBaseline(Verdict earlierVerdict, String expectedId) {
+    farm.publishCase("c2", "x", "key");
+    nights.reportAllComparisons(Verdict.ABSENT);
+    nights.startBuild("retested", true);
+    nights.reportAllRetests(earlierVerdict);
+    nights.startBuild("not retested", true);
+
+    nights.startBuild("later", true);
+
+    assertThat(getBaselineId("c5")).isEqualTo(expectedId);
+  }
+
   private void resumeSecondNight() {
     Submission first =
         farm.machine.readState(view -> view.state.getCampaign("c2").header.submission());
