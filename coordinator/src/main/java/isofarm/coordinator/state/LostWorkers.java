@@ -12,7 +12,7 @@ final class LostWorkers {
     return !worker.live && campaign.startedAt != null && worker.heardMillis >= campaign.startMillis;
   }
 
-  /** Returns whether the campaign could pass although it has lost most of its slots. */
+  /** Returns whether the campaign could pass although it has lost most of its workers. */
   static boolean mayHideFailure(FarmState state, CampaignRecord campaign) {
     return hasLostMajority(state, campaign)
         && new GroupView(state, campaign)
@@ -24,7 +24,10 @@ final class LostWorkers {
                             && !Boolean.FALSE.equals(group.introduced()));
   }
 
-  /** Workers that joined after a loss replace the slots of the lost ones, as after a restart. */
+  /**
+   * Workers that joined after a loss replace the lost ones, as after a restart. Slots are not
+   * compared, because their number follows the load.
+   */
   private static boolean hasLostMajority(FarmState state, CampaignRecord campaign) {
     List<WorkerRecord> live =
         state.workers.values().stream().filter(worker -> worker.live).toList();
@@ -35,12 +38,13 @@ final class LostWorkers {
         .distinct()
         .anyMatch(
             millis ->
-                countSlots(lost, each -> each.joinedMillis <= millis && millis <= each.heardMillis)
-                        - countSlots(live, each -> each.joinedMillis >= millis)
-                    > state.liveSlotCount);
+                countWorkers(
+                            lost, each -> each.joinedMillis <= millis && millis <= each.heardMillis)
+                        - countWorkers(live, each -> each.joinedMillis >= millis)
+                    > live.size());
   }
 
-  private static long countSlots(List<WorkerRecord> workers, Predicate<WorkerRecord> filter) {
-    return workers.stream().filter(filter).mapToLong(worker -> worker.identity.slotCount()).sum();
+  private static long countWorkers(List<WorkerRecord> workers, Predicate<WorkerRecord> filter) {
+    return workers.stream().filter(filter).count();
   }
 }

@@ -351,6 +351,19 @@ class CampaignRulesTest {
   }
 
   @Test
+  void restartedWorkerReplacesALostOneThatHadMoreSlots() {
+    NightDriver nights = new NightDriver(farm);
+    nights.campaign = Samples.createCampaign(Duration.ofSeconds(100));
+    nights.startBuild("first", false);
+    farm.advanceSeconds(2, "killed");
+
+    farm.slotCount = 1;
+    farm.advanceSeconds(110, "restarted");
+
+    assertThat(getState("c1")).isEqualTo(CampaignState.FINISHED);
+  }
+
+  @Test
   void workerThatDeregistersIsNotDisconnected() {
     String id = startCampaignWithDeadlineIn200Seconds();
     assertThat(farm.leaseTask("b")).isInstanceOf(Task.Fuzz.class);
