@@ -180,6 +180,21 @@ class ProxyVerdictIT {
   }
 
   @Test
+  void idleTransactionDoesNotHideTheHangOfADisconnectedClient() throws Exception {
+    try (IsofarmProcess proxy = startProxy("overlap=hang");
+        Connection holder = new Connection(proxy)) {
+      try (Connection waiter = new Connection(proxy)) {
+        blockWaiter(holder, waiter);
+      }
+      Thread.sleep(4000);
+      assertThat(holder.callCommands("COMMIT")).isEqualTo("+OK");
+      proxy.getHandle().destroy();
+
+      assertExit(proxy, 1, "hang");
+    }
+  }
+
+  @Test
   void auditFindsLostCommitsAfterSignal() throws Exception {
     try (IsofarmProcess proxy = startProxy("dropped=k.*[147]");
         Connection client = new Connection(proxy)) {

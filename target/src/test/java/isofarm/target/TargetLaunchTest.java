@@ -318,6 +318,29 @@ class TargetLaunchTest {
   }
 
   @Test
+  void crashKeepsSharedFilesThatAreOpenElsewhereOrWereOnlyRead() throws Exception {
+    Path openFile = Path.of("/dev/shm/isofarm-test-" + UUID.randomUUID());
+    Path readFile = Path.of(openFile + "-read");
+    Process holder =
+        new ProcessBuilder(
+                "sh",
+                "-c",
+                "until [ -e $0 ]; do sleep 0.05; done; exec cat 3< $0",
+                openFile.toString())
+            .start();
+    try {
+      runBeforeCrash(
+          "mappings = [os.ftruncate(file := os.open(name, os.O_RDWR | os.O_CREAT), 1) or mmap.mmap(file, 1, prot=mode) for name, mode in [('%s', 3), ('%s', 1)]]; time.sleep(3)"
+              .formatted(openFile, readFile));
+    } finally {
+      holder.destroy();
+    }
+
+    assertThat(List.of(Files.deleteIfExists(openFile), Files.deleteIfExists(readFile)))
+        .containsOnly(true);
+  }
+
+  @Test
   void crashRemovesOnlyTheSharedFileThatTheTargetHadMappedForSeconds() throws Exception {
     Path ownFile = Path.of("/dev/shm/isofarm-test-" + UUID.randomUUID());
     Path unmappedFile = Path.of(ownFile + "-unmapped");

@@ -128,8 +128,8 @@ public final class ProxySource implements StatementSource, AutoCloseable {
 
   /**
    * Returns a disconnected client whose statement has waited for {@code statement_timeout} beside a
-   * transaction that was idle as long. Without such a transaction the statement stays outstanding,
-   * so that a client with a short timeout does not hide a hang.
+   * transaction that was idle as long, if another statement may be waiting for its locks. Otherwise
+   * the statement stays outstanding, so that a client with a short timeout does not hide a hang.
    */
   private @Nullable Client findAbandonedWaiter() {
     long limitNanos = System.nanoTime() - instance.getDriver().getStatementTimeout().toNanos();
@@ -148,7 +148,11 @@ public final class ProxySource implements StatementSource, AutoCloseable {
                 && client.state.isInTransaction();
       }
     }
-    return hasIdleTransaction ? waiter : null;
+    return hasIdleTransaction
+            && clients.stream()
+                .anyMatch(each -> each.isOutstanding && !each.socket.isDisconnected())
+        ? waiter
+        : null;
   }
 
   private void pollClients(long timeoutMillis) {

@@ -54,7 +54,7 @@ public final class Disk implements CallHandler {
   public Disk(Path directory, boolean canLosePower) {
     this.directory = directory;
     this.canLosePower = canLosePower;
-    metadataLog = new MetadataLog(directory, undoLog::hasUnsyncedContent);
+    metadataLog = new MetadataLog(directory);
   }
 
   @Override
@@ -211,6 +211,9 @@ public final class Disk implements CallHandler {
         if (call.isPending()) {
           countWrite(call);
           recordCall(call);
+        } else {
+          // A kill has ended the hold. The state at the held call is what its recovery should meet.
+          metadataLog.commitChanges();
         }
       } catch (IOException e) {
         throw new InconclusiveException("cannot follow a write in " + directory + ": " + e, e);
@@ -252,7 +255,12 @@ public final class Disk implements CallHandler {
 
   /** Reverts each file to its last sync. Requires that the node has no process. */
   public synchronized void dropUnsyncedData() throws IOException {
-    metadataLog.revertChanges();
+    if (undoLog.listUnsyncedFiles(directory).isEmpty()) {
+      metadataLog.revertChanges();
+    } else {
+      // A restored log would hide that it was truncated or replaced before this content was synced.
+      metadataLog.commitChanges();
+    }
     undoLog.revertFiles(directory);
   }
 }

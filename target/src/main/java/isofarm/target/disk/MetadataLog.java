@@ -4,12 +4,13 @@ import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.nio.channels.Channels;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.function.Predicate;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,8 +40,22 @@ final class MetadataLog {
     }
   }
 
-  /** {@code replacedFile} is a hard link to the file that had the name {@code destination}. */
-  private record Rename(Path source, Path destination, Object inode, @Nullable Path replacedFile)
+  /**
+   * A file that a rename replaces. A hard link would change the link count that the target sees.
+   */
+  private record ReplacedFile(RandomAccessFile content, Map<String, Object> attributes) {
+    void restoreFile(Path path) throws IOException {
+      try (content) {
+        Files.copy(Channels.newInputStream(content.getChannel()), path);
+      }
+      for (Map.Entry<String, Object> attribute : attributes.entrySet()) {
+        Files.setAttribute(path, "unix:" + attribute.getKey(), attribute.getValue());
+      }
+    }
+  }
+
+  private record Rename(
+      Path source, Path destination, Object inode, @Nullable ReplacedFile replacedFile)
       implements Change {
     @Override
     public boolean revertChange() throws IOException {
@@ -50,7 +65,7 @@ final class MetadataLog {
         return false;
       }
       if (replacedFile != null) {
-        Files.move(replacedFile, destination);
+        replacedFile.restoreFile(destination);
       }
       return true;
     }
@@ -70,14 +85,11 @@ final class MetadataLog {
   }
 
   private final Path directory;
-  private final Predicate<Object> hasUnsyncedContent;
   private final Deque<Change> changes = new ArrayDeque<>();
   private long savedByteCount;
 
-  /** {@code hasUnsyncedContent} tests an inode. */
-  MetadataLog(Path directory, Predicate<Object> hasUnsyncedContent) {
+  MetadataLog(Path directory) {
     this.directory = directory;
-    this.hasUnsyncedContent = hasUnsyncedContent;
   }
 
   /** Records that {@code file} is about to be opened with O_CREAT or O_TRUNC. */
@@ -91,22 +103,20 @@ final class MetadataLog {
     }
   }
 
-  /** The rename of unsynced content is kept, so that the loss of that content shows. */
   void recordRename(Path source, Path destination) throws IOException {
     boolean replacesFile = Files.exists(destination, NOFOLLOW_LINKS);
     if (!isDataFile(source)
         || !(replacesFile ? isDataFile(destination) : destination.startsWith(directory))
-        || hasUnsyncedContent.test(UndoLog.readInode(source))) {
+        || (replacesFile && !Files.getAttribute(destination, "unix:nlink").equals(1))) {
       commitChanges();
       return;
     }
-    Path link = directory.resolveSibling(directory.getFileName() + ".replaced-" + changes.size());
     addChange(
         new Rename(
             source,
             destination,
             UndoLog.readInode(source),
-            replacesFile ? Files.createLink(link, destination) : null));
+            replacesFile ? openReplacedFile(destination) : null));
   }
 
   /** Records that {@code file} is about to get {@code size}. {@link UndoLog} reverts a growth. */
@@ -140,6 +150,11 @@ final class MetadataLog {
     }
   }
 
+  private static ReplacedFile openReplacedFile(Path file) throws IOException {
+    Map<String, Object> attributes = Files.readAttributes(file, "unix:mode,uid,gid");
+    return new ReplacedFile(new RandomAccessFile(file.toFile(), "r"), attributes);
+  }
+
   private void addChange(Change change) throws IOException {
     changes.add(change);
     if (changes.size() > MAX_CHANGE_COUNT) {
@@ -152,7 +167,7 @@ final class MetadataLog {
     savedByteCount = 0;
     while (!changes.isEmpty()) {
       if (changes.remove() instanceof Rename rename && rename.replacedFile() != null) {
-        Files.deleteIfExists(rename.replacedFile());
+        rename.replacedFile().content().close();
       }
     }
   }

@@ -1,5 +1,7 @@
 package isofarm.target.disk;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
@@ -131,10 +133,6 @@ final class UndoLog {
     }
   }
 
-  boolean hasUnsyncedContent(Object inode) {
-    return filesByInode.containsKey(inode);
-  }
-
   void recordSyncOfAllFiles() throws IOException {
     for (Object inode : List.copyOf(filesByInode.keySet())) {
       forgetFile(inode);
@@ -144,31 +142,34 @@ final class UndoLog {
     }
   }
 
-  /** Reverts the files that are now under {@code directory}. No process may be writing to them. */
-  void revertFiles(Path directory) throws IOException {
-    List<Path> paths;
+  /** Returns the files under {@code directory} that have unsynced content. */
+  List<Path> listUnsyncedFiles(Path directory) throws IOException {
     try (Stream<Path> found =
         Files.find(
             directory,
             Integer.MAX_VALUE,
-            (path, attributes) ->
-                attributes.isRegularFile() && filesByInode.containsKey(attributes.fileKey()))) {
-      paths = found.toList();
+            (path, attributes) -> {
+              UnsyncedFile unsynced = filesByInode.get(attributes.fileKey());
+              return unsynced != null && attributes.size() >= unsynced.syncedSize();
+            })) {
+      return found.toList();
     }
-    for (Path path : paths) {
-      UnsyncedFile unsynced = filesByInode.get(readInode(path));
-      if (unsynced != null && Files.size(path) >= unsynced.syncedSize()) {
-        int mode = (int) Files.getAttribute(path, "unix:mode");
-        Files.setAttribute(path, "unix:mode", mode | OWNER_READ_WRITE);
-        try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
-          for (Map.Entry<Long, byte[]> page : unsynced.pages().entrySet()) {
-            file.seek(page.getKey());
-            file.write(page.getValue());
-          }
-          file.setLength(unsynced.syncedSize());
-        } finally {
-          Files.setAttribute(path, "unix:mode", mode);
+  }
+
+  /** Reverts the files that are now under {@code directory}. No process may be writing to them. */
+  void revertFiles(Path directory) throws IOException {
+    for (Path path : listUnsyncedFiles(directory)) {
+      UnsyncedFile unsynced = requireNonNull(filesByInode.get(readInode(path)));
+      int mode = (int) Files.getAttribute(path, "unix:mode");
+      Files.setAttribute(path, "unix:mode", mode | OWNER_READ_WRITE);
+      try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
+        for (Map.Entry<Long, byte[]> page : unsynced.pages().entrySet()) {
+          file.seek(page.getKey());
+          file.write(page.getValue());
         }
+        file.setLength(unsynced.syncedSize());
+      } finally {
+        Files.setAttribute(path, "unix:mode", mode);
       }
     }
     forgetMappings();

@@ -24,8 +24,8 @@ public final class ProcessLauncher implements AutoCloseable {
   private static final long STOP_SIGNAL_DELAY_MILLIS = 500;
   private static final int MAX_START_ATTEMPTS = 5;
 
-  /** With this {@code statement_timeout}, a quarter of the clock steps reach a second. */
-  private static final Duration MIN_WHOLE_SECOND_STEP_TIMEOUT = Duration.ofSeconds(4);
+  /** Steps take up to half of {@code statement_timeout} and of {@code start_timeout}. */
+  private static final Duration MIN_WHOLE_SECOND_STEP_TIMEOUT = Duration.ofSeconds(2);
 
   private static volatile CompletableFuture<?> shutdownBarrier =
       CompletableFuture.completedFuture(true);
@@ -207,6 +207,7 @@ public final class ProcessLauncher implements AutoCloseable {
       } catch (InterruptedException | RuntimeException e) {
         deployment.close();
         if (!deployment.needsSignalSafeClock()
+            || spec.startTimeout().compareTo(MIN_WHOLE_SECOND_STEP_TIMEOUT) < 0
             || spec.statementTimeout().compareTo(MIN_WHOLE_SECOND_STEP_TIMEOUT) < 0) {
           throw e;
         }

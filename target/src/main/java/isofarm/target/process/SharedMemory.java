@@ -33,6 +33,8 @@ final class SharedMemory {
    */
   private static final Pattern MAPPED_INODE = Pattern.compile(" (\\d+) +/dev/shm/");
 
+  private static final Pattern WRITABLE_INODE = Pattern.compile(" rw.s \\S+ \\S+" + MAPPED_INODE);
+
   /** A row of {@link #SEGMENT_TABLE}. */
   private record Segment(String id, long creatorPid, boolean isAttached) {}
 
@@ -40,6 +42,7 @@ final class SharedMemory {
   private final Set<String> earlierSegmentIds =
       listSegments().stream().map(Segment::id).collect(Collectors.toSet());
   private final Set<Long> ownInodes = new HashSet<>();
+  private final Set<Long> onceMappedInodes = new HashSet<>();
   private final Set<String> ownSegmentIds = new HashSet<>();
   private List<Long> latestPids = List.of();
   private long recordedModificationMillis = POSIX_DIRECTORY.lastModified();
@@ -62,11 +65,11 @@ final class SharedMemory {
    * the creation. After a crash, nothing shows which files a process had mapped.
    */
   synchronized void pollFiles(Supplier<List<ProcessStatus>> processes) {
-    if (!ownInodes.containsAll(polledInodes)) {
+    if (!onceMappedInodes.containsAll(polledInodes)) {
       processes.get().stream()
-          .flatMap(process -> listMappedInodes(process.pid()).stream())
+          .flatMap(process -> listMappedInodes(process.pid(), WRITABLE_INODE).stream())
           .filter(polledInodes::contains)
-          .forEach(ownInodes::add);
+          .forEach(onceMappedInodes::add);
     }
     long modificationMillis = POSIX_DIRECTORY.lastModified();
     polledInodes =
@@ -88,6 +91,11 @@ final class SharedMemory {
       }
     }
     return filesByInode;
+  }
+
+  /** Counts the files of {@link #pollFiles} as the command's. */
+  synchronized void recordCrash() {
+    ownInodes.addAll(onceMappedInodes);
   }
 
   /** Notes the processes that may have crashed by the next {@link #recordSegments}. */
@@ -132,12 +140,19 @@ final class SharedMemory {
           .forEach(process -> listMappedInodes(process.pid()).forEach(filesByInode::remove));
     }
     for (Path file : filesByInode.values()) {
-      Files.deleteIfExists(file);
+      if (ProcessHandle.allProcesses()
+          .noneMatch(process -> SocketTable.isOpenIn(process.pid(), Set.of(file.toString())))) {
+        Files.deleteIfExists(file);
+      }
     }
   }
 
   private static List<Long> listMappedInodes(long pid) {
-    return MAPPED_INODE
+    return listMappedInodes(pid, MAPPED_INODE);
+  }
+
+  private static List<Long> listMappedInodes(long pid, Pattern pattern) {
+    return pattern
         .matcher(ProcessStatus.readProcessFile(pid, "maps"))
         .results()
         .map(line -> Long.valueOf(line.group(1)))

@@ -425,6 +425,9 @@ public final class TargetProcess implements AutoCloseable {
     finishStart();
     if (tree != null) {
       recordSharedMemory();
+      if (state != NodeState.KILLED && !isRunning()) {
+        sharedMemory.recordCrash();
+      }
       // A process cannot act on SIGTERM while it is paused or its calls are held.
       tree.stopProcesses(
           state == NodeState.PAUSED || getDisk().hasHold()

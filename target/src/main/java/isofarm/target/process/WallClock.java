@@ -50,8 +50,8 @@ public final class WallClock {
 
   /**
    * Makes the clock readable in a signal handler: the library then takes the time at the process's
-   * start from stat(2), where it would allocate memory to read the offset. Offsets are truncated to
-   * whole seconds, and each start has an error of up to a second.
+   * start from stat(2), where it would allocate memory to read the offset. Offsets are rounded up
+   * to whole seconds, and each start has an error of up to a second.
    */
   void enableSignalSafety() {
     isSignalSafe = true;
@@ -112,7 +112,11 @@ public final class WallClock {
     Files.writeString(newFile, String.format(Locale.ROOT, "%+.3f\n", millis / 1000.0));
     if (isSignalSafe) {
       Files.setLastModifiedTime(
-          newFile, FileTime.from(Instant.ofEpochSecond(startSeconds + millis / 1000)));
+          newFile,
+          FileTime.from(
+              Instant.ofEpochSecond(
+                  startSeconds
+                      + Integer.signum(millis) * ((Math.abs((long) millis) + 999) / 1000))));
     }
     Files.move(newFile, offsetFile, StandardCopyOption.ATOMIC_MOVE);
   }
@@ -166,7 +170,7 @@ public final class WallClock {
             .anyMatch(WallClock::handlesAsynchronousSignal)) {
       hasUnsafeHandler = true;
       throw new InvalidInputException(
-          "faults: clock can crash a server that handles a signal such as SIGALRM or SIGUSR1, unless it steps by whole seconds; set target.statement_timeout to at least 4s");
+          "faults: clock can crash a server that handles a signal such as SIGALRM or SIGUSR1, unless it steps by whole seconds; set target.statement_timeout and target.start_timeout to at least 2s");
     }
   }
 

@@ -186,6 +186,9 @@ class DiskTest {
           file=new h=       # rename('g', 'file'); write(open('h', O_CREAT | O_RDWR), b'x')
           file=old g=new    # rename('g', 'h'); ftruncate(f, 1)
           file=old g=new    # write(f, b'longer'); truncate('file', 2); open('file', O_RDWR | O_TRUNC)
+          file= g=new       # write(g, b'x'); ftruncate(f, 0)
+          g=new h=old       # write(g, b'x'); rename('file', 'h')
+          file=old g=new    # rename('g', 'file'); assert fstat(f).st_nlink == 0
           file=o g=new      # ftruncate(f, 1); fsync(f)
           file=ol h=new     # rename('g', 'h'); ftruncate(f, 2); ftruncate(f, 1)
           file=o h=new      # rename('g', 'h'); ftruncate(f, 1); write(f, b'x')
@@ -205,6 +208,20 @@ class DiskTest {
     }
     assertThat(files).containsExactlyInAnyOrder(expectedFiles.split(" "));
     assertThat(parent).isDirectoryNotContaining("glob:**.replaced-*");
+  }
+
+  @Test
+  void truncationBeforeAHeldWriteSurvives() throws Exception {
+    disk.beginHold(Disk.WRITE_CALLS, 0, 1);
+    SupervisedScript script = startScript("write(open('file', O_RDWR | O_TRUNC), b'new')");
+    awaitHeldCall(script);
+    ProcessHandle.of(script.process.pid()).orElseThrow().destroyForcibly();
+    script.process.waitFor();
+    disk.endHold();
+
+    disk.dropUnsyncedData();
+
+    assertThat(directory.resolve("file")).isEmptyFile();
   }
 
   @Test

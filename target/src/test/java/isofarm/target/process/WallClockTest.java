@@ -153,6 +153,11 @@ class WallClockTest {
         assertThat(readClockMillis(process) - firstMillis - offsetMillis)
             .isBetween(0L, System.currentTimeMillis() - startMillis + 1);
       }
+      for (int sign : new int[] {1, -1}) {
+        clock.setOffset(sign * 241);
+        assertThat(readClockMillis(process) - firstMillis - sign * 1000L)
+            .isBetween(0L, System.currentTimeMillis() - startMillis + 1);
+      }
     } finally {
       process.destroy();
       clock.removeSharedMemory(process.pid());
