@@ -8,4 +8,5 @@
   transactions for each kind of write at the end of such a run, and two statement timeouts before a lost blind delete is proved. A
   transaction without any read has [its own repetition](bug-checker-18.md). If the write went missing after kills and is still
   missing, `Restarts` repeats those kills after each repetition. A loss that needs a partition, or a kill inside a commit, is not repeated.
+  A run that ended during a fault had no final audit at all; the audit now ends the faults first.
 - **Test:** `WriteAuditTest`, with `blindOverwriteThatARecoveryLosesDoesNotPass`; `LostWriteTest`

@@ -225,9 +225,7 @@ public final class SeedRunner {
     boolean isFurtherProofDue =
         !model.implies(ConsistencyModel.STRONG_SNAPSHOT_ISOLATION)
             && run.stepCount() % FAILED_RUNS_PER_AUDIT == 0;
-    if (executor.hasTerminalFailure()
-        || run.history().getFaults().hasFaultDuring(run.stepCount(), run.stepCount())
-        || (!reportedSightings.isEmpty() && !isFurtherProofDue)) {
+    if (executor.hasTerminalFailure() || (!reportedSightings.isEmpty() && !isFurtherProofDue)) {
       return;
     }
     Set<String> citedKeys = new HashSet<>();

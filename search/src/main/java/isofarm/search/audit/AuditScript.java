@@ -57,6 +57,12 @@ public final class AuditScript implements StatementSource {
     addInstruction(() -> releases.add(new Release(session, action)));
   }
 
+  void addRecovery(int nodeCount) {
+    for (int node = 1; node <= nodeCount; node++) {
+      addAction(0, new Action.AwaitRecovery(node, 0));
+    }
+  }
+
   /**
    * Adds a transaction on {@code node}. {@code onCommit} receives the keys for which it read a
    * value.

@@ -32,16 +32,10 @@ record Restarts(List<Action.Kill> kills, int nodeCount) {
         .toList();
   }
 
-  /** Adds the wait for recovery that must precede the kills, since the run may end without one. */
-  void addRecovery(AuditScript script) {
-    IntStream.rangeClosed(1, nodeCount)
-        .forEach(node -> script.addAction(0, new Action.AwaitRecovery(node, 0)));
-  }
-
   void addInstructions(AuditScript script) {
     IntStream.rangeClosed(1, nodeCount).forEach(script::addReconnection);
     kills.forEach(kill -> script.addAction(0, kill));
     kills.forEach(kill -> script.addAction(0, new Action.Start(kill.node())));
-    addRecovery(script);
+    script.addRecovery(nodeCount);
   }
 }

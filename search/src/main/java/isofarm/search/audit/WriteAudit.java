@@ -7,6 +7,7 @@ import isofarm.checker.recovery.SuspectedWrite;
 import isofarm.config.ConsistencyModel;
 import isofarm.config.Limit;
 import isofarm.history.step.Action;
+import isofarm.history.step.FaultLog;
 import isofarm.history.step.Request;
 import isofarm.history.step.Step;
 import isofarm.history.step.TransactionMode;
@@ -115,15 +116,30 @@ public final class WriteAudit {
 
   /**
    * Returns the audit that ends a run whose own reads show {@code missingWrites} or {@code
-   * suspectedWrites}. It first disconnects {@code activeSessions}, whose locks could block it.
+   * suspectedWrites}. It first ends the active faults, and disconnects {@code activeSessions},
+   * whose locks could block it.
    */
   public AuditScript auditRun(
       List<MissingWrite> missingWrites,
       List<SuspectedWrite> suspectedWrites,
       List<Integer> activeSessions,
       IntSupplier newSessions) {
-    AuditScript script = createScript(history.get(), newSessions);
+    List<Step> steps = history.get();
+    AuditScript script = createScript(steps, newSessions);
+    FaultLog faults = Transactions.splitSteps(steps).getFaults();
+    faults
+        .getEndIndexesByFault()
+        .forEach(
+            (index, endIndex) -> {
+              if (endIndex >= steps.size()
+                  && steps.get(index).action() instanceof Action.FaultStart start) {
+                script.addAction(0, start.createEnd());
+              }
+            });
     activeSessions.forEach(session -> script.addAction(session, new Action.Disconnect()));
+    if (faults.getFaultCount() > 0) {
+      script.addRecovery(faults.getHighestNode());
+    }
     List<MissingWrite> sample = sampleEvenly(missingWrites, FINAL_SAMPLE_SIZE);
     Map<Integer, List<String>> keysByNode = new TreeMap<>();
     for (MissingWrite each : sample) {
@@ -135,9 +151,8 @@ public final class WriteAudit {
     script.addInstruction(
         () -> addConfirmation(script, sample.stream().map(MissingWrite::getKey).toList()));
     addRepetitions(script, suspectedWrites, Restarts.NONE);
-    int nodeCount = Transactions.splitSteps(history.get()).getFaults().getHighestNode();
     for (SuspectedWrite write : suspectedWrites) {
-      for (Restarts restarts : Restarts.findRestarts(history.get(), write, nodeCount)) {
+      for (Restarts restarts : Restarts.findRestarts(steps, write, faults.getHighestNode())) {
         script.addInstruction(() -> addRecoveryRepetitions(script, write, restarts));
       }
     }
@@ -164,7 +179,6 @@ public final class WriteAudit {
     if (!lacksProof()) {
       return;
     }
-    restarts.addRecovery(script);
     script.addRetriedTransaction(
         write.readerNode(),
         createReads(List.of(write.key())),

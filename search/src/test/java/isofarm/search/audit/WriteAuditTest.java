@@ -29,6 +29,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -239,6 +240,27 @@ class WriteAuditTest {
 
     assertThat(Checker.checkSteps(steps, MODEL).anomalies()).isEmpty();
     assertThat(steps).filteredOn(step -> step.action() instanceof Action.Kill).hasSize(killCount);
+  }
+
+  @Test
+  void runThatEndsDuringAFaultIsAudited() {
+    behavior = Behavior.DROPS_BLIND_OVERWRITES;
+    List.of("PUT a 1", "PUT a 2", "GET a").forEach(this::runTransaction);
+    runAction(0, new Action.Pause(1));
+    runAction(0, new Action.Kill(1));
+    runAction(0, new Action.Stall(1, 2, 0));
+    int stepCount = steps.size();
+
+    runAudit();
+
+    assertThat(steps.subList(stepCount, stepCount + 4))
+        .extracting(Step::action)
+        .containsExactly(
+            new Action.Start(1),
+            new Action.Heal(1, 2),
+            new Action.AwaitRecovery(1, 0),
+            new Action.AwaitRecovery(2, 0));
+    assertThat(Checker.checkSteps(steps, MODEL).anomalies()).isNotEmpty();
   }
 
   private void runOverwriteAndRestart(Action.Kill kill) {
