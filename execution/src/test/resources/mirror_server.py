@@ -130,6 +130,8 @@ class ClientHandler(socketserver.StreamRequestHandler):
             return "\r\n".join([f"*{len(words)}", *map(encode_bulk, words)])
         elif verb == "COMMIT" and is_restart and "unavailable" in options:
             return "-ABORTED recovering"
+        elif verb == "COMMIT" and is_restart and "refuse-commit" in options and "x" in self.writes:
+            return "-ABORTED locked"
         elif verb == "COMMIT":
             return replicate_writes(self.writes)
         return {"PING": "+PONG", "BUILD": "$1\r\n1", "FEATURES": "*1\r\n$4\r\nscan"}.get(verb, "+OK")

@@ -34,6 +34,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FaultReplayTest {
   private static final String WRITE = "1 BEGIN; 1 PUT x 1; 1 COMMIT";
@@ -202,6 +203,15 @@ class FaultReplayTest {
         .containsExactly(
             new TargetFailure.Hang(
                 "the target refused a key for 6s, without an active fault or another transaction"));
+  }
+
+  @Test
+  @ExpectedToFail(value = "known-14", withExceptions = AssertionError.class)
+  void keyThatIsRefusedAtCommitAfterRecoveryIsHang() throws Exception {
+    String steps = WRITE + RESTART + "; 2 BEGIN; 2 PUT x 2; 2 COMMIT -> -ABORTED locked; 0 await 1";
+    TargetSpec spec = TestTargets.createMirrorSpec(1, Duration.ofSeconds(1), "refuse-commit");
+    assertThat(replaySteps(spec, parseSteps(steps)).failures())
+        .anyMatch(failure -> failure.cause().startsWith("the target refused a key"));
   }
 
   @Test
