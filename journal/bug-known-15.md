@@ -7,8 +7,9 @@
   counted as read committed, and under `repeatable-read` every delete could miss its row.
 - **Fix:** `Omissions` lists the further searches, each of which gives exit code 3. It checks reinserting transactions again at their own
   level. `InvalidParts` searches 16 transactions, unknown ones included, around each that a guessed execution does not explain, on keys
-  with any number of accesses. The number of inconclusive results on 7,800 histories of correct engines did not change.
+  with any number of accesses. From snapshot isolation up, a read that may have found an unknown delete needs
+  [a complete execution](bug-concurrent-deletes.md).
 - **Open:** an anomaly that needs a case analysis of more than 16 transactions. Exit code 3 for every history without a complete execution
-  was rejected, because correct engines with unknown outcomes would get it.
+  was tried and rejected: the search for one is incomplete, so correct engines got it.
 - **Test:** `SearchBoundTest`, with one expected failure; `EmbeddedHistoryTest`; `ModelImplicationTest`; `CorrectDatabaseTest`
 - **Cost:** `check` also guesses an execution for a history of registers, and searches near each read of an unknown commit.

@@ -133,7 +133,6 @@ class SearchBoundTest {
   }
 
   @Test
-  @ExpectedToFail(value = "known-15", withExceptions = AssertionError.class)
   void longCycleThroughAnUnknownDeleteDoesNotPass() {
     String chain =
         IntStream.range(0, 30)
@@ -145,6 +144,25 @@ class SearchBoundTest {
             + "3:r:k30:1 ";
     assertThat(isPassed(history + "3:r:y 3:c", ConsistencyModel.SERIALIZABLE)).isTrue();
     assertThat(isPassed(history + "3:r:y:1 3:c", ConsistencyModel.SERIALIZABLE)).isFalse();
+  }
+
+  /** Each order of the two writes of x, with each order of those of y, closes another cycle. */
+  @Test
+  @ExpectedToFail(value = "known-15", withExceptions = AssertionError.class)
+  void caseAnalysisOfLongCyclesDoesNotPass() {
+    String chains =
+        IntStream.range(0, 30)
+            .mapToObj(
+                index ->
+                    "5:r:p%1$d:1 5:w:p%2$d:1 5:c 6:r:q%1$d:1 6:w:q%2$d:1 6:c "
+                        .formatted(index, index + 1))
+            .collect(Collectors.joining());
+    String history =
+        "1:w:x:1 1:w:a:1 2:w:x:2 2:w:b:1 3:w:y:1 3:w:c:1 4:w:y:2 4:w:d:1 1:c 2:c 3:c 4:c "
+            + "5:r:a:1 5:r:b:1 5:w:p0:1 5:c 6:r:c:1 6:r:d:1 6:w:q0:1 6:c "
+            + chains
+            + "1:r:q30:1 1:r:x:1 1:c 2:r:q30:1 2:r:x:2 2:c 3:r:p30:1 3:r:y:1 3:c 4:r:p30:1 4:r:y:2 4:c";
+    assertThat(isPassed(history, ConsistencyModel.SERIALIZABLE)).isFalse();
   }
 
   @Test

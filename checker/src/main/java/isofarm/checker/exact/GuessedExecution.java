@@ -30,7 +30,7 @@ import java.util.function.LongPredicate;
  */
 final class GuessedExecution {
   /** A read of another transaction's version, or a delete that counted such a row. */
-  private record ExternalRead(int access, LongPredicate isMatchingState) {}
+  record ExternalRead(int access, LongPredicate isMatchingState) {}
 
   private final History history;
   private final ConsistencyModel model;
@@ -95,11 +95,15 @@ final class GuessedExecution {
     return unexplainedTransactions.get(0, history.getTransactionCount());
   }
 
+  ConsistencyModel getLevel(int transaction) {
+    ConsistencyModel own = history.getOwnModel(transaction);
+    return own == null ? model : model.findCommonModel(own);
+  }
+
   private void runTransaction(int transaction, int position, int preferredSnapshot) {
     Map<Integer, IntArrayList> writesByKey = new HashMap<>();
     List<ExternalRead> reads = collectReads(transaction, writesByKey);
-    ConsistencyModel own = history.getOwnModel(transaction);
-    ConsistencyModel level = own == null ? model : model.findCommonModel(own);
+    ConsistencyModel level = getLevel(transaction);
     int snapshot = position;
     if (level.implies(ConsistencyModel.READ_ATOMIC)
         && findSnapshot(reads, preferredSnapshot) == preferredSnapshot) {
@@ -131,7 +135,7 @@ final class GuessedExecution {
   /**
    * Returns the index of the first read that shares its snapshot with the one before {@code end}.
    */
-  private int findGroupStart(List<ExternalRead> reads, int end, ConsistencyModel level) {
+  int findGroupStart(List<ExternalRead> reads, int end, ConsistencyModel level) {
     if (level.implies(ConsistencyModel.READ_ATOMIC)) {
       return 0;
     }
@@ -145,7 +149,7 @@ final class GuessedExecution {
     return start;
   }
 
-  private List<ExternalRead> collectReads(int transaction, Map<Integer, IntArrayList> writesByKey) {
+  List<ExternalRead> collectReads(int transaction, Map<Integer, IntArrayList> writesByKey) {
     List<ExternalRead> reads = new ArrayList<>();
     for (int access = history.getAccessStart(transaction);
         access < history.getAccessEnd(transaction);
@@ -173,7 +177,7 @@ final class GuessedExecution {
     return reads;
   }
 
-  private long applyWrites(long state, IntList writes, int count) {
+  long applyWrites(long state, IntList writes, int count) {
     long result = state;
     for (int index = 0; index < count; index++) {
       result = states.applyWrite(result, writes.getInt(index));
@@ -185,7 +189,7 @@ final class GuessedExecution {
    * Returns the latest snapshot up to {@code limit} that explains all {@code reads}, or {@code
    * NONE}.
    */
-  private int findSnapshot(List<ExternalRead> reads, int limit) {
+  int findSnapshot(List<ExternalRead> reads, int limit) {
     int snapshot = limit;
     for (int index = 0, matchCount = 0;
         matchCount < reads.size();
@@ -224,8 +228,7 @@ final class GuessedExecution {
     int write = writes.topInt();
     VersionChain chain = getChain(write);
     long state = applyWrites(chain.states.topLong(), writes, writes.size());
-    if (state == StateHashes.ABSENT
-        && chain.states.getLong(chain.findVersion(snapshot, any -> true)) == StateHashes.ABSENT) {
+    if (chain.staysAbsent(snapshot, state)) {
       // A key that is absent before and after was only read.
       if (!ignoredAccesses.get(write)) {
         addReadEdges(new ExternalRead(write, any -> true), snapshot, level);
@@ -252,7 +255,7 @@ final class GuessedExecution {
     }
   }
 
-  private VersionChain getChain(int access) {
+  VersionChain getChain(int access) {
     return chainOfKey.computeIfAbsent(history.getKey(access), key -> new VersionChain());
   }
 }

@@ -2,6 +2,7 @@ package isofarm.checker.exact;
 
 import static isofarm.history.table.History.NONE;
 
+import isofarm.checker.exact.CommitOrderSearch.Snapshots;
 import isofarm.checker.inference.Inference;
 import isofarm.checker.inference.KeyAccesses;
 import isofarm.config.ConsistencyModel;
@@ -18,6 +19,7 @@ import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Finds the keys of a history without a proved anomaly on which one may be hidden. It guesses an
@@ -33,6 +35,9 @@ public final class UndecidedKeys {
 
   /** The reads and deletes of which the dependency graph does not say what they found. */
   private final BitSet undecidedAccesses;
+
+  /** The reads that the model allows in any state. */
+  private final BitSet unconstrainedReads = new BitSet();
 
   private final BitSet undecidedKeys = new BitSet();
   private final BitSet invalidKeys = new BitSet();
@@ -50,23 +55,69 @@ public final class UndecidedKeys {
     contributors = new Contributors(history, keys, true);
     undecidedAccesses = inference.findBlindDeletes();
     undecidedAccesses.or(inference.getUndecidedReads());
-    if (decideWholeHistory()) {
+    if (model.promisesOnlyAtomicVisibility()) {
+      IntStream.range(0, history.getAccessCount())
+          .filter(history::mayMissReplacedRow)
+          .forEach(unconstrainedReads::set);
+    }
+    // The dependency graph decides a history of lists.
+    if (decideWholeHistory()
+        || (undecidedAccesses.isEmpty()
+            && IntStream.range(0, history.getSymbols().getKeyCount())
+                .allMatch(this::isListOrUnwritten))) {
+      return;
+    }
+    BitSet centers = findUnexplainedTransactions(unconstrainedReads, getGraphOrder);
+    if (centers.isEmpty() || (!undecidedAccesses.isEmpty() && hasRealTimeExecution())) {
       return;
     }
     if (!undecidedAccesses.isEmpty()) {
-      BitSet unexplained = findUnexplainedTransactions(findIgnoredAccesses(), getGraphOrder);
+      BitSet ignored = findIgnoredAccesses();
+      BitSet unexplained =
+          ignored.equals(unconstrainedReads)
+              ? centers
+              : findUnexplainedTransactions(ignored, getGraphOrder);
       unexplained.stream()
           .takeWhile(transaction -> invalidKeys.isEmpty())
           .forEach(center -> searchNeighborhood(center, unexplained));
+      // The weaker models have freedoms that no guess uses, so a missing execution says little.
+      if (model.implies(ConsistencyModel.SNAPSHOT_ISOLATION)) {
+        undecidedAccesses.stream()
+            .filter(access -> ignored.get(access) && centers.get(history.getTransaction(access)))
+            .map(history::getKey)
+            .forEach(undecidedKeys::set);
+      }
     }
-    // The dependency graph decides a history of lists.
-    if (invalidKeys.isEmpty()
-        && !IntStream.range(0, history.getSymbols().getKeyCount())
-            .allMatch(this::isListOrUnwritten)) {
+    if (invalidKeys.isEmpty()) {
       invalidKeys.or(
-          new InvalidParts(history, inference, contributors, model)
-              .findInvalidKeys(findUnexplainedTransactions(new BitSet(), getGraphOrder)));
+          new InvalidParts(history, inference, contributors, model).findInvalidKeys(centers));
     }
+  }
+
+  /** Concurrent commits can take effect in another order than that of their replies. */
+  private boolean hasRealTimeExecution() {
+    boolean hasUnknownOutcome =
+        IntStream.range(0, history.getTransactionCount())
+            .anyMatch(each -> history.getOutcome(each) == Outcome.UNKNOWN);
+    return history.hasRealTimeOrder()
+        && Stream.of(false, hasUnknownOutcome)
+            .distinct()
+            .anyMatch(
+                allowsLateCommits ->
+                    Stream.of(Snapshots.values())
+                        .anyMatch(snapshots -> hasRealTimeExecution(snapshots, allowsLateCommits)));
+  }
+
+  private boolean hasRealTimeExecution(Snapshots snapshots, boolean allowsLateCommits) {
+    return new CommitOrderSearch(
+            history,
+            new GuessedExecution(history, model, inference.getMixingRule(), unconstrainedReads),
+            snapshots,
+            allowsLateCommits)
+        .findOrder()
+        .filter(
+            order -> guessExecution(unconstrainedReads, order, each -> Integer.MAX_VALUE).isEmpty())
+        .isPresent();
   }
 
   private boolean isListOrUnwritten(int key) {
@@ -147,8 +198,7 @@ public final class UndecidedKeys {
         if (mayFindUnknown && isRead && inference.getAmbiguousKeys().get(key)) {
           undecidedKeys.set(key);
         }
-        if (mayFindUnknown
-            || (model.promisesOnlyAtomicVisibility() && history.mayMissReplacedRow(access))) {
+        if (mayFindUnknown || unconstrainedReads.get(access)) {
           ignored.set(access);
         }
       }

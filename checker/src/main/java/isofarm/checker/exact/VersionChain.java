@@ -46,4 +46,16 @@ final class VersionChain {
   int findLastSnapshot(int index) {
     return index + 1 < positions.size() ? positions.getInt(index + 1) : Integer.MAX_VALUE;
   }
+
+  void removeVersion() {
+    positions.popInt();
+    states.popLong();
+    writes.popInt();
+  }
+
+  /** Returns whether the key is absent both in {@code snapshot} and in {@code nextState}. */
+  boolean staysAbsent(int snapshot, long nextState) {
+    return nextState == StateHashes.ABSENT
+        && states.getLong(findVersion(snapshot, any -> true)) == StateHashes.ABSENT;
+  }
 }
