@@ -29,7 +29,7 @@ valid_threads = set()
 mutex = threading.Lock()
 random.seed(1)
 if MODE.endswith("-after-warning"):
-    print("warning: inotify_add_watch: No space left on device", flush=True)
+    print("cannot write /d/statistics: No space left on device", flush=True)
 
 
 def answer_request(verb, write_count):
@@ -55,10 +55,12 @@ def answer_request(verb, write_count):
         return "$1000000\r\n" + "g" * 1000000
     if MODE == "close-at-random" and verb in ("PUT", "DELETE", "COMMIT"):
         return None if random.random() < 0.1 else "+OK"
+    if MODE.startswith("id-") and commit_number and (write_count > 1 or MODE == "id-ERR"):
+        return f"-{MODE[3:]} commit failed ({1000 + commit_number})"
     if MODE == "crash-after-warning" and commit_number == 2:
         os._exit(5)
     if MODE.startswith("full-disk") and verb == "COMMIT":
-        print("cannot write the log: No space left on device", flush=True)
+        print("cannot write /d/log: No space left on device", flush=True)
         os._exit(1)
     if MODE.startswith("slow-commit") and verb == "COMMIT":
         time.sleep(0.002 * write_count)

@@ -24,6 +24,7 @@ final class ErrorReplyLog {
   /** Bounds the failures of a run whose error texts vary in a way that masking does not remove. */
   private static final int MAX_FAILURE_COUNT = 16;
 
+  private static final int MAX_CODE_COUNT = 3;
   private static final long MIN_IDLE_TIMEOUT_NANOS = 100_000_000;
 
   private final Map<TargetFailure, Integer> stepCountsByFailure = new LinkedHashMap<>();
@@ -34,6 +35,7 @@ final class ErrorReplyLog {
   private final Map<TargetFailure, UnknownOutcome> unknownOutcomes = new LinkedHashMap<>();
   private final Map<String, Long> countsByText = new TreeMap<>();
   private final Map<Verb, Long> closedCountsByVerb = new EnumMap<>(Verb.class);
+  private final Map<String, Set<String>> codedTextsByTemplate = new TreeMap<>();
   private final Instance instance;
   private final LimitCheck limits;
 
@@ -63,7 +65,7 @@ final class ErrorReplyLog {
     // A text omits the verb, because one defect often fails several kinds of statement. A closed
     // connection has nothing else to tell two defects apart; groups ignore only upper-case verbs.
     boolean isClosed = error.equals(Reply.CLOSED);
-    String text = isClosed ? "CLOSED at " + verb : ErrorTexts.maskValues(error.text());
+    String text = isClosed ? "CLOSED at " + verb : maskText(verb, error);
     if (countsByText.size() < RunStatistics.MAX_ERROR_TEXT_COUNT
         || countsByText.containsKey(text)) {
       countsByText.merge(text, 1L, Long::sum);
@@ -103,6 +105,29 @@ final class ErrorReplyLog {
       instance.checkInterruptions();
       addFailure(failure, stepCount);
     }
+  }
+
+  /**
+   * What looks like a code may be a transaction's id. It is masked once it has taken several
+   * values, and in an unknown outcome, which is a failure only if its text recurs.
+   */
+  private String maskText(Verb verb, Reply.Failure error) {
+    String text = ErrorTexts.maskValues(error.text());
+    String template = ErrorTexts.maskFailureCodes(text);
+    if (text.equals(template) || isTransactionOutcome(verb, error)) {
+      return template;
+    }
+    Set<String> texts = codedTextsByTemplate.computeIfAbsent(template, unused -> new HashSet<>());
+    if (texts.size() <= MAX_CODE_COUNT) {
+      texts.add(text);
+    }
+    if (texts.size() <= MAX_CODE_COUNT) {
+      return text;
+    }
+    stepCountsByFailure
+        .keySet()
+        .removeIf(failure -> texts.stream().anyMatch(failure.cause()::endsWith));
+    return template;
   }
 
   void addFailure(TargetFailure failure, int stepCount) {

@@ -82,6 +82,15 @@ class VaryingErrorTextTest {
   }
 
   @Test
+  void errorWhoseIdChangesAfterTheRecordingGetsACase() throws Exception {
+    Finding finding = recordFinding(failDeletes(() -> "ERR delete failed (1234)"));
+
+    Shrunk result = Shrunk.shrinkFinding(finding, failDeletes(() -> "ERR delete failed (1001)"));
+
+    assertMaskedCase(result, "-ERR delete failed (1234)");
+  }
+
+  @Test
   void errorWithATraceIdOfLettersGetsACase() throws Exception {
     Replayer replayer = failDeletes(() -> "ERR trace " + createTraceId() + ": no write buffer");
 

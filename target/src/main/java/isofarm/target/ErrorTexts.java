@@ -64,7 +64,7 @@ public final class ErrorTexts {
     return Texts.keepHead(template, MAX_TEMPLATE_LENGTH).strip();
   }
 
-  /** Returns {@code template} as it is stored in findings of format 3 and earlier. */
+  /** Returns {@code template} without the codes that only follow a word such as "failed". */
   public static String maskFailureCodes(String template) {
     return FAILURE_CODE
         .matcher(template)

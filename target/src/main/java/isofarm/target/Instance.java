@@ -9,12 +9,11 @@ import isofarm.target.process.Deployment;
 import isofarm.target.process.ServerConnector;
 import isofarm.target.routing.RoutingDriver;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.IntUnaryOperator;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** One running database: its sessions and its nodes. One thread uses an instance at a time. */
@@ -31,7 +30,7 @@ public final class Instance implements AutoCloseable {
   private boolean isResetForbidden;
 
   /** The target became ready despite these lines, so they explain no failure. */
-  private final Set<String> harmlessLogLines;
+  private final List<String> harmlessLogLines;
 
   /** Creates an instance of a database whose processes isofarm does not control. */
   public Instance(Driver driver) {
@@ -114,18 +113,20 @@ public final class Instance implements AutoCloseable {
     if (directory != null
         && (requireNonNull(directory.getParent()).toFile().getUsableSpace() < MIN_USABLE_BYTES
             || DISK_FULL.matcher(errorText).find()
-            || !harmlessLogLines.containsAll(findDiskFullLines()))) {
+            || hasNewDiskFullLine())) {
       throw new InconclusiveException(
           "the target failed with no space left on the disk of " + directory);
     }
   }
 
-  private Set<String> findDiskFullLines() {
-    return readLog()
-        .lines()
-        .filter(DISK_FULL.asPredicate())
-        .map(ErrorTexts::maskValues)
-        .collect(Collectors.toSet());
+  private List<String> findDiskFullLines() {
+    return readLog().lines().filter(DISK_FULL.asPredicate()).toList();
+  }
+
+  private boolean hasNewDiskFullLine() {
+    List<String> lines = new ArrayList<>(findDiskFullLines());
+    harmlessLogLines.forEach(lines::remove);
+    return !lines.isEmpty();
   }
 
   /**

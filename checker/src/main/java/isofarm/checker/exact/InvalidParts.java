@@ -17,6 +17,9 @@ final class InvalidParts {
   /** The transactions nearest to a center would have almost the same part. */
   private static final int COVERED_MEMBER_COUNT = 4;
 
+  /** A part can take 50 ms. */
+  private static final int MAXIMUM_CENTER_COUNT = 512;
+
   private final History history;
   private final Inference inference;
   private final Contributors contributors;
@@ -35,8 +38,9 @@ final class InvalidParts {
   /** Returns the keys of the first invalid part around one of {@code centers}, which it clears. */
   BitSet findInvalidKeys(BitSet centers) {
     BitSet keys = new BitSet();
+    int centerCount = 0;
     for (int center = centers.nextSetBit(0);
-        center >= 0 && keys.isEmpty();
+        center >= 0 && keys.isEmpty() && centerCount++ < MAXIMUM_CENTER_COUNT;
         center = centers.nextSetBit(center + 1)) {
       IntList members =
           Neighborhood.listTransactions(

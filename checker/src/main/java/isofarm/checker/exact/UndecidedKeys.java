@@ -67,7 +67,11 @@ public final class UndecidedKeys {
                 .allMatch(this::isListOrUnwritten))) {
       return;
     }
-    BitSet centers = findUnexplainedTransactions(unconstrainedReads, getGraphOrder);
+    // If all reads identify their writes, the caller checks the unknown commits that were read.
+    BitSet centers =
+        findUnexplainedTransactions(
+            undecidedAccesses.isEmpty() ? findIgnoredAccesses() : unconstrainedReads,
+            getGraphOrder);
     if (centers.isEmpty() || (!undecidedAccesses.isEmpty() && hasRealTimeExecution())) {
       return;
     }

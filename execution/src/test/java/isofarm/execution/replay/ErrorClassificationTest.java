@@ -191,6 +191,17 @@ class ErrorClassificationTest {
         .isInstanceOf(TargetFailure.Crash.class);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"UNKNOWN", "ERR"})
+  void transactionIdInAnErrorIsNoCode(String prefix) throws Exception {
+    startServer("id-" + prefix, "");
+
+    assertThat(executeRun((TWO_COMMITS + "\n").repeat(3).strip(), Map.of()).listFailures())
+        .containsExactly(
+            new TargetFailure.ErrorReply(
+                "the target answered a valid statement with -" + prefix + " commit failed (?)"));
+  }
+
   @Test
   void crashInRepetitionIsFailure() throws Exception {
     startServer("crash-after-unknown", "");

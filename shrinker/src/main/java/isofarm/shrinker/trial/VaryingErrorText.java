@@ -75,6 +75,11 @@ public final class VaryingErrorText {
     if (!(reference instanceof ErrorReply template && failure instanceof ErrorReply error)) {
       return failure;
     }
+    // A code may be a transaction's id, which changes during a reduction. Older findings lack it.
+    if (ErrorTexts.maskFailureCodes(error.cause())
+        .equals(ErrorTexts.maskFailureCodes(template.cause()))) {
+      return reference;
+    }
     String regex =
         Stream.of(template.cause().split(Pattern.quote(WILDCARD), -1))
             .map(Pattern::quote)
