@@ -261,6 +261,24 @@ class TargetLaunchTest {
   }
 
   @Test
+  void portThatTheServerClosesAgainIsNotForeign() throws Exception {
+    Files.writeString(
+        scriptDirectory.resolve("listen_once.py"),
+        """
+        import select, socket, sys
+        with socket.create_server(("127.0.0.1", int(sys.argv[1]))) as listener:
+            select.select([listener], [], [])
+        """);
+    try (Target target =
+            openWrapper("echo {port} >> starts; python3 listen_once.py {port}; exec \"$@\"");
+        Instance instance = target.startInstance()) {
+      instance.getDriver().checkHealth();
+
+      assertThat(Files.readAllLines(scriptDirectory.resolve("starts"))).hasSize(1);
+    }
+  }
+
+  @Test
   void logIsBoundedAndKeepsItsEnd() throws Exception {
     try (Target target = openWrapper("seq 500000; exec \"$@\"");
         Instance instance = target.startInstance()) {

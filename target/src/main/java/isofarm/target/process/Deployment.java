@@ -98,6 +98,15 @@ public final class Deployment implements AutoCloseable {
    * listeners.
    */
   boolean awaitListeners() throws InterruptedException {
+    if (awaitAndCheckListeners()) {
+      return true;
+    }
+    // A server can close its port again, as after a test of whether that is free.
+    startups.forEach(ServerStartup::forgetListener);
+    return awaitAndCheckListeners();
+  }
+
+  private boolean awaitAndCheckListeners() throws InterruptedException {
     for (ServerStartup startup : startups) {
       while (!startup.awaitListener(computeCheckNanos(startup))) {
         checkStart(startup);

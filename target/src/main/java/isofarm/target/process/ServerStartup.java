@@ -48,6 +48,10 @@ final class ServerStartup {
     return true;
   }
 
+  void forgetListener() {
+    isListening = false;
+  }
+
   /**
    * Returns the result of {@code connector}, or null if the process exits or {@code deadlineNanos}
    * passes.
