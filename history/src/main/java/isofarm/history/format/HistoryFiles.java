@@ -12,6 +12,7 @@ import isofarm.history.step.StepParser;
 import isofarm.history.table.History;
 import isofarm.history.table.StepTabulator;
 import java.io.BufferedInputStream;
+import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -44,7 +45,14 @@ public final class HistoryFiles {
         file,
         () -> {
           try (InputStream input = Files.newInputStream(file)) {
-            return readHistory(input);
+            // The file's own stream seeks in available(), which fails on a pipe.
+            return readHistory(
+                new FilterInputStream(input) {
+                  @Override
+                  public int available() {
+                    return 0;
+                  }
+                });
           }
         });
   }

@@ -14,12 +14,15 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -266,6 +269,20 @@ class JepsenReaderTest {
 
       assertThat(readBytes(padded).getTransactionCount()).isEqualTo(2);
       assertThatThrownBy(() -> readBytes(interrupted)).hasMessageContaining("zero padding");
+    }
+  }
+
+  @Test
+  void readsFromAPipe(@TempDir Path directory) throws Exception {
+    Files.writeString(directory.resolve("file"), EDN);
+    Path pipe = directory.resolve("pipe");
+    assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
+    Process writer = new ProcessBuilder("cp", "file", "pipe").directory(directory.toFile()).start();
+    try {
+      assertThat(describeTransactions(HistoryFiles.readHistory(pipe)))
+          .isEqualTo(describeTransactions(readText(EDN)));
+    } finally {
+      writer.destroy();
     }
   }
 
