@@ -7,4 +7,4 @@
 - **Fix:** `CaseMigration` gives the case the campaign's level and model. If its recorded history then has no anomaly, the verdict
   is `allowed`, with the reason, and the group lapses. Replaying at the recorded level too was rejected, because that level can be
   the mistake that was corrected. So a bug that only the earlier level shows is absent.
-- **Test:** `CaseMigrationTest`, `ChangedCampaignTest`
+- **Test:** `CaseMigrationTest`, `ChangedCampaignTest`, `BackdateTaskTest.baselineGetsTheIsolationLevelOfThePresentCampaign`

@@ -11,5 +11,6 @@
   changed build, triage examines fewer sightings of old bugs, and a drain can take up to 30 s longer.
   Exit code 3 for any unexamined sighting was rejected: every changed build with a common intermittent bug would get it.
 - **Still open:** An intermittent old bug leaves a third to a half of its sightings unmatched, which can exceed the time of triage.
+  `SightingExaminerTest.rareRegressionIsOfferedInTheFloodOfAnIntermittentBug` is expected to fail.
 - **Test:** `SightingExaminerTest.rareRegressionIsOfferedAlthoughAFloodExceedsTheTimeOfTriage`,
   `sightingsThatRecurOnTheBaselineAreScreenedAfterTheRegression`, `GracePeriodTest`

@@ -370,7 +370,8 @@ class AbsenceTest {
           public CompletableFuture<Replay> replaySchedule(List<Step> schedule, ReplayMode mode) {
             elapsed =
                 elapsed.plusSeconds(startSeconds).plusMillis((long) stepMillis * schedule.size());
-            if (schedule.size() > 300 && !hasStalled) {
+            if (!hasStalled
+                && schedule.stream().filter(step -> step.hasVerb(Verb.COMMIT)).count() > 100) {
               hasStalled = true;
               elapsed = elapsed.plusSeconds(stallSeconds);
             }

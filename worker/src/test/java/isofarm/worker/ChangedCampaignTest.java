@@ -202,9 +202,14 @@ class ChangedCampaignTest {
           throw new InconclusiveException("unknown value");
         });
 
-    assertThat(runNightWithPrograms("[in-memory, other]"))
-        .extracting(GroupSummary::verdict)
-        .containsOnly(Verdict.ABSENT);
+    List<GroupSummary> groups = runNightWithPrograms("[in-memory, other]");
+
+    assertThat(groups).extracting(GroupSummary::verdict).containsOnly(Verdict.ABSENT);
+    assertThat(groups)
+        .flatExtracting(GroupSummary::retests)
+        .map(RetestSummary::result)
+        .doesNotContainNull()
+        .anyMatch(result -> result.reason().contains("the target did not start, and"));
   }
 
   private List<GroupSummary> runNightWithPrograms(String values)

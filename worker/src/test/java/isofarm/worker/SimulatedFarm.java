@@ -18,9 +18,11 @@ import isofarm.api.work.ResultStatus;
 import isofarm.api.work.Task;
 import isofarm.api.work.TaskReport;
 import isofarm.api.work.TaskResult;
+import isofarm.base.InconclusiveException;
 import isofarm.base.TimeSource;
 import isofarm.config.Campaign;
 import isofarm.config.CampaignFile;
+import isofarm.config.TargetSpec;
 import isofarm.coordinator.InMemoryCoordinator;
 import isofarm.shim.Feature;
 import isofarm.shrinker.InMemoryDriver;
@@ -29,6 +31,7 @@ import isofarm.standin.engine.EngineKind;
 import isofarm.standin.server.Database;
 import isofarm.target.Instance;
 import isofarm.target.InstanceFactory;
+import isofarm.target.InstanceLimit;
 import isofarm.target.Target;
 import isofarm.worker.load.SlotCores;
 import isofarm.worker.load.StartConcurrency;
@@ -50,6 +53,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
@@ -213,20 +217,7 @@ final class SimulatedFarm implements TimeSource, AutoCloseable {
             new WorkerConfig(
                 workerDirectory, "host", SLOT_COUNT, SLOT_COUNT, List.of(), 1 << 30, 1 << 30),
             new WorkerEnvironment(
-                api,
-                TrafficLog.DISABLED,
-                this,
-                random,
-                (spec, unused) ->
-                    new Target(
-                        spec,
-                        () ->
-                            factoriesByProgram
-                                .getOrDefault(
-                                    spec.settings().getOrDefault("program", spec.command().get(0)),
-                                    factoriesByProgram.get("in-memory"))
-                                .startInstance(),
-                        () -> {})));
+                api, TrafficLog.DISABLED, this, random, (spec, unused) -> openTarget(spec)));
     List<Slot> slots =
         IntStream.range(0, SLOT_COUNT)
             .mapToObj(
@@ -238,6 +229,26 @@ final class SimulatedFarm implements TimeSource, AutoCloseable {
                         SlotCores.createUnpinned()))
             .toList();
     return new SimulatedWorker(workerDirectory, context, slots);
+  }
+
+  /** Like a real target, whose directory is deleted, it starts no instance once it is closed. */
+  private Target openTarget(TargetSpec spec) {
+
+    AtomicBoolean isClosed = new AtomicBoolean();
+    return new Target(
+        spec,
+        selected ->
+            () -> {
+              String program = selected.settings().getOrDefault("program", spec.command().get(0));
+              if (isClosed.get()) {
+                throw new InconclusiveException("the target " + program + " is closed");
+              }
+              return factoriesByProgram
+                  .getOrDefault(program, factoriesByProgram.get("in-memory"))
+                  .startInstance();
+            },
+        () -> isClosed.set(true),
+        new InstanceLimit(spec.getMaxInstanceCount()));
   }
 
   Instance startInstance(Set<Bug> bugs, EnumSet<Feature> features) {

@@ -39,6 +39,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Triage of real runs on in-process builds. Only replays advance the clock. */
 class SightingExaminerTest implements TimeSource {
@@ -151,12 +152,19 @@ class SightingExaminerTest implements TimeSource {
     int replayedCount =
         examineFlood(
             openBuild(Bug.LOST_UPDATE, Bug.GC_IGNORES_READERS), openBuild(Bug.LOST_UPDATE), 10);
-    SightingExaminer examiner =
-        new SightingExaminer(openBuilds.get(0).getBuild().getTriage(), replays, candidates::add);
-    examiner.finishComparisons();
 
     assertThat(candidates).extracting(Candidate::sampleKey).contains("unreduced/introduced");
-    assertThat(replayedCount + examiner.getReplayedCount()).isLessThan(sightingCount / 4);
+    assertThat(replayedCount).isLessThan(sightingCount / 4);
+  }
+
+  @Test
+  @ExpectedToFail(value = "unexamined-regression", withExceptions = AssertionError.class)
+  void rareRegressionIsOfferedInTheFloodOfAnIntermittentBug() throws Exception {
+    replayTime = Duration.ofSeconds(30);
+
+    examineFlood(openBuild(Bug.COIN_TOSS, Bug.GC_IGNORES_READERS), openBuild(Bug.COIN_TOSS), 10);
+
+    assertThat(candidates).extracting(Candidate::sampleKey).contains("unreduced/introduced");
   }
 
   @Test
