@@ -10,6 +10,11 @@
   examined first, also for a short time after fuzzing. They are only candidates, so the evidence for `introduced` is unchanged. Cost: with a
   changed build, triage examines fewer sightings of old bugs, and a drain can take up to 30 s longer.
   Exit code 3 for any unexamined sighting was rejected: every changed build with a common intermittent bug would get it.
+  A model reviewer found that a hanging or slow baseline made such replays take the time of triage, so they have a timeout.
+- **Measured:** Nine bugs, each added to four old ones, with `run --baseline`, 45 s of fuzzing and four cores of an overloaded machine, once,
+  before that timeout. Six gave exit code 1 both before and after. `locking-escalation-drops-locks` went from 0 to 3, in three runs: its
+  reduction outlasts a drain of two minutes. `rehash-drops-sharers` stayed 0, probably because `early-lock-release` covers it.
+  `locking-late-downgrade` stayed 3. Of about 3,500 sightings of deterministic old bugs, 20 stayed unmatched in one run.
 - **Still open:** An intermittent old bug leaves a third to a half of its sightings unmatched, which can exceed the time of triage.
   `SightingExaminerTest.rareRegressionIsOfferedInTheFloodOfAnIntermittentBug` is expected to fail.
 - **Test:** `SightingExaminerTest.rareRegressionIsOfferedAlthoughAFloodExceedsTheTimeOfTriage`,

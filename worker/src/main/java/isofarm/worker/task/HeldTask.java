@@ -1,6 +1,9 @@
 package isofarm.worker.task;
 
 import isofarm.api.work.Heartbeat;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +18,14 @@ public final class HeldTask {
 
   public HeldTask(long taskId) {
     this.taskId = taskId;
+  }
+
+  /** Creates a task without a lease, which is asked to end after {@code timeout}. */
+  public static HeldTask createWithTimeout(Duration timeout) {
+    HeldTask task = new HeldTask(0);
+    CompletableFuture.delayedExecutor(timeout.toNanos(), TimeUnit.NANOSECONDS, Runnable::run)
+        .execute(task::requestEnd);
+    return task;
   }
 
   void recordProgress() {
@@ -54,7 +65,7 @@ public final class HeldTask {
   }
 
   /** Lets {@link #requestEnd} interrupt the calling thread. */
-  synchronized void allowInterrupts() {
+  public synchronized void allowInterrupts() {
     interruptibleThread = Thread.currentThread();
     if (isEnding) {
       interruptibleThread.interrupt();
@@ -62,7 +73,7 @@ public final class HeldTask {
   }
 
   /** Ends {@link #allowInterrupts} and clears an interrupt that it delivered. */
-  synchronized void forbidInterrupts() {
+  public synchronized void forbidInterrupts() {
     if (isEnding) {
       Thread.interrupted();
     }

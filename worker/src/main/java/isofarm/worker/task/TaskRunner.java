@@ -22,8 +22,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 
 /** Runs the tasks of one slot. */
 public record TaskRunner(
@@ -128,13 +126,11 @@ public record TaskRunner(
             candidate -> outbox.addCandidate(builds.qualifyId(task.campaignId()), candidate));
     runUntilEnd(held, examiner::examineSightings);
     if (held.isDraining() && replays.hasBaseline()) {
-      HeldTask gracePeriod = new HeldTask(task.taskId());
+
       Duration timeout =
           computeGracePeriod(
               instances.getCampaign(), startAge.plusNanos(clock.getNanos() - startNanos));
-      CompletableFuture.delayedExecutor(timeout.toNanos(), TimeUnit.NANOSECONDS, Runnable::run)
-          .execute(gracePeriod::requestEnd);
-      runUntilEnd(gracePeriod, examiner::finishComparisons);
+      runUntilEnd(HeldTask.createWithTimeout(timeout), examiner::finishComparisons);
     }
     return run.createResult(result, examiner.getReplayedCount(), replays.lacksBaseline());
   }

@@ -13,9 +13,6 @@ record RunSightings(List<QueuedSighting> unmatched, boolean hasOneHistory) {
   /** The screening of one sighting takes about as long as the replay of this many steps. */
   private static final int STEPS_PER_SCREENING = 200;
 
-  /** A replay reports no progress, so it must end well within the progress timeout. */
-  private static final int MAX_REPLAYED_STEP_COUNT = 200_000;
-
   /** A replay is repeated only if it has matched one in this many of the remaining sightings. */
   private static final int SIGHTINGS_PER_REQUIRED_MATCH = 4;
 
@@ -27,15 +24,20 @@ record RunSightings(List<QueuedSighting> unmatched, boolean hasOneHistory) {
    * Replays the run on the baseline, and removes the sightings that recur. Further replays match
    * those of an intermittent bug.
    */
-  void removeRecurring(SlotReplays replays) throws InterruptedException {
+  void removeRecurring(SlotReplays replays, RunReplayLimit limit, long nanosPerStatement)
+      throws InterruptedException {
     unmatched.sort(Comparator.comparingInt(each -> each.sighting.stepCount()));
-    for (int count = countWorthReplaying();
+    for (int count = countWorthReplaying(limit.getStepCount());
         hasOneHistory && count > 0;
-        count = countWorthReplaying()) {
+        count = countWorthReplaying(limit.getStepCount())) {
       QueuedSighting last = unmatched.get(count - 1);
 
       replays.selectSettings(last.run.origin().target());
-      RunComparison comparison = replays.replayRunOnBaseline(last.getHistory().steps());
+      RunComparison comparison =
+          limit.replayRun(replays, last.getHistory().steps(), nanosPerStatement);
+      if (comparison == null) {
+        return;
+      }
       List<QueuedSighting> covered = unmatched.subList(0, count);
       covered.removeIf(each -> comparison.showsFailure(each.sighting.failure()));
       if ((count - covered.size()) * SIGHTINGS_PER_REQUIRED_MATCH < count) {
@@ -45,13 +47,13 @@ record RunSightings(List<QueuedSighting> unmatched, boolean hasOneHistory) {
   }
 
   /** Returns the number of sightings in the prefix whose replay saves the most screening. */
-  private int countWorthReplaying() {
+  private int countWorthReplaying(int maxStepCount) {
     int bestCount = 0;
     long bestSaving = 0;
     for (int count = 1; count <= unmatched.size(); count++) {
       int stepCount = unmatched.get(count - 1).sighting.stepCount();
       long saving = (count - 1L) * STEPS_PER_SCREENING - stepCount;
-      if (saving > bestSaving && stepCount <= MAX_REPLAYED_STEP_COUNT) {
+      if (saving > bestSaving && stepCount <= maxStepCount) {
         bestCount = count;
         bestSaving = saving;
       }

@@ -123,7 +123,7 @@ public final class SightingExaminer {
 
     replays.startBudget(Long.MAX_VALUE);
     try {
-      run.removeRecurring(replays);
+      run.removeRecurring(replays, triage.runReplayLimit, triage.getNanosPerStatement());
     } catch (InterruptedException | RuntimeException e) {
       if (Thread.interrupted() || e instanceof InterruptedException) {
         triage.queueRun(run);

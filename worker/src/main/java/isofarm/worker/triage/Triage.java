@@ -66,6 +66,7 @@ public final class Triage {
   private final Map<Long, List<QueuedSighting>> sightingsByRunningSeed = new HashMap<>();
   private final Deque<RunSightings> uncomparedRuns = new ArrayDeque<>();
   final Semaphore slotPermits;
+  final RunReplayLimit runReplayLimit = new RunReplayLimit();
   private final KnownCauses allCauses = new KnownCauses();
 
   /** No cause that the baseline has can explain a slice that passes on the baseline. */
@@ -241,8 +242,11 @@ public final class Triage {
 
   /** Returns the time for the next stage of {@code queued}. */
   synchronized long computeBudgetNanos(QueuedSighting queued) {
-    return getBudget(queued.stage).computeNanos(fuzzingNanos / Math.max(1, statementCount))
-        << queued.attemptCount;
+    return getBudget(queued.stage).computeNanos(getNanosPerStatement()) << queued.attemptCount;
+  }
+
+  synchronized long getNanosPerStatement() {
+    return fuzzingNanos / Math.max(1, statementCount);
   }
 
   synchronized void recordAttempt(QueuedSighting queued, boolean exceedsBudget) {

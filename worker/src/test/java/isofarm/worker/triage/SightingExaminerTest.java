@@ -33,9 +33,12 @@ import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -163,6 +166,26 @@ class SightingExaminerTest implements TimeSource {
     replayTime = Duration.ofSeconds(30);
 
     examineFlood(openBuild(Bug.COIN_TOSS, Bug.GC_IGNORES_READERS), openBuild(Bug.COIN_TOSS), 10);
+
+    assertThat(candidates).extracting(Candidate::sampleKey).contains("unreduced/introduced");
+  }
+
+  @Test
+  @Timeout(120)
+  void baselineThatHangsInTheReplayOfARunDoesNotBlockTriage() throws Exception {
+    AtomicBoolean hasHung = new AtomicBoolean();
+    SlotInstances baseline =
+        openBaseline(
+            () -> {
+              if (!hasHung.getAndSet(true)) {
+                while (!Thread.currentThread().isInterrupted()) {
+                  LockSupport.park();
+                }
+                throw new CancellationException();
+              }
+            });
+
+    examineFlood(openBuild(Bug.LOST_UPDATE), baseline, 20);
 
     assertThat(candidates).extracting(Candidate::sampleKey).contains("unreduced/introduced");
   }
