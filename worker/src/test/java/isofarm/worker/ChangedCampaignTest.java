@@ -20,6 +20,7 @@ import isofarm.history.step.Step;
 import isofarm.history.step.Verb;
 import isofarm.shim.Feature;
 import isofarm.standin.engine.Bug;
+import isofarm.target.InstanceFactory;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -188,16 +189,15 @@ class ChangedCampaignTest {
 
   @Test
   void groupStaysAbsentAfterTheBuildDropsAValueOfASetting() throws Exception {
-    farm.addProgram(
-        "legacy", () -> farm.startInstance(Set.of(Bug.LOST_UPDATE), EnumSet.allOf(Feature.class)));
-    assertThat(runNightWithPrograms("[legacy, in-memory]")).isNotEmpty();
-    farm.addProgram("legacy", () -> farm.startInstance(Set.of(), EnumSet.allOf(Feature.class)));
+    addLegacyPrograms(
+        () -> farm.startInstance(Set.of(Bug.LOST_UPDATE), EnumSet.allOf(Feature.class)));
+    assertThat(runNightWithPrograms("[legacy, compatible]")).isNotEmpty();
+    addLegacyPrograms(() -> farm.startInstance(Set.of(), EnumSet.allOf(Feature.class)));
     farm.restartWorker(0, true);
-    assertThat(runNightWithPrograms("[legacy, in-memory]"))
+    assertThat(runNightWithPrograms("[legacy, compatible]"))
         .extracting(GroupSummary::verdict)
         .containsOnly(Verdict.ABSENT);
-    farm.addProgram(
-        "legacy",
+    addLegacyPrograms(
         () -> {
           throw new InconclusiveException("unknown value");
         });
@@ -210,6 +210,11 @@ class ChangedCampaignTest {
         .map(RetestSummary::result)
         .doesNotContainNull()
         .anyMatch(result -> result.reason().contains("the target did not start, and"));
+  }
+
+  private void addLegacyPrograms(InstanceFactory factory) {
+    farm.addProgram("legacy", factory);
+    farm.addProgram("compatible", factory);
   }
 
   private List<GroupSummary> runNightWithPrograms(String values)
