@@ -8,6 +8,7 @@ import isofarm.history.finding.CaseVerdict;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -44,7 +45,7 @@ final class MutingScope {
   /** With a usable baseline, a reduction has shown that the finding is not introduced. */
   boolean coversCampaign(CampaignRecord campaign) {
     return !hasEnded(campaign)
-        && (!campaign.grouping.hasAbandonedComparison || hasMutedBuild(campaign))
+        && (!isFirstAbandonedComparison(campaign) || hasMutedBuild(campaign))
         && (GroupRules.isProvisional(group.id)
             ? coversUnreducedFindings(campaign)
             : hasMutedBuild(campaign) || !group.getColumn(campaign).hasGuessedMember(state))
@@ -115,14 +116,16 @@ final class MutingScope {
     boolean isBaselineLater =
         column.campaign().getCampaign().baseline() == null
             ? column.campaign().getBaselineIndex() >= previous.header.index()
-            : !mayBeNewerThanNamedBaseline(previous);
+            : !mayBeNewerThanNamedBaseline(previous, column.campaign());
     return isBaselineLater
         && column.listFailingCases(state).stream().anyMatch(backdating::isAbsentOnBaseline);
   }
 
-  private boolean mayBeNewerThanNamedBaseline(CampaignRecord campaign) {
-    return campaign.getCampaign().baseline() != null
-        && group.hasColumn(campaign)
+  private boolean mayBeNewerThanNamedBaseline(CampaignRecord campaign, CampaignRecord next) {
+    if (campaign.getCampaign().baseline() == null) {
+      return next.seemsUnchangedSince(campaign);
+    }
+    return group.hasColumn(campaign)
         && !Boolean.FALSE.equals(
             new Backdating(state, campaign)
                 .decideIntroduced(group.getColumn(campaign).listFailingCases(state)));
@@ -243,5 +246,16 @@ final class MutingScope {
             .collect(Collectors.toSet());
     return column.members().stream()
         .allMatch(member -> seenKeys.contains(member.finding().upload.fingerprint().key()));
+  }
+
+  /** A baseline that never starts again must not fail every night until its bundle expires. */
+  private boolean isFirstAbandonedComparison(CampaignRecord campaign) {
+    return campaign.grouping.hasAbandonedComparison
+        && state.campaigns.subList(0, campaign.header.index()).stream()
+            .noneMatch(
+                earlier ->
+                    earlier.grouping.hasAbandonedComparison
+                        && Objects.equals(earlier.baselineId, campaign.baselineId)
+                        && earlier.wasDeliveredBefore(campaign));
   }
 }

@@ -439,19 +439,7 @@ class MutingScopeTest {
   @ParameterizedTest
   @CsvSource({"REPRODUCED,1", "ABSENT,0"})
   void mutingEndsWhenANamedBaselineHasFixedTheBug(Verdict firstVerdict, int expected) {
-    Campaign base = nights.campaign;
-    nights.campaign =
-        new Campaign(
-            base.name(),
-            base.target(),
-            base.isolation(),
-            base.model(),
-            base.search(),
-            base.duration(),
-            base.drainTimeout(),
-            null,
-            null,
-            TargetSpec.forCommand(List.of("main", "{port}")));
+    setNamedBaseline();
     muteFirstCase(true);
     nights.reportAllComparisons(firstVerdict);
     nights.startBuild("branch", true);
@@ -498,9 +486,32 @@ class MutingScopeTest {
     assertThat(nights.computeExitCode(FailOn.ANY)).isOne();
   }
 
+  @Test
+  void baselineThatNeverStartsAgainSuspendsAMutingOnce() {
+    muteFirstCase(true);
+    for (int expected : List.of(1, 0)) {
+      nights.startBuild("second", true);
+      nights.reportAllRetests(Verdict.REPRODUCED);
+      reduceWithoutBaseline(FarmDriver.createCause("key", "get"));
+
+      assertThat(nights.computeExitCode(FailOn.ANY)).isEqualTo(expected);
+    }
+  }
+
+  @Test
+  void comparingTheMutedBuildWithAnOlderReleaseKeepsItsMuting() {
+    muteFirstCase(false);
+    setNamedBaseline();
+    nights.startBuild("first", false);
+    nights.reportAllRetests(Verdict.REPRODUCED);
+    nights.reportAllComparisons(Verdict.ABSENT);
+
+    assertThat(nights.computeExitCode(FailOn.ANY)).isZero();
+  }
+
   private void reduceWithoutBaseline(Cause cause) {
     farm.runTask(
-        new Task.Reduce(0, "c2", farm.addFinding("c2", "scan"), false, 0),
+        new Task.Reduce(0, nights.campaignId, farm.addFinding(nights.campaignId, "scan"), false, 0),
         new Outcome.Reduced(farm.createSchedule(100), cause, true));
   }
 
@@ -509,5 +520,21 @@ class MutingScopeTest {
     String caseId = farm.publishCase("c1", "get", "key");
     nights.editGroup("g1", new GroupEdit.Mute(true));
     return caseId;
+  }
+
+  private void setNamedBaseline() {
+    Campaign base = nights.campaign;
+    nights.campaign =
+        new Campaign(
+            base.name(),
+            base.target(),
+            base.isolation(),
+            base.model(),
+            base.search(),
+            base.duration(),
+            base.drainTimeout(),
+            null,
+            null,
+            TargetSpec.forCommand(List.of("main", "{port}")));
   }
 }
