@@ -77,7 +77,7 @@ class FaultCaseIT {
             List.of(
                 "sh",
                 "-c",
-                "echo >> {data_dir}/../starts; [ $(wc -l < {data_dir}/../starts) != 2 ] || sleep 7; exec \"$@\"",
+                "echo >> {data_dir}/../starts; [ $(wc -l < {data_dir}/../starts) != 3 ] || sleep 7; exec \"$@\"",
                 "sh"));
     slowCommand.addAll(StandinCommand.build(BUGGY_ENGINE.split(" ")));
     Files.writeString(

@@ -34,7 +34,7 @@ public final class RecoveryGate {
   private int configuredPeerCount = 1;
   private @Nullable Bounds bounds;
   private @Nullable StopRecord stopRecord;
-  private @Nullable LogPosition forcedLastEntry;
+  private @Nullable Bounds forcedBounds;
   private boolean forced;
   private boolean open;
   private boolean stopping;
@@ -42,7 +42,7 @@ public final class RecoveryGate {
   private boolean recorded;
 
   /** Upper bounds on the term and on the committed log that this replica can have forgotten. */
-  private record Bounds(long term, LogPosition lastEntry) {
+  public record Bounds(long term, LogPosition lastEntry) {
     /**
      * Each complete set of reports gives valid bounds, so their minimum is valid. It keeps
      * elections possible while terms rise, and after the newest reported log has disappeared.
@@ -92,9 +92,9 @@ public final class RecoveryGate {
     return bypassedIds.contains(id);
   }
 
-  /** Returns the end of the newest reported log, if a forced cold start has skipped a member. */
-  public synchronized Optional<LogPosition> findForcedLastEntry() {
-    return Optional.ofNullable(forcedLastEntry);
+  /** Returns the first reported bounds, if a forced cold start has skipped a member. */
+  public synchronized Optional<Bounds> findForcedBounds() {
+    return Optional.ofNullable(forcedBounds);
   }
 
   /** Returns whether to poll the peers. */
@@ -268,8 +268,8 @@ public final class RecoveryGate {
         new Bounds(
             members.stream().mapToLong(ReplicaReport::term).max().orElseThrow(),
             Collections.max(members.stream().map(ReplicaReport::lastEntry).toList()));
-    if (forcedLastEntry == null && !listSilentMembers().isEmpty()) {
-      forcedLastEntry = reported.lastEntry;
+    if (forcedBounds == null && !listSilentMembers().isEmpty()) {
+      forcedBounds = reported;
     }
     lowerBounds(reported);
   }

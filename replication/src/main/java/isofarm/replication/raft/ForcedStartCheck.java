@@ -59,7 +59,10 @@ final class ForcedStartCheck {
       boolean isNewer =
           previousLastEntry.term() > start.lastEntry().term()
               || previousLastEntry.index() > start.lastEntry().index();
-      if (isNewer && !checkedStarts.contains(start) && !isStored(start)) {
+      if (isNewer
+          && previousLastEntry.term() <= start.term()
+          && !checkedStarts.contains(start)
+          && !isStored(start)) {
         DivergenceException failure =
             new DivergenceException(
                 "its log ends at %s, and a forced cold start continued after %s"

@@ -28,6 +28,7 @@ import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.proto.RaftProtos.TermIndexProto;
 import org.apache.ratis.protocol.RaftGroup;
@@ -43,6 +44,8 @@ import org.apache.ratis.util.ProtoUtils;
 
 /** One run of a Ratis server behind a recovery gate. No type of Ratis appears in its interface. */
 public final class RaftNode implements AutoCloseable {
+  private static final long MIN_TERM_JUMP = 1_000_000;
+
   private final ReplicaConfig config;
   private final RaftServer server;
   private final RaftServer.Division division;
@@ -116,13 +119,29 @@ public final class RaftNode implements AutoCloseable {
     LogPosition lastEntry = getLastEntry();
     receiver.becomeCandidate(
         StartLeaderElectionRequestProto.newBuilder()
-            .setServerRequest(
-                RaftRpcRequestProto.newBuilder()
-                    .setRequestorId(server.getId().toByteString())
-                    .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(GROUP_ID)))
+            .setServerRequest(createOwnHeader())
             .setLeaderLastEntry(
                 TermIndexProto.newBuilder().setTerm(lastEntry.term()).setIndex(lastEntry.index()))
             .build());
+  }
+
+  /**
+   * Raises the term above any that a member can have which a forced cold start bypasses. Its log
+   * would otherwise win a later election. The wall clock covers an earlier jump that the disk
+   * lacks.
+   */
+  public void skipForgottenTerms() throws IOException {
+    receiver.castVote(
+        RequestVoteRequestProto.newBuilder()
+            .setServerRequest(createOwnHeader())
+            .setCandidateTerm(Math.max(getTerm() + MIN_TERM_JUMP, System.currentTimeMillis()))
+            .build());
+  }
+
+  private RaftRpcRequestProto.Builder createOwnHeader() {
+    return RaftRpcRequestProto.newBuilder()
+        .setRequestorId(server.getId().toByteString())
+        .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(GROUP_ID));
   }
 
   /** Writes a new snapshot from memory, which supersedes any corrupt snapshot or older segment. */

@@ -116,8 +116,7 @@ final class RaftReceiver {
   }
 
   /** Ratis compares the logs without the entries that it has accepted but not yet appended. */
-  private synchronized RequestVoteReplyProto castVote(RequestVoteRequestProto request)
-      throws IOException {
+  synchronized RequestVoteReplyProto castVote(RequestVoteRequestProto request) throws IOException {
     awaitLastAppend();
     return requestVote(request);
   }

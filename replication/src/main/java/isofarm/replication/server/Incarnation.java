@@ -113,6 +113,10 @@ final class Incarnation implements AutoCloseable {
       return;
     }
     if (forceRequested) {
+      if (!forced) {
+        node.skipForgottenTerms();
+        poller.recordReport(createReport());
+      }
       forced = true;
       gate.forceColdStart();
     }
@@ -126,7 +130,10 @@ final class Incarnation implements AutoCloseable {
       LOG.info("replica {} is open in term {}", selfId, node.getTerm());
     } else if (gate.allowsRegistration()) {
       List<RecordForcedStart> forcedStarts =
-          gate.findForcedLastEntry().map(entry -> new RecordForcedStart(nonce, entry)).stream()
+          gate
+              .findForcedBounds()
+              .map(bounds -> new RecordForcedStart(nonce, bounds.term(), bounds.lastEntry()))
+              .stream()
               .toList();
       node.getLeaderId()
           .flatMap(this::findPeer)

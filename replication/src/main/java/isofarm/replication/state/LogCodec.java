@@ -96,6 +96,7 @@ public final class LogCodec {
     } else if (command instanceof RecordForcedStart start) {
       output.writeByte(RECORD_FORCED_START);
       output.writeLong(start.nonce());
+      output.writeLong(start.term());
       output.writeLong(start.lastEntry().term());
       output.writeLong(start.lastEntry().index());
     } else {
@@ -116,7 +117,9 @@ public final class LogCodec {
       case BARRIER -> new Barrier();
       case RECORD_FORCED_START ->
           new RecordForcedStart(
-              input.readLong(), new LogPosition(input.readLong(), input.readLong()));
+              input.readLong(),
+              input.readLong(),
+              new LogPosition(input.readLong(), input.readLong()));
       default -> throw new IOException("log entry has unknown command type " + type);
     };
   }

@@ -26,9 +26,10 @@ public sealed interface LogCommand {
    * Records a forced cold start that has bypassed a member.
    *
    * @param nonce the nonce of the forced replica's start
+   * @param term the highest term of the reachable members, which all later entries exceed
    * @param lastEntry the end of the newest log that the reachable members had
    */
-  record RecordForcedStart(long nonce, LogPosition lastEntry) implements LogCommand {}
+  record RecordForcedStart(long nonce, long term, LogPosition lastEntry) implements LogCommand {}
 
   /** Starts the next collection epoch. */
   record AdvanceEpoch() implements LogCommand {}

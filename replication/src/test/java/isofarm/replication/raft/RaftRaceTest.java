@@ -10,6 +10,7 @@ import isofarm.replication.concurrent.TaskPool;
 import isofarm.replication.fixture.GroupFiles;
 import isofarm.replication.fixture.LedgerApplication;
 import isofarm.replication.fixture.LogBreakpoint;
+import isofarm.replication.gate.LogPosition;
 import isofarm.replication.gate.RecoveryGate;
 import isofarm.replication.state.LogCodec;
 import isofarm.replication.state.LogCommand;
@@ -61,6 +62,7 @@ class RaftRaceTest {
   private List<Peer> peers;
   private PeerClient client;
   private RaftNode node;
+  private List<LogCommand.RecordForcedStart> forcedStarts = List.of();
 
   private <T extends AutoCloseable> T addResource(T resource) {
     resources.push(resource);
@@ -170,6 +172,17 @@ class RaftRaceTest {
     assertThat(requestVote("d", 3, lastEntry)).isFalse();
   }
 
+  /** A forced replica that was paused commits its record after the group has moved on. */
+  @Test
+  void lateRecordOfAForcedStartDoesNotFailAReplicaWithLaterEntries() throws IOException {
+    awaitCondition().until(() -> appendFirstEntry("b", 8).reply() != null);
+    forcedStarts = List.of(new LogCommand.RecordForcedStart(1, 7, LogPosition.EMPTY));
+
+    appendFirstEntry("c", 9);
+
+    assertThat(node.hasDiverged()).isFalse();
+  }
+
   private boolean isVoterBlockedIn(String className) {
     Thread thread = voterThread.getNow(null);
     return thread != null
@@ -240,7 +253,7 @@ class RaftRaceTest {
                               .setLogData(batch.toByteString())))
               .build()
               .writeDelimitedTo(connection.getOutput());
-          LogCodec.writeBatch(List.of(), connection.getOutput());
+          LogCodec.writeBatch(forcedStarts, connection.getOutput());
           return AppendResponse.readResponse(connection.flushAndGetInput());
         });
   }

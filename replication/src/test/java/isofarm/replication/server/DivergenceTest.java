@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -160,6 +161,26 @@ class DivergenceTest {
       try (Stream<Path> files = Files.walk(root)) {
         assertThat(files).noneMatch(file -> file.toString().contains("/quarantine/diverged-"));
       }
+    }
+  }
+
+  @Test
+  void bypassedMemberWithAHigherTermDoesNotWinTheNextColdStart() throws IOException {
+    try (LocalGroup group = LocalGroup.startGroup(root, 3, NO_COMPACTION)) {
+      for (int restart = 0; restart < 4; restart++) {
+        group.stopAll();
+        group.startAll();
+      }
+      group.stopAll();
+      group.getFiles().eraseDisk("a");
+      group.getFiles().eraseDisk("b");
+      forceColdStartWithoutC(group);
+      List<String> newEntries = group.commitEntries("new", 3);
+      group.stopAll();
+
+      group.startAll();
+
+      assertThat(group.readLedger()).containsSubsequence(newEntries);
     }
   }
 
