@@ -32,9 +32,14 @@ class ForcedColdStartTest {
           group.startReplica(id).forceColdStart();
         }
         group.awaitClosed("b", "a=its log is not loaded");
+        // The forced start raises the term once, and an election would raise it again.
+        awaitCondition().until(() -> group.getReplica("b").getStatus().term() > 0);
+        long term = group.getReplica("b").getStatus().term();
         awaitCondition()
             .during(TUNING.electionTimeout().multipliedBy(10))
-            .until(() -> group.getReplica("b").getStatus().term() == 0);
+            .until(
+                group.getReplica("b")::getStatus,
+                status -> status.term() == term && status.leaderId() == null && !status.isOpen());
       }
 
       assertThat(group.readLedger()).contains("entry");
