@@ -94,7 +94,7 @@ public final class RaftNode implements AutoCloseable {
             gate,
             directorySync,
             new ForcedStartCheck(division, stateMachine, state, this::getLastEntry));
-    requests = new RaftRequests(server);
+    requests = new RaftRequests(division);
     batcher = new CommandBatcher(requests::commitBatch);
   }
 

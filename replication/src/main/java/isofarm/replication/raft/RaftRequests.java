@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftClientAsynchronousProtocol;
 import org.apache.ratis.protocol.RaftClientReply;
 import org.apache.ratis.protocol.RaftClientRequest;
 import org.apache.ratis.protocol.RaftPeer;
@@ -36,15 +37,20 @@ public final class RaftRequests {
   private static final Duration MEMBERSHIP_TIMEOUT = Duration.ofHours(1);
 
   private final RaftServer server;
+
+  /** The server would wait for its executor, for ever if a close has discarded the request. */
+  private final RaftClientAsynchronousProtocol division;
+
   private final ClientId clientId = ClientId.randomId();
 
-  RaftRequests(RaftServer server) {
-    this.server = server;
+  RaftRequests(RaftServer.Division division) {
+    this.server = division.getRaftServer();
+    this.division = (RaftClientAsynchronousProtocol) division;
   }
 
   CompletableFuture<List<Outcome>> commitBatch(List<LogCommand> commands) {
     return sendRequest(
-            COMMIT_TIMEOUT, () -> server.submitClientRequestAsync(createWriteRequest(commands)))
+            COMMIT_TIMEOUT, () -> division.submitClientRequestAsync(createWriteRequest(commands)))
         .thenApply(reply -> ((BatchOutcomes) reply.getMessage()).outcomes());
   }
 

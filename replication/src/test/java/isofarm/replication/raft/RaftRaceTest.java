@@ -34,6 +34,7 @@ import javax.net.ssl.SSLContext;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcReplyProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
@@ -48,6 +49,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Isolated;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Forces interleavings inside the real node a. The test plays its peers b and c. */
 @Isolated
@@ -183,6 +185,27 @@ class RaftRaceTest {
     assertThat(node.hasDiverged()).isFalse();
   }
 
+  /** Until the change ends, the old membership's majority can need the vote of a. */
+  @Test
+  @ExpectedToFail(value = "removed-leader-joint", withExceptions = AssertionError.class)
+  void outgoingMemberSurvivesAnElectionTimeoutDuringTheChange() throws Exception {
+    RaftConfigurationProto.Builder membership = RaftConfigurationProto.newBuilder();
+    for (Peer peer : peers) {
+      membership.addOldPeers(RatisTypes.toRaftPeer(peer).getRaftPeerProto());
+      if (!peer.id().equals("a")) {
+        membership.addPeers(RatisTypes.toRaftPeer(peer).getRaftPeerProto());
+      }
+    }
+    appendFirstEntry(
+        "b", 1, LogEntryProto.newBuilder().setTerm(1).setConfigurationEntry(membership));
+
+    long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
+    while (System.nanoTime() - deadlineNanos < 0) {
+      assertThat(node.findFailure()).isEmpty();
+      Thread.sleep(100);
+    }
+  }
+
   private boolean isVoterBlockedIn(String className) {
     Thread thread = voterThread.getNow(null);
     return thread != null
@@ -235,6 +258,19 @@ class RaftRaceTest {
   private AppendResponse appendFirstEntry(String leaderId, long term) throws IOException {
     ByteString.Output batch = ByteString.newOutput();
     LogCodec.writeBatch(List.of(new LogCommand.Barrier()), batch);
+    return appendFirstEntry(
+        leaderId,
+        term,
+        LogEntryProto.newBuilder()
+            .setTerm(term)
+            .setStateMachineLogEntry(
+                StateMachineLogEntryProto.newBuilder()
+                    .setClientId(ClientId.randomId().toByteString())
+                    .setLogData(batch.toByteString())));
+  }
+
+  private AppendResponse appendFirstEntry(String leaderId, long term, LogEntryProto.Builder entry)
+      throws IOException {
     return client.callPeer(
         peers.get(0),
         PeerMethod.APPEND_ENTRIES,
@@ -244,13 +280,7 @@ class RaftRaceTest {
               .setServerRequest(createHeader(leaderId))
               .setLeaderTerm(term)
               .setLeaderCommit(-1)
-              .addEntries(
-                  LogEntryProto.newBuilder()
-                      .setTerm(term)
-                      .setStateMachineLogEntry(
-                          StateMachineLogEntryProto.newBuilder()
-                              .setClientId(ClientId.randomId().toByteString())
-                              .setLogData(batch.toByteString())))
+              .addEntries(entry)
               .build()
               .writeDelimitedTo(connection.getOutput());
           LogCodec.writeBatch(forcedStarts, connection.getOutput());

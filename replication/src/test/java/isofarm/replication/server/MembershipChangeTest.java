@@ -8,7 +8,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import isofarm.replication.BlobHash;
 import isofarm.replication.Peer;
+import isofarm.replication.Replica;
 import isofarm.replication.ReplicaTuning;
+import isofarm.replication.concurrent.PeriodicTask;
 import isofarm.replication.fixture.GroupFiles;
 import isofarm.replication.fixture.LocalGroup;
 import java.io.IOException;
@@ -92,6 +94,31 @@ class MembershipChangeTest {
 
       retryUntilAcknowledged(
           () -> group.awaitLeader().changeMembership(members.subList(0, 2)).get());
+    }
+  }
+
+  /** Ratis closes a leader that has removed itself, and drops the requests in its executor. */
+  @Test
+  void leaderThatWasRemovedUnderLoadCanBeAddedAgain() throws IOException {
+    try (LocalGroup group = LocalGroup.startGroup(root, 3, TUNING)) {
+      String id = group.awaitLeaderId();
+      Replica removed = group.getReplica(id);
+      List<Peer> others = group.getPeers().stream().filter(peer -> !peer.id().equals(id)).toList();
+      PeriodicTask load =
+          PeriodicTask.startTask(
+              "load",
+              () -> {
+                var unused = removed.submitReadBarrier();
+                return Duration.ofMillis(1);
+              });
+      try (load) {
+        retryUntilAcknowledged(() -> group.awaitLeader().changeMembership(others).get());
+        awaitCondition().until(() -> !removed.getStatus().isOpen());
+      }
+
+      group.awaitClosed(id, "waiting");
+      retryUntilAcknowledged(() -> group.awaitLeader().changeMembership(group.getPeers()).get());
+      group.awaitOpen(id);
     }
   }
 }
