@@ -17,6 +17,7 @@ import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Keeps the secrets of a target out of what isofarm stores and shows.
@@ -52,14 +53,32 @@ public final class Secrets {
               // "--password=VALUE", unless the quotes contain a further option
               "\"-[\\w.-]*" + CREDENTIAL_WORD + "=(?![^\"]*\\s-)([^\"]+)\"",
               "'-[\\w.-]*" + CREDENTIAL_WORD + "=(?![^']*\\s-)([^']+)'",
-              // password=VALUE or --password VALUE, which ; ends outside quotes and braces
+              // password=VALUE or --password VALUE, which ; ends outside quotes and braces unless
+              // escaped
               "(?:"
                   + CREDENTIAL_WORD
-                  + "=|(?:--|(?<!\\S)-)[\\w.-]*"
+                  + "=|(?:--|(?<![^\\s'\"])-)[\\w.-]*"
                   + CREDENTIAL_WORD
-                  + "(?:[ \\t]|\\\\\\R)++(?!--))"
-                  + "((?:'[^']*'|\"[^\"]*\"|\\{[^}]*(?:}}[^}]*)*})?[^;\\s]*)"));
+                  + "['\"]?(?:[ \\t]|\\\\\\R)++(?!--))"
+                  + "((?:'[^']*'|\"[^\"]*\"|\\{[^}]*(?:}}[^}]*)*})?[^;\\s]*"
+                  + "(?:(?<=\\\\)[; \\t][^;\\s]*)*)"));
 
+  /** Also matches 'PASSWORD=VALUE' as a whole, unless it follows -c or contains an option. */
+  private static final Pattern QUOTED_OR_EMBEDDED_CREDENTIAL =
+      Pattern.compile(
+          String.join(
+              "|",
+              createAssignmentRegex("'"),
+              createAssignmentRegex("\""),
+              EMBEDDED_CREDENTIAL.pattern()));
+
+  /**
+   * Characters that either belong to a value or end it, depending on the program that parses it.
+   */
+  private static final Pattern POSSIBLE_DELIMITER = Pattern.compile("[&|)<>,]|(?<=\\\\)[;\\s]");
+
+  private static final Pattern QUOTED_PREFIX = Pattern.compile("'[^']*'|\"[^\"]*\"");
+  private static final Pattern ESCAPED_CHARACTER = Pattern.compile("\\\\(.)");
   private static final Pattern ENCLOSING_QUOTES = Pattern.compile("^['\"{]|['\"}]$");
 
   /**
@@ -91,6 +110,11 @@ public final class Secrets {
 
   private Secrets(String variablePrefix) {
     this.variablePrefix = variablePrefix;
+  }
+
+  private static String createAssignmentRegex(String quote) {
+    return "(?i)%1$s(?<!\\s-[a-z]{0,3}c\\s%1$s)\\w*%2$s=(?![^%1$s]*\\s-)([^%1$s]+)%1$s(?![^\\s;&|)])"
+        .formatted(quote, CREDENTIAL_WORD);
   }
 
   /** Returns {@code spec} with references instead of its credentials and all values of its env. */
@@ -200,7 +224,7 @@ public final class Secrets {
     // A word that starts with PASSWORD= may be a shell script, whose values end early or are
     // quoted.
     Secrets embedded = new Secrets("");
-    mapFields(spec, embedded::hideEmbeddedCredentials);
+    mapFields(spec, embedded::collectEmbeddedCredentials);
     // The same holds for a script whose credentials were moved to the environment.
     mapFields(
         spec,
@@ -214,13 +238,14 @@ public final class Secrets {
                               reference.group(1).contains(NUMBERED_PREFIX)
                                   ? environment.getOrDefault(reference.group(1), reference.group())
                                   : reference.group()));
-          return embedded.hideEmbeddedCredentials(new Field(field.section(), field.name(), text));
+          return embedded.collectEmbeddedCredentials(
+              new Field(field.section(), field.name(), text));
         });
     embedded.values.forEach(
-        (name, value) ->
-            replacements.putIfAbsent(
-                ENCLOSING_QUOTES.matcher(value).replaceAll(""),
-                replacements.getOrDefault(value, "{secret:" + name + "}")));
+        (name, value) -> {
+          String reference = replacements.getOrDefault(value, "{secret:" + name + "}");
+          listParsedValues(value).forEach(parsed -> replacements.putIfAbsent(parsed, reference));
+        });
     replacements.remove("");
     if (replacements.isEmpty()) {
       return UnaryOperator.identity();
@@ -242,6 +267,21 @@ public final class Secrets {
                 match -> Matcher.quoteReplacement(requireNonNull(replacements.get(match.group()))));
   }
 
+  /** Returns the values that a shell or an option parser may extract from {@code text}. */
+  private static List<String> listParsedValues(String text) {
+    Matcher quoted = QUOTED_PREFIX.matcher(text);
+    Stream<String> prefixes =
+        POSSIBLE_DELIMITER
+            .matcher(text)
+            .region(quoted.lookingAt() ? quoted.end() : 0, text.length())
+            .results()
+            .map(delimiter -> text.substring(0, delimiter.start()));
+    return Stream.concat(Stream.of(text), prefixes)
+        .map(value -> ENCLOSING_QUOTES.matcher(value).replaceAll(""))
+        .flatMap(value -> Stream.of(value, ESCAPED_CHARACTER.matcher(value).replaceAll("$1")))
+        .toList();
+  }
+
   private String hideField(Field field) {
     return field.section().equals("env")
         ? createReference(field.name(), field.text())
@@ -260,11 +300,17 @@ public final class Secrets {
         && option.matches()) {
       return option.group(1) + createNumberedReference(option.group(2));
     }
-    return hideEmbeddedCredentials(field);
+    return hideEmbeddedCredentials(field, QUOTED_OR_EMBEDDED_CREDENTIAL);
   }
 
-  private String hideEmbeddedCredentials(Field field) {
-    return EMBEDDED_CREDENTIAL
+  /** Applies both patterns, because 'PASSWORD=a b' is either one assignment or a script. */
+  private String collectEmbeddedCredentials(Field field) {
+    var unused = hideEmbeddedCredentials(field, QUOTED_OR_EMBEDDED_CREDENTIAL);
+    return hideEmbeddedCredentials(field, EMBEDDED_CREDENTIAL);
+  }
+
+  private String hideEmbeddedCredentials(Field field, Pattern pattern) {
+    return pattern
         .matcher(field.text())
         .replaceAll(
             match -> {

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SecretsTest {
@@ -155,6 +156,13 @@ class SecretsTest {
         "exec server -password hidden-one",
         "exec server --password \\\n  hidden-one",
         "exec server '--password=hidden-one --verbose'",
+        "server --password hidden-one& wait",
+        "server --password 'hidden-one'>log",
+        "(server --password hidden-one)",
+        "exec server --options user=a,password=hidden-one,db=b",
+        "exec server '--password' 'hidden-one'",
+        "exec server \"-password\" \"hidden-one\"",
+        "eval 'DB_PASSWORD=hidden-one exec server'",
         "su -c 'DB_PASSWORD=hidden-one exec server'"
       })
   void passwordInShellScriptIsHiddenAndMasked(String script) {
@@ -168,6 +176,27 @@ class SecretsTest {
       assertThat(Secrets.createLogMask(moved, environment).apply("got hidden-one."))
           .matches("got \\{secret:\\w+}.");
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      quoteCharacter = '`',
+      value = {
+        "exec env 'PASSWORD=two hidden' server, two hidden",
+        "exec env \"PASSWORD=two;hidden\" server, two;hidden",
+        "exec server --password two\\ hidden, two hidden",
+        "(server --password two\\;hidden\\&3), two;hidden&3"
+      })
+  void quotedOrEscapedPasswordIsHiddenAndMaskedWhole(String script, String password) {
+    TargetSpec target = TargetSpec.forCommand(List.of("sh", "-c", script));
+    TargetSpec moved = Secrets.moveCredentials(target, "", environment);
+
+    assertThat(moved.toString()).doesNotContain("hidden");
+    assertThat(Secrets.hideSecrets(moved)).isEqualTo(moved);
+    assertThat(Secrets.resolveReferences(moved, environment)).isEqualTo(target);
+    assertThat(Secrets.createLogMask(target, Map.of()).apply(password)).matches("\\{secret:\\w+}");
+    assertThat(Secrets.createLogMask(moved, environment).apply(password))
+        .matches("\\{secret:\\w+}");
   }
 
   private TargetSpec withEnvironment(Map<String, String> variables) {
