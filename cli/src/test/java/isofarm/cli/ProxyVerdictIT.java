@@ -23,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The proxy's verdict and recording with idle clients, reconnections and signals. */
 class ProxyVerdictIT {
@@ -187,6 +188,33 @@ class ProxyVerdictIT {
         blockWaiter(holder, waiter);
       }
       Thread.sleep(4000);
+      assertThat(holder.callCommands("COMMIT")).isEqualTo("+OK");
+      proxy.getHandle().destroy();
+
+      assertExit(proxy, 1, "hang");
+    }
+  }
+
+  @Test
+  void slowStatementDoesNotHideTheHangOfADisconnectedClient() throws Exception {
+    assertHangBesideSlowStatement(1);
+  }
+
+  @Test
+  @ExpectedToFail(value = "proxy-cancels-hang", withExceptions = AssertionError.class)
+  void blockedStatementDoesNotHideTheHangOfADisconnectedClient() throws Exception {
+    assertHangBesideSlowStatement(8);
+  }
+
+  private void assertHangBesideSlowStatement(int delaySeconds) throws Exception {
+    try (IsofarmProcess proxy = startProxy("overlap=hang", "delay=" + delaySeconds);
+        Connection holder = new Connection(proxy);
+        Connection reader = new Connection(proxy)) {
+      try (Connection waiter = new Connection(proxy)) {
+        blockWaiter(holder, waiter);
+      }
+      Thread.sleep(4000);
+      assertThat(reader.callCommands(BEGIN, "GET slow", "COMMIT")).isEqualTo("+OK");
       assertThat(holder.callCommands("COMMIT")).isEqualTo("+OK");
       proxy.getHandle().destroy();
 

@@ -128,13 +128,15 @@ public final class ProxySource implements StatementSource, AutoCloseable {
 
   /**
    * Returns a disconnected client whose statement has waited for {@code statement_timeout} beside a
-   * transaction that was idle as long, if another statement may be waiting for its locks. Otherwise
-   * the statement stays outstanding, so that a client with a short timeout does not hide a hang.
+   * transaction that was idle as long, if another statement, which may need its locks, has waited
+   * as long. Otherwise the statement stays outstanding, so that a client with a short timeout does
+   * not hide a hang.
    */
   private @Nullable Client findAbandonedWaiter() {
     long limitNanos = System.nanoTime() - instance.getDriver().getStatementTimeout().toNanos();
     Client waiter = null;
     boolean hasIdleTransaction = false;
+    boolean hasConnectedWaiter = false;
     for (Client client : clients) {
       if (client.progressNanos - limitNanos > 0) {
         continue;
@@ -142,17 +144,14 @@ public final class ProxySource implements StatementSource, AutoCloseable {
       if (client.socket.isDisconnected()) {
         waiter = client.isOutstanding ? client : waiter;
       } else {
+        hasConnectedWaiter |= client.isOutstanding;
         hasIdleTransaction |=
             client.session != Client.UNNUMBERED
                 && !client.isWaiting()
                 && client.state.isInTransaction();
       }
     }
-    return hasIdleTransaction
-            && clients.stream()
-                .anyMatch(each -> each.isOutstanding && !each.socket.isDisconnected())
-        ? waiter
-        : null;
+    return hasIdleTransaction && hasConnectedWaiter ? waiter : null;
   }
 
   private void pollClients(long timeoutMillis) {
