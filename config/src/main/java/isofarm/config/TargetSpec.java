@@ -118,6 +118,15 @@ public record TargetSpec(
     return requireNonNullElse(faultTolerance.maxFaultyNodes(), nodes);
   }
 
+  /**
+   * Returns the bound of a clock step. A correct target may wait until its clock has caught up,
+   * which must not look like a hang.
+   */
+  public int computeMaxClockOffsetMillis() {
+    long timeoutMillis = Math.min(statementTimeout.toMillis(), startTimeout.toMillis());
+    return (int) Math.max(1, Math.min(Integer.MAX_VALUE, timeoutMillis) / 2);
+  }
+
   /** Returns the number of instances that one machine may run at once. */
   public int getMaxInstanceCount() {
     return requireNonNullElse(maxInstances, Integer.MAX_VALUE);

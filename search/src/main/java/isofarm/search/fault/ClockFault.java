@@ -10,13 +10,10 @@ final class ClockFault implements FaultKind {
   /** NTP steps a clock instead of slewing it from this offset on (RFC 5905, STEPT). */
   private static final int MIN_OFFSET_MILLIS = 125;
 
-  /** A correct target may wait until its clock has caught up, which must not look like a hang. */
   private final int maxOffsetMillis;
 
   ClockFault(TargetSpec target) {
-    long timeoutMillis =
-        Math.min(target.statementTimeout().toMillis(), target.startTimeout().toMillis());
-    maxOffsetMillis = (int) Math.max(1, Math.min(Integer.MAX_VALUE, timeoutMillis) / 2);
+    maxOffsetMillis = target.computeMaxClockOffsetMillis();
   }
 
   @Override

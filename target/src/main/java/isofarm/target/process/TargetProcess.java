@@ -138,9 +138,9 @@ public final class TargetProcess implements AutoCloseable {
       if (launcher.getSpec().protocol().isSql()
           && launcher.getSpec().protocol() != Protocol.H2
           && launcher.getSpec().nodes() == 1) {
-        clock.enableSignalSafety();
+        clock.enableSignalSafety(launcher.getSpec().computeMaxClockOffsetMillis());
       } else if (launcher.usesSignalSafeClock()) {
-        clock.enableSignalSafety();
+        clock.enableSignalSafety(launcher.getSpec().computeMaxClockOffsetMillis());
         if (launcher.getSpec().nodes() > 1) {
           clock.enableStartAlignment();
         }

@@ -43,6 +43,7 @@ public final class WallClock {
   private boolean alignsStarts;
   private boolean hasUnsafeHandler;
   private long startSeconds;
+  private int maxRoundedSeconds;
 
   WallClock(Path offsetFile) {
     this.offsetFile = offsetFile;
@@ -51,10 +52,12 @@ public final class WallClock {
   /**
    * Makes the clock readable in a signal handler: the library then takes the time at the process's
    * start from stat(2), where it would allocate memory to read the offset. Offsets are rounded up
-   * to whole seconds, and each start has an error of up to a second.
+   * to whole seconds, or down if that would exceed both {@code maxOffsetMillis} and a second. Each
+   * start has an error of up to a second.
    */
-  void enableSignalSafety() {
+  void enableSignalSafety(int maxOffsetMillis) {
     isSignalSafe = true;
+    maxRoundedSeconds = Math.max(1, maxOffsetMillis / 1000);
   }
 
   /** Delays each start until a whole second, so that the signal-safe clocks of nodes agree. */
@@ -111,12 +114,13 @@ public final class WallClock {
     Path newFile = offsetFile.resolveSibling(offsetFile.getFileName() + ".new");
     Files.writeString(newFile, String.format(Locale.ROOT, "%+.3f\n", millis / 1000.0));
     if (isSignalSafe) {
+      long absoluteMillis = Math.abs((long) millis);
+      long seconds =
+          Math.max(
+              absoluteMillis / 1000, Math.min((absoluteMillis + 999) / 1000, maxRoundedSeconds));
       Files.setLastModifiedTime(
           newFile,
-          FileTime.from(
-              Instant.ofEpochSecond(
-                  startSeconds
-                      + Integer.signum(millis) * ((Math.abs((long) millis) + 999) / 1000))));
+          FileTime.from(Instant.ofEpochSecond(startSeconds + Integer.signum(millis) * seconds)));
     }
     Files.move(newFile, offsetFile, StandardCopyOption.ATOMIC_MOVE);
   }

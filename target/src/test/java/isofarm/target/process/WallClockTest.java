@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -138,10 +139,33 @@ class WallClockTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"1500, 1001, 1000", "1500, -1500, -1000", "2000, 1001, 2000", "500, 241, 1000"})
+  void signalSafeStepIsNotRoundedUpBeyondItsBound(
+      int maxOffsetMillis, int offsetMillis, int expectedMillis, @TempDir Path directory)
+      throws Exception {
+    WallClock clock = new WallClock(directory.resolve("clock"));
+    clock.enableSignalSafety(maxOffsetMillis);
+    clock.addToEnvironment(builder.environment());
+    clock.prepareStart();
+    Process process = builder.start();
+    try {
+      long startMillis = System.currentTimeMillis();
+      long firstMillis = readClockMillis(process);
+      clock.setOffset(offsetMillis);
+
+      assertThat(readClockMillis(process) - firstMillis - expectedMillis)
+          .isBetween(0L, System.currentTimeMillis() - startMillis + 1);
+    } finally {
+      process.destroy();
+      clock.removeSharedMemory(process.pid());
+    }
+  }
+
   @Test
   void signalSafeClockStepsByWholeSeconds(@TempDir Path directory) throws Exception {
     WallClock clock = new WallClock(directory.resolve("clock"));
-    clock.enableSignalSafety();
+    clock.enableSignalSafety(5000);
     clock.addToEnvironment(builder.environment());
     clock.prepareStart();
     Process process = builder.start();
