@@ -4,7 +4,7 @@ import isofarm.base.InconclusiveException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Repeats a failed start of a target that has started before. */
+/** Repeats a failed start of a target. */
 final class StartRetries {
   private static final Logger LOGGER = LoggerFactory.getLogger(StartRetries.class);
 
@@ -13,6 +13,9 @@ final class StartRetries {
 
   /** These attempts are made even if they take longer than {@code start_timeout} in total. */
   private static final int MIN_ATTEMPT_COUNT = 3;
+
+  /** The attempts, within {@code start_timeout}, for a target that has never started. */
+  private static final int FIRST_START_ATTEMPT_COUNT = 3;
 
   private StartRetries() {}
 
@@ -25,8 +28,7 @@ final class StartRetries {
       } catch (InconclusiveException e) {
         boolean isTimedOut =
             System.nanoTime() - startNanos > target.getSpec().startTimeout().toNanos();
-        if (target.getStartTime().isZero()
-            || attemptCount >= (isTimedOut ? MIN_ATTEMPT_COUNT : MAX_ATTEMPT_COUNT)) {
+        if (attemptCount >= getAttemptLimit(target, isTimedOut)) {
           throw e;
         }
         if (Thread.interrupted()) {
@@ -35,5 +37,12 @@ final class StartRetries {
         LOGGER.warn("repeating a failed start of the target: {}", e.getMessage());
       }
     }
+  }
+
+  private static int getAttemptLimit(Target target, boolean isTimedOut) {
+    if (target.getStartTime().isZero()) {
+      return isTimedOut ? 1 : FIRST_START_ATTEMPT_COUNT;
+    }
+    return isTimedOut ? MIN_ATTEMPT_COUNT : MAX_ATTEMPT_COUNT;
   }
 }

@@ -153,10 +153,11 @@ class InstancePoolTest {
   }
 
   @Test
-  void failedStartIsRepeatedOnlyIfTheTargetHasStartedBefore() throws Exception {
+  void failedStartIsRepeatedMoreOftenIfTheTargetHasStartedBefore() throws Exception {
     try (InstancePool pool = new InstancePool(createTarget(1), 0)) {
-      remainingFailureCount.set(1);
+      remainingFailureCount.set(3);
       assertThatThrownBy(pool::acquireFreshInstance).hasMessage("no start");
+      remainingFailureCount.set(2);
       pool.discardInstance(pool.acquireFreshInstance());
 
       remainingFailureCount.set(11);
