@@ -31,8 +31,11 @@ import org.jspecify.annotations.Nullable;
  * jobs of their fingerprint keys and causes again, so its cost does not grow with the campaign.
  */
 final class Backlog {
-  /** A job is not leased again after this many failed leases. */
+  /** After this many failed leases, a shrink is delayed, and any other job is abandoned. */
   static final int MAX_FAILURE_COUNT = 5;
+
+  /** A drain waits for this many failed leases of a shrink, whose delays add up to 310 s. */
+  private static final int REQUIRED_FAILURE_COUNT = 10;
 
   /**
    * A drain waits for this many attempts to reproduce each finding (P5). The first uses a reused
@@ -45,7 +48,7 @@ final class Backlog {
 
   private static final int MAX_RETRY_DOUBLINGS = 12;
 
-  /** The delay after {@link #MAX_FAILURE_COUNT} lost workers. Each further loss doubles it. */
+  /** The delay after {@link #MAX_FAILURE_COUNT} losses or failures. Each further one doubles it. */
   private static final long FIRST_LOSS_DELAY_MILLIS = 10_000;
 
   private final FarmState state;
@@ -146,6 +149,22 @@ final class Backlog {
     return attempts.failureCount >= MAX_FAILURE_COUNT && attempts.taskIds.isEmpty();
   }
 
+  static boolean isShrinkTask(@Nullable Task task) {
+    return task instanceof Task.Reduce || task instanceof Task.Publish;
+  }
+
+  /** Returns whether {@code job} gets no further lease. */
+  static boolean isAbandoned(Job job, JobRecord attempts) {
+    return hasFailed(attempts) && !isShrinkTask(job.task());
+  }
+
+  /** Returns the job that repeats a shrink for which {@link #hasFailed} holds. */
+  static Job createRetryJob(Task task, Job.Rank rank, JobRecord attempts) {
+    Urgency urgency =
+        attempts.failureCount < REQUIRED_FAILURE_COUNT ? Urgency.REQUIRED : Urgency.OPTIONAL;
+    return Job.forTask(task, JobClass.BACKGROUND, urgency, rank);
+  }
+
   private JobRecord getAttempts(FindingRecord finding) {
     return campaign.getJob(
         finding.cause == null
@@ -234,13 +253,14 @@ final class Backlog {
         jobs.stream()
             .map(job -> job.isRequired() ? job : adjustOptionalJob(job))
             .map(this::delayAfterLostWorkers)
+            .map(this::delayAfterFailures)
             .toList();
     for (Job job : partition.jobs) {
       JobRecord attempts = campaign.getJob(job.getId());
       jobsById.put(job.getId(), job);
       if (!attempts.taskIds.isEmpty()) {
         leasedJobsById.put(job.getId(), job);
-      } else if (!hasFailed(attempts)) {
+      } else if (!isAbandoned(job, attempts)) {
         getWaitingJobs(job.jobClass()).add(job);
       }
     }
@@ -249,7 +269,10 @@ final class Backlog {
   /** A resumed campaign requires the first attempts at every job. Other repetitions are delayed. */
   private Job adjustOptionalJob(Job job) {
     JobRecord attempts = campaign.getJob(job.getId());
-    boolean isRequired = campaign.resumed && attempts.missCount < REQUIRED_ATTEMPT_COUNT;
+    boolean isRequired =
+        campaign.resumed
+            && attempts.missCount < REQUIRED_ATTEMPT_COUNT
+            && attempts.failureCount < REQUIRED_FAILURE_COUNT;
     long delayMillis =
         FIRST_RETRY_DELAY_MILLIS << Math.min(attempts.missCount, MAX_RETRY_DOUBLINGS);
     return new Job(
@@ -264,7 +287,16 @@ final class Backlog {
   /** The job itself can be what ends its workers, for example by their memory. */
   private Job delayAfterLostWorkers(Job job) {
     JobRecord attempts = campaign.getJob(job.getId());
-    int doublingCount = Math.min(attempts.lostWorkerCount - MAX_FAILURE_COUNT, MAX_RETRY_DOUBLINGS);
+    return delayJob(job, attempts.lostWorkerCount, attempts.lastLossMillis);
+  }
+
+  private Job delayAfterFailures(Job job) {
+    JobRecord attempts = campaign.getJob(job.getId());
+    return delayJob(job, attempts.failureCount, attempts.lastFailureMillis);
+  }
+
+  private static Job delayJob(Job job, int leaseCount, long lastLeaseEndMillis) {
+    int doublingCount = Math.min(leaseCount - MAX_FAILURE_COUNT, MAX_RETRY_DOUBLINGS);
     if (doublingCount < 0) {
       return job;
     }
@@ -275,8 +307,7 @@ final class Backlog {
         job.urgency(),
         job.rank(),
         Math.max(
-            job.earliestMillis(),
-            attempts.lastLossMillis + (FIRST_LOSS_DELAY_MILLIS << doublingCount)));
+            job.earliestMillis(), lastLeaseEndMillis + (FIRST_LOSS_DELAY_MILLIS << doublingCount)));
   }
 
   private static Partition getPartition(Map<String, Partition> partitions, String key) {

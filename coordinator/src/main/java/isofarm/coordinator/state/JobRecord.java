@@ -20,6 +20,9 @@ final class JobRecord {
 
   long lastLossMillis;
 
+  /** The time of the last failure of a reduction or a publication; 0 before format 4. */
+  long lastFailureMillis;
+
   String lastFailureCause = "";
 
   /** The workers that have reported a failure of this job. */

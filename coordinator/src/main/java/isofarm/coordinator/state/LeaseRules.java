@@ -118,9 +118,7 @@ final class LeaseRules {
       Lease lease = state.getLease(taskId);
       Task task = lease.getTask();
       boolean delaysShrink =
-          failureCause != null
-              && !state.isEntryBeforeFormat4()
-              && (task instanceof Task.Reduce || task instanceof Task.Publish);
+          failureCause != null && !state.isEntryBeforeFormat4() && Backlog.isShrinkTask(task);
       if (delaysShrink) {
         JobRecord job = state.getCampaign(task.campaignId()).getJob(task.getJobId());
         job.lostWorkerCount++;
@@ -153,6 +151,9 @@ final class LeaseRules {
     if (failureCause != null) {
       job.failureCount++;
       job.lastFailureCause = failureCause;
+      if (Backlog.isShrinkTask(task) && !state.isEntryBeforeFormat4()) {
+        job.lastFailureMillis = state.getNow();
+      }
     }
     if (task instanceof Task.Fuzz fuzz) {
       campaign.seeds.pending.put(fuzz.seed(), fuzz.parameters());

@@ -39,6 +39,8 @@ final class PhasePolicy {
   /** A drain waits for further cases for this share of the fuzzing time. */
   private static final double FURTHER_CASE_SHARE = 1 / 3.0;
 
+  private static final long MIN_LABEL_TIMEOUT_MILLIS = 20_000;
+
   private PhasePolicy() {}
 
   /**
@@ -137,7 +139,12 @@ final class PhasePolicy {
             job ->
                 !campaign.state.hasEnded()
                     || job.jobClass() != JobClass.BACKGROUND
-                    || campaign.getJob(job.getId()).missCount == 0);
+                    || !wasAttempted(job, campaign.getJob(job.getId())));
+  }
+
+  private static boolean wasAttempted(Job job, JobRecord attempts) {
+    return attempts.missCount > 0
+        || (Backlog.isShrinkTask(job.task()) && Backlog.hasFailed(attempts));
   }
 
   /** Returns whether a further sample of a key with a cause has run far longer than is usual. */
@@ -233,9 +240,41 @@ final class PhasePolicy {
     return now < campaign.drainEndMillis
             && (awaitsUploads
                 || hasRequiredWork(state, campaign)
-                || awaitsFurtherCases(state, campaign))
+                || awaitsFurtherCases(state, campaign)
+                || awaitsLabels(state, campaign))
         ? CampaignState.DRAINING
         : CampaignState.FINISHED;
+  }
+
+  /**
+   * A label takes no slot from a required job, and does not reopen an ended campaign. Its ten
+   * replays can take twenty times as long as a run with faults, so the wait after the later of the
+   * case and the end of fuzzing is limited to the fuzzing time.
+   */
+  private static boolean awaitsLabels(FarmState state, CampaignRecord campaign) {
+    if (campaign.state != CampaignState.DRAINING) {
+      return false;
+    }
+    long fuzzMillis = campaign.fuzzEndMillis - campaign.startMillis;
+    long timeoutMillis = Math.max(MIN_LABEL_TIMEOUT_MILLIS, fuzzMillis);
+    return state.getBacklog(campaign).listJobs().stream()
+        .anyMatch(
+            job ->
+                job.task() instanceof Task.Confirm confirm
+                    && (double) (state.getNow() - campaign.startMillis - timeoutMillis)
+                        < Math.max(
+                            (double) fuzzMillis,
+                            1000 * state.getFinding(confirm.findingId()).publishedAfterSeconds));
+  }
+
+  /**
+   * Returns whether only the labels of findings hold the drain. Its optional shrinks then stop,
+   * because each would delay those labels and add another.
+   */
+  static boolean awaitsOnlyLabels(FarmState state, CampaignRecord campaign) {
+    return awaitsLabels(state, campaign)
+        && !awaitsFurtherCases(state, campaign)
+        && !hasRequiredWork(state, campaign);
   }
 
   /** Two bugs can share a cause, and only a case of each variant shows both. */

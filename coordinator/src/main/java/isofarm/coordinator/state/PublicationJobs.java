@@ -118,6 +118,12 @@ final class PublicationJobs {
         jobs.add(createJob(candidate, plannedImprovements));
       }
     }
+    // A variant that is still unserved has only failed candidates, of which one is repeated.
+    for (Candidate candidate : candidates) {
+      if (servedVariants.add(candidate.cause.variant())) {
+        jobs.add(createJob(candidate, plannedImprovements));
+      }
+    }
   }
 
   private int countVariantMisses(Candidate candidate) {
@@ -193,6 +199,11 @@ final class PublicationJobs {
             candidate.cause.isIntroduced(),
             labelsByCaseId.size() + missCount + jobs.size(),
             candidate.index);
+    if (Backlog.hasFailed(attempts)) {
+      return labelsByCaseId.isEmpty()
+          ? Backlog.createRetryJob(task, rank, attempts)
+          : Job.forTask(task, JobClass.BACKGROUND, Urgency.OPTIONAL, rank);
+    }
     if (labelsByCaseId.isEmpty() && jobs.isEmpty() && missCount < FIRST_CASE_ATTEMPT_COUNT) {
       return Job.forTask(task, JobClass.FIRST_CASE, Urgency.IMMEDIATE, rank);
     }

@@ -39,7 +39,6 @@ final class ReductionJobs {
     // A key that has missed twice in one finding is unlikely to give a case soon.
     boolean isNewKey =
         attemptedCount == 0 && candidates.stream().allMatch(each -> each.attempts.missCount <= 1);
-    candidates.removeIf(each -> Backlog.hasFailed(each.attempts));
     candidates.sort(
         Comparator.comparing((Candidate each) -> each.attempts.taskIds.isEmpty())
             .thenComparingInt(each -> each.finding.upload.fingerprint().stepCount()));
@@ -49,6 +48,11 @@ final class ReductionJobs {
       int missCount = candidate.attempts.missCount;
       Task task =
           new Task.Reduce(0, campaign.getId(), finding.id, finding.checkpoint != null, missCount);
+      if (Backlog.hasFailed(candidate.attempts)) {
+        Job.Rank retryRank = new Job.Rank(false, candidate.attempts.failureCount, candidate.index);
+        jobs.add(Backlog.createRetryJob(task, retryRank, candidate.attempts));
+        continue;
+      }
       Job.Rank rank =
           new Job.Rank(false, missCount > 0 ? missCount : attemptedCount++, candidate.index);
       if (missCount > 0) {

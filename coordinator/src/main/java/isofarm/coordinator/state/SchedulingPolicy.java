@@ -308,6 +308,9 @@ public final class SchedulingPolicy {
     Predicate<Job> isWaiting =
         job ->
             job.task() == null || (isWaiting(campaign, job) && !grantedIds.contains(job.getId()));
+    if (PhasePolicy.awaitsOnlyLabels(state, campaign)) {
+      isWaiting = isWaiting.and(job -> !Backlog.isShrinkTask(job.task()));
+    }
     CampaignQueue queue = new CampaignQueue(id, budget, coreCount);
     for (JobClass jobClass : JobClass.values()) {
       Stream<Job> findingJobs = backlog.getWaitingJobs(jobClass).stream();
@@ -381,7 +384,7 @@ public final class SchedulingPolicy {
       return false;
     }
     JobRecord attempts = campaign.getJob(job.getId());
-    return !Backlog.hasFailed(attempts) && !isRunning(attempts);
+    return !Backlog.isAbandoned(job, attempts) && !isRunning(attempts);
   }
 
   private boolean isRunning(JobRecord job) {

@@ -63,6 +63,12 @@ public final class TimeoutPolicy {
               state.getBacklog(campaign).listJobs().stream(),
               view.getScheduling(timeouts).streamSeeds(campaign))
           .forEach(job -> findAbandonment(campaign, job).ifPresent(decisions::add));
+      if (PhasePolicy.awaitsOnlyLabels(state, campaign)) {
+        state.getBacklog(campaign).listLeasedJobs().stream()
+            .filter(job -> !job.isRequired() && Backlog.isShrinkTask(job.task()))
+            .flatMap(job -> campaign.getJob(job.getId()).taskIds.stream())
+            .forEach(taskId -> decisions.add(new Command.RevokeLease(taskId, null)));
+      }
     }
     decisions.addAll(PhasePolicy.listPhaseChanges(state, agreedTime));
     // One edit of groups can call for another, which an ended campaign would not get.
@@ -83,7 +89,7 @@ public final class TimeoutPolicy {
   private static Optional<Command> findAbandonment(CampaignRecord campaign, Job job) {
     JobRecord attempts = campaign.getJob(job.getId());
     return Optional.ofNullable(job.task())
-        .filter(unused -> Backlog.hasFailed(attempts))
+        .filter(unused -> Backlog.isAbandoned(job, attempts))
         .map(task -> new Command.AbandonJob(task, attempts.describeFailures()));
   }
 

@@ -173,6 +173,7 @@ class CampaignRulesTest {
     String id = farm.coordinator.submitCampaign(submission);
     String caseId = farm.publishCase(id, "first", "cause");
     String variantId = farm.addReducedFinding(id, "second", "cause");
+    farm.advanceSeconds(20, "a"); // The drain's timeout for the label.
     farm.advanceSeconds(5, "a");
     assertThat(getState(id)).isEqualTo(CampaignState.FINISHED);
 

@@ -49,6 +49,8 @@ final class FarmDriver {
   static final Instant START = InMemoryCoordinator.START;
   static final Outcome.Seed SEED_OUTCOME =
       new Outcome.Seed("build-1", Samples.STATISTICS, Map.of(), false, 0);
+  static final TaskResult CONFIRMED_REPLAYS =
+      new TaskResult.Replayed(Label.CONFIRMED, new ReplayCounts(10, 10));
   static final TaskResult NOT_REPRODUCED = new TaskResult.NotReproduced(new ReplayCounts(3, 0));
 
   final InMemoryCoordinator coordinator;
@@ -255,6 +257,11 @@ final class FarmDriver {
         new Task.Publish(0, campaignId, findingId, cause, false, 0),
         createCase(4, Label.CONFIRMED, cause));
     return findingId;
+  }
+
+  /** Records the label of the finding behind a case. */
+  void labelFinding(String campaignId, String findingId) {
+    runTask(new Task.Confirm(0, campaignId, findingId), new Outcome.Plain(CONFIRMED_REPLAYS));
   }
 
   String createHash() {

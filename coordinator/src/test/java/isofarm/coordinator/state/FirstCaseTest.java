@@ -14,6 +14,8 @@ import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A drain waits for the first case of a cause, and each attempt keeps the earlier work (P5). */
 class FirstCaseTest {
@@ -33,8 +35,10 @@ class FirstCaseTest {
     List<Task.Publish> tasks = new ArrayList<>();
     while (farm.getSummary(campaignId).state() == CampaignState.DRAINING) {
       Task.Publish task = (Task.Publish) farm.leaseTask("a");
-      tasks.add(task);
-      farm.reportResult("a", task, result);
+      if (task != null) {
+        tasks.add(task);
+        farm.reportResult("a", task, result);
+      }
       farm.advanceSeconds(10, "a");
     }
     return tasks;
@@ -75,6 +79,34 @@ class FirstCaseTest {
     List<Task.Publish> tasks = finishDrain(new TaskResult.Failed(FailureKind.ERROR, "error"));
 
     assertThat(tasks.stream().map(Task.Publish::findingId).distinct()).hasSize(5);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void errorsDelayAShrinkButDoNotEndIt(boolean isReduced) {
+    farm.reportOutcome("a", farm.leaseTask("a"), FarmDriver.SEED_OUTCOME);
+    String findingId =
+        isReduced ? farm.addReducedFinding(campaignId, "v", "g") : farm.addFinding(campaignId, "v");
+    farm.advanceSeconds(30, "a");
+    List<Integer> delaySeconds = new ArrayList<>();
+
+    for (int seconds = 0;
+        farm.getSummary(campaignId).state() == CampaignState.DRAINING;
+        seconds++) {
+      Task task = farm.leaseTask("a");
+      if (task != null) {
+        farm.reportResult("a", task, new TaskResult.Failed(FailureKind.ERROR, "error"));
+        delaySeconds.add(seconds);
+        seconds = 0;
+      }
+      farm.advanceSeconds(1, "a");
+    }
+
+    assertThat(delaySeconds).containsExactly(0, 1, 1, 1, 1, 10, 20, 40, 80, 160);
+    assertThat(farm.getReport(campaignId).pending())
+        .singleElement()
+        .matches(
+            finding -> finding.id().equals(findingId) && finding.state() == FindingState.FAILED);
   }
 
   @Test

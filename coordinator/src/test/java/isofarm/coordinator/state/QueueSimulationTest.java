@@ -16,10 +16,12 @@ import isofarm.history.finding.Label;
 import isofarm.history.finding.ReplayCounts;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -44,25 +46,38 @@ class QueueSimulationTest {
   private final Map<String, Integer> bugsByFinding = new HashMap<>();
   private Random random;
   private int fuzzStepCount;
+  private final Set<String> publishedKeys = new HashSet<>();
+
+  /** The publications that started after the first case of their cause. */
+  private final Set<Long> variantTaskIds = new HashSet<>();
+
+  private final Set<String> variantFindingIds = new HashSet<>();
+  private int variantStepCount;
+  private int elapsedStepCount;
+
+  /** The last step in which a worker ran a task that does not belong to a further variant. */
+  private int lastOtherStepIndex;
+
   private int variantCountPerBug;
 
   /** A case takes 12 s of one core, which is what it gets while two workers publish two bugs. */
-  @ParameterizedTest(name = "{0} workers, seed {1}, {4} variants")
+  @ParameterizedTest(name = "{0} workers, seed {1}, {5} variants")
   @CsvSource({
-    "2, 1, 0.55, 13, 50",
-    "8, 1, 0.7, 5, 50",
-    "8, 2, 0.7, 5, 50",
-    "8, 3, 0.7, 5, 50",
-    "48, 1, 0.75, 5, 50",
-    "2, 1, 0.6, 13, 1",
-    "8, 1, 0.75, 5, 1",
-    "8, 2, 0.75, 5, 1",
-    "8, 3, 0.75, 5, 1",
-    "48, 1, 0.85, 5, 1"
+    "2, 1, 0.6, 0.55, 13, 50",
+    "8, 1, 0.75, 0.7, 5, 50",
+    "8, 2, 0.75, 0.7, 5, 50",
+    "8, 3, 0.75, 0.7, 5, 50",
+    "48, 1, 0.85, 0.75, 5, 50",
+    "2, 1, 0.6, 0.6, 13, 1",
+    "8, 1, 0.75, 0.75, 5, 1",
+    "8, 2, 0.75, 0.75, 5, 1",
+    "8, 3, 0.75, 0.75, 5, 1",
+    "48, 1, 0.85, 0.85, 5, 1"
   })
   void everyBugIsPublishedWhileFuzzingKeepsMostOfTheCores(
       int workerCount,
       long seed,
+      double minFuzzAndVariantShare,
       double minFuzzShare,
       double maxFirstCaseSeconds,
       int variantCount) {
@@ -75,6 +90,7 @@ class QueueSimulationTest {
             .toList();
 
     while (!farm.machine.readState(StateView::listActiveCampaignIds).isEmpty()) {
+      elapsedStepCount++;
       workers.forEach(SimulatedWorker::takeStep);
       farm.coordinator.advanceTime(Duration.ofMillis(STEP_MILLIS));
       if (random.nextInt(500) == 0) {
@@ -90,6 +106,13 @@ class QueueSimulationTest {
     assertThat(fuzzStepCount * (STEP_MILLIS / 1000.0) / FUZZ_SECONDS / workerCount)
         .isGreaterThan(minFuzzShare);
     // Only further variants may use the share of reductions, and extend the drain.
+    assertThat(
+            (fuzzStepCount + variantStepCount)
+                * (STEP_MILLIS / 1000.0)
+                / FUZZ_SECONDS
+                / workerCount)
+        .isGreaterThan(minFuzzAndVariantShare);
+    assertThat(lastOtherStepIndex * (STEP_MILLIS / 1000.0)).isLessThan(FUZZ_SECONDS + 5);
     double drainSeconds = variantCount > 1 ? FUZZ_SECONDS / 3.0 : 0;
     assertThat(report.summary().elapsedSeconds()).isLessThan(FUZZ_SECONDS + drainSeconds + 5);
     assertThat(report.summary().totals().lostSightingCount()).isZero();
@@ -120,9 +143,20 @@ class QueueSimulationTest {
         fuzzStepCount++;
         offerSightings();
       }
+      if (isVariantTask()) {
+        variantStepCount += elapsedStepCount * STEP_MILLIS <= FUZZ_SECONDS * 1000 ? 1 : 0;
+      } else if (task != null) {
+        lastOtherStepIndex = elapsedStepCount;
+      }
       if (task != null && --remainingStepCount == 0) {
         completeWork();
       }
+    }
+
+    private boolean isVariantTask() {
+      return (task instanceof Task.Replay replay && variantTaskIds.contains(replay.ownerTaskId()))
+          || (task instanceof Task.FindingTask findingTask
+              && variantFindingIds.contains(findingTask.findingId()));
     }
 
     private void leaseTask() {
@@ -130,7 +164,11 @@ class QueueSimulationTest {
       remainingStepCount = STEPS_PER_REPLAY;
       if (task instanceof Task.Fuzz) {
         remainingStepCount = 50 + random.nextInt(100);
-      } else if (task instanceof Task.Publish) {
+      } else if (task instanceof Task.Publish publish) {
+        if (publishedKeys.contains(publish.cause().key())) {
+          variantTaskIds.add(publish.taskId());
+          variantFindingIds.add(publish.findingId());
+        }
         openReplayIds.clear();
         LongStream.range(0, REPLAYS_PER_CASE).forEach(openReplayIds::add);
         exchangeReplays(
@@ -182,6 +220,7 @@ class QueueSimulationTest {
         exchangeReplays(List.of(), List.of(openReplayIds.pollLast()));
         remainingStepCount = STEPS_PER_REPLAY;
         if (openReplayIds.isEmpty()) {
+          publishedKeys.add(publish.cause().key());
           reportOutcome(farm.createCase(4, Label.CONFIRMED, publish.cause()));
         }
       } else {

@@ -32,7 +32,6 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The leader's priorities, preemption, backup leases and replay jobs. */
 class SchedulingTest {
@@ -116,7 +115,7 @@ class SchedulingTest {
 
   @Test
   void drainWaitsForAFurtherVariantForAThirdOfTheFuzzingTime() {
-    farm.publishCase(campaignId, "first", "g");
+    farm.labelFinding(campaignId, farm.publishCase(campaignId, "first", "g"));
     farm.addReducedFinding(campaignId, "second", "g");
     Task.Publish variant = (Task.Publish) farm.leaseTask("a");
 
@@ -146,7 +145,6 @@ class SchedulingTest {
   }
 
   @Test
-  @ExpectedToFail(value = "known-18", withExceptions = AssertionError.class)
   void drainWaitsForTheLabelOfTheFindingBehindACase() {
     var cause = FarmDriver.createCause("g", "first");
     String findingId = farm.addReducedFinding(campaignId, "first", "g");
@@ -157,6 +155,24 @@ class SchedulingTest {
     farm.advanceSeconds(601, "a");
 
     assertThat(farm.getSummary(campaignId).state()).isEqualTo(CampaignState.DRAINING);
+  }
+
+  @Test
+  void furtherVariantYieldsItsSlotOnceOnlyALabelHoldsTheDrain() {
+    farm.slotCount = 1;
+    farm.publishCase(campaignId, "first", "g");
+    farm.addReducedFinding(campaignId, "second", "g");
+    Task.Publish variant = (Task.Publish) farm.leaseTask("a");
+
+    farm.advanceSeconds(801, "a");
+
+    assertThat(farm.sendHeartbeat("a").droppedTaskIds()).containsExactly(variant.taskId());
+    farm.forgetTask("a", variant);
+    Task label = farm.leaseTask("a");
+    assertThat(label).isInstanceOf(Task.Confirm.class);
+    farm.reportResult("a", label, FarmDriver.CONFIRMED_REPLAYS);
+    farm.advanceSeconds(1, "a");
+    assertThat(farm.getSummary(campaignId).state()).isEqualTo(CampaignState.FINISHED);
   }
 
   @Test
@@ -326,7 +342,7 @@ class SchedulingTest {
 
   @Test
   void drainGivesEveryFindingItsAttemptsInParallel() {
-    farm.publishCase(campaignId, "key", "g");
+    farm.labelFinding(campaignId, farm.publishCase(campaignId, "key", "g"));
     farm.slotCount = 20;
     farm.advanceSeconds(599, "a");
     IntStream.range(0, 20).forEach(index -> farm.addFinding(campaignId, "key"));
@@ -413,7 +429,7 @@ class SchedulingTest {
 
   @Test
   void drainStopsWaitingForAFurtherSampleThatTakesFarTooLong() {
-    farm.publishCase(campaignId, "key", "g");
+    farm.labelFinding(campaignId, farm.publishCase(campaignId, "key", "g"));
     farm.advanceSeconds(599, "a");
     farm.addFinding(campaignId, "key");
     farm.leaseTask("a");
