@@ -10,7 +10,10 @@ is no hit for a plain client, so `confirmed` would be false for it. The label of
 
 **Fix.** The error bound now holds, also over repeated series ([shrink-4](bug-shrink-4.md)), and all fresh replays are alike
 ([shrink-1](bug-shrink-1.md)). A first series passes with the computed probabilities 0.03, 0.15, 0.53 and 0.95 at rates of 80%,
-85%, 90% and 95%; ten runs with nine hits would give 0.38, 0.54, 0.74 and 0.91. Still open, and not attempted: a drain that
-waits for ten replays of each whole history. An unlabeled finding is never called confirmed.
+85%, 90% and 95%; ten runs with nine hits would give 0.38, 0.54, 0.74 and 0.91. A drain now waits
+for the label of each case's finding, and stops its optional shrinks once nothing else holds it. Two labels of `retry-applied-twice` took 18 and
+20 minutes after one minute of fuzzing, so that wait is limited to the fuzzing time, or 20 s if that is longer. An unlabeled finding is never called confirmed.
 
-**Tests.** `SchedulingTest.drainWaitsForTheLabelOfTheFindingBehindACase`, expected to fail.
+**Cost.** A longer drain, within that limit.
+
+**Tests.** `SchedulingTest.drainWaitsForTheLabelOfTheFindingBehindACase`, `furtherVariantYieldsItsSlotOnceOnlyALabelHoldsTheDrain`.

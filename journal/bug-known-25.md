@@ -8,9 +8,9 @@
   result after its sightings, and the next process on that directory delivers it.
 - **Test.** `FirstCaseTest.lostWorkersDelayAPublicationButDoNotEndIt`, `OutboxTest.offlineResultSurvivesARestartAndIsCountedOnce`.
 - **Cost.** One synced file for each offline seed. A finding that ends every worker holds the drain until its timeout.
+- **Errors.** Five errors no longer end a shrink: it is repeated with the same delays, and a drain waits for ten attempts, which costs up to 310 s
+  (`FirstCaseTest.errorsDelayAShrinkButDoNotEndIt`). Two failed first starts ended a campaign, so a build's first start now gets three attempts (`InstancePoolTest`).
 - **Unchanged.**
-  - Five errors in a row still end a shrink, because an error that always recurs would otherwise hold every drain. A duplicate then takes over,
-    and `resume` restarts the count.
   - Further variants of a cause with a case can stay pending, because a flood has more than any drain can publish. They are reported and retested.
   - An archived campaign cannot be resumed, because its findings have left the leader's memory. They can be downloaded and given to `isofarm shrink`.
   - H2's error 90143 was not shrunk again.

@@ -6,11 +6,11 @@
 
 | test | result |
 | --- | --- |
-| `QueueSimulationTest` | Not restored. The original shares and time limit now apply to a lighter workload, with one variant of each bug. The original workload of 50 variants keeps the looser ones, because the manual promises further cases and a longer drain |
+| `QueueSimulationTest` | The original shares and time limit hold with one variant of each bug, and with 50 apart from the time of further variants, which the manual promises. The looser limits bound that time. Two workers get 13 s for the first case instead of 10, since it takes 12 s of one core |
 | `FaultCaseIT` | Runs have 2,000 operations again. Timing decides their faults, so 4 of 10 must have a sighting; 8,000 operations amounted to 1 of 4 |
-| `ShrinkerTest` | Open. The reduction takes 120 statements and its classification 1,365, against a former total under 500. Fewer experiments would change the groups, and were not tried. The total is bounded at 1,600, and `firstReductionAndItsClassificationTakeUnder500Statements` is expected to fail |
+| `ShrinkerTest` | Never loosened: before 61061dbf, `Shrinker.getCost` excluded the classifier's replays, so the limit of 500 covered the reduction alone, as it does now. The total with the classification is bounded at 1,600 |
 | `RaceCauseTest` | `CauseClassifierTest.raceHasOneKeyWhicheverStatementWasSuspended` checks the title and the same three keys |
 | `ReductionCacheTest` | Its class is gone. `findingWithOtherNamesReusesTheCachedExperiments` checks the sharing, and `ScheduleHashTest` the separation |
 | four examples of `RecoveryOracleTest` | Their rule was replaced. `lost-writes.txt` has the lagging shard, the append, the two deletes and the rejected proofs, and `LostWriteTest` the blind delete |
 
-The older changes to `RaceIT`, `RunIT` and the SQL tests were not examined.
+Not restored: the race window of `RaceIT` still sleeps, and `RunIT` checks a group's title instead of a case's anomaly. The SQL tests were not examined.
