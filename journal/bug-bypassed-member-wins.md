@@ -5,7 +5,7 @@
   were lost. Also, a forced replica that was paused got a healthy member quarantined.
 - **Cause:** The forced start reused low terms, so the bypassed log looked newer. The record of the paused replica did not tell which
   entries followed the start.
-- **Fix:** A forced start raises the term by at least a million, and to the wall clock's milliseconds. Its record has that term, and a log
+- **Fix:** A forced start raises the term by at least a million, and to the wall clock's microseconds. Its record has that term, and a log
   with a higher one passes `ForcedStartCheck`. Cost: a forced start waits for an election timeout.
 - **Test:** `DivergenceTest.bypassedMemberWithAHigherTermDoesNotWinTheNextColdStart`,
   `RaftRaceTest.lateRecordOfAForcedStartDoesNotFailAReplicaWithLaterEntries`.

@@ -134,7 +134,8 @@ public final class RaftNode implements AutoCloseable {
     receiver.castVote(
         RequestVoteRequestProto.newBuilder()
             .setServerRequest(createOwnHeader())
-            .setCandidateTerm(Math.max(getTerm() + MIN_TERM_JUMP, System.currentTimeMillis()))
+            .setCandidateTerm(
+                Math.max(getTerm() + MIN_TERM_JUMP, System.currentTimeMillis() * 1000))
             .build());
   }
 

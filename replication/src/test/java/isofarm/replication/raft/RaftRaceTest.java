@@ -206,6 +206,17 @@ class RaftRaceTest {
     }
   }
 
+  /** A later forced start on empty disks has only the clock to exceed these terms. */
+  @Test
+  void repeatedJumpsOfTheTermStayWithinASecondOfTheClock() throws IOException {
+    long startMillis = System.currentTimeMillis();
+
+    node.skipForgottenTerms();
+    node.skipForgottenTerms();
+
+    assertThat(node.getTerm() / 1000).isBetween(startMillis, System.currentTimeMillis() + 1000);
+  }
+
   private boolean isVoterBlockedIn(String className) {
     Thread thread = voterThread.getNow(null);
     return thread != null
