@@ -149,19 +149,18 @@ final class Backlog {
     return attempts.failureCount >= MAX_FAILURE_COUNT && attempts.taskIds.isEmpty();
   }
 
-  static boolean isShrinkTask(@Nullable Task task) {
-    return task instanceof Task.Reduce || task instanceof Task.Publish;
-  }
-
   /** Returns whether {@code job} gets no further lease. */
   static boolean isAbandoned(Job job, JobRecord attempts) {
-    return hasFailed(attempts) && !isShrinkTask(job.task());
+    return hasFailed(attempts) && !LeaseRules.isShrinkTask(job.task());
   }
 
   /** Returns the job that repeats a shrink for which {@link #hasFailed} holds. */
   static Job createRetryJob(Task task, Job.Rank rank, JobRecord attempts) {
     Urgency urgency =
-        attempts.failureCount < REQUIRED_FAILURE_COUNT ? Urgency.REQUIRED : Urgency.OPTIONAL;
+        attempts.failureCount < REQUIRED_FAILURE_COUNT
+                && attempts.missCount < REQUIRED_ATTEMPT_COUNT
+            ? Urgency.REQUIRED
+            : Urgency.OPTIONAL;
     return Job.forTask(task, JobClass.BACKGROUND, urgency, rank);
   }
 

@@ -118,7 +118,7 @@ final class LeaseRules {
       Lease lease = state.getLease(taskId);
       Task task = lease.getTask();
       boolean delaysShrink =
-          failureCause != null && !state.isEntryBeforeFormat4() && Backlog.isShrinkTask(task);
+          failureCause != null && !state.isEntryBeforeFormat4() && isShrinkTask(task);
       if (delaysShrink) {
         JobRecord job = state.getCampaign(task.campaignId()).getJob(task.getJobId());
         job.lostWorkerCount++;
@@ -151,7 +151,7 @@ final class LeaseRules {
     if (failureCause != null) {
       job.failureCount++;
       job.lastFailureCause = failureCause;
-      if (Backlog.isShrinkTask(task) && !state.isEntryBeforeFormat4()) {
+      if (isShrinkTask(task) && !state.isEntryBeforeFormat4()) {
         job.lastFailureMillis = state.getNow();
       }
     }
@@ -259,5 +259,9 @@ final class LeaseRules {
       worker.live = isLive;
       state.liveSlotCount += isLive ? worker.identity.slotCount() : -worker.identity.slotCount();
     }
+  }
+
+  static boolean isShrinkTask(@Nullable Task task) {
+    return task instanceof Task.Reduce || task instanceof Task.Publish;
   }
 }

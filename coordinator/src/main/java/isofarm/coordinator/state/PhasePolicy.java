@@ -144,7 +144,7 @@ final class PhasePolicy {
 
   private static boolean wasAttempted(Job job, JobRecord attempts) {
     return attempts.missCount > 0
-        || (Backlog.isShrinkTask(job.task()) && Backlog.hasFailed(attempts));
+        || (LeaseRules.isShrinkTask(job.task()) && Backlog.hasFailed(attempts));
   }
 
   /** Returns whether a further sample of a key with a cause has run far longer than is usual. */

@@ -309,7 +309,7 @@ public final class SchedulingPolicy {
         job ->
             job.task() == null || (isWaiting(campaign, job) && !grantedIds.contains(job.getId()));
     if (PhasePolicy.awaitsOnlyLabels(state, campaign)) {
-      isWaiting = isWaiting.and(job -> !Backlog.isShrinkTask(job.task()));
+      isWaiting = isWaiting.and(job -> !LeaseRules.isShrinkTask(job.task()));
     }
     CampaignQueue queue = new CampaignQueue(id, budget, coreCount);
     for (JobClass jobClass : JobClass.values()) {

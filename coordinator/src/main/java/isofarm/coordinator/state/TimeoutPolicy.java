@@ -65,7 +65,7 @@ public final class TimeoutPolicy {
           .forEach(job -> findAbandonment(campaign, job).ifPresent(decisions::add));
       if (PhasePolicy.awaitsOnlyLabels(state, campaign)) {
         state.getBacklog(campaign).listLeasedJobs().stream()
-            .filter(job -> !job.isRequired() && Backlog.isShrinkTask(job.task()))
+            .filter(job -> !job.isRequired() && LeaseRules.isShrinkTask(job.task()))
             .flatMap(job -> campaign.getJob(job.getId()).taskIds.stream())
             .forEach(taskId -> decisions.add(new Command.RevokeLease(taskId, null)));
       }

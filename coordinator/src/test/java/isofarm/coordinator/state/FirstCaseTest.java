@@ -110,6 +110,18 @@ class FirstCaseTest {
   }
 
   @Test
+  void missesAfterErrorsEndTheDrain() {
+    startDrain(1);
+    for (int index = 0; index < Backlog.MAX_FAILURE_COUNT; index++) {
+      farm.reportResult(
+          "a", farm.leaseTask("a"), new TaskResult.Failed(FailureKind.ERROR, "error"));
+      farm.advanceSeconds(1, "a");
+    }
+
+    assertThat(finishDrain(FarmDriver.NOT_REPRODUCED)).hasSizeBetween(1, 6);
+  }
+
+  @Test
   void publicationIsOfferedACheckpointThatIsLargerThanItsReducedSchedule() {
     startDrain(1);
     Task.Publish first = (Task.Publish) farm.leaseTask("a");
