@@ -4,5 +4,6 @@
 - **Symptom:** `OutOfMemoryError`.
 - **Cause:** The limit applied to each reply alone.
 - **Fix:** It applies to a run's total of replies that have over 1 KiB and more than was written; error texts count from 32 KiB. The failure keeps its
-  text, so stored cases still match.
-- **Test:** `ErrorClassificationTest.repeatedLargeGarbageEndsTheRun`.
+  text, so stored cases still match. Triage also bounded its queued runs by their steps alone, so a fast machine still filled the heap
+  in 50 s; `RunWeight` now counts their replies.
+- **Test:** `ErrorClassificationTest.repeatedLargeGarbageEndsTheRun`, `TriageTest.memoryLimitCountsLargeReplies`.

@@ -16,8 +16,8 @@ record RunSightings(List<QueuedSighting> unmatched, boolean hasOneHistory) {
   /** A replay is repeated only if it has matched one in this many of the remaining sightings. */
   private static final int SIGHTINGS_PER_REQUIRED_MATCH = 4;
 
-  int countRetainedSteps() {
-    return unmatched.stream().mapToInt(each -> each.run.steps().size()).max().orElse(0);
+  long countRetainedSteps() {
+    return RunWeight.weighRun(unmatched);
   }
 
   /**

@@ -22,6 +22,7 @@ import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.concurrent.Semaphore;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -340,20 +341,20 @@ public final class Triage {
 
   /** Keeps the runs with the best sightings, up to the memory limit, and always the best run. */
   private void evictRuns() {
-    Map<Long, Integer> stepCountsBySeed = new LinkedHashMap<>();
-    listSightings().stream()
-        .sorted(BEST_FIRST)
-        .forEachOrdered(
-            each ->
-                stepCountsBySeed.merge(
-                    each.run.origin().seed(), each.run.steps().size(), Math::max));
+    Map<Long, List<QueuedSighting>> sightingsBySeed =
+        listSightings().stream()
+            .sorted(BEST_FIRST)
+            .collect(
+                Collectors.groupingBy(
+                    each -> each.run.origin().seed(), LinkedHashMap::new, Collectors.toList()));
     Set<Long> evictedSeeds = new HashSet<>();
     long stepCount = 0;
-    for (Map.Entry<Long, Integer> run : stepCountsBySeed.entrySet()) {
-      if (stepCount > 0 && stepCount + run.getValue() > MAX_RETAINED_STEP_COUNT) {
+    for (Map.Entry<Long, List<QueuedSighting>> run : sightingsBySeed.entrySet()) {
+      long weight = RunWeight.weighRun(run.getValue());
+      if (stepCount > 0 && stepCount + weight > MAX_RETAINED_STEP_COUNT) {
         evictedSeeds.add(run.getKey());
       } else {
-        stepCount += run.getValue();
+        stepCount += weight;
       }
     }
     listSightings()

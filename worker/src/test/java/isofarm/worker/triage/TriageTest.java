@@ -33,6 +33,7 @@ class TriageTest {
           ConsistencyModel.SERIALIZABLE);
 
   private final Triage triage = new Triage(1);
+  private Reply reply = Reply.OK;
 
   @Test
   void sightingUnlikeTheKnownCauseOvertakesEarlierOnes() {
@@ -56,6 +57,21 @@ class TriageTest {
     assertThat(Stream.generate(this::takeSighting).takeWhile(Objects::nonNull))
         .extracting(each -> each.run.origin().seed())
         .containsExactly(2L, 3L);
+  }
+
+  @Test
+  void memoryLimitCountsLargeReplies() {
+    reply = new Reply.Value("x".repeat(1_000_000));
+    for (int seed = 0; seed < 300; seed++) {
+      addSightings(seed, 1, "common", 1);
+      triage.closeRun(seed, true);
+      triage.addRun(SECOND_NANOS, 1);
+    }
+
+    assertThat(Stream.generate(this::takeSighting).takeWhile(Objects::nonNull).count())
+        .isBetween(50L, 101L);
+    assertThat(Stream.generate(triage::takeRun).takeWhile(Objects::nonNull).count())
+        .isBetween(50L, 101L);
   }
 
   @Test
@@ -88,7 +104,7 @@ class TriageTest {
   }
 
   private void addSightings(long seed, int stepCount, String feature, int count) {
-    List<Step> steps = Collections.nCopies(stepCount, new Step(1, Request.COMMIT, Reply.OK, 0));
+    List<Step> steps = Collections.nCopies(stepCount, new Step(1, Request.COMMIT, reply, 0));
     Sighting sighting =
         new Sighting(
             new TargetFailure.Crash("exit 1"), new Fingerprint("key", List.of(feature)), 1);
