@@ -4,6 +4,8 @@
 - **Symptom:** `OutOfMemoryError`.
 - **Cause:** The limit applied to each reply alone.
 - **Fix:** It applies to a run's total of replies that have over 1 KiB and more than was written; error texts count from 32 KiB. The failure keeps its
-  text, so stored cases still match. Triage also bounded its queued runs by their steps alone, so a fast machine still filled the heap
-  in 50 s; `RunWeight` now counts their replies.
+  text, so stored cases still match. Triage also bounded its queued runs by their steps alone, and `RunWeight`
+  now counts their replies.
 - **Test:** `ErrorClassificationTest.repeatedLargeGarbageEndsTheRun`, `TriageTest.memoryLimitCountsLargeReplies`.
+- **Open:** With all cores of a fast machine, the script still fills a heap of 1 GB, in 3 of 3 runs. What else retains the replies is
+  unknown, so there is no test.

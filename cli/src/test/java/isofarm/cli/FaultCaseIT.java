@@ -49,11 +49,15 @@ class FaultCaseIT {
             campaign,
             "--out",
             "shrunk");
-    assertThat(shrink.stdout())
-        .as(shrink.stderr())
-        .contains("kill node 1", "start node 1", "await node 1");
+    assertThat(shrink.stdout()).as(shrink.stderr()).contains("kill node 1", "start node 1");
     Path caseFile = findFile("shrunk/cases", "*.json");
     Case published = CaseFormat.readCase(caseFile);
+    // A read can precede the run's await step. The case then waits for the node in a connect step.
+    assertThat(
+            published.counterexample().steps().stream()
+                .map(step -> step.action().getName())
+                .dropWhile(name -> !name.equals("start")))
+        .containsAnyOf("await-recovery", "connect");
     assertThat(published.label()).isEqualTo(Label.WITNESSED);
     assertThat(published.minimality()).isNotNull();
     assertThat(published.counterexample().countOperations()).isLessThanOrEqualTo(10);
