@@ -2,6 +2,7 @@ package isofarm.shrinker.trial;
 
 import isofarm.execution.replay.Replay;
 import isofarm.history.run.ReplayMode;
+import isofarm.history.step.StepWeight;
 import isofarm.shrinker.schedule.Schedule;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -59,7 +60,10 @@ public final class ReplayCache {
   }
 
   private static long countSteps(Replay replay) {
-    return 1 + (long) replay.listTraces().size() * replay.steps().size();
+    return 1
+        + replay.listTraces().stream()
+            .mapToLong(trace -> StepWeight.weighSteps(trace.replay().steps()))
+            .sum();
   }
 
   /** Records that {@code schedule} fails in {@code mode}, so that a later job can start from it. */
