@@ -12,5 +12,9 @@
 | `RaceCauseTest` | `CauseClassifierTest.raceHasOneKeyWhicheverStatementWasSuspended` checks the title and the same three keys |
 | `ReductionCacheTest` | Its class is gone. `findingWithOtherNamesReusesTheCachedExperiments` checks the sharing, and `ScheduleHashTest` the separation |
 | four examples of `RecoveryOracleTest` | Their rule was replaced. `lost-writes.txt` has the lagging shard, the append, the two deletes and the rejected proofs, and `LostWriteTest` the blind delete |
+| `RunIT` | It checks a group's title, since timing decides a campaign's cases. `FuzzIT.findingShrinksToAShortCaseWithTheAnomalyOfItsBug` checks the case's exact anomaly for a fixed seed |
+| `NightOracle` | Fuzzing decides whether a changed build has a new variant, which ends a muting. `NightlyIT.mutingCoversAChangedBuildWithTheSameVariantUntilTheBugReturns` has the exact expectations without fuzzing |
+| `NightEventSimulationTest` | A night whose groups are all muted must be the next baseline |
+| `WriteAuditTest` | A single lost blind overwrite is tested again. Its history equals that of a correct store at read committed, so only a model with real-time order can reject it |
 
-Not restored: the race window of `RaceIT` still sleeps, and `RunIT` checks a group's title instead of a case's anomaly. The SQL tests were not examined.
+Not restored: the race window of `RaceIT` still sleeps. The SQL tests were not examined.

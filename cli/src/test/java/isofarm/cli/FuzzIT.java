@@ -4,6 +4,9 @@ import static isofarm.cli.IsofarmProcess.runIsofarm;
 import static isofarm.cli.IsofarmProcess.writeStandinCampaign;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import isofarm.base.DurableFiles;
+import isofarm.base.Json;
 import isofarm.cli.IsofarmProcess.Result;
 import isofarm.history.format.FindingFormat;
 import java.nio.file.Files;
@@ -60,6 +63,37 @@ class FuzzIT {
           .map(file -> FindingFormat.readFinding(file).counterexample().failure().anomaly())
           .contains(bug);
     }
+  }
+
+  /** The seed fixes the finding, unlike in a campaign, whose cases depend on its duration. */
+  @ParameterizedTest
+  @CsvSource({
+    "snapshot, lost-update, snapshot-isolation",
+    "snapshot, read-skew, snapshot-isolation",
+    "serializable, write-skew, serializable"
+  })
+  void findingShrinksToAShortCaseWithTheAnomalyOfItsBug(String engine, String bug, String isolation)
+      throws Exception {
+    Path campaign =
+        writeStandinCampaign(directory, "--engine " + engine + " --bug " + bug, isolation);
+    runFuzz(campaign, "out");
+    Path finding =
+        DurableFiles.listDirectory(directory.resolve("out")).stream()
+            .filter(file -> file.getFileName().toString().matches("\\d+-" + bug + "\\.finding"))
+            .sorted()
+            .findFirst()
+            .orElseThrow();
+
+    Result result =
+        runIsofarm(directory, "shrink", finding, "--campaign", campaign, "--out=shrunk");
+
+    assertThat(result.exitCode()).as(result.stderr()).isEqualTo(1);
+    JsonNode published =
+        Json.MAPPER.readTree(directory.resolve("shrunk/report.json").toFile()).at("/cases/0");
+    assertThat(published.get("anomaly").asText()).isEqualTo(bug);
+    assertThat(published.get("label").asText()).isEqualTo("confirmed");
+    assertThat(published.get("minimal").asBoolean()).isTrue();
+    assertThat(published.get("operation_count").asInt()).isBetween(2, 6);
   }
 
   @ParameterizedTest

@@ -51,6 +51,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A team's nights on a long-lived cluster, through the commands, with a real worker and stand-ins.
@@ -185,6 +187,30 @@ class NightlyIT {
         .untilAsserted(
             () -> assertThat(listCampaignsWithBundle()).containsExactly(lastNight, firstNight));
     assertThat(client.listFindings(firstNight)).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void mutingCoversAChangedBuildWithTheSameVariantUntilTheBugReturns(boolean usesBundle)
+      throws Exception {
+    hasBundle = usesBundle;
+    Path campaign = writeCampaign("nightly", "--bug lost-update", "duration: 0s");
+    uploadFinding(runCommand(0, "submit", campaign), "lost update", LOST_UPDATE);
+    startWorker();
+    runCommand(1, "submit", "--attach", "nightly", "--out", "out");
+    runCommand(0, "group", "mute", "g1");
+
+    // No seed runs, so a night without an unmuted failing group is inconclusive.
+    runNight(3, "--bug lost-update");
+    assertThat(listStatuses()).containsExactly("g1 still-failing");
+    assertThat(findGroup("g1").muted()).isTrue();
+
+    runNight(3, "");
+    assertThat(findGroup("g1").muted()).isTrue();
+
+    runNight(1, "--bug lost-update");
+    assertThat(listStatuses()).containsExactly("g1 regressed");
+    assertThat(findGroup("g1").muted()).isFalse();
   }
 
   @Test

@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -306,6 +307,10 @@ class TargetLaunchTest {
 
   /** Runs {@code statements} in the ready target, which then crashes, and returns their output. */
   private String runBeforeCrash(String statements) throws Exception {
+    return runUntil(statements, () -> !hasRunningProcess());
+  }
+
+  private String runUntil(String statements, Callable<Boolean> stopCondition) throws Exception {
     Files.writeString(
         scriptDirectory.resolve("crash.py"),
         """
@@ -321,7 +326,7 @@ class TargetLaunchTest {
         Instance instance = target.startInstance()) {
       instance.getDriver().checkHealth();
       Files.createFile(scriptDirectory.resolve("ready"));
-      await().atMost(Duration.ofSeconds(60)).until(() -> !hasRunningProcess());
+      await().atMost(Duration.ofSeconds(60)).until(stopCondition);
     }
     return Files.readString(scriptDirectory.resolve("output")).strip();
   }
@@ -356,6 +361,18 @@ class TargetLaunchTest {
 
     assertThat(List.of(Files.deleteIfExists(openFile), Files.deleteIfExists(readFile)))
         .containsOnly(true);
+  }
+
+  @Test
+  void stopKeepsASharedFileThatTheTargetHasUnmapped() throws Exception {
+    Path file = Path.of("/dev/shm/isofarm-test-" + UUID.randomUUID());
+
+    runUntil(
+        "file = os.open('%s', os.O_RDWR | os.O_CREAT); os.ftruncate(file, 1); mapping = mmap.mmap(file, 1); time.sleep(3); mapping.close(); open('unmapped', 'w'); time.sleep(600)"
+            .formatted(file),
+        () -> Files.exists(scriptDirectory.resolve("unmapped")));
+
+    assertThat(Files.deleteIfExists(file)).isTrue();
   }
 
   @Test

@@ -211,7 +211,9 @@ class NightEventSimulationTest {
           .groups()
           .forEach(group -> nights.editGroup(group.id(), new GroupEdit.Mute(true)));
       mutedBugs.addAll(listSightedBugs());
-      // A muted group needs no comparison.
+      // A muted group needs no comparison, so this night is the next baseline.
+      baselineBuilds.clear();
+      absentBugs.clear();
       baselineBuilds.add(build);
       mutedBuild = build;
     }

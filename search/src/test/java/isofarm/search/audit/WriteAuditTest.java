@@ -214,11 +214,12 @@ class WriteAuditTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, 1", "1, 8", "3, 8"})
-  void blindOverwriteThatARecoveryLosesDoesNotPass(int killedNode, long writeLimit) {
+  @CsvSource({"1, 1, true", "1, 8, true", "3, 8, true", "1, 8, false"})
+  void blindOverwriteThatARecoveryLosesDoesNotPass(
+      int killedNode, long writeLimit, boolean losesPower) {
     behavior = Behavior.DELETES_NO_ROW;
     limits = Map.of(Limit.TRANSACTION_WRITES, writeLimit);
-    lossyKill = new Action.Kill(killedNode, /* losesPower= */ true);
+    lossyKill = new Action.Kill(killedNode, losesPower);
     runOverwriteAndRestart(lossyKill);
 
     runAudit();
@@ -240,6 +241,27 @@ class WriteAuditTest {
 
     assertThat(Checker.checkSteps(steps, MODEL).anomalies()).isEmpty();
     assertThat(steps).filteredOn(step -> step.action() instanceof Action.Kill).hasSize(killCount);
+  }
+
+  /** Read committed permits the order in which the second write precedes the first. */
+  @Test
+  void singleLossOfABlindOverwriteHasTheHistoryOfACorrectStoreAndViolatesRealTimeOrder() {
+    behavior = Behavior.ORDERS_EARLY_SESSIONS_FIRST;
+    lastSession = 2;
+    runOverwriteAndRestart(new Action.Kill(1));
+    runAudit();
+    WriteAuditTest lossyStore = new WriteAuditTest();
+    lossyStore.lastSession = 2;
+    lossyStore.lossyKill = new Action.Kill(1);
+    lossyStore.runOverwriteAndRestart(lossyStore.lossyKill);
+    lossyStore.lossyKill = null;
+
+    lossyStore.runAudit();
+
+    assertThat(lossyStore.steps).isEqualTo(steps);
+    assertThat(
+            Checker.checkSteps(lossyStore.steps, ConsistencyModel.STRICT_SERIALIZABLE).anomalies())
+        .isNotEmpty();
   }
 
   @Test

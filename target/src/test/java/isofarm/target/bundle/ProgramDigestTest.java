@@ -14,7 +14,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class ProgramDigestTest {
-  private static final List<String> COMMAND = List.of("sh", "bin/serve");
+  private static final List<String> COMMAND = List.of("sh", "bin/serve", "-cp", "classes");
 
   @TempDir Path directory;
 
@@ -25,6 +25,7 @@ class ProgramDigestTest {
     "lib/build.conf,true",
     "lib/engine/__init__.py,true",
     "server.yaml,true",
+    "classes/engine/Store.class,true",
     "nightly.yaml,false",
     "night.log,false",
     "out/report.json,false"
@@ -34,11 +35,29 @@ class ProgramDigestTest {
     appendText("bin/serve", "exec sh lib/server.sh\n");
     appendText("lib/server.sh", "echo start >> starts; echo ready; read line\n");
     appendText("nightly.yaml", "target:\n");
-    String first = computeDigest();
+    String first = computeDigest(COMMAND);
 
     appendText(fileName, "# changed\n");
 
-    assertThat(!computeDigest().equals(first)).isEqualTo(expectsChange);
+    assertThat(!computeDigest(COMMAND).equals(first)).isEqualTo(expectsChange);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"PROT_EXEC,true", "PROT_READ,false"})
+  void digestChangesOnlyWithAnExecutableMapping(String protection, boolean expectsChange)
+      throws Exception {
+    List<String> command =
+        List.of(
+            "python3",
+            "-uc",
+            "import mmap, os; mapping = mmap.mmap(os.open('native/engine.so', 0), 0, prot=mmap.%s); print('ready'); input()"
+                .formatted(protection));
+    appendText("native/engine.so", "code");
+    String first = computeDigest(command);
+
+    appendText("native/engine.so", "changed");
+
+    assertThat(!computeDigest(command).equals(first)).isEqualTo(expectsChange);
   }
 
   private void appendText(String fileName, String text) throws IOException {
@@ -48,13 +67,13 @@ class ProgramDigestTest {
     Files.setLastModifiedTime(file, FileTime.from(Instant.now().minusSeconds(3600)));
   }
 
-  private String computeDigest() throws Exception {
+  private String computeDigest(List<String> command) throws Exception {
     Instant startTime = Instant.now().minusSeconds(1);
-    Process process = new ProcessBuilder(COMMAND).directory(directory.toFile()).start();
+    Process process = new ProcessBuilder(command).directory(directory.toFile()).start();
     try {
       assertThat(process.getInputStream().read()).isEqualTo('r');
       return ProgramDigest.computeDigest(
-          TargetSpec.forCommand(COMMAND).withUnpackedBundle(directory),
+          TargetSpec.forCommand(command).withUnpackedBundle(directory),
           List.of(process.pid()),
           startTime);
     } finally {
