@@ -4,7 +4,18 @@ import isofarm.history.finding.Counterexample;
 
 /** Receives the intermediate results of a shrink, on the shrinking thread. */
 public interface ShrinkListener {
-  ShrinkListener NONE = new ShrinkListener() {};
+  ShrinkListener NONE =
+      new ShrinkListener() {
+        @Override
+        public boolean storesCheckpoints() {
+          return false;
+        }
+      };
+
+  /** If this is false, a first reduction spends no fresh replay on {@link #acceptCheckpoint}. */
+  default boolean storesCheckpoints() {
+    return true;
+  }
 
   /**
    * Receives a recording from a fresh instance that is smaller than every earlier checkpoint of

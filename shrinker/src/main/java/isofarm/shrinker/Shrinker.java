@@ -364,15 +364,12 @@ public final class Shrinker {
     reduction.setGainListener(
         gain -> {
           reportGain(gain, slice.mode());
-          // The first attempt is short, and each checkpoint costs a start. A replay that may
-          // have skipped a quiet period is no evidence.
-          if (slice.mode() == ReplayMode.FRESH
-              && context.effort() > 0
-              && !gain.schedule().hasAction(Action.Quiesce.class::isInstance)) {
-            progress.offerCheckpoint(context, gain);
-          }
+          offerCheckpoint(context, gain, slice.mode());
         });
     try {
+      if (context.effort() == 0) {
+        offerCheckpoint(context, slice.recording(), slice.mode());
+      }
       if (!Reducer.FINDINGS.reduceAtSameRate(
           reduction, Precision.REDUCTION, result -> Stabilizer.listVariants(result, target, 0))) {
         return Optional.empty();
@@ -386,6 +383,20 @@ public final class Shrinker {
     Recording reduced = FailureMatcher.renameFailure(model, reduction.getCurrent());
     reportGain(reduced, slice.mode());
     return Optional.of(reduced);
+  }
+
+  /** Each checkpoint costs a start. Without faults, a first attempt is too short to need one. */
+  private void offerCheckpoint(SearchContext context, Recording gain, ReplayMode mode)
+      throws InterruptedException {
+    // A replay that may have skipped a quiet period is no evidence.
+    if (gain.schedule().hasAction(Action.Quiesce.class::isInstance)) {
+      return;
+    }
+    if (context.effort() == 0 && gain.schedule().hasFault()) {
+      progress.offerFirstAttemptCheckpoint(context, gain);
+    } else if (context.effort() > 0 && mode == ReplayMode.FRESH) {
+      progress.offerCheckpoint(context, gain);
+    }
   }
 
   private void reportGain(Recording gain, ReplayMode mode) {

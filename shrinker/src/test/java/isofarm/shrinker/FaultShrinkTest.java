@@ -17,7 +17,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Schedules with faults take the same path as others, on builds with scripted triggers. */
 class FaultShrinkTest {
@@ -108,7 +107,6 @@ class FaultShrinkTest {
   }
 
   @Test
-  @ExpectedToFail(value = "known-5", withExceptions = AssertionError.class)
   void firstReductionWithFaultsSavesACheckpoint() throws Exception {
     Finding finding = recordAroundFaults(Scripts.createFiller("key", 20), Scripts.LOST_UPDATE);
     List<Counterexample> checkpoints = new ArrayList<>();
@@ -127,5 +125,40 @@ class FaultShrinkTest {
             .orElseThrow();
 
     assertThat(checkpoints).isNotEmpty();
+  }
+
+  @Test
+  void firstReductionSavesNoCheckpointThatFailsOnlyOnAReusedCluster() throws Exception {
+    Finding finding = recordAroundFaults(Scripts.createFiller("key", 20), Scripts.LOST_UPDATE);
+    List<Counterexample> checkpoints = new ArrayList<>();
+    ShrinkListener listener =
+        new ShrinkListener() {
+          @Override
+          public void acceptCheckpoint(Counterexample checkpoint) {
+            checkpoints.add(checkpoint);
+          }
+        };
+    Replayer replayer =
+        build.failWhen(
+            (schedule, mode) ->
+                hasAction(schedule, Action.Kill.class) && mode == ReplayMode.ACCELERATED);
+
+    assertThat(
+            Shrunk.createShrinker(finding, replayer, listener)
+                .reduceFinding(finding.counterexample(), 0))
+        .isPresent();
+
+    assertThat(checkpoints).isEmpty();
+  }
+
+  @Test
+  void firstReductionStartsNoClusterForAListenerWithoutCheckpoints() throws Exception {
+    Finding finding = recordAroundFaults(Scripts.createFiller("key", 20), Scripts.LOST_UPDATE);
+    Replayer replayer = build.failWhen((schedule, mode) -> hasAction(schedule, Action.Kill.class));
+    Shrinker shrinker = Shrunk.createShrinker(finding, replayer, ShrinkListener.NONE);
+
+    assertThat(shrinker.reduceFinding(finding.counterexample(), 0)).isPresent();
+
+    assertThat(shrinker.getCost().freshReplayCount()).isZero();
   }
 }

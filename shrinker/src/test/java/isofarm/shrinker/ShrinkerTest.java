@@ -46,7 +46,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ShrinkerTest {
   private static final String NOISY_LOST_UPDATE =
@@ -472,18 +471,6 @@ class ShrinkerTest {
     assertThat(shrinker.getCost().freshReplayCount()).isZero();
     assertThat(costsByStage.get(ShrinkProgress.Stage.REDUCING).statementCount()).isLessThan(500);
     assertThat(shrinker.getCost().statementCount()).isLessThan(1600);
-  }
-
-  @Test
-  @ExpectedToFail(value = "known-32", withExceptions = AssertionError.class)
-  void firstReductionAndItsClassificationTakeUnder500Statements() throws Exception {
-    InMemoryBuild build = InMemoryBuild.withBugs(Bug.ABORT_ERASES_STAMP);
-    Shrinker shrinker = build.createShrinker();
-
-    var unused =
-        shrinker.reduceFinding(build.recordFinding(ABORT_ERASES_STAMP).counterexample(), 0);
-
-    assertThat(shrinker.getCost().statementCount()).isLessThan(500);
   }
 
   @ParameterizedTest

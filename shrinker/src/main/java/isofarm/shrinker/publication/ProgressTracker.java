@@ -19,6 +19,9 @@ public final class ProgressTracker {
   private @Nullable Counterexample smallest;
   private int operationCount;
 
+  /** The steps of the last schedule that {@link #offerFirstAttemptCheckpoint} passed on. */
+  private int offeredStepCount = Integer.MAX_VALUE;
+
   public ProgressTracker(ShrinkListener listener) {
     this.listener = listener;
   }
@@ -56,6 +59,19 @@ public final class ProgressTracker {
     if (smallest == null
         || gain.schedule().countSteps() <= CHECKPOINT_RATIO * smallest.steps().size()) {
       context.verifyRecording(gain).ifPresent(this::saveCheckpoint);
+    }
+  }
+
+  /**
+   * Like {@link #offerCheckpoint}, for a reduction at effort 0. After a miss too, the next fresh
+   * replay is spent only on a clearly shorter {@code gain}.
+   */
+  public void offerFirstAttemptCheckpoint(SearchContext context, Recording gain)
+      throws InterruptedException {
+    int stepCount = gain.schedule().countSteps();
+    if (listener.storesCheckpoints() && stepCount <= CHECKPOINT_RATIO * offeredStepCount) {
+      offeredStepCount = stepCount;
+      offerCheckpoint(context, gain);
     }
   }
 
