@@ -237,6 +237,11 @@ public final class SightingExaminer {
         replays.createShrinker(
             new ShrinkListener() {
               @Override
+              public boolean storesCheckpoints() {
+                return false;
+              }
+
+              @Override
               public void acceptReduction(Counterexample smaller) {
                 queued.schedule = smaller;
               }
