@@ -33,9 +33,6 @@ final class ScheduleAudit {
   private static final String MASKED_FAILURE_RULE = "P5 a masked case fails";
   private static final String MINIMALITY_RULE = "P5 a published case is 1-minimal";
 
-  /** A case at the promised rate has fewer hits in 10 replays once in 600 audits. */
-  private static final int MIN_LABELED_HIT_COUNT = 6;
-
   /** The replays in which an intermittent schedule must fail once. */
   private static final int INTERMITTENT_RUN_COUNT = 100;
 
@@ -130,8 +127,8 @@ final class ScheduleAudit {
               evidence));
       outcomes.add(
           new Outcome(
-              "P3 a case that is not flaky shows in most new replays",
-              published.label() == Label.FLAKY || hitCount >= MIN_LABELED_HIT_COUNT,
+              "P3 a case that is not flaky shows at a rate of 9 in 10 in new replays",
+              published.label() == Label.FLAKY || audit.hasPromisedRate(hitCount),
               evidence));
       if (minimality != null) {
         double hitLimit = minimality.reproductionFloor() * SampledAudit.RUN_COUNT;

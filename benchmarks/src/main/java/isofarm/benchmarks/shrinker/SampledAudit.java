@@ -8,8 +8,11 @@ import isofarm.history.proof.Failure;
 import isofarm.history.run.ReplayMode;
 import isofarm.history.step.Action;
 import isofarm.history.step.Step;
+import isofarm.shrinker.statistics.SequentialTest;
+import isofarm.shrinker.statistics.SequentialTest.Decision;
 import isofarm.shrinker.trial.Failures;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
@@ -23,6 +26,9 @@ public final class SampledAudit implements AutoCloseable {
 
   /** A removal gets {@link #RUN_COUNT} replays only if one of this many fails. */
   private static final int SCREENING_RUN_COUNT = 2;
+
+  /** Accepts a rate of 0.7 once in 20 audits, and rejects one of 0.9 once in 1,000. */
+  private static final SequentialTest RATE_TEST = new SequentialTest(0.7, 0.9, 0.05, 0.001);
 
   private final Case published;
   private final LocalTarget target;
@@ -50,6 +56,24 @@ public final class SampledAudit implements AutoCloseable {
   /** Returns how many of {@link #RUN_COUNT} replays show the signature. */
   public int countHits() {
     return countFailingRuns(published.counterexample().steps(), RUN_COUNT, this::hasSignature);
+  }
+
+  /**
+   * Returns whether the signature shows at the promised rate of 0.9, given {@code hitCount} from
+   * {@link #countHits}. Further replays run until {@link #RATE_TEST} decides.
+   */
+  public boolean hasPromisedRate(int hitCount) {
+    return hasPromisedRate(
+        hitCount, () -> showsFailure(published.counterexample().steps(), this::hasSignature));
+  }
+
+  static boolean hasPromisedRate(int firstHitCount, BooleanSupplier replayCase) {
+    int hitCount = firstHitCount;
+    int runCount = RUN_COUNT;
+    for (; RATE_TEST.decide(hitCount, runCount - hitCount) == Decision.UNDECIDED; runCount++) {
+      hitCount += replayCase.getAsBoolean() ? 1 : 0;
+    }
+    return RATE_TEST.decide(hitCount, runCount - hitCount) == Decision.HIGH;
   }
 
   /** Returns whether one of {@code runCount} replays has a failure that is {@code expected}. */
