@@ -7,9 +7,9 @@
   missed the reduced schedule in its first few fresh replays, and reduced the history again on fresh clusters.
 - **Fix.** Partial. In a drain, a reduction keeps its reservation for only a minute. A reduced schedule with faults gets 14 further fresh replays before
   the history is reduced again. `isofarm shrink` then made a flaky case of that finding in 8 minutes; the campaign was not repeated.
-- **Test.** `FirstCaseTest.slowFirstReductionDoesNotKeepTheOtherSlotsIdle`, `FaultShrinkTest.fewFreshMissesDoNotRepeatAReductionWithFaults`.
-- **Cost.** Those replays, for a schedule that fails only on a reused cluster.
-- **Open.** An intermittent case with faults takes hundreds of replays of seconds each, which can exceed a drain on a few slots. The first attempt at a
-  reduction saves no checkpoint, so it starts again after a timeout or a preemption (`FaultShrinkTest.firstReductionWithFaultsSavesACheckpoint`, expected to fail).
-  A checkpoint needs a fresh replay, which replaces the reused cluster and with it the roles that the reduction relies on; this was not tried.
+  The first reduction of a schedule with faults saves a checkpoint whenever its steps have halved, so a timeout or a preemption keeps its work.
+- **Test.** `FirstCaseTest.slowFirstReductionDoesNotKeepTheOtherSlotsIdle`; `FaultShrinkTest`: `fewFreshMissesDoNotRepeatAReductionWithFaults`,
+  `firstReductionWithFaultsSavesACheckpoint`, `firstReductionSavesNoCheckpointThatFailsOnlyOnAReusedCluster`.
+- **Cost.** Those replays, for a schedule that fails only on a reused cluster. One to three starts for each checkpoint.
+- **Open.** An intermittent case with faults takes hundreds of replays of seconds each, which can exceed a drain on a few slots.
   Galera and H2 were not run again.
