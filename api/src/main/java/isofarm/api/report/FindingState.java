@@ -14,7 +14,7 @@ public enum FindingState {
   NOT_MINIMAL,
   /** Reduced, but another finding has its cause and variant. Reports omit it. */
   DUPLICATE,
-  /** Every attempt to shrink the finding failed. */
+  /** At least five attempts to shrink the finding ended in an error, including the last. */
   FAILED;
 
   @JsonValue

@@ -130,7 +130,7 @@ final class Backlog {
     } else if (finding.cause != null
         && getPartition(partitionsByCause, finding.cause.key()).duplicateIds.contains(finding.id)) {
       return FindingState.DUPLICATE;
-    } else if (hasFailed(attempts)) {
+    } else if (hasFailed(attempts) && !attempts.hasMissedSinceLastFailure()) {
       return FindingState.FAILED;
     } else if (attempts.missCount > 0) {
       return attempts.wasReproduced ? FindingState.NOT_MINIMAL : FindingState.NOT_REPRODUCED;

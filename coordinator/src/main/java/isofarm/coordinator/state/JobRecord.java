@@ -44,6 +44,11 @@ final class JobRecord {
     lostWorkerCount = 0;
   }
 
+  /** Returns false if {@link #lastFailureMillis} is unknown. */
+  boolean hasMissedSinceLastFailure() {
+    return lastFailureMillis > 0 && lastMissMillis > lastFailureMillis;
+  }
+
   String describeFailures() {
     return failureCount + " attempts failed; the last: " + lastFailureCause;
   }

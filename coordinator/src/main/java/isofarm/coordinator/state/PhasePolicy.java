@@ -283,6 +283,9 @@ final class PhasePolicy {
     return state.getNow() < campaign.fuzzEndMillis + (long) waitMillis
         && state.getBacklog(campaign).listJobs().stream()
             .anyMatch(
-                job -> job.task() instanceof Task.Publish publish && publish.missCount() == 0);
+                job ->
+                    job.task() instanceof Task.Publish publish
+                        && publish.missCount() == 0
+                        && campaign.getJob(job.getId()).failureCount < Backlog.MAX_FAILURE_COUNT);
   }
 }

@@ -109,16 +109,35 @@ class FirstCaseTest {
             finding -> finding.id().equals(findingId) && finding.state() == FindingState.FAILED);
   }
 
-  @Test
-  void missesAfterErrorsEndTheDrain() {
-    startDrain(1);
+  private void failLeases() {
     for (int index = 0; index < Backlog.MAX_FAILURE_COUNT; index++) {
       farm.reportResult(
           "a", farm.leaseTask("a"), new TaskResult.Failed(FailureKind.ERROR, "error"));
       farm.advanceSeconds(1, "a");
     }
+  }
+
+  @Test
+  void missesAfterErrorsEndTheDrain() {
+    startDrain(1);
+    failLeases();
 
     assertThat(finishDrain(FarmDriver.NOT_REPRODUCED)).hasSizeBetween(1, 6);
+    assertThat(farm.getReport(campaignId).pending())
+        .singleElement()
+        .matches(finding -> finding.state() == FindingState.NOT_REPRODUCED);
+  }
+
+  @Test
+  void errorsAfterAMissAreReportedAsFailed() {
+    startDrain(1);
+    farm.reportResult("a", farm.leaseTask("a"), FarmDriver.NOT_REPRODUCED);
+
+    failLeases();
+
+    assertThat(farm.getReport(campaignId).pending())
+        .singleElement()
+        .matches(finding -> finding.state() == FindingState.FAILED);
   }
 
   @Test

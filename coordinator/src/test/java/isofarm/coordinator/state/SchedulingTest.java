@@ -128,6 +128,20 @@ class SchedulingTest {
   }
 
   @Test
+  void drainDoesNotWaitForAFailedPublicationOfAFurtherVariant() {
+    farm.labelFinding(campaignId, farm.publishCase(campaignId, "first", "g"));
+    farm.addReducedFinding(campaignId, "second", "g");
+    for (int index = 0; index < Backlog.MAX_FAILURE_COUNT; index++) {
+      Task.Publish variant = (Task.Publish) farm.leaseTask("a");
+      farm.reportResult("a", variant, new TaskResult.Failed(FailureKind.ERROR, "error"));
+    }
+
+    farm.advanceSeconds(602, "a");
+
+    assertThat(farm.getSummary(campaignId).state()).isEqualTo(CampaignState.FINISHED);
+  }
+
+  @Test
   void drainWaitsForAVariantThatIsMuchShorterThanTheOnlyCase() {
     String firstId = farm.addReducedFinding(campaignId, "first", "g");
     var cause = FarmDriver.createCause("g", "first");
