@@ -76,8 +76,8 @@ public final class RecoveryGate {
 
   /**
    * Names the configured peers that this replica's disk does not know as present or former members.
-   * The disk may predate their addition, so a recovery without an open majority also needs the
-   * reports of a majority of the {@code peerCount} configured peers.
+   * The disk may predate their addition, so a cold start also needs their reports, and a rejoin
+   * those of a majority of the {@code peerCount} configured peers.
    */
   public synchronized void recordUnknownPeers(Set<String> ids, int peerCount) {
     unknownPeerIds = Set.copyOf(ids);
@@ -281,7 +281,8 @@ public final class RecoveryGate {
   /** The quorums intersect only within one membership, so the disk and the peers must agree. */
   private Optional<StopRecord> findConfirmedRecord() {
     return Optional.ofNullable(stopRecord)
-        .filter(record -> reports.containsKey(selfId) && listAwaitedUnknownPeers().isEmpty())
+        .filter(record -> reports.containsKey(selfId))
+        .filter(record -> 2 * listAwaitedUnknownPeers().size() < configuredPeerCount)
         .filter(record -> record.memberIds().equals(getMemberIds()))
         .filter(record -> record.isConfirmedBy(reports, nonce));
   }
@@ -337,9 +338,7 @@ public final class RecoveryGate {
   }
 
   private List<String> listAwaitedUnknownPeers() {
-    List<String> silentIds =
-        unknownPeerIds.stream().filter(id -> !reports.containsKey(id)).toList();
-    return 2 * silentIds.size() >= configuredPeerCount ? silentIds : List.of();
+    return unknownPeerIds.stream().filter(id -> !reports.containsKey(id)).toList();
   }
 
   private List<String> selectMembers(Predicate<ReplicaReport> predicate) {

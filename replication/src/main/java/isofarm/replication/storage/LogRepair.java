@@ -32,7 +32,7 @@ public final class LogRepair {
       Pattern.compile("log_(?:inprogress_(\\d+)|(\\d+)-(\\d+))");
   private static final Pattern VOTE_FILE =
       Pattern.compile(
-          "(?:(?:#[ -~]*|votedFor=[\\w.-]*)\n)*term=(\\d{1,15})\n(?:votedFor=[\\w.-]*\n)?");
+          "(?:(?:#[ -~]*|votedFor=[\\w.-]*)\n)*term=(\\d{1,18})\n(?:votedFor=[\\w.-]*\n)?");
   private static final long OPEN_END = Long.MAX_VALUE;
 
   private final DataDirectory directory;

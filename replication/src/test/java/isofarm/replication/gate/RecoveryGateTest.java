@@ -135,4 +135,20 @@ class RecoveryGateTest {
     recordReport("c", GateState.OPEN, 2, OLD);
     assertThat(gate.isBypassed("c")).isFalse();
   }
+
+  /** d and e can have formed a quorum with a, whose disk is now from before their addition. */
+  @Test
+  void coldStartWaitsForEveryPeerThatTheDiskHasNeverKnown() {
+    gate.recordUnknownPeers(Set.of("d", "e"), 5);
+    MEMBERS.forEach(id -> recordReport(id, GateState.CLOSED, 2, OLD));
+    assertThat(gate.getState()).isEqualTo(GateState.CLOSED);
+    assertThat(gate.describeObstacle()).get().asString().endsWith("no reply from d, e");
+
+    recordReport("d", GateState.CLOSED, 0, LogPosition.EMPTY);
+    assertThat(gate.getState()).isEqualTo(GateState.CLOSED);
+
+    gate.forceColdStart();
+    gate.recordUnreachable("e");
+    assertThat(gate.getState()).isEqualTo(GateState.RESTRICTED);
+  }
 }

@@ -125,6 +125,18 @@ class LogRepairTest {
     assertThat(voteFile).hasContent("term=3\nvotedFor=\n");
   }
 
+  @Test
+  void voteInTheTermOfAForcedStartIsKept() throws IOException {
+    writeSegment("log_inprogress_0", 0, 4);
+    Path voteFile = directory.getLogDirectory().resolve("raft-meta");
+    String vote = "term=1799497480226002\nvotedFor=b\n";
+    Files.writeString(voteFile, vote);
+
+    LogRepair.repairDirectory(directory);
+
+    assertThat(voteFile).hasContent(vote);
+  }
+
   private Path writeSegment(String name, long firstIndex, long lastIndex) throws IOException {
     Path file = directory.getLogDirectory().resolve(name);
     try (SegmentedRaftLogOutputStream output =
