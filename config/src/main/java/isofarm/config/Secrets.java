@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
@@ -246,6 +247,8 @@ public final class Secrets {
           String reference = replacements.getOrDefault(value, "{secret:" + name + "}");
           listParsedValues(value).forEach(parsed -> replacements.putIfAbsent(parsed, reference));
         });
+    new TreeMap<>(replacements)
+        .forEach((value, reference) -> addEncodings(replacements, value, reference));
     replacements.remove("");
     if (replacements.isEmpty()) {
       return UnaryOperator.identity();
@@ -265,6 +268,15 @@ public final class Secrets {
             .matcher(log)
             .replaceAll(
                 match -> Matcher.quoteReplacement(requireNonNull(replacements.get(match.group()))));
+  }
+
+  private static void addEncodings(
+      Map<String, String> replacements, String value, String reference) {
+    for (String encoding : SecretEncodings.listEncodings(value)) {
+      if (encoding.length() >= MIN_MASKED_LENGTH) {
+        replacements.putIfAbsent(encoding, reference);
+      }
+    }
   }
 
   /** Returns the values that a shell or an option parser may extract from {@code text}. */

@@ -137,6 +137,24 @@ class SecretsTest {
         .isEqualTo("{secret:OPTIONS} 5000");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "p@ss word/1, p%40ss+word%2F1, {secret:KEY}",
+    "p@ss word/1, p%40ss%20word%2F1, {secret:KEY}",
+    "100%+p%40ssword, 100%+p@ssword, {secret:KEY}",
+    "pass\"word, pass\\\"word, {secret:KEY}",
+    "hidden-key, 68696464656E2D6B6579, {secret:KEY}",
+    "hidden-key, aGlkZGVuLWtleQ==, {secret:KEY}==",
+    "hidden-key, Basic dXNlcjpoaWRkZW4ta2V5, Basic dXNlcjpo{secret:KEY}",
+    "1, 31 MQ==, 31 MQ=="
+  })
+  void logMaskReplacesEncodedSecret(String secret, String log, String expectedLog) {
+    TargetSpec target = TargetSpec.forCommand(List.of("server", "{secret:KEY}"));
+
+    assertThat(Secrets.createLogMask(target, Map.of("KEY", secret)).apply(log))
+        .isEqualTo(expectedLog);
+  }
+
   @Test
   void logMaskReplacesShortSecretInsideItsWord() {
     TargetSpec target = TargetSpec.forCommand(List.of("server", "-p{secret:PIN}"));
