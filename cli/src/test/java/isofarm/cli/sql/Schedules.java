@@ -43,8 +43,11 @@ final class Schedules {
 
   /** Returns the recorded steps, with their SQL. */
   static List<Step> runSchedule(Instance instance, String lines) throws InterruptedException {
+    return runSchedule(instance, parseSteps(lines));
+  }
+
+  static List<Step> runSchedule(Instance instance, List<Step> steps) throws InterruptedException {
     return ScheduleReplay.attachSql(
-        instance,
-        ScheduleReplay.replaySchedule(instance, parseSteps(lines), ReplayObserver.NONE).steps());
+        instance, ScheduleReplay.replaySchedule(instance, steps, ReplayObserver.NONE).steps());
   }
 }

@@ -14,6 +14,8 @@ import isofarm.history.finding.Label;
 import isofarm.history.finding.ReplayCounts;
 import isofarm.history.finding.RunOrigin;
 import isofarm.history.format.CaseFormat;
+import isofarm.history.step.Action;
+import isofarm.history.step.Reply;
 import isofarm.history.step.Step;
 import isofarm.report.export.ExportFormat;
 import isofarm.target.Instance;
@@ -23,6 +25,8 @@ import isofarm.target.sql.dialect.Endpoint;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -105,6 +109,26 @@ class SqlCommandsIT {
   }
 
   @Test
+  void specExecutesClearAndSleep() throws Exception {
+    Campaign campaign = SqlExample.POSTGRESQL.requireCampaign();
+    List<Step> steps =
+        new ArrayList<>(Schedules.parseSteps("1 BEGIN read-committed\n1 PUT c 0\n1 COMMIT"));
+    steps.add(new Step(0, new Action.Clear(), Reply.OK, 0));
+    steps.add(new Step(0, new Action.Sleep(1500), Reply.OK, 0));
+    steps.addAll(Schedules.parseSteps(SCHEDULE));
+    String spec = ExportFormat.SPEC.exportCase(recordCase(campaign, steps));
+    try (RunningServer server = new RunningServer(campaign.target(), directory)) {
+      long startNanos = System.nanoTime();
+
+      assertThat(ExportRunner.runSpec(spec, server, directory))
+          .contains("pg_sleep", "x|3\n")
+          .doesNotContain("c|0\n");
+      assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+          .isGreaterThan(Duration.ofMillis(1500));
+    }
+  }
+
+  @Test
   void doctorAcceptsPostgresql() throws IOException, InterruptedException {
     IsofarmProcess.Result result =
         IsofarmProcess.runIsofarm(directory, "doctor", SqlExample.POSTGRESQL.requireFile());
@@ -132,10 +156,14 @@ class SqlCommandsIT {
   }
 
   private Case recordCase(Campaign campaign) throws InterruptedException {
+    return recordCase(campaign, Schedules.parseSteps(SCHEDULE));
+  }
+
+  private Case recordCase(Campaign campaign, List<Step> schedule) throws InterruptedException {
     ConsistencyModel model = ConsistencyModel.SNAPSHOT_ISOLATION;
     try (Target target = Targets.openTarget(campaign.target(), directory);
         Instance instance = target.startInstance()) {
-      List<Step> steps = Schedules.runSchedule(instance, SCHEDULE);
+      List<Step> steps = Schedules.runSchedule(instance, schedule);
       RunOrigin origin =
           new RunOrigin(
               0,

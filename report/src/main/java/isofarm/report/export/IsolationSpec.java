@@ -20,7 +20,7 @@ final class IsolationSpec {
 
   static String renderSpec(Case exportedCase) {
     List<SqlStatement> statements =
-        SqlStatement.listStatements(exportedCase.counterexample()).stream()
+        SqlStatement.listStatements(exportedCase).stream()
             .filter(statement -> statement.sql() != null)
             .toList();
     StringBuilder text = new StringBuilder(Comments.describeCase(exportedCase, "#"));

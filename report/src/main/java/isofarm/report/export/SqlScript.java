@@ -17,7 +17,7 @@ final class SqlScript {
         "--\n-- Open one client per session on an empty database, and enter each statement in its session.\n");
     text.append("-- After a statement that blocks, go on with the next one.\n");
     SqlSchema schema = SqlSchema.forProtocol(exportedCase.origin().target().protocol());
-    List<SqlStatement> statements = SqlStatement.listStatements(exportedCase.counterexample());
+    List<SqlStatement> statements = SqlStatement.listStatements(exportedCase);
     List<Integer> sessions =
         statements.stream().map(SqlStatement::session).distinct().sorted().toList();
     appendStatement(text, sessions.get(0), "schema", schema.createTable());

@@ -1,6 +1,8 @@
 package isofarm.report.export;
 
+import isofarm.config.Protocol;
 import isofarm.config.sql.SqlSchema;
+import isofarm.history.finding.Case;
 import isofarm.history.finding.Counterexample;
 import isofarm.history.step.Action;
 import isofarm.history.step.Reply;
@@ -27,7 +29,9 @@ record SqlStatement(int session, String name, @Nullable String sql, String annot
   private static final String VICTIM_PREFIX = "SET LOCAL deadlock_timeout = '10ms'; ";
 
   /** Returns the statements in release order, followed by a ROLLBACK of each open transaction. */
-  static List<SqlStatement> listStatements(Counterexample counterexample) {
+  static List<SqlStatement> listStatements(Case exportedCase) {
+    Counterexample counterexample = exportedCase.counterexample();
+    int spareSession = counterexample.steps().stream().mapToInt(Step::session).max().orElse(0) + 1;
     Timeline timeline = Timeline.layOutUnfolded(counterexample);
     List<SqlStatement> statements = new ArrayList<>();
     // In the order of their latest statements, so that a holder ends before its waiters.
@@ -39,7 +43,6 @@ record SqlStatement(int session, String name, @Nullable String sql, String annot
           event.session() == 0 && !statements.isEmpty()
               ? statements.get(statements.size() - 1).session()
               : Math.max(1, event.session());
-      String name = "s" + session + "_" + event.stepNumber();
       String sql = event.kind() == Timeline.Kind.WOKEN ? null : step.sql();
       if (sql != null && step.reply().equals(DEADLOCK_VICTIM)) {
         sql = VICTIM_PREFIX + sql;
@@ -47,7 +50,16 @@ record SqlStatement(int session, String name, @Nullable String sql, String annot
       if (step.action() instanceof Action.Disconnect) {
         // The adapter also rolls back a prepared transaction, which a disconnect alone would not.
         sql = rollbacks.remove(session);
+      } else if (step.action() instanceof Action.Clear && rollbacks.isEmpty()) {
+        sql = "TRUNCATE TABLE " + SqlSchema.TABLE;
+      } else if (step.action() instanceof Action.Delay delay
+          && exportedCase.origin().target().protocol() == Protocol.POSTGRESQL) {
+        // isolationtester can wait only in a statement, and each session of the case may be
+        // blocked.
+        session = spareSession;
+        sql = "DO $$ BEGIN PERFORM pg_sleep(" + delay.millis() + " / 1000.0); END $$";
       }
+      String name = "s" + session + "_" + event.stepNumber();
       statements.add(new SqlStatement(session, name, sql, timeline.describeEvent(event)));
       if (!step.isRequest()) {
         continue;
