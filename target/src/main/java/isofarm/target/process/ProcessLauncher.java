@@ -10,7 +10,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -23,9 +22,6 @@ import java.util.function.UnaryOperator;
 public final class ProcessLauncher implements AutoCloseable {
   private static final long STOP_SIGNAL_DELAY_MILLIS = 500;
   private static final int MAX_START_ATTEMPTS = 5;
-
-  /** Steps take up to half of {@code statement_timeout} and of {@code start_timeout}. */
-  private static final Duration MIN_WHOLE_SECOND_STEP_TIMEOUT = Duration.ofSeconds(2);
 
   private static volatile CompletableFuture<?> shutdownBarrier =
       CompletableFuture.completedFuture(true);
@@ -206,9 +202,7 @@ public final class ProcessLauncher implements AutoCloseable {
         }
       } catch (InterruptedException | RuntimeException e) {
         deployment.close();
-        if (!deployment.needsSignalSafeClock()
-            || spec.startTimeout().compareTo(MIN_WHOLE_SECOND_STEP_TIMEOUT) < 0
-            || spec.statementTimeout().compareTo(MIN_WHOLE_SECOND_STEP_TIMEOUT) < 0) {
+        if (!deployment.needsSignalSafeClock()) {
           throw e;
         }
         usesSignalSafeClock = true;

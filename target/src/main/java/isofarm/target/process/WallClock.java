@@ -52,12 +52,17 @@ public final class WallClock {
   /**
    * Makes the clock readable in a signal handler: the library then takes the time at the process's
    * start from stat(2), where it would allocate memory to read the offset. Offsets are rounded up
-   * to whole seconds, or down if that would exceed both {@code maxOffsetMillis} and a second. Each
-   * start has an error of up to a second.
+   * to whole seconds, or down if that would exceed {@code maxOffsetMillis}. Each start has an error
+   * of up to a second.
+   *
+   * @throws InvalidInputException if {@code maxOffsetMillis} is under a second
    */
   void enableSignalSafety(int maxOffsetMillis) {
+    maxRoundedSeconds = maxOffsetMillis / 1000;
+    if (maxRoundedSeconds == 0) {
+      throw createUnsafeHandlerError();
+    }
     isSignalSafe = true;
-    maxRoundedSeconds = Math.max(1, maxOffsetMillis / 1000);
   }
 
   /** Delays each start until a whole second, so that the signal-safe clocks of nodes agree. */
@@ -173,9 +178,13 @@ public final class WallClock {
             .filter(member -> member.pid() == server.pid() || member.parentPid() == server.pid())
             .anyMatch(WallClock::handlesAsynchronousSignal)) {
       hasUnsafeHandler = true;
-      throw new InvalidInputException(
-          "faults: clock can crash a server that handles a signal such as SIGALRM or SIGUSR1, unless it steps by whole seconds; set target.statement_timeout and target.start_timeout to at least 2s");
+      throw createUnsafeHandlerError();
     }
+  }
+
+  private static InvalidInputException createUnsafeHandlerError() {
+    return new InvalidInputException(
+        "faults: clock can crash a server that handles a signal such as SIGALRM or SIGUSR1, unless it steps by whole seconds; set target.statement_timeout and target.start_timeout to at least 2s");
   }
 
   /** Returns whether {@link #checkSignalSafety} has thrown. */

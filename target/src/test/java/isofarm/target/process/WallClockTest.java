@@ -140,7 +140,7 @@ class WallClockTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1500, 1001, 1000", "1500, -1500, -1000", "2000, 1001, 2000", "500, 241, 1000"})
+  @CsvSource({"1500, 1001, 1000", "1500, -1500, -1000", "2000, 1001, 2000"})
   void signalSafeStepIsNotRoundedUpBeyondItsBound(
       int maxOffsetMillis, int offsetMillis, int expectedMillis, @TempDir Path directory)
       throws Exception {
@@ -160,6 +160,13 @@ class WallClockTest {
       process.destroy();
       clock.removeSharedMemory(process.pid());
     }
+  }
+
+  @Test
+  void signalSafeClockIsRefusedWithABoundUnderASecond(@TempDir Path directory) {
+    assertThatThrownBy(() -> new WallClock(directory.resolve("clock")).enableSignalSafety(999))
+        .isInstanceOf(InvalidInputException.class)
+        .hasMessageContaining("statement_timeout");
   }
 
   @Test
