@@ -19,3 +19,5 @@
 - **Test:** `DiskTest.powerLossRevertsOnlyASuffixOfTheUnsyncedChanges` and three more. About 270 power losses of PostgreSQL, MySQL, MariaDB, Derby,
   RocksDB, etcd and SQLite in four journal modes gave no sighting.
 - **Cost:** Calls that change names, and shared mappings, are intercepted too.
+- **Open:** `DiskTest.powerLossRevertsUnsyncedDeletion` and `powerLossRevertsUnsyncedMappedWriteToLargeFile` are expected to fail. To revert
+  deletions would accuse SQLite. No call announces a mapped write, so a larger file would have to be copied whole at each sync.

@@ -9,4 +9,6 @@
 - **Test:** `WallClockTest.absoluteMonotonicTimersAreUnchanged`.
 - **Open:** A target that relies on such a timer not expiring early, as in a commit wait, can be accused. Renaming cannot select by clock, and libfaketime
   has no setting for that. Under interception, the supervisor would have to hold the sleep, which no signal could then interrupt.
+  No conversion at the call would suffice either: a real step also moves the timers that are already armed, which needs a wall clock
+  for each process in the kernel, and time namespaces have none.
   `WallClockTest.absoluteWallClockTimerFollowsTheOffset` is expected to fail.

@@ -8,3 +8,6 @@
   handles any signal that a running server gets. A cluster's nodes then start at whole seconds, so that their errors agree. A handler that is installed later, or one of
   `SIGHUP`, `SIGINT` or `SIGTERM`, is not detected.
 - **Test:** `SqlKillIT.clockStepsOfPostgresqlAreSafeInItsSignalHandler`, `FaultReplayTest.serverWithASignalHandlerGetsTheSignalSafeClock`, and two tests in `WallClockTest`.
+- **Open:** `FaultReplayTest.serverWithALateSignalHandlerGetsTheSignalSafeClock` is expected to fail. The library fixes its mode at the start.
+  Whole seconds for every target would remove all smaller steps. To discard a crash after a late handler would discard the real crashes
+  of every server whose handler does not read the time.

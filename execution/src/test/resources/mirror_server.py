@@ -108,6 +108,10 @@ class ClientHandler(socketserver.StreamRequestHandler):
             signal.setitimer(signal.ITIMER_REAL, 0)
             print("fatal error", flush=True)
             os._exit(8)
+        elif verb == "GET" and "late-signal" in options:
+            libc = ctypes.CDLL(None)
+            libc.signal(signal.SIGUSR1, libc.getppid)
+            return encode_bulk("offset-file" if "FAKETIME_TIMESTAMP_FILE" in os.environ else "signal-safe")
         elif verb == "WAITS":
             return "*0"
         elif verb == "SESSION":

@@ -1,6 +1,7 @@
 package isofarm.execution.replay;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import isofarm.base.InconclusiveException;
@@ -23,6 +24,10 @@ import isofarm.target.routing.RoutingDriver;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.net.StandardSocketOptions;
+import java.nio.channels.NetworkChannel;
+import java.nio.channels.ServerSocketChannel;
+import java.nio.channels.SocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -293,6 +298,16 @@ class FaultReplayTest {
 
   @Test
   void restartIsRepeatedIfItsPortWasTakenOnlyBeforeItsExit() throws Exception {
+    assertRestartAfterBriefPortLoss(/* listens= */ true);
+  }
+
+  @Test
+  @ExpectedToFail(value = "targets-2", withExceptions = AssertionError.class)
+  void restartIsRepeatedIfItsPortWasBrieflyBoundWithoutListening() {
+    assertThatNoException().isThrownBy(() -> assertRestartAfterBriefPortLoss(/* listens= */ false));
+  }
+
+  private void assertRestartAfterBriefPortLoss(boolean listens) throws Exception {
     try (Target target = Targets.openTarget(createSpec(1, "brief-port-loss"), directory);
         Instance instance = target.startInstance()) {
       RoutingDriver driver = (RoutingDriver) instance.getDriver();
@@ -303,7 +318,9 @@ class FaultReplayTest {
       while (!Files.exists(Path.of(addressFile + ".started"))) {
         Thread.sleep(1);
       }
-      try (ServerSocket unused = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+      InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), port);
+      try (NetworkChannel channel = listens ? ServerSocketChannel.open() : SocketChannel.open()) {
+        channel.setOption(StandardSocketOptions.SO_REUSEADDR, true).bind(address);
         Thread.sleep(2000);
       }
       Files.createFile(Path.of(addressFile + ".released"));
@@ -321,6 +338,19 @@ class FaultReplayTest {
     try (Target target = Targets.openTarget(spec, directory);
         Instance instance = target.startInstance()) {
       assertThat(instance.readLog()).contains("signal-safe").doesNotContain("offset file");
+    }
+  }
+
+  @Test
+  @ExpectedToFail(value = "targets-4", withExceptions = AssertionError.class)
+  void serverWithALateSignalHandlerGetsTheSignalSafeClock() throws Exception {
+    TargetSpec spec = createSpec(1, "late-signal").withNodesAndFaults(1, List.of(FaultType.CLOCK));
+    try (Target target = Targets.openTarget(spec, directory);
+        Instance instance = target.startInstance()) {
+      List<Step> steps = parseSteps("1 BEGIN; 1 GET clock -> signal-safe");
+
+      assertThat(ScheduleReplay.replaySchedule(instance, steps, ReplayObserver.NONE).steps())
+          .isEqualTo(steps);
     }
   }
 

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(120)
 class DiskTest {
@@ -163,6 +164,26 @@ class DiskTest {
   @Test
   void powerLossRevertsUnsyncedMappedWrite() throws Exception {
     powerLossKeepsSyncedData("old", "mmap.mmap(f, 3).write(b'new')");
+  }
+
+  @Test
+  @ExpectedToFail(value = "known-24", withExceptions = AssertionError.class)
+  void powerLossRevertsUnsyncedMappedWriteToLargeFile() throws Exception {
+    startScript("ftruncate(f, 5 << 20); fsync(f); mmap.mmap(f, 3).write(b'new')").awaitSuccess();
+
+    disk.dropUnsyncedData();
+
+    assertThat(Files.readString(directory.resolve("file")).substring(0, 3)).isEqualTo("old");
+  }
+
+  @Test
+  @ExpectedToFail(value = "known-24", withExceptions = AssertionError.class)
+  void powerLossRevertsUnsyncedDeletion() throws Exception {
+    startScript("unlink('file')").awaitSuccess();
+
+    disk.dropUnsyncedData();
+
+    assertThat(directory.resolve("file")).exists();
   }
 
   @ParameterizedTest
