@@ -70,7 +70,8 @@ public final class CommandRunner {
     return ExitCodes.INVALID_INPUT;
   }
 
-  private static int reportFailure(Throwable failure) {
+  /** Prints {@code failure} and returns its exit code. */
+  public static int reportFailure(Throwable failure) {
     Throwable cause = failure.getCause();
     if (cause != null
         && (failure instanceof CompletionException

@@ -23,7 +23,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The proxy's verdict and recording with idle clients, reconnections and signals. */
 class ProxyVerdictIT {
@@ -164,19 +163,37 @@ class ProxyVerdictIT {
 
   @Test
   void disconnectReleasesTheLocksOfAWaiterBesideIdleTransaction() throws Exception {
-    try (IsofarmProcess proxy = startProxy("locking=1");
-        Connection holder = new Connection(proxy);
+    try (IsofarmProcess proxy = startProxy("locking=1")) {
+      abandonStatement(proxy, "PUT x 2");
+      assertExit(proxy, 0, "");
+    }
+  }
+
+  @Test
+  void cancelledStatementThatWaitsForNoLockInItsRepetitionIsInconclusive() throws Exception {
+    try (IsofarmProcess proxy = startProxy("locking=1", "hang_once=z")) {
+      abandonStatement(proxy, "PUT z 2");
+
+      Result result = proxy.waitForExit();
+      assertThat(result.exitCode()).isEqualTo(3);
+      assertThat(result.stderr()).contains("may have hung");
+    }
+  }
+
+  /** Makes the proxy cancel {@code blockedRequest} of a disconnected client, and stops it. */
+  private static void abandonStatement(IsofarmProcess proxy, String blockedRequest)
+      throws IOException {
+    try (Connection holder = new Connection(proxy);
         Connection successor = new Connection(proxy)) {
       assertThat(holder.callCommands(BEGIN, "PUT x 1")).isEqualTo("+OK");
       try (Connection waiter = new Connection(proxy)) {
         assertThat(waiter.callCommands(BEGIN, "PUT y 1")).isEqualTo("+OK");
-        waiter.sendRequest("PUT x 2");
+        waiter.sendRequest(blockedRequest);
       }
 
       assertThat(successor.callCommands(BEGIN, "PUT y 2", "COMMIT")).isEqualTo("+OK");
       assertThat(holder.callCommands("COMMIT")).isEqualTo("+OK");
       proxy.getHandle().destroy();
-      assertExit(proxy, 0, "");
     }
   }
 
@@ -201,7 +218,6 @@ class ProxyVerdictIT {
   }
 
   @Test
-  @ExpectedToFail(value = "proxy-cancels-hang", withExceptions = AssertionError.class)
   void blockedStatementDoesNotHideTheHangOfADisconnectedClient() throws Exception {
     assertHangBesideSlowStatement(8);
   }

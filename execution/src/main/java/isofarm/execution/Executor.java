@@ -189,11 +189,7 @@ public final class Executor {
       }
     }
     if (batches.isUnanswered() && !wasFinished) {
-      for (Step step : batches.listUnansweredSteps()) {
-        steps.reserveStep();
-        steps.setStep(steps.getSize() - 1, step);
-        var unused = sessions.getSession(step.session()); // The batch has connected it.
-      }
+      addSteps(batches.listUnansweredSteps());
     }
     return !isFinished;
   }
@@ -254,6 +250,25 @@ public final class Executor {
   /** Adds {@code failure}, which the first {@code stepCount} steps show, to the run's failures. */
   public void addFailure(TargetFailure failure, int stepCount) {
     errorReplies.addFailure(failure, stepCount);
+  }
+
+  /** Appends {@code laterSteps} of another executor, with which {@code failure} ends the run. */
+  public void addFailedSteps(List<Step> laterSteps, TargetFailure failure) {
+    addSteps(laterSteps);
+    terminalFailure = failure;
+  }
+
+  private void addSteps(List<Step> executedSteps) {
+    for (Step step : executedSteps) {
+      steps.reserveStep();
+      steps.setStep(steps.getSize() - 1, step);
+    }
+    reserveSessions(executedSteps);
+  }
+
+  /** Makes {@link #closeSessions} cover the sessions that {@code executedSteps} have connected. */
+  public void reserveSessions(List<Step> executedSteps) {
+    executedSteps.forEach(step -> sessions.getSession(step.session()));
   }
 
   /** Returns how often valid statements got each error, other than an abort, outside a fault. */

@@ -1,5 +1,6 @@
 package isofarm.search;
 
+import isofarm.base.InconclusiveException;
 import isofarm.checker.Checker;
 import isofarm.checker.recovery.LostWrites;
 import isofarm.checker.recovery.MissingWrite;
@@ -8,6 +9,7 @@ import isofarm.config.Campaign;
 import isofarm.config.ConsistencyModel;
 import isofarm.execution.Executor;
 import isofarm.execution.SuspensionMonitor;
+import isofarm.execution.replay.CancellationCheck;
 import isofarm.execution.replay.UnknownOutcomeCheck;
 import isofarm.history.proof.Anomaly;
 import isofarm.history.proof.Failure;
@@ -154,6 +156,7 @@ public final class SeedRunner {
     long startNanos = System.nanoTime();
     CheckedPrefix checked = null;
     Duration runTime = null;
+    String unexplainedWait = null;
     try {
       executeRun(timeLimit, plannedOperationCount);
       executor.finishBatch();
@@ -161,12 +164,14 @@ public final class SeedRunner {
       // An audit's waits do not grow with the run, so they must not shorten later runs.
       runTime = Duration.ofNanos(System.nanoTime() - startNanos);
       auditWrites(checked);
-      UnknownOutcomeCheck.checkRun(
-          instance,
-          executor,
+      Runnable progressListener =
           () -> {
             var unused = listener.acceptProgress(generator.summarizeCounts());
-          });
+          };
+      if (proxy != null) {
+        unexplainedWait = CancellationCheck.checkRun(instance, executor, progressListener);
+      }
+      UnknownOutcomeCheck.checkRun(instance, executor, progressListener);
       reportTargetFailures(executor.getSteps());
     } catch (InterruptedException e) {
       if (!listener.keepsInterruptedRun()) {
@@ -176,6 +181,9 @@ public final class SeedRunner {
     List<Step> steps = executor.getSteps();
     if (checked == null || checked.stepCount() < steps.size()) {
       checked = checkPrefix(steps);
+    }
+    if (unexplainedWait != null && reportedSightings.isEmpty()) {
+      throw new InconclusiveException(unexplainedWait);
     }
     List<Anomaly> anomalies = checked.anomalies();
     return new RunResult(

@@ -1,6 +1,7 @@
 package isofarm.cli.command;
 
 import isofarm.base.InvalidInputException;
+import isofarm.cli.CommandRunner;
 import isofarm.cli.ExitCodes;
 import isofarm.config.Campaign;
 import isofarm.config.ConsistencyModel;
@@ -92,10 +93,13 @@ public final class ProxyCommand implements Callable<Integer> {
     Runtime.getRuntime().addShutdownHook(new Thread(this::finishRunOnSignal, "proxy-shutdown"));
     try {
       exitCode.complete(runProxy(campaign));
-      return exitCode.join();
+    } catch (IOException | RuntimeException e) {
+      // After a signal, the JVM ends as soon as exitCode is done.
+      exitCode.complete(CommandRunner.reportFailure(e));
     } finally {
       exitCode.cancel(false);
     }
+    return exitCode.join();
   }
 
   /** Ctrl-C ends the run, and the process only after the recording is checked and written. */

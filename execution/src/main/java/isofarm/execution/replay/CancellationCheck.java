@@ -1,0 +1,147 @@
+package isofarm.execution.replay;
+
+import isofarm.execution.Executor;
+import isofarm.history.proof.TargetFailure;
+import isofarm.history.step.Action;
+import isofarm.history.step.Reply;
+import isofarm.history.step.Step;
+import isofarm.history.step.Verb;
+import isofarm.shim.Feature;
+import isofarm.target.Instance;
+import isofarm.target.SessionState;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells a hang from a lock wait for each blocked statement that a disconnect cancelled. It repeats
+ * the transactions that overlapped the wait, on the same instance and keys, and rolls back the idle
+ * ones in place of the disconnect. The repetitions join the run only if the target fails in one.
+ */
+public final class CancellationCheck {
+  /** A repeated statement counts as blocked after {@code statement_timeout} divided by this. */
+  private static final int BLOCKED_TIMEOUT_DIVISOR = 10;
+
+  private final Instance instance;
+  private final List<Step> runSteps;
+  private final List<Step> repeatedSteps = new ArrayList<>();
+  private Executor latestExecutor;
+
+  private CancellationCheck(Instance instance, Executor executor) {
+    this.instance = instance;
+    runSteps = executor.getSteps();
+    latestExecutor = executor;
+  }
+
+  /**
+   * Checks the ended run of {@code executor}, which cannot continue afterwards.
+   *
+   * @return a message about the first wait that did not recur, or null if there is none
+   */
+  public static @Nullable String checkRun(
+      Instance instance, Executor executor, Runnable progressListener) throws InterruptedException {
+    CancellationCheck check = new CancellationCheck(instance, executor);
+    List<Integer> unexplainedStepNumbers = new ArrayList<>();
+    for (int index = 0; index < check.runSteps.size() && !executor.hasTerminalFailure(); index++) {
+      if (!check.isCancelled(index)) {
+        continue;
+      }
+      if (!check.repeatWait(index)) {
+        unexplainedStepNumbers.add(index + 1);
+      }
+      progressListener.run();
+      for (TargetFailure failure : check.latestExecutor.listFailures()) {
+        if (failure instanceof TargetFailure.Hang || failure instanceof TargetFailure.Crash) {
+          executor.addFailedSteps(check.repeatedSteps, failure);
+        }
+      }
+      executor.reserveSessions(check.repeatedSteps);
+    }
+    // With a wait probe, the target has named the lock of each blocked statement.
+    if (unexplainedStepNumbers.isEmpty() || instance.getInfo().features().contains(Feature.WAITS)) {
+      return null;
+    }
+    return "the statement of step %d may have hung: it had no reply within statement_timeout, its client's disconnect cancelled it, and it waited for no lock in a repetition"
+        .formatted(unexplainedStepNumbers.get(0));
+  }
+
+  private boolean isCancelled(int index) {
+    Step step = runSteps.get(index);
+    Step lastStep = runSteps.get(index + step.delay());
+    return step.reply().equals(Reply.CLOSED)
+        && lastStep.session() == step.session()
+        && lastStep.action() instanceof Action.Disconnect;
+  }
+
+  /** Returns whether the statement at {@code statementIndex} is blocked in a repetition too. */
+  private boolean repeatWait(int statementIndex) throws InterruptedException {
+    if (latestExecutor.hasTerminalFailure()) {
+      return false;
+    }
+    int sessionOffset = latestExecutor.closeSessions() + 1;
+    List<Step> overlappingSteps = listOverlappingSteps(statementIndex);
+    List<Integer> sessions = overlappingSteps.stream().map(Step::session).distinct().toList();
+    List<Step> schedule = new ArrayList<>();
+    for (Step step : overlappingSteps) {
+      int session = sessionOffset + sessions.indexOf(step.session());
+      schedule.add(new Step(session, step.action(), step.reply(), step.delay()));
+    }
+    int sleepIndex = schedule.size();
+    long timeoutMillis = instance.getDriver().getStatementTimeout().toMillis();
+    Action sleep = new Action.Sleep((int) (timeoutMillis / BLOCKED_TIMEOUT_DIVISOR));
+    schedule.add(new Step(0, sleep, Reply.OK, 0));
+
+    ScheduleSource source = new ScheduleSource(schedule, ReplayObserver.NONE, false);
+    latestExecutor = new Executor(instance, source);
+    latestExecutor.executeAllSteps();
+    List<Step> steps = latestExecutor.getSteps();
+    repeatedSteps.addAll(steps);
+    List<Integer> sourceIndexes = IntStream.of(source.buildSourceIndexes()).boxed().toList();
+    int repeatedIndex = sourceIndexes.indexOf(sleepIndex - runSteps.get(statementIndex).delay());
+    return repeatedIndex >= 0
+        && repeatedIndex + steps.get(repeatedIndex).delay()
+            >= sourceIndexes.indexOf(sleepIndex) + 1;
+  }
+
+  /**
+   * Returns the steps from {@code statementIndex} until before its disconnect, after the earlier
+   * steps of the transactions that were open then, and the YIELDS of their sessions.
+   */
+  private List<Step> listOverlappingSteps(int statementIndex) {
+    Map<Integer, SessionState> states = new HashMap<>();
+    Map<Integer, Integer> lastEndIndexBySession = new HashMap<>();
+    for (int index = 0; index < statementIndex; index++) {
+      Step step = runSteps.get(index);
+      SessionState state = states.computeIfAbsent(step.session(), unused -> new SessionState());
+      if (step.isRequest()) {
+        state.acceptRequest(step.request());
+      }
+      state.acceptReply(step.isRequest() ? step.reply() : Reply.CLOSED);
+      if (!state.isInTransaction() && !state.isPaused() && index + step.delay() < statementIndex) {
+        lastEndIndexBySession.put(step.session(), index);
+      }
+    }
+    IntPredicate isOverlapping =
+        index -> index > lastEndIndexBySession.getOrDefault(runSteps.get(index).session(), -1);
+    int disconnectIndex = statementIndex + runSteps.get(statementIndex).delay();
+    Set<Integer> sessions =
+        IntStream.range(0, disconnectIndex)
+            .filter(isOverlapping)
+            .mapToObj(index -> runSteps.get(index).session())
+            .collect(Collectors.toSet());
+    IntPredicate isSetup =
+        index ->
+            runSteps.get(index).hasVerb(Verb.YIELDS)
+                && sessions.contains(runSteps.get(index).session());
+    return IntStream.range(0, disconnectIndex)
+        .filter(isOverlapping.or(isSetup))
+        .mapToObj(runSteps::get)
+        .toList();
+  }
+}
