@@ -45,8 +45,11 @@ final class PhasePolicy {
 
   /**
    * While {@code agreedTime} is null, no deadline passes and no campaign that has one goes back.
+   *
+   * @param outageMillis a worker is connected only if it was heard after this cluster time
    */
-  static List<Command> listPhaseChanges(FarmState state, @Nullable Instant agreedTime) {
+  static List<Command> listPhaseChanges(
+      FarmState state, @Nullable Instant agreedTime, long outageMillis) {
     List<Command> changes = new ArrayList<>();
     for (CampaignRecord campaign : state.campaigns) {
       CampaignState phase = choosePhase(state, campaign, agreedTime);
@@ -56,7 +59,7 @@ final class PhasePolicy {
         TaskResult.Failed failure =
             phase.hasEnded()
                 ? SetupPolicy.findFailure(campaign)
-                    .or(() -> findDisconnection(state, campaign))
+                    .or(() -> findDisconnection(state, campaign, outageMillis))
                     .or(() -> findUnsentSighting(campaign))
                     .orElse(null)
                 : null;
@@ -82,12 +85,13 @@ final class PhasePolicy {
    * night, but the result is unknown if more seeds lack a worker than slots are connected.
    */
   private static Optional<TaskResult.Failed> findDisconnection(
-      FarmState state, CampaignRecord campaign) {
+      FarmState state, CampaignRecord campaign, long outageMillis) {
     long seedCount = 0;
     long expiredSlotCount = 0;
     long slotCount = 0;
     for (WorkerRecord worker : state.workers.values()) {
-      if (state.getNow() - worker.heardMillis < SPOOL_TIMEOUT_MILLIS) {
+      if (worker.heardMillis > outageMillis
+          && state.getNow() - worker.heardMillis < SPOOL_TIMEOUT_MILLIS) {
         slotCount += worker.identity.slotCount();
       } else if (!worker.live) {
         expiredSlotCount += worker.identity.slotCount();

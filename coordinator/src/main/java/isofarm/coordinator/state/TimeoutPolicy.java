@@ -24,6 +24,7 @@ public final class TimeoutPolicy {
 
   private final RegroupingPolicy regrouping = new RegroupingPolicy();
   private final RetentionPolicy retention;
+  private final OutageDetector outages = new OutageDetector();
 
   public TimeoutPolicy(Timeouts timeouts) {
     this.timeouts = timeouts;
@@ -70,7 +71,8 @@ public final class TimeoutPolicy {
             .forEach(taskId -> decisions.add(new Command.RevokeLease(taskId, null)));
       }
     }
-    decisions.addAll(PhasePolicy.listPhaseChanges(state, agreedTime));
+    long outageMillis = outages.recordTick(state.getNow(), agreedTime);
+    decisions.addAll(PhasePolicy.listPhaseChanges(state, agreedTime, outageMillis));
     // One edit of groups can call for another, which an ended campaign would not get.
     decisions.removeIf(
         decision ->

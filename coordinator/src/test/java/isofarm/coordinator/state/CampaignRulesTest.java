@@ -377,6 +377,22 @@ class CampaignRulesTest {
     assertThat(getState(id)).isEqualTo(CampaignState.FINISHED);
   }
 
+  /** Cluster time stands still during the outage, so by it b and c were heard 6 s ago. */
+  @ParameterizedTest
+  @CsvSource({"false, FAILED", "true, FINISHED"})
+  void workerThatIsSilentSinceAnOutageIsDisconnected(boolean reconnects, CampaignState expected) {
+    farm.slotCount = 1;
+    String id = startCampaignWithDeadlineIn200Seconds();
+    assertThat(farm.leaseTask("b")).isInstanceOf(Task.Fuzz.class);
+    assertThat(farm.leaseTask("c")).isInstanceOf(Task.Fuzz.class);
+    farm.advanceSeconds(134, "a", "b", "c");
+    farm.coordinator.simulateOutage(Duration.ofSeconds(60));
+
+    farm.advanceSeconds(20, reconnects ? new String[] {"a", "b", "c"} : new String[] {"a"});
+
+    assertThat(getState(id)).isEqualTo(expected);
+  }
+
   @Test
   void outagesCountTowardsTheDeadline() {
     String id = startCampaignWithDeadlineIn200Seconds();

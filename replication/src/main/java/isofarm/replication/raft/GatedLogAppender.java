@@ -187,7 +187,9 @@ final class GatedLogAppender extends LogAppenderBase {
   }
 
   private void rejectLeadership(long followerTerm) {
-    onFollowerTerm(followerTerm);
+    if (!onFollowerTerm(followerTerm) && followerTerm > getServer().getInfo().getCurrentTerm()) {
+      RatisInternals.adoptTerm(getLeaderState(), followerTerm);
+    }
     throw new IllegalStateException("the follower has another leader in term " + followerTerm);
   }
 

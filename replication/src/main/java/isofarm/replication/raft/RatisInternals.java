@@ -1,13 +1,15 @@
 package isofarm.replication.raft;
 
 import java.lang.reflect.Field;
+import java.lang.reflect.Method;
 import java.util.concurrent.atomic.AtomicReference;
+import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.server.storage.RaftStorageMetadataFile;
 import org.apache.ratis.util.AwaitToRun;
 
-/** Works around defects of Ratis 3.3 through its private fields. */
+/** Works around defects of Ratis 3.3 through its private members. */
 final class RatisInternals {
   private RatisInternals() {}
 
@@ -20,6 +22,21 @@ final class RatisInternals {
   /** Closing the log joins this thread while it holds a lock that the thread needs (RATIS-2719). */
   static void stopCacheEviction(RaftLog log) {
     ((AwaitToRun) readField(log, "cacheEviction")).close();
+  }
+
+  /** Ratis ignores the higher term of a peer that it is adding, which then rejects every entry. */
+  static void adoptTerm(LeaderState leader, long term) {
+    try {
+      Method method =
+          leader
+              .getClass()
+              .getDeclaredMethod(
+                  "submitStepDownEvent", long.class, LeaderState.StepDownReason.class);
+      method.setAccessible(true);
+      method.invoke(leader, term, LeaderState.StepDownReason.HIGHER_TERM);
+    } catch (ReflectiveOperationException e) {
+      throw new IllegalStateException("cannot make the leader adopt term " + term, e);
+    }
   }
 
   private static Object readField(Object owner, String name) {

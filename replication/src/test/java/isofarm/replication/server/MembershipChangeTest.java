@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -50,6 +51,25 @@ class MembershipChangeTest {
       group.stopAll();
       group.startReplica(id);
       group.awaitOpen(id);
+    }
+  }
+
+  @Test
+  void replacementWithAHigherTermThanTheLeaderIsAdded() throws IOException {
+    try (LocalGroup group = LocalGroup.startGroup(root, 3, TUNING)) {
+      group.commitEntry("before the replacement");
+      List<Peer> members = new ArrayList<>(group.getPeers().subList(0, 2));
+      members.addAll(GroupFiles.allocatePeers(List.of("d")));
+      group.startReplica("d", members, TUNING);
+      group.awaitClosed("d", "waiting");
+      group.getReplica("d").forceColdStart();
+      awaitCondition().until(() -> group.getReplica("d").getStatus().term() > 1_000_000);
+
+      retryUntilAcknowledged(
+          () -> group.awaitLeader().changeMembership(members).get(20, TimeUnit.SECONDS));
+
+      group.awaitOpen("d");
+      assertThat(group.listEntries("d")).contains("before the replacement");
     }
   }
 
