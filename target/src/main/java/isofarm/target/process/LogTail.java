@@ -30,19 +30,15 @@ final class LogTail {
 
   private void drainStream(InputStream stream, CountDownLatch end) {
     byte[] chunk = new byte[8 << 10];
-    // When the direct child exits, the JDK closes the pipe under this monitor. Holding it keeps the
-    // pipe open for descendants, which would otherwise get SIGPIPE.
-    synchronized (stream) {
-      try (stream) {
-        for (int length = stream.read(chunk); length >= 0; length = stream.read(chunk)) {
-          appendPendingNote();
-          appendBytes(chunk, length);
-        }
-      } catch (IOException e) {
-        appendNote("[cannot read the log: " + e.getMessage() + "]");
-      } finally {
-        end.countDown();
+    try (stream) {
+      for (int length = stream.read(chunk); length >= 0; length = stream.read(chunk)) {
+        appendPendingNote();
+        appendBytes(chunk, length);
       }
+    } catch (IOException e) {
+      appendNote("[cannot read the log: " + e.getMessage() + "]");
+    } finally {
+      end.countDown();
     }
   }
 

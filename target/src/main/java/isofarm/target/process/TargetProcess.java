@@ -160,11 +160,12 @@ public final class TargetProcess implements AutoCloseable {
     supervisor.getInterruptions().setSuspended(false);
     clock.prepareStart();
     PidWindow pidWindow = PidWindow.openWindow();
-    process = supervisor.startProcess(builder.directory(launcher.getWorkingDirectory().toFile()));
+    process =
+        supervisor.startProcess(
+            builder.directory(launcher.getWorkingDirectory().toFile()), log::followStream);
     ProcessSession session =
         ProcessSession.trackSession(process, pidWindow, directory.resolve("pid"));
     tree = new ProcessTree(session, marker);
-    log.followStream(process.getInputStream());
     session.writePidFile();
     state = NodeState.RUNNING;
     // The port may be free again by the time that a step notices the exit.

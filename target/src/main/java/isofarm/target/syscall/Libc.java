@@ -7,6 +7,7 @@ import java.io.IOException;
 /** Linux system calls that the JDK lacks. Each returns -1 on failure. */
 final class Libc {
   static final int EINTR = 4;
+  static final int O_CLOEXEC = 0x80000;
 
   static {
     Native.register(Libc.class, Platform.C_LIBRARY_NAME);

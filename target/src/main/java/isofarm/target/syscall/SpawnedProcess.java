@@ -23,8 +23,6 @@ import java.util.function.IntSupplier;
  * threads of this JVM.
  */
 final class SpawnedProcess extends Process {
-  private static final int O_CLOEXEC = 0x80000;
-
   /** The size of glibc's posix_spawn_file_actions_t. */
   private static final int FILE_ACTIONS_SIZE = 80;
 
@@ -57,8 +55,8 @@ final class SpawnedProcess extends Process {
     Memory actions = new Memory(FILE_ACTIONS_SIZE);
     editFileActions("init", actions);
     try {
-      Libc.checkResult("pipe2", Libc.pipe2(inputPipe, O_CLOEXEC));
-      Libc.checkResult("pipe2", Libc.pipe2(outputPipe, O_CLOEXEC));
+      Libc.checkResult("pipe2", Libc.pipe2(inputPipe, Libc.O_CLOEXEC));
+      Libc.checkResult("pipe2", Libc.pipe2(outputPipe, Libc.O_CLOEXEC));
       editFileActions("adddup2", actions, inputPipe[0], 0);
       editFileActions("adddup2", actions, outputPipe[1], 1);
       editFileActions("adddup2", actions, outputPipe[1], 2);
@@ -77,7 +75,7 @@ final class SpawnedProcess extends Process {
         pid, program, actions, null, new StringArray(command), new StringArray(environment)
       };
       Function spawn = findFunction("posix_spawnp");
-      InputStream output = new FileInputStream("/proc/self/fd/" + outputPipe[0]);
+      InputStream output = new FileInputStream(StandardPipes.getDescriptorFile(outputPipe[0]));
       try {
         checkErrno(command[0], executor.executeSpawn(() -> spawn.invokeInt(arguments)));
       } catch (IOException | RuntimeException e) {

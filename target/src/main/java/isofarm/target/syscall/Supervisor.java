@@ -4,6 +4,7 @@ import com.sun.jna.Platform;
 import isofarm.base.InvalidInputException;
 import isofarm.target.DaemonThreadFactory;
 import java.io.IOException;
+import java.io.InputStream;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -14,6 +15,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -44,17 +46,21 @@ public final class Supervisor {
 
   /**
    * Starts {@code builder}, which must have a directory, and joins its standard error to its
-   * standard output. Without handlers, no filter is installed.
+   * standard output, which {@code outputConsumer} receives and must close. Without handlers, no
+   * filter is installed.
    *
    * @throws InterceptionException if this machine does not permit the interception
    */
-  public Process startProcess(ProcessBuilder builder) throws IOException {
+  public Process startProcess(ProcessBuilder builder, Consumer<InputStream> outputConsumer)
+      throws IOException {
     if (subscriptionsByNumber.isEmpty()) {
-      return builder.redirectErrorStream(true).start();
+      return StandardPipes.startProcess(builder, outputConsumer);
     } else if (!Platform.ARCH.equals("x86-64")) {
       throw new InterceptionException("the architecture is " + Platform.ARCH);
     }
-    return SpawnedProcess.spawnProcess(builder, this::spawnWithFilter);
+    Process process = SpawnedProcess.spawnProcess(builder, this::spawnWithFilter);
+    outputConsumer.accept(process.getInputStream());
+    return process;
   }
 
   private int spawnWithFilter(IntSupplier spawn) {

@@ -21,7 +21,8 @@ public final class SupervisedScript {
     handlers.forEach(supervisor::addHandler);
     process =
         supervisor.startProcess(
-            new ProcessBuilder("python3", "-S", "-u", "-c", source).directory(directory.toFile()));
+            new ProcessBuilder("python3", "-S", "-u", "-c", source).directory(directory.toFile()),
+            output -> {});
   }
 
   public String readLine() throws IOException {
