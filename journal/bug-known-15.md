@@ -6,10 +6,10 @@
 - **Cause:** Unknown transactions are no vertices, and the exact check had silent bounds and no atomic models. A reinserting transaction
   counted as read committed, and under `repeatable-read` every delete could miss its row.
 - **Fix:** `Omissions` lists the further searches, each of which gives exit code 3. It checks reinserting transactions again at their own
-  level. `InvalidParts` searches 16 transactions, unknown ones included, around each that a guessed execution does not explain, on keys
-  with any number of accesses. From snapshot isolation up, a read that may have found an unknown delete needs
+  level. A search of 16 transactions around each unexplained one still missed case analyses over long cycles, and stopped after 512 parts.
+  `ExecutionSearch` replaces it. It tests every read and write conflict of the history against one order of events, and `PrecedenceSolver`
+  repairs each violation, with learned nogoods. No order, or an exceeded step limit, gives exit code 3.
+  From snapshot isolation up, a read that may have found an unknown delete needs
   [a complete execution](bug-concurrent-deletes.md).
-- **Open:** an anomaly that needs a case analysis of more than 16 transactions. Exit code 3 for every history without a complete execution
-  was tried and rejected: the search for one is incomplete, so correct engines got it.
-- **Test:** `SearchBoundTest`, with one expected failure; `EmbeddedHistoryTest`; `ModelImplicationTest`; `CorrectDatabaseTest`
-- **Cost:** `check` also guesses an execution for a history of registers, and searches near each read of an unknown commit.
+- **Test:** `SearchBoundTest`; `EmbeddedHistoryTest`; `ModelImplicationTest`; `CorrectDatabaseTest`
+- **Cost:** `check` also guesses an execution for a history of registers, and searches for one if the guess fails. That added up to 3 s for 100,000 operations.

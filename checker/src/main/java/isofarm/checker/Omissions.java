@@ -23,6 +23,9 @@ import java.util.stream.Stream;
 /** Names what may hide an anomaly in a history in which none was proved. */
 record Omissions(
     History history, Inference inference, DerivedAnomalies derived, ConsistencyModel model) {
+  static final String NO_VALID_ORDER =
+      "no valid order exists, but a proof needs too many transactions, an unknown outcome or a case analysis";
+
   /** {@code unprovedTransactions} have no valid order, but are too many for a proof. */
   List<String> listOmissions(BitSet unprovedTransactions) {
     List<String> omissions = new ArrayList<>();
@@ -33,10 +36,7 @@ record Omissions(
         .map(history::getAccessStart)
         .map(history::getKey)
         .forEach(invalidKeys::set);
-    addOmission(
-        omissions,
-        "no valid order exists, but a proof needs too many transactions, an unknown outcome or a case analysis",
-        invalidKeys);
+    addOmission(omissions, NO_VALID_ORDER, invalidKeys);
     addOmission(
         omissions,
         "reads do not identify their writes, and no order was found that explains them",
@@ -54,6 +54,11 @@ record Omissions(
                   omissions.add(
                       describeAnomaly(anomaly)
                           + " if those with an unknown outcome committed, and an aborted read if not"));
+    }
+    if (omissions.isEmpty() && search.needsCaseAnalysis() && history.listOmissions().isEmpty()) {
+      new CaseAnalysis(history, inference, derived.closureWords(), observed)
+          .findOmission(model)
+          .ifPresent(omissions::add);
     }
     if (omissions.isEmpty()
         && history.hasReinsertedKey()

@@ -13,7 +13,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An anomaly beyond a bound of the search is proved, or makes the result inconclusive. */
 class SearchBoundTest {
@@ -148,7 +147,6 @@ class SearchBoundTest {
 
   /** Each order of the two writes of x, with each order of those of y, closes another cycle. */
   @Test
-  @ExpectedToFail(value = "known-15", withExceptions = AssertionError.class)
   void caseAnalysisOfLongCyclesDoesNotPass() {
     String chains =
         IntStream.range(0, 30)
@@ -162,7 +160,45 @@ class SearchBoundTest {
             + "5:r:a:1 5:r:b:1 5:w:p0:1 5:c 6:r:c:1 6:r:d:1 6:w:q0:1 6:c "
             + chains
             + "1:r:q30:1 1:r:x:1 1:c 2:r:q30:1 2:r:x:2 2:c 3:r:p30:1 3:r:y:1 3:c 4:r:p30:1 4:r:y:2 4:c";
+    for (ConsistencyModel model :
+        List.of(
+            ConsistencyModel.REPEATABLE_READ,
+            ConsistencyModel.SNAPSHOT_ISOLATION,
+            ConsistencyModel.SERIALIZABLE)) {
+      assertThat(isPassed(history, model)).isFalse();
+      assertThat(isPassed(history.replace("4:r:y:2", "4:r:y:1"), model)).isTrue();
+    }
+  }
+
+  /** The nil read closes a cycle both as the initial state and as the result of the delete. */
+  @Test
+  void nilReadBetweenTwoLongPathsDoesNotPass() {
+    String history =
+        "1:w:x:1 1:w:p0:1 1:c "
+            + createChain("p")
+            + "2:r:p30:1 2:r:x 2:w:q0:1 2:c "
+            + createChain("q")
+            + "3:r:q30:1 3:d:x 3:c";
+
     assertThat(isPassed(history, ConsistencyModel.SERIALIZABLE)).isFalse();
+    assertThat(isPassed(history, ConsistencyModel.READ_ATOMIC)).isTrue();
+  }
+
+  private static String createChain(String keyPrefix) {
+    return IntStream.range(0, 30)
+        .mapToObj(
+            index -> "5:r:%1$s%2$d:1 5:w:%1$s%3$d:1 5:c ".formatted(keyPrefix, index, index + 1))
+        .collect(Collectors.joining());
+  }
+
+  @Test
+  void manyReadsOfUnknownDeletesHideNoLaterAnomaly() {
+    String history =
+        repeatSteps(600, "1:w:k#:1 1:w:m#:1 1:c 2:d:k# 2:u 3:r:m#:1 3:r:k# 3:c")
+            + "1:w:x:1 1:w:z:1 1:c 2:d:x 2:w:y:1 2:u 3:r:z:1 3:r:x ";
+
+    assertThat(isPassed(history + "3:r:y 3:c", ConsistencyModel.READ_ATOMIC)).isFalse();
+    assertThat(isPassed(history + "3:r:y:1 3:c", ConsistencyModel.READ_ATOMIC)).isTrue();
   }
 
   @Test

@@ -72,12 +72,12 @@ final class AtomicOrderSearch {
     List<Member.Write> writes =
         members.get(index).writes.stream().filter(write -> write.key() == key).toList();
     // A leading delete may have found no row.
-    List<Member.Write> certainWrites =
+    List<Member.Write> atomicWrites =
         writes.stream().dropWhile(write -> write.text() == null).toList();
     return canCompleteAfterVersion(index, key, committed, writes)
-        || (certainWrites.size() < writes.size()
+        || (atomicWrites.size() < writes.size()
             && stepCount <= STEP_LIMIT
-            && canCompleteAfterVersion(index, key, committed, certainWrites));
+            && canCompleteAfterVersion(index, key, committed, atomicWrites));
   }
 
   private boolean canCompleteAfterVersion(

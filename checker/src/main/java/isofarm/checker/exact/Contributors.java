@@ -106,8 +106,15 @@ final class Contributors {
     return index == 0 || history.getTransaction(writes.getInt(index - 1)) != transaction;
   }
 
+  /** Repeatable read locks a row that it has read, and a phantom needs a concurrent writer. */
+  boolean excludesPhantom(int access) {
+    return history.getVerb(access).isRead()
+        ? history.getValue(access) != History.NONE
+        : history.getVerb(access) == Verb.DELETE && !mayHaveConcurrentInsert(access);
+  }
+
   /** Returns false only if no other transaction can insert the key while {@code delete} is open. */
-  boolean mayHaveConcurrentInsert(int delete) {
+  private boolean mayHaveConcurrentInsert(int delete) {
     int deleter = history.getTransaction(delete);
     return !isSmallKey(history.getKey(delete))
         || listPossibleWrites(history.getKey(delete))

@@ -171,7 +171,7 @@ final class Part {
       Verb verb = history.getVerb(access);
       if (member.model == ConsistencyModel.REPEATABLE_READ
           && !contributors.isForProof()
-          && excludesPhantom(access)) {
+          && contributors.excludesPhantom(access)) {
         member.visibleKeys |= 1L << key;
       }
       if (verb.isWrite()) {
@@ -198,13 +198,6 @@ final class Part {
       }
     }
     return members;
-  }
-
-  /** Repeatable read locks a row that it has read, and a phantom needs a concurrent writer. */
-  private boolean excludesPhantom(int access) {
-    return history.getVerb(access).isRead()
-        ? history.getValue(access) != History.NONE
-        : history.getVerb(access) == Verb.DELETE && !contributors.mayHaveConcurrentInsert(access);
   }
 
   /** Returns the members in the order of their commits, which is most often an execution. */

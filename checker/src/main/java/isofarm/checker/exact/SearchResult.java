@@ -1,7 +1,7 @@
 package isofarm.checker.exact;
 
 /** The result of a bounded search for an execution. */
-enum SearchResult {
+public enum SearchResult {
   VALID,
   INVALID,
   UNDECIDED

@@ -3,6 +3,7 @@ package isofarm.checker.exact;
 import static isofarm.history.table.History.NONE;
 
 import isofarm.checker.exact.CommitOrderSearch.Snapshots;
+import isofarm.checker.graph.ModelRules;
 import isofarm.checker.inference.Inference;
 import isofarm.checker.inference.KeyAccesses;
 import isofarm.config.ConsistencyModel;
@@ -41,6 +42,7 @@ public final class UndecidedKeys {
 
   private final BitSet undecidedKeys = new BitSet();
   private final BitSet invalidKeys = new BitSet();
+  private boolean needsCaseAnalysis;
 
   /**
    * Examines {@code history}. {@code getGraphOrder} sorts the committed transactions by their
@@ -67,14 +69,12 @@ public final class UndecidedKeys {
                 .allMatch(this::isListOrUnwritten))) {
       return;
     }
-    // If all reads identify their writes, the caller checks the unknown commits that were read.
-    BitSet centers =
-        findUnexplainedTransactions(
-            undecidedAccesses.isEmpty() ? findIgnoredAccesses() : unconstrainedReads,
-            getGraphOrder);
+    BitSet centers = findUnexplainedTransactions(unconstrainedReads, getGraphOrder);
     if (centers.isEmpty() || (!undecidedAccesses.isEmpty() && hasRealTimeExecution())) {
       return;
     }
+    // The graph decides the models without anti-dependencies, if all reads identify their writes.
+    needsCaseAnalysis = !undecidedAccesses.isEmpty() || ModelRules.forModel(model).rwMask() != 0;
     if (!undecidedAccesses.isEmpty()) {
       BitSet ignored = findIgnoredAccesses();
       BitSet unexplained =
@@ -91,10 +91,6 @@ public final class UndecidedKeys {
             .map(history::getKey)
             .forEach(undecidedKeys::set);
       }
-    }
-    if (invalidKeys.isEmpty()) {
-      invalidKeys.or(
-          new InvalidParts(history, inference, contributors, model).findInvalidKeys(centers));
     }
   }
 
@@ -127,6 +123,11 @@ public final class UndecidedKeys {
   private boolean isListOrUnwritten(int key) {
     return inference.isList(key)
         || streamAccesses(key).allMatch(access -> history.getVerb(access).isRead());
+  }
+
+  /** Returns whether no execution of the whole history is known. */
+  public boolean needsCaseAnalysis() {
+    return needsCaseAnalysis;
   }
 
   /** Returns the keys of a part that has no valid execution. */

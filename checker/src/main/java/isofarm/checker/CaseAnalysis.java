@@ -1,0 +1,119 @@
+package isofarm.checker;
+
+import static isofarm.history.table.History.NONE;
+
+import isofarm.checker.derivation.Saturation;
+import isofarm.checker.exact.ExecutionSearch;
+import isofarm.checker.exact.SearchResult;
+import isofarm.checker.graph.EventGraph;
+import isofarm.checker.graph.EventOrder;
+import isofarm.checker.graph.ModelRules;
+import isofarm.checker.inference.Inference;
+import isofarm.checker.inference.MixingRule;
+import isofarm.config.ConsistencyModel;
+import isofarm.history.step.Outcome;
+import isofarm.history.table.History;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.BitSet;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/**
+ * Runs an {@link ExecutionSearch} from the order of the recorded times.
+ *
+ * @param observedTransactions the transactions with an unknown outcome whose writes were read
+ */
+record CaseAnalysis(
+    History history, Inference inference, int closureWords, BitSet observedTransactions) {
+  /** Returns why the history cannot pass, unless it has an execution under {@code model}. */
+  Optional<String> findOmission(ConsistencyModel model) {
+    Optional<String> omission = searchExecution(model);
+    // The keys of weaker transactions still have snapshot isolation.
+    return omission.isEmpty()
+            && model.implies(ConsistencyModel.SERIALIZABLE)
+            && inference.getMixingRule().hasMixedKey()
+        ? searchExecution(model.findCommonModel(ConsistencyModel.STRONG_SNAPSHOT_ISOLATION))
+        : omission;
+  }
+
+  private Optional<String> searchExecution(ConsistencyModel model) {
+    BitSet unknown = new BitSet();
+    IntStream.range(0, history.getTransactionCount())
+        .filter(each -> history.getOutcome(each) == Outcome.UNKNOWN && !history.isPartial(each))
+        .forEach(unknown::set);
+    EventGraph events = history.assumeCommitted(unknown, () -> buildGraph(model));
+    EventOrder order = new EventOrder(events, sortEvents(events, model));
+    if (order.hasCycle()) {
+      return Optional.of(Omissions.NO_VALID_ORDER);
+    }
+    ExecutionSearch search = new ExecutionSearch(history, inference, model, order);
+    SearchResult result = search.searchOrders();
+    if (result == SearchResult.VALID) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        (result == SearchResult.INVALID
+                ? Omissions.NO_VALID_ORDER
+                : "the search for an order that explains all reads reached its step limit")
+            + ", at transaction "
+            + history.getTransactionId(search.getUnexplainedTransaction()));
+  }
+
+  private EventGraph buildGraph(ConsistencyModel model) {
+    ModelRules rules = ModelRules.forModel(model);
+    Inference assumed =
+        new Inference(
+            history,
+            rules,
+            new MixingRule(history, rules, true),
+            key -> true,
+            new AnomalyCollector(history, model, 1));
+    try (Saturation saturation =
+        new Saturation(history, assumed, rules, new BitSet(), closureWords)) {
+      return saturation.hasCycle()
+          ? saturation.getEventOrder().getGraph()
+          : new EventGraph(assumed.getGraph(), rules, new BitSet());
+    }
+  }
+
+  private int[] sortEvents(EventGraph events, ConsistencyModel model) {
+    boolean hasSnapshots = ModelRules.forModel(model).rwMask() != 0;
+    LongList entries = new LongArrayList();
+    for (int transaction = 0; transaction < history.getTransactionCount(); transaction++) {
+      if (history.getOutcome(transaction) == Outcome.ABORTED) {
+        continue;
+      }
+      long end = history.getEndPosition(transaction);
+      long start = history.getStartPosition(transaction);
+      start = start == NONE ? end : start;
+      if (!mayBeNeeded(transaction)) {
+        start = Integer.MAX_VALUE;
+        end = start;
+      } else if (hasSnapshots && streamWrites(transaction).findAny().isEmpty()) {
+        end = start;
+      }
+      if (events.getSnapshot(transaction) != events.getCommit(transaction)) {
+        entries.add(start << Integer.SIZE | events.getSnapshot(transaction));
+      }
+      entries.add(end << Integer.SIZE | events.getCommit(transaction));
+    }
+    return entries.longStream().sorted().mapToInt(entry -> (int) entry).toArray();
+  }
+
+  /** Returns false for an unknown outcome whose writes no read can have found. */
+  private boolean mayBeNeeded(int transaction) {
+    return history.isCommitted(transaction)
+        || observedTransactions.get(transaction)
+        || streamWrites(transaction)
+            .anyMatch(
+                write ->
+                    history.getValue(write) == NONE
+                        || !inference.hasUniqueValues(history.getKey(write)));
+  }
+
+  private IntStream streamWrites(int transaction) {
+    return IntStream.range(history.getAccessStart(transaction), history.getAccessEnd(transaction))
+        .filter(access -> history.getVerb(access).isWrite());
+  }
+}
