@@ -7,6 +7,8 @@
   itself would hide a defect of blind writes, so the transaction reads another key of the earlier writer. Cost: about five
   transactions for each kind of write at the end of such a run, and two statement timeouts before a lost blind delete is proved. A
   transaction without any read has [its own repetition](bug-checker-18.md). If the write went missing after kills and is still
-  missing, `Restarts` repeats those kills after each repetition. A loss that needs a partition, or a kill inside a commit, is not repeated.
+  missing, `Restarts` repeats those kills after each repetition. `RecordedOutage` repeats any other outage around the write:
+  its faults and sleeps before the `BEGIN`, before the `COMMIT`, before the reply, and afterwards. That costs up to five repetitions each of up to three outages.
   A run that ended during a fault had no final audit at all; the audit now ends the faults first.
-- **Test:** `WriteAuditTest`, with `blindOverwriteThatARecoveryLosesDoesNotPass`; `LostWriteTest`
+- **Test:** `WriteAuditTest`, with `blindOverwriteThatARecoveryLosesDoesNotPass` and
+  `blindOverwriteThatIsLostDuringAFaultDoesNotPass`; `LostWriteTest`

@@ -11,9 +11,11 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +34,10 @@ public final class AuditScript implements StatementSource {
 
   private final Deque<Release> releases = new ArrayDeque<>();
   private @Nullable Release outstanding;
+  private @Nullable RecordedOutage nextOutage;
+
+  /** How many of the next releases need not wait for the reply of a COMMIT. */
+  private int concurrentActionCount;
 
   // The results of the latest transaction.
   private final List<String> presentKeys = new ArrayList<>();
@@ -94,13 +100,32 @@ public final class AuditScript implements StatementSource {
         });
   }
 
+  /** Repeats all of {@code outage} around the next transaction, even if that fails. */
+  void surroundNextTransaction(RecordedOutage outage) {
+    addInstruction(() -> nextOutage = outage);
+  }
+
   private void startTransaction(int node, List<Request> operations) {
+    RecordedOutage outage = Objects.requireNonNullElse(nextOutage, RecordedOutage.EMPTY);
+    nextOutage = null;
+    IntStream.rangeClosed(1, outage.nodeCount()).forEach(this::disconnectSession);
+    queueActions(outage.beforeBegin());
     int session = sessionsByNode.computeIfAbsent(node, this::connectSession);
     presentKeys.clear();
     hasFailed = false;
     releases.add(new Release(session, begin));
     operations.forEach(operation -> releases.add(new Release(session, operation)));
-    releases.add(new Release(session, Request.COMMIT));
+    queueActions(outage.beforeCommit());
+    concurrentActionCount = outage.duringCommit().size();
+    releases.add(
+        new Release(session, Request.COMMIT, outage.racesCommit() && concurrentActionCount > 0));
+    queueActions(outage.duringCommit());
+    IntStream.rangeClosed(1, outage.nodeCount()).forEach(this::disconnectSession);
+    queueActions(outage.afterCommit());
+  }
+
+  private void queueActions(List<Action> actions) {
+    actions.forEach(action -> releases.add(new Release(0, action)));
   }
 
   private int connectSession(int node) {
@@ -113,13 +138,14 @@ public final class AuditScript implements StatementSource {
 
   /** Makes the next transaction on {@code node} the first one of a new session. */
   void addReconnection(int node) {
-    addInstruction(
-        () -> {
-          Integer session = sessionsByNode.remove(node);
-          if (session != null) {
-            releases.add(new Release(session, new Action.Disconnect()));
-          }
-        });
+    addInstruction(() -> disconnectSession(node));
+  }
+
+  private void disconnectSession(int node) {
+    Integer session = sessionsByNode.remove(node);
+    if (session != null) {
+      releases.add(new Release(session, new Action.Disconnect()));
+    }
   }
 
   private void disconnectSessions() {
@@ -130,7 +156,9 @@ public final class AuditScript implements StatementSource {
   @Override
   public @Nullable Release chooseRelease() {
     if (outstanding != null) {
-      return null;
+      return outstanding.request().verb() == Verb.COMMIT && concurrentActionCount-- > 0
+          ? releases.poll()
+          : null;
     }
     while (releases.isEmpty() && !isFinished()) {
       while (!addedInstructions.isEmpty()) {
@@ -159,11 +187,11 @@ public final class AuditScript implements StatementSource {
       presentKeys.add(request.first());
     } else if (reply instanceof Reply.Failure) {
       hasFailed = true;
-      releases.clear();
+      releases.removeIf(Release::isRequest);
       if (reply.equals(Reply.CLOSED)) {
         sessionsByNode.values().remove(session);
       } else if (request.verb().isOperation() && !Reply.isAborted(reply)) {
-        releases.add(new Release(session, Request.ROLLBACK));
+        releases.addFirst(new Release(session, Request.ROLLBACK));
       }
     }
   }

@@ -20,7 +20,7 @@ final class OrderedRepetition {
   private final AuditScript script;
   private final VisibilityWait wait;
   private final SuspectedWrite write;
-  private final Restarts restarts;
+  private final RepeatedFaults restarts;
   private final String keyPrefix;
   private final List<String> keys;
 
@@ -29,13 +29,14 @@ final class OrderedRepetition {
 
   private final Consumer<List<String>> confirmLoss;
   private int lastValue;
+  private int outageCount;
 
   /** {@code confirmLoss} receives the keys whose latest reads may lack the repeated write. */
   OrderedRepetition(
       AuditScript script,
       VisibilityWait wait,
       SuspectedWrite write,
-      Restarts restarts,
+      RepeatedFaults restarts,
       int number,
       Consumer<List<String>> confirmLoss) {
     this.script = script;
@@ -72,6 +73,9 @@ final class OrderedRepetition {
   }
 
   private void addAttempt() {
+    if (restarts instanceof RecordedOutage && ++outageCount > WriteAudit.RETRY_COUNT) {
+      return;
+    }
     Runnable retry = () -> repeatAfterInterval(this::addAttempt, () -> {});
     addRepetition(
         keys,
@@ -123,6 +127,7 @@ final class OrderedRepetition {
       List<String> writtenKeys, Consumer<List<String>> onCommit, Runnable onFailure) {
     List<Request> operations = new ArrayList<>(WriteAudit.createReads(orderKeys));
     operations.addAll(createWrites(write.verb(), writtenKeys));
+    restarts.prepareTransaction(script);
     script.addTransaction(write.writerNode(), operations, onCommit, onFailure);
   }
 

@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /** Repeats {@code kills} that were active together, and that the campaign therefore permits. */
-record Restarts(List<Action.Kill> kills, int nodeCount) {
+record Restarts(List<Action.Kill> kills, int nodeCount) implements RepeatedFaults {
   static final Restarts NONE = new Restarts(List.of(), 0);
 
   private static final int MAX_REPETITION_COUNT = 3;
@@ -32,7 +32,8 @@ record Restarts(List<Action.Kill> kills, int nodeCount) {
         .toList();
   }
 
-  void addInstructions(AuditScript script) {
+  @Override
+  public void addInstructions(AuditScript script) {
     IntStream.rangeClosed(1, nodeCount).forEach(script::addReconnection);
     kills.forEach(kill -> script.addAction(0, kill));
     kills.forEach(kill -> script.addAction(0, new Action.Start(kill.node())));

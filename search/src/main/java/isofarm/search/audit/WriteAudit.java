@@ -52,6 +52,9 @@ public final class WriteAudit {
   /** Makes the number of confirmations logarithmic in that of the recoveries. */
   private static final int BACKOFF_FACTOR = 4;
 
+  /** Bounds the time of an audit, since one outage can take a minute. */
+  private static final int MAX_OUTAGE_COUNT = 3;
+
   private final ConsistencyModel model;
   private final Duration statementTimeout;
   private final Supplier<List<Step>> history;
@@ -156,10 +159,25 @@ public final class WriteAudit {
         script.addInstruction(() -> addRecoveryRepetitions(script, write, restarts));
       }
     }
+    // By then, the steps include the ends of the active faults.
+    if (faults.getFaultCount() > 0) {
+      script.addInstruction(() -> addOutageRepetitions(script, suspectedWrites));
+    }
     return script;
   }
 
-  private void addRepetitions(AuditScript script, List<SuspectedWrite> writes, Restarts restarts) {
+  private void addOutageRepetitions(AuditScript script, List<SuspectedWrite> writes) {
+    int outageCount = 0;
+    for (SuspectedWrite write : writes) {
+      RecordedOutage outage = RecordedOutage.findOutage(history.get(), write).orElse(null);
+      if (outage != null && outageCount++ < MAX_OUTAGE_COUNT) {
+        script.addInstruction(() -> addRecoveryRepetitions(script, write, outage));
+      }
+    }
+  }
+
+  private void addRepetitions(
+      AuditScript script, List<SuspectedWrite> writes, RepeatedFaults restarts) {
     for (SuspectedWrite write : writes) {
       // A delete of no row is a read, whose proof needs no witness.
       if (limits.allowsWitness() || write.verb() == Verb.DELETE) {
@@ -175,7 +193,8 @@ public final class WriteAudit {
   }
 
   /** A recovery may have lost {@code write}. One that was only late is visible by now. */
-  private void addRecoveryRepetitions(AuditScript script, SuspectedWrite write, Restarts restarts) {
+  private void addRecoveryRepetitions(
+      AuditScript script, SuspectedWrite write, RepeatedFaults restarts) {
     if (!lacksProof()) {
       return;
     }
@@ -203,7 +222,7 @@ public final class WriteAudit {
   }
 
   private void addWriteOnlyRepetition(
-      AuditScript script, SuspectedWrite write, Restarts restarts, boolean readsFirst) {
+      AuditScript script, SuspectedWrite write, RepeatedFaults restarts, boolean readsFirst) {
     if (lacksProof()) {
       String key = limits.createKeyPrefix(write.key(), ++confirmationCount) + 1;
       int firstIndex = history.get().size();
@@ -227,7 +246,7 @@ public final class WriteAudit {
         .isEmpty();
   }
 
-  private void addRepetition(AuditScript script, SuspectedWrite write, Restarts restarts) {
+  private void addRepetition(AuditScript script, SuspectedWrite write, RepeatedFaults restarts) {
     if (lacksProof()) {
       new OrderedRepetition(
               script,

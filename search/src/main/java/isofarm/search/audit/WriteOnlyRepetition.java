@@ -19,7 +19,7 @@ record WriteOnlyRepetition(
     AuditScript script,
     VisibilityWait visibility,
     SuspectedWrite write,
-    Restarts restarts,
+    RepeatedFaults restarts,
     boolean readsFirst,
     String key,
     BooleanSupplier isSuspected,
@@ -69,6 +69,7 @@ record WriteOnlyRepetition(
 
   private void addRepetition(String value) {
     Request repetition = createWrite(write.verb(), value);
+    restarts.prepareTransaction(script);
     if (readsFirst) {
       addTransaction(write.writerNode(), new Request(Verb.GET, key + "r", ""), repetition);
     } else {

@@ -14,6 +14,7 @@ import isofarm.history.step.Action;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
 import isofarm.history.step.Step;
+import isofarm.history.step.Transactions;
 import isofarm.history.step.Verb;
 import isofarm.history.table.History;
 import isofarm.history.table.StepTabulator;
@@ -28,11 +29,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Audits a serial store with a simulated clock, at read committed. */
 class WriteAuditTest {
@@ -71,6 +74,11 @@ class WriteAuditTest {
   private int lastSession;
   private final Deque<Long> pooledTimestamps = new ArrayDeque<>(Collections.nCopies(16, -1L));
   private Action.@Nullable Kill lossyKill;
+
+  /** While this fault is active, the store drops blind overwrites. */
+  private Action.@Nullable FaultStart lossyFault;
+
+  private boolean isLossyFaultActive;
 
   @ParameterizedTest
   @EnumSource(Behavior.class)
@@ -112,33 +120,43 @@ class WriteAuditTest {
     }
   }
 
-  private void runAudit() {
+  private AuditScript createAudit() {
     History history = StepTabulator.tabulateSteps(List.copyOf(steps));
-    AuditScript script =
-        new WriteAudit(
-                MODEL,
-                STATEMENT_TIMEOUT,
-                limits,
-                () -> List.copyOf(steps),
-                millis -> nowMillis += millis)
-            .auditRun(
-                LostWrites.findMissingWrites(history, key -> true),
-                SuspectedWrite.findSuspectedWrites(history, key -> true),
-                List.of(),
-                () -> ++lastSession);
+    return new WriteAudit(
+            MODEL,
+            STATEMENT_TIMEOUT,
+            limits,
+            () -> List.copyOf(steps),
+            millis -> nowMillis += millis)
+        .auditRun(
+            LostWrites.findMissingWrites(history, key -> true),
+            SuspectedWrite.findSuspectedWrites(history, key -> true),
+            List.of(),
+            () -> ++lastSession);
+  }
+
+  private void runAudit() {
+    AuditScript script = createAudit();
     for (Release release = script.chooseRelease();
         release != null;
         release = script.chooseRelease()) {
-      if (release.isRequest()) {
-        script.acceptReply(release.session(), runRequest(release.session(), release.request()));
-      } else {
-        runAction(release.session(), release.action());
-      }
+      runRelease(script, release);
+    }
+  }
+
+  private void runRelease(AuditScript script, Release release) {
+    if (release.isRequest()) {
+      script.acceptReply(release.session(), runRequest(release.session(), release.request()));
+    } else {
+      runAction(release.session(), release.action());
     }
   }
 
   private void runAction(int session, Action action) {
     nowMillis += action instanceof Action.Delay delay ? delay.millis() : 0;
+    if (lossyFault != null && action.formatSubject().equals(lossyFault.formatSubject())) {
+      isLossyFaultActive = action.equals(lossyFault);
+    }
     if (action.equals(lossyKill)) {
       versionsByKey.values().forEach(versions -> versions.removeIf(Version::isBlindOverwrite));
     }
@@ -204,7 +222,8 @@ class WriteAuditTest {
               default -> false;
             };
     boolean isHidden = !versions.isEmpty() && behavior == Behavior.HIDES_CHANGES_UNTIL_THE_TIMEOUT;
-    if (!isDropped) {
+    if (!isDropped
+        && !(isLossyFaultActive && !versions.isEmpty() && !readKeys.contains(write.first()))) {
       versions.add(
           new Version(
               isDelete ? null : write.second(),
@@ -283,6 +302,81 @@ class WriteAuditTest {
             new Action.AwaitRecovery(1, 0),
             new Action.AwaitRecovery(2, 0));
     assertThat(Checker.checkSteps(steps, MODEL).anomalies()).isNotEmpty();
+  }
+
+  static List<Action.FaultStart> listFaults() {
+    return List.of(
+        new Action.Stall(1, 2, 0),
+        new Action.Kill(2),
+        new Action.Pause(3),
+        new Action.ShiftClock(1, -500));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listFaults")
+  void blindOverwriteThatIsLostDuringAFaultDoesNotPass(Action.FaultStart fault) {
+    runOverwriteDuring(fault);
+
+    runAudit();
+
+    assertThat(Checker.checkSteps(steps, MODEL).anomalies())
+        .isNotEmpty()
+        .allMatch(anomaly -> anomaly.anomaly().equals("lost-commit"))
+        .allMatch(anomaly -> ProofVerifier.verifyProof(steps, MODEL, anomaly).isEmpty());
+  }
+
+  @ParameterizedTest
+  @EnumSource(
+      names = {"HIDES_.*", "ORDERS_.*"},
+      mode = EnumSource.Mode.MATCH_ANY)
+  void repeatedOutageEndsItsFaultsAndProvesNothingOnACorrectStore(Behavior storeBehavior) {
+    behavior = storeBehavior;
+    lastSession = 2;
+    runOverwriteDuring(new Action.Stall(1, 2, 0));
+    lossyFault = null;
+
+    runAudit();
+
+    assertThat(Checker.checkSteps(steps, MODEL).anomalies()).isEmpty();
+    assertThat(Transactions.splitSteps(steps).getFaults().getEndIndexesByFault().values())
+        .hasSizeGreaterThan(1)
+        .allMatch(endIndex -> endIndex < steps.size());
+  }
+
+  @Test
+  void killInsideACommitIsRepeatedBeforeTheReply() {
+    lossyKill = new Action.Kill(2);
+    List.of("PUT a 1", "PUT a 2").forEach(this::runTransaction);
+    steps.set(
+        steps.size() - 1,
+        new Step(lastSession, Request.COMMIT, Reply.OK, 1, /* raced= */ true, null));
+    runAction(0, lossyKill);
+    runAction(0, new Action.Start(2));
+    runTransaction("GET a");
+    lossyKill = null;
+
+    AuditScript script = createAudit();
+    Release release = script.chooseRelease();
+    for (; release != null && !release.raced(); release = script.chooseRelease()) {
+      runRelease(script, release);
+    }
+
+    assertThat(release).extracting(Release::action).isEqualTo(Request.COMMIT);
+    assertThat(script.chooseRelease()).isEqualTo(new Release(0, new Action.Kill(2)));
+    assertThat(script.chooseRelease()).isNull();
+    script.acceptReply(release.session(), Reply.CLOSED);
+    assertThat(Stream.generate(script::chooseRelease).limit(3).map(Release::action))
+        .containsExactly(
+            new Action.Disconnect(), new Action.Start(2), new Action.AwaitRecovery(1, 0));
+  }
+
+  private void runOverwriteDuring(Action.FaultStart fault) {
+    lossyFault = fault;
+    runTransaction("PUT a 1");
+    runAction(0, fault);
+    runTransaction("PUT a 2");
+    runAction(0, fault.createEnd());
+    runTransaction("GET a");
   }
 
   private void runOverwriteAndRestart(Action.Kill kill) {
