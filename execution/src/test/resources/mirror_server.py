@@ -128,6 +128,8 @@ class ClientHandler(socketserver.StreamRequestHandler):
             options.remove("refuse-once")
             return "-ABORTED locked"
         elif verb == "GET":
+            if key == "x" and "refuse-unread-commit" in options:
+                options.remove("refuse-unread-commit")
             return encode_bulk((data | self.writes).get(key))
         elif verb == "SCAN":
             words = [word for row in sorted(data.items()) if key <= row[0] < value for word in row]
@@ -135,6 +137,8 @@ class ClientHandler(socketserver.StreamRequestHandler):
         elif verb == "COMMIT" and is_restart and "unavailable" in options:
             return "-ABORTED recovering"
         elif verb == "COMMIT" and is_restart and "refuse-commit" in options and "x" in self.writes:
+            return "-ABORTED locked"
+        elif verb == "COMMIT" and is_restart and "refuse-unread-commit" in options and self.writes:
             return "-ABORTED locked"
         elif verb == "COMMIT":
             return replicate_writes(self.writes)

@@ -155,6 +155,20 @@ public final class Executor {
     }
   }
 
+  /**
+   * Records a hang if a key whose commit was refused after a fault cannot be overwritten. The
+   * history lacks these writes, so the run cannot continue afterwards.
+   */
+  public void checkRefusedCommits() throws InterruptedException {
+    try {
+      if (faults != null && !hasTerminalFailure()) {
+        faults.requireRefusedCommits(getSteps());
+      }
+    } catch (TargetFailureException e) {
+      recordTerminalFailure(e);
+    }
+  }
+
   /** Returns the sessions with an open transaction, or an outstanding or paused statement. */
   public List<Integer> listActiveSessions() {
     return sessions.listActive().stream().map(session -> session.number).toList();

@@ -7,6 +7,7 @@ import isofarm.history.proof.TargetFailure;
 import isofarm.history.step.Action;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
+import isofarm.history.step.Step;
 import isofarm.history.step.Verb;
 import isofarm.target.NodeState;
 import isofarm.target.TargetFailureException;
@@ -226,13 +227,30 @@ final class FaultInjector implements FaultState {
     for (Request operation : refusedOperations) {
       closeActiveSessions();
       if (!driver.awaitService(node, List.of(operation), getRecoveryTimeout())) {
-        throw new TargetFailureException(
-            new TargetFailure.Hang(
-                "the target refused a key for %s, without an active fault or another transaction"
-                    .formatted(Durations.formatDuration(getRecoveryTimeout()))));
+        throw createRefusalFailure();
       }
     }
     refusedOperations = List.of();
+  }
+
+  /** Commits a write of each {@link RefusedKey} of {@code steps}, so no step may follow. */
+  void requireRefusedCommits(List<Step> steps) throws InterruptedException {
+    if (isDisrupted()) {
+      return;
+    }
+    for (RefusedKey refused : RefusedKey.findRefusedKeys(steps)) {
+      closeActiveSessions();
+      if (!driver.awaitOverwrite(refused.node(), refused.key(), getRecoveryTimeout())) {
+        throw createRefusalFailure();
+      }
+    }
+  }
+
+  private TargetFailureException createRefusalFailure() {
+    return new TargetFailureException(
+        new TargetFailure.Hang(
+            "the target refused a key for %s, without an active fault or another transaction"
+                .formatted(Durations.formatDuration(getRecoveryTimeout()))));
   }
 
   private void requireRecovery(int node) throws InterruptedException {

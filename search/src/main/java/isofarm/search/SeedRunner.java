@@ -164,6 +164,7 @@ public final class SeedRunner {
       // An audit's waits do not grow with the run, so they must not shorten later runs.
       runTime = Duration.ofNanos(System.nanoTime() - startNanos);
       auditWrites(checked);
+      executor.checkRefusedCommits();
       Runnable progressListener =
           () -> {
             var unused = listener.acceptProgress(generator.summarizeCounts());

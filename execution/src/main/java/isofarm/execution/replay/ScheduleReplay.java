@@ -107,6 +107,7 @@ public final class ScheduleReplay {
       sourceIndexes[index] = sourceIndexes[index - 1] + 1;
     }
 
+    executor.checkRefusedCommits();
     UnknownOutcomeCheck.checkReplay(instance, executor, schedule, sourceIndexes);
     return new Replay(
         steps,

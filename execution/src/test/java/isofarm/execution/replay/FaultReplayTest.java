@@ -211,12 +211,18 @@ class FaultReplayTest {
   }
 
   @Test
-  @ExpectedToFail(value = "known-14", withExceptions = AssertionError.class)
   void keyThatIsRefusedAtCommitAfterRecoveryIsHang() throws Exception {
     String steps = WRITE + RESTART + "; 2 BEGIN; 2 PUT x 2; 2 COMMIT -> -ABORTED locked; 0 await 1";
     TargetSpec spec = TestTargets.createMirrorSpec(1, Duration.ofSeconds(1), "refuse-commit");
     assertThat(replaySteps(spec, parseSteps(steps)).failures())
         .anyMatch(failure -> failure.cause().startsWith("the target refused a key"));
+  }
+
+  @Test
+  void keyThatIsRefusedAtCommitUntilItIsReadIsNoFailure() throws Exception {
+    assertSameReplies(
+        createSpec(1, "refuse-unread-commit"),
+        WRITE + RESTART + "; 2 BEGIN; 2 PUT x 2; 2 COMMIT -> -ABORTED locked");
   }
 
   @Test

@@ -42,7 +42,8 @@ final class RecoveryProbe {
   private boolean isLevelAccepted;
   private String latestError = "";
 
-  boolean awaitCommit(RoutingDriver driver, int node, List<Request> operations, long deadlineNanos)
+  boolean awaitCommit(
+      RoutingDriver driver, int node, List<Request> operations, Request end, long deadlineNanos)
       throws InterruptedException {
     long startNanos = System.nanoTime();
     long timeoutNanos = FIRST_STATEMENT_TIMEOUT_NANOS;
@@ -53,6 +54,7 @@ final class RecoveryProbe {
           runTransaction(
               driver,
               operations.isEmpty() ? listOwnOperations(driver, keyNumber) : operations,
+              end,
               timeoutNanos,
               deadlineNanos);
       driver.closeSession(session);
@@ -109,15 +111,16 @@ final class RecoveryProbe {
 
   /** Returns OK, or the first error, or null if a statement timed out. */
   private @Nullable Reply runTransaction(
-      RoutingDriver driver, List<Request> operations, long timeoutNanos, long deadlineNanos)
+      RoutingDriver driver,
+      List<Request> operations,
+      Request end,
+      long timeoutNanos,
+      long deadlineNanos)
       throws InterruptedException {
-    boolean writesHistoryKey =
-        operations.stream()
-            .anyMatch(each -> each.verb().isWrite() && !each.first().startsWith(KEY_PREFIX));
     List<Request> requests = new ArrayList<>();
     requests.add(new Request(Verb.BEGIN, LEVELS.get(levelIndex).toString(), ""));
     requests.addAll(operations);
-    requests.add(writesHistoryKey ? Request.ROLLBACK : Request.COMMIT);
+    requests.add(end);
     for (Request request : requests) {
       Reply reply =
           driver.callStatement(

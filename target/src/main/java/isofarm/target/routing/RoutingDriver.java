@@ -4,11 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import isofarm.base.Durations;
 import isofarm.base.InconclusiveException;
+import isofarm.config.Limit;
 import isofarm.history.proof.TargetFailure;
 import isofarm.history.step.KeyPrefix;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
 import isofarm.history.step.Step;
+import isofarm.history.step.Verb;
 import isofarm.shim.Feature;
 import isofarm.target.Driver;
 import isofarm.target.NodeState;
@@ -210,7 +212,33 @@ public final class RoutingDriver implements Driver {
   /** Probes with {@code operations}, unless that is empty. Their writes are rolled back. */
   public boolean awaitService(int node, List<Request> operations, Duration timeout)
       throws InterruptedException {
-    return probe.awaitCommit(this, node, operations, System.nanoTime() + timeout.toNanos());
+    Request end =
+        operations.stream()
+                .anyMatch(
+                    each ->
+                        each.verb().isWrite() && !each.first().startsWith(RecoveryProbe.KEY_PREFIX))
+            ? Request.ROLLBACK
+            : Request.COMMIT;
+    return probe.awaitCommit(this, node, operations, end, System.nanoTime() + timeout.toNanos());
+  }
+
+  /**
+   * Returns whether a write of {@code key}, which no step records, commits within {@code timeout}.
+   */
+  public boolean awaitOverwrite(int node, String key, Duration timeout)
+      throws InterruptedException {
+    // Some targets resolve an interrupted commit only when its key is read.
+    List<Request> operations =
+        List.of(new Request(Verb.GET, key, ""), new Request(Verb.PUT, key, "1"));
+    boolean allowsRead =
+        deployment.getSpec().limits().getOrDefault(Limit.TRANSACTION_OPERATIONS, Long.MAX_VALUE)
+            > 1;
+    return probe.awaitCommit(
+        this,
+        node,
+        operations.subList(allowsRead ? 0 : 1, 2),
+        Request.COMMIT,
+        System.nanoTime() + timeout.toNanos());
   }
 
   /** Returns the node of {@code session}, which must be connected. */
