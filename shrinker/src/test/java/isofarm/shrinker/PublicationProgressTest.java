@@ -165,6 +165,33 @@ class PublicationProgressTest {
     assertThat(result.schedule().counterexample().countOperations()).isEqualTo(5);
   }
 
+  @Test
+  void scheduleIsNotMinimalIfARareCheckpointIsOneOfItsRemovals() throws Exception {
+    Finding finding = buggy.recordFinding("1 GET a;" + LOST_UPDATE);
+    Counterexample reduced = finding.counterexample();
+    Counterexample checkpoint = buggy.recordFinding(LOST_UPDATE).counterexample();
+    AtomicInteger checkpointRunCount = new AtomicInteger();
+    Replayer replayer =
+        buggy.failWhen(
+            (schedule, mode) ->
+                countOperations(schedule) > 4
+                    || (countOperations(schedule) == 4
+                        && mode == ReplayMode.FRESH
+                        && checkpointRunCount.incrementAndGet() % 50 == 0));
+
+    MinimalCase result =
+        Shrunk.createShrinker(finding, replayer, ShrinkListener.NONE)
+            .publishCase(
+                reduced,
+                new ReducedFinding(reduced, CauseClassifier.guessCause(reduced)),
+                checkpoint,
+                0)
+            .orElseThrow();
+
+    assertThat(result.schedule().counterexample().countOperations()).isEqualTo(4);
+    assertThat(result.schedule().label()).isEqualTo(Label.FLAKY);
+  }
+
   /** Aborts 10% of the commits that directly follow a read of their session. */
   private List<Step> abortReadOnlyCommits(List<Step> steps) {
     return IntStream.range(0, steps.size())

@@ -148,11 +148,13 @@ public final class Publisher {
 
   /**
    * Like {@link #findCandidate}, whose few replays often miss an intermittent {@code checkpoint}.
+   * It gets about as many as a label series, since the case would otherwise be larger than a
+   * schedule that is known to fail.
    */
   public Optional<Recording> resumeFromCheckpoint(Recording checkpoint)
       throws InterruptedException {
     Optional<Recording> candidate = findCandidate(checkpoint);
-    return candidate.isPresent() ? candidate : verifyIntermittent(checkpoint);
+    return candidate.isPresent() ? candidate : verifyWithExtraEffort(checkpoint, 4);
   }
 
   /**
@@ -160,7 +162,13 @@ public final class Publisher {
    * rate.
    */
   public Optional<Recording> verifyIntermittent(Recording start) throws InterruptedException {
-    Optional<Recording> verified = context.withEffort(context.effort() + 2).verifyRecording(start);
+    return verifyWithExtraEffort(start, 2);
+  }
+
+  private Optional<Recording> verifyWithExtraEffort(Recording start, int extraEffort)
+      throws InterruptedException {
+    Optional<Recording> verified =
+        context.withEffort(context.effort() + extraEffort).verifyRecording(start);
     verified.ifPresent(progress::saveCheckpoint);
     return verified;
   }
