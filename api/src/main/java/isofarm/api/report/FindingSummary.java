@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param bestSize the size of the best checkpoint, or {@code size} if there is none
  * @param bestVersion changes whenever the best schedule does
  * @param confirmation the replays of the full history; null until they are done
- * @param failureCause why the state is {@code FAILED}
+ * @param failureCause why the state is {@code FAILED}, {@code NOT_REPRODUCED} or {@code
+ *     NOT_MINIMAL}
  */
 public record FindingSummary(
     String id,

@@ -132,17 +132,23 @@ final class Backlog {
       return FindingState.DUPLICATE;
     } else if (hasFailed(attempts) && !attempts.hasMissedSinceLastFailure()) {
       return FindingState.FAILED;
+    } else if (attempts.lastMissReplays != null && attempts.lastMissReplays.runs() == 0) {
+      // An attempt on a reused process can exceed its budget, so it has measured nothing.
+      return FindingState.QUEUED;
     } else if (attempts.missCount > 0) {
       return attempts.wasReproduced ? FindingState.NOT_MINIMAL : FindingState.NOT_REPRODUCED;
     }
     return FindingState.QUEUED;
   }
 
-  /** Returns why the state of {@code finding} is {@code FAILED}, or null if it is not. */
+  /** Returns the errors or the replay counts behind the state of {@code finding}, if any. */
   @Nullable String getFailureCause(FindingRecord finding) {
-    return getState(finding) == FindingState.FAILED
-        ? getAttempts(finding).describeFailures()
-        : null;
+    JobRecord attempts = getAttempts(finding);
+    return switch (getState(finding)) {
+      case FAILED -> attempts.describeFailures();
+      case NOT_REPRODUCED, NOT_MINIMAL -> attempts.describeLastMiss();
+      default -> null;
+    };
   }
 
   static boolean hasFailed(JobRecord attempts) {

@@ -103,7 +103,7 @@ final class FindingRules {
       // Another holder saved a smaller schedule that this task never saw.
       LeaseRules.revokeLease(state, lease, null);
     } else if (!shrunkCase.minimal()) {
-      LeaseRules.recordMiss(state, lease, true);
+      LeaseRules.recordMiss(state, lease, true, null);
     } else {
       finding.publishedCase = shrunkCase;
       finding.caseSignature = result.signature();

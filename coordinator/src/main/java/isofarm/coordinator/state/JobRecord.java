@@ -1,7 +1,9 @@
 package isofarm.coordinator.state;
 
+import isofarm.history.finding.ReplayCounts;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /** The leases and the earlier attempts of one job. */
 @Stored
@@ -36,6 +38,9 @@ final class JobRecord {
   /** Whether the last such attempt reproduced the finding. */
   boolean wasReproduced;
 
+  /** The fresh replays of the last such attempt; null if they are unknown. */
+  @Nullable ReplayCounts lastMissReplays;
+
   /** The age of the lease that the campaign's end revoked, or 0. */
   long interruptedMillis;
 
@@ -47,6 +52,15 @@ final class JobRecord {
   /** Returns false if {@link #lastFailureMillis} is unknown. */
   boolean hasMissedSinceLastFailure() {
     return lastFailureMillis > 0 && lastMissMillis > lastFailureMillis;
+  }
+
+  @Nullable String describeLastMiss() {
+    return lastMissReplays == null
+        ? null
+        : lastMissReplays.hits()
+            + " of "
+            + lastMissReplays.runs()
+            + " fresh replays failed in the last attempt";
   }
 
   String describeFailures() {

@@ -6,6 +6,7 @@ import isofarm.api.work.WorkerIdentity;
 import isofarm.coordinator.command.Command;
 import isofarm.coordinator.queue.CoreUsage;
 import isofarm.coordinator.queue.JobClass;
+import isofarm.history.finding.ReplayCounts;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -164,13 +165,16 @@ final class LeaseRules {
   }
 
   /** Ends a lease whose attempt ran to its end without finishing the job. */
-  static void recordMiss(FarmState state, Lease lease, boolean wasReproduced) {
+  static void recordMiss(
+      FarmState state, Lease lease, boolean wasReproduced, @Nullable ReplayCounts replays) {
     CampaignRecord campaign = state.getCampaign(lease.getTask().campaignId());
 
     JobRecord job = campaign.getJob(lease.getTask().getJobId());
     job.missCount++;
     job.lastMissMillis = state.getNow();
     job.wasReproduced = wasReproduced;
+    // Earlier workers reported a constant 0 as the hits.
+    job.lastMissReplays = state.isEntryBeforeFormat4() ? null : replays;
     revokeLease(state, lease, null);
   }
 

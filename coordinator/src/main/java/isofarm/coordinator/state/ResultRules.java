@@ -91,10 +91,10 @@ final class ResultRules {
   private static void recordAttempt(
       FarmState state, Lease lease, Outcome outcome, @Nullable TaskResult plain) {
     Task task = lease.getTask();
-    boolean wasReproduced = plain instanceof TaskResult.NotMinimal;
-    if ((wasReproduced || plain instanceof TaskResult.NotReproduced)
-        && (task instanceof Task.Reduce || task instanceof Task.Publish)) {
-      LeaseRules.recordMiss(state, lease, wasReproduced);
+    if (LeaseRules.isShrinkTask(task) && plain instanceof TaskResult.NotMinimal result) {
+      LeaseRules.recordMiss(state, lease, true, result.replays());
+    } else if (LeaseRules.isShrinkTask(task) && plain instanceof TaskResult.NotReproduced result) {
+      LeaseRules.recordMiss(state, lease, false, result.replays());
     } else if (task instanceof Task.Publish && outcome instanceof Outcome.Shrunk shrunk) {
       FindingRules.recordCase(state, lease, shrunk);
     } else {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import isofarm.api.campaign.CampaignState;
 import isofarm.api.report.FindingState;
+import isofarm.api.report.FindingSummary;
 import isofarm.api.work.FailureKind;
 import isofarm.api.work.Task;
 import isofarm.api.work.TaskResult;
@@ -69,7 +70,28 @@ class FirstCaseTest {
 
     assertThat(farm.getReport(campaignId).pending())
         .singleElement()
-        .matches(finding -> finding.state() == FindingState.NOT_MINIMAL);
+        .matches(finding -> finding.state() == FindingState.NOT_MINIMAL)
+        .extracting(FindingSummary::failureCause)
+        .isEqualTo("9 of 40 fresh replays failed in the last attempt");
+  }
+
+  @Test
+  void findingIsNotReproducedOnlyAfterFreshReplays() {
+    farm.reportOutcome("a", farm.leaseTask("a"), FarmDriver.SEED_OUTCOME);
+    farm.addFinding(campaignId, "key");
+    farm.advanceSeconds(30, "a");
+
+    farm.reportResult(
+        "a", farm.leaseTask("a"), new TaskResult.NotReproduced(new ReplayCounts(0, 0)));
+    FindingSummary unmeasured = farm.getReport(campaignId).pending().get(0);
+    farm.reportResult(
+        "a", farm.leaseTask("a"), new TaskResult.NotReproduced(new ReplayCounts(17, 0)));
+    FindingSummary measured = farm.getReport(campaignId).pending().get(0);
+
+    assertThat(unmeasured.state()).isEqualTo(FindingState.QUEUED);
+    assertThat(unmeasured.failureCause()).isNull();
+    assertThat(measured.state()).isEqualTo(FindingState.NOT_REPRODUCED);
+    assertThat(measured.failureCause()).startsWith("0 of 17 fresh replays failed");
   }
 
   @Test

@@ -32,6 +32,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The leader's priorities, preemption, backup leases and replay jobs. */
 class SchedulingTest {
@@ -169,6 +170,27 @@ class SchedulingTest {
     farm.advanceSeconds(601, "a");
 
     assertThat(farm.getSummary(campaignId).state()).isEqualTo(CampaignState.DRAINING);
+  }
+
+  @Test
+  @ExpectedToFail(value = "known-18", withExceptions = AssertionError.class)
+  void drainWaitsForALabelThatTakesLongerThanTheFuzzing() {
+    farm.publishCase(campaignId, "first", "g");
+
+    farm.advanceSeconds(1300, "a");
+
+    assertThat(farm.getSummary(campaignId).state()).isEqualTo(CampaignState.DRAINING);
+  }
+
+  @Test
+  @ExpectedToFail(value = "known-25", withExceptions = AssertionError.class)
+  void furtherVariantIsStillOfferedAfterAThirdOfTheFuzzingTime() {
+    farm.labelFinding(campaignId, farm.publishCase(campaignId, "first", "g"));
+    farm.addReducedFinding(campaignId, "second", "g");
+
+    farm.advanceSeconds(810, "a");
+
+    assertThat(farm.leaseTask("a")).isInstanceOf(Task.Publish.class);
   }
 
   @Test
