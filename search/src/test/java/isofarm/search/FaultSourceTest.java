@@ -373,6 +373,22 @@ class FaultSourceTest {
   }
 
   @Test
+  void neverWaitsForReplyWhileOwnTransactionIsIdleAtTheConnectionLimit() {
+    for (int seed = 0; seed < 60; seed++) {
+      ProtocolMonitor run =
+          new ProtocolMonitor(
+              seed % 2 == 0 ? 1 : 5,
+              List.of(FaultType.PAUSE),
+              seed,
+              new FaultTolerance(),
+              "batch",
+              "extra-sessions");
+
+      assertThat(run.waitBesideIdleTransactionCount).as("seed %d", seed).isZero();
+    }
+  }
+
+  @Test
   void discardedDrawDoesNotCountTowardMaxFaultyNodes() {
     for (int seed = 0; seed < 40; seed++) {
       ProtocolMonitor run =

@@ -135,7 +135,7 @@ public final class FaultSource implements StatementSource {
             return false;
           } else if (!load.advanceOpenMainTransactions()) {
             // No transaction of the main stream can release what the audit waits for.
-            script.awaitReplies();
+            load.freeConnectionOrAwaitReplies();
           }
           return true;
         });

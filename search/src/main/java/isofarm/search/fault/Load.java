@@ -229,9 +229,22 @@ final class Load {
   boolean awaitReplies() {
     boolean hasOutstanding = connections.countOutstanding(node -> true) > 0;
     if (hasOutstanding) {
-      script.awaitReplies();
+      freeConnectionOrAwaitReplies();
     }
     return hasOutstanding;
+  }
+
+  /** Waits only if no stream lacks a connection to go on with its idle transactions. */
+  void freeConnectionOrAwaitReplies() {
+    List<RoundStream> starvedStreams =
+        Stream.concat(Stream.of(main), listSideStreams().stream())
+            .filter(RoundStream::lacksConnection)
+            .toList();
+    // A finished stream may just have freed connections.
+    if (starvedStreams.stream()
+        .noneMatch(stream -> script.hasRelease() || stream.freeConnection())) {
+      script.awaitReplies();
+    }
   }
 
   /** Lets the main stream finish its blocked and paused statements, which could hold a latch. */

@@ -10,6 +10,7 @@ import isofarm.history.step.Verb;
 import isofarm.search.fault.Connections.Connection;
 import isofarm.target.SessionState;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
@@ -133,6 +134,27 @@ final class RoundStream {
    */
   boolean isFinished() {
     return next == null && !isBlocked();
+  }
+
+  /**
+   * Returns whether the next release has yet to borrow a connection. It precedes the releases that
+   * would end the idle transactions, which may hold locks.
+   */
+  boolean lacksConnection() {
+    return next != null && next.isRequest() && findNextConnection() == null;
+  }
+
+  /** Disconnects an idle connection if none is available, and returns whether it did. */
+  boolean freeConnection() {
+    if (connections.countAvailable() > 0) {
+      return false;
+    }
+    Optional<Connection> idle =
+        connectionsByOwnSession.values().stream()
+            .filter(connection -> connection.isOpen && !connection.isOutstanding)
+            .findFirst();
+    idle.ifPresent(connections::disconnectSession);
+    return idle.isPresent();
   }
 
   /** Cancels the open transactions. The stream must not be used afterwards. */

@@ -59,6 +59,11 @@ final class Script {
     isRacing = release.isRequest() && release.raced();
   }
 
+  /** Returns whether the running instruction has emitted a release. */
+  boolean hasRelease() {
+    return !releases.isEmpty();
+  }
+
   /** Makes the executor await quiescence if the latest release has raced. */
   void endRace() {
     awaitsReplies |= isRacing;
