@@ -7,12 +7,15 @@ import isofarm.base.InvalidInputException;
 import isofarm.config.Limit;
 import isofarm.target.process.Deployment;
 import isofarm.target.process.ServerConnector;
+import isofarm.target.process.TargetProcess;
 import isofarm.target.routing.RoutingDriver;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntUnaryOperator;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +43,7 @@ public final class Instance implements AutoCloseable {
   private Instance(Driver driver, @Nullable Deployment deployment) {
     this.driver = driver;
     this.deployment = deployment;
-    harmlessLogLines = findDiskFullLines();
+    harmlessLogLines = findDiskFullLines(readLog());
   }
 
   /**
@@ -119,13 +122,25 @@ public final class Instance implements AutoCloseable {
     }
   }
 
-  private List<String> findDiskFullLines() {
-    return readLog().lines().filter(DISK_FULL.asPredicate()).toList();
+  private static List<String> findDiskFullLines(String log) {
+    return log.lines().filter(DISK_FULL.asPredicate()).toList();
   }
 
   private boolean hasNewDiskFullLine() {
-    List<String> lines = new ArrayList<>(findDiskFullLines());
-    harmlessLogLines.forEach(lines::remove);
+    String[] logsByStart = readLog().split(Pattern.quote(TargetProcess.RESTART_NOTE), -1);
+    // A restart repeats the harmless lines, with other times and process identifiers.
+    return hasNewDiskFullLine(logsByStart[0], UnaryOperator.identity())
+        || Arrays.stream(logsByStart)
+            .skip(1)
+            .anyMatch(
+                log ->
+                    hasNewDiskFullLine(log, line -> line.replaceAll("\\s*\\b(?=\\w*\\d)\\w+", "")));
+  }
+
+  private boolean hasNewDiskFullLine(String log, UnaryOperator<String> normalizer) {
+    List<String> lines = new ArrayList<>(findDiskFullLines(log));
+    lines.replaceAll(normalizer);
+    harmlessLogLines.stream().map(normalizer).forEach(lines::remove);
     return !lines.isEmpty();
   }
 

@@ -53,7 +53,9 @@ public final class TargetProcess implements AutoCloseable {
   private static final Set<Integer> STOP_EXIT_CODES = Set.of(0, 129, 130, 143);
 
   private static final int MESSAGE_LOG_LINES = 15;
-  private static final String RESTART_NOTE = "[restarted by isofarm]";
+
+  /** Precedes the output of each restart in the log. */
+  public static final String RESTART_NOTE = "[restarted by isofarm]";
 
   /** A dying process closes its sockets shortly before its exit code is available. */
   private static final Duration EXIT_DELAY = Duration.ofSeconds(1);
