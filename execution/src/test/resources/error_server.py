@@ -51,6 +51,8 @@ def answer_request(verb, write_count):
             valid_threads.add(threading.get_ident())
         if verb == "PUT" and threading.get_ident() not in valid_threads:
             return None
+    if MODE == "five-writes" and verb == "PUT" and write_count > 5:
+        return "-ERR too large"
     if MODE == "garbage" and verb == "GET":
         return "$1000000\r\n" + "g" * 1000000
     if MODE == "close-at-random" and verb in ("PUT", "DELETE", "COMMIT"):

@@ -165,7 +165,7 @@ public final class Doctor {
   private void checkRules(List<Rule> rules) throws InterruptedException {
     for (Rule rule : rules) {
       if (isSelected(rule.text())) {
-        recordCheck(rule.text(), findProblem(rule));
+        checkRule(rule);
       }
     }
   }
@@ -185,7 +185,7 @@ public final class Doctor {
     listener.accept(check);
   }
 
-  private @Nullable String findProblem(Rule rule) throws InterruptedException {
+  private void checkRule(Rule rule) throws InterruptedException {
     for (int attempt = 1; ; attempt++) {
       ScriptClient checked = getClient();
       var unused = checked.takeTranscript();
@@ -194,15 +194,21 @@ public final class Doctor {
         if (client != null) {
           client.finishCheck();
         }
-        return null;
+        recordCheck(rule.text(), null);
+        return;
       } catch (RuleViolation e) {
         stopInstance();
-        if (!e.isTransient() || attempt == MAX_CHECK_ATTEMPTS) {
-          return describeProblem(e, checked.takeTranscript());
+        if (checked.hasExceededLimit()) {
+          LOGGER.warn("did not check that {}: the check exceeds target.limits", rule.text());
+          return;
+        } else if (!e.isTransient() || attempt == MAX_CHECK_ATTEMPTS) {
+          recordCheck(rule.text(), describeProblem(e, checked.takeTranscript()));
+          return;
         }
       } catch (TargetFailureException e) {
         stopInstance();
-        return describeProblem(e, checked.takeTranscript());
+        recordCheck(rule.text(), describeProblem(e, checked.takeTranscript()));
+        return;
       }
     }
   }

@@ -1,6 +1,8 @@
 package isofarm.execution.doctor;
 
 import isofarm.config.IsolationLevel;
+import isofarm.config.Limit;
+import isofarm.execution.TransactionSize;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
 import isofarm.history.step.Verb;
@@ -27,6 +29,8 @@ final class ScriptClient {
   private final Map<Integer, Reply> replies = new HashMap<>();
   private final Set<Integer> openSessions = new TreeSet<>();
   private final List<String> transcript = new ArrayList<>();
+  private final Map<Integer, TransactionSize> sizesBySession = new HashMap<>();
+  private boolean hasExceededLimit;
   private int sessionCount;
   private int checkCount;
   private int node = 1;
@@ -105,7 +109,7 @@ final class ScriptClient {
     for (Request write : writes) {
       expectReply(session, write, Reply.OK);
     }
-    Reply reply = callStatement(session, read);
+    Reply reply = callExpectedStatement(session, read, expected);
     if (!reply.equals(expected)) {
       throw createViolation(
           read,
@@ -117,10 +121,35 @@ final class ScriptClient {
 
   void expectReply(int session, Request request, Reply expected)
       throws RuleViolation, InterruptedException {
-    Reply reply = callStatement(session, request);
+    Reply reply = callExpectedStatement(session, request, expected);
     if (!reply.equals(expected) && !(request.verb().isWrite() && Reply.isRowCount(reply))) {
       throw createViolation(request, describeReply(expected), reply);
     }
+  }
+
+  private Reply callExpectedStatement(int session, Request request, Reply expected)
+      throws InterruptedException {
+    if (request.verb() == Verb.BEGIN || request.verb() == Verb.ROLLBACK) {
+      sizesBySession.remove(session);
+    }
+    TransactionSize size =
+        sizesBySession.computeIfAbsent(session, unused -> new TransactionSize(0));
+    if (request.verb().isOperation()) {
+      size.addOperation(request);
+    }
+    Reply reply = callStatement(session, request);
+    Map<Limit, Long> limits = instance.getLimits();
+    int rowCount = expected instanceof Reply.Rows rows ? rows.keysAndValues().size() / 2 : 0;
+    hasExceededLimit =
+        reply instanceof Reply.Failure
+            && (size.exceedsAnyLimit(limits)
+                || rowCount > limits.getOrDefault(Limit.SCAN_ROWS, Long.MAX_VALUE));
+    return reply;
+  }
+
+  /** Returns whether the latest expected statement exceeded {@code target.limits} and failed. */
+  boolean hasExceededLimit() {
+    return hasExceededLimit;
   }
 
   void expectError(int session, Request request) throws RuleViolation, InterruptedException {

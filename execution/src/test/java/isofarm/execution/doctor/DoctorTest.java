@@ -4,6 +4,7 @@ import static isofarm.execution.TestTargets.LONG_TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import isofarm.config.Campaign;
+import isofarm.config.CampaignFile;
 import isofarm.config.ConsistencyModel;
 import isofarm.config.IsolationLevel;
 import isofarm.config.TargetSpec;
@@ -11,6 +12,7 @@ import isofarm.execution.TestTargets;
 import isofarm.shim.Feature;
 import isofarm.target.Target;
 import isofarm.target.Targets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -58,6 +60,26 @@ class DoctorTest {
         .satisfies(check -> assertThat(check.rule()).contains("closing a connection"))
         .satisfies(check -> assertThat(check.problem()).contains("returned \"1\"; expected nil"));
     assertThat(diagnosis.missingFeatures()).hasSize(Feature.values().length);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "five-writes, transaction_writes: 5, true",
+    "five-writes, transaction_writes: 6, false",
+    "SCAN -ERR too large, scan_rows: 3, true",
+    "SCAN -ERR too large, scan_rows: 4, false"
+  })
+  void refusalFailsACheckOnlyWithinTheDeclaredLimits(String mode, String limit, boolean isSkipped)
+      throws Exception {
+    Path script = Path.of(getClass().getResource("/error_server.py").toURI());
+    String text =
+        "target: {command: [python3, '%s', '{port}', '%s'], limits: {%s}}\nisolation: serializable"
+            .formatted(script, mode, limit);
+    Path file = Files.writeString(workDirectory.resolve("c.yaml"), text);
+
+    assertThat(examineTarget(CampaignFile.readCampaign(file).target(), "returns").checks())
+        .filteredOn(check -> check.rule().startsWith("SCAN") && check.problem() != null)
+        .hasSize(isSkipped ? 0 : 1);
   }
 
   @Test
