@@ -82,20 +82,25 @@ final class PhasePolicy {
 
   /**
    * A silent worker may be dead, or may have spooled a finding. One such worker must not fail a
-   * night, but the result is unknown if more seeds lack a worker than slots are connected.
+   * night, but the result is unknown if more seeds lack a worker than slots are connected, or if
+   * any does while most workers are silent, since other campaigns can hold their other slots.
    */
   private static Optional<TaskResult.Failed> findDisconnection(
       FarmState state, CampaignRecord campaign, long outageMillis) {
     long seedCount = 0;
     long expiredSlotCount = 0;
     long slotCount = 0;
+    int connectedCount = 0;
+    int silentCount = 0;
     for (WorkerRecord worker : state.workers.values()) {
       if (worker.heardMillis > outageMillis
           && state.getNow() - worker.heardMillis < SPOOL_TIMEOUT_MILLIS) {
+        connectedCount++;
         slotCount += worker.identity.slotCount();
       } else if (!worker.live) {
         expiredSlotCount += worker.identity.slotCount();
       } else {
+        silentCount++;
         seedCount +=
             worker.taskIds.stream()
                 .map(taskId -> state.getLease(taskId).getTask())
@@ -104,9 +109,12 @@ final class PhasePolicy {
                 .count();
       }
     }
+    boolean hasSilentMajority = seedCount > 0 && silentCount > connectedCount;
     // A worker that stops in order also leaves pending seeds, but no record.
     seedCount += Math.min(campaign.seeds.pending.size(), expiredSlotCount);
-    return (seedCount <= slotCount && !LostWorkers.mayHideFailure(state, campaign))
+    return (seedCount <= slotCount
+            && !hasSilentMajority
+            && !LostWorkers.mayHideFailure(state, campaign))
         ? Optional.empty()
         : Optional.of(
             new TaskResult.Failed(

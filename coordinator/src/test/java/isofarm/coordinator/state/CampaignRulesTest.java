@@ -393,6 +393,19 @@ class CampaignRulesTest {
     assertThat(getState(id)).isEqualTo(expected);
   }
 
+  /** The campaign has one slot of each worker, as beside other campaigns. */
+  @Test
+  void campaignWithFewSlotsFailsIfMostWorkersAreDisconnected() {
+    String id = startCampaignWithDeadlineIn200Seconds();
+    assertThat(farm.leaseTask("b")).isInstanceOf(Task.Fuzz.class);
+    assertThat(farm.leaseTask("c")).isInstanceOf(Task.Fuzz.class);
+    farm.advanceSeconds(175, "a", "b", "c");
+
+    farm.advanceSeconds(30, "a");
+
+    assertThat(getState(id)).isEqualTo(CampaignState.FAILED);
+  }
+
   @Test
   void outagesCountTowardsTheDeadline() {
     String id = startCampaignWithDeadlineIn200Seconds();
