@@ -1,15 +1,18 @@
 # known-5: Bugs that need faults got no case before the drain ended
 
 - **Found by** campaigns on the `replicated` stand-in.
-- **Symptom.** Repeated with one minute of fuzzing, the default drain and four slots on an overloaded machine. `isolated-leader-reads` had its first case
-  after 3 minutes, and finished after 17 with a case in each of its three groups. `retry-applied-twice` had no case when it was stopped after 25 minutes.
-- **Cause.** Its first reduction took 11 minutes on one slot, while the other three were reserved for it and two findings waited. The publication then
-  missed the reduced schedule in its first few fresh replays, and reduced the history again on fresh clusters.
-- **Fix.** Partial. In a drain, a reduction keeps its reservation for only a minute. A reduced schedule with faults gets 14 further fresh replays before
-  the history is reduced again. `isofarm shrink` then made a flaky case of that finding in 8 minutes; the campaign was not repeated.
-  The first reduction of a schedule with faults saves a checkpoint whenever its steps have halved, so a timeout or a preemption keeps its work.
-- **Test.** `FirstCaseTest.slowFirstReductionDoesNotKeepTheOtherSlotsIdle`; `FaultShrinkTest`: `fewFreshMissesDoNotRepeatAReductionWithFaults`,
-  `firstReductionWithFaultsSavesACheckpoint`, `firstReductionSavesNoCheckpointThatFailsOnlyOnAReusedCluster`.
-- **Cost.** Those replays, for a schedule that fails only on a reused cluster. One to three starts for each checkpoint.
-- **Open.** An intermittent case with faults takes hundreds of replays of seconds each, which can exceed a drain on a few slots.
+- **Symptom.** With one minute of fuzzing, the default drain and four slots on an overloaded machine, `retry-applied-twice` had no case after 25 minutes.
+  A log of every replay showed the causes.
+
+| cause | fix | test in `FaultShrinkTest` |
+| --- | --- | --- |
+| Three slots stayed reserved for a first reduction of 11 minutes | In a drain, it keeps them for only a minute | `FirstCaseTest.slowFirstReductionDoesNotKeepTheOtherSlotsIdle` |
+| A first reduction saved no checkpoint, and started again after each preemption | It saves one whenever its steps have halved | `firstReductionWithFaultsSavesACheckpoint` |
+| After three fresh misses, a publication reduced the history again | 14 further replays precede that | `fewFreshMissesDoNotRepeatAReductionWithFaults` |
+| After each failing removal, a publication repeated its simplifications and all rejected removals: 16 steps took 4 minutes | Rejected removals go last, and simplification waits while over four units are untested. A simulated unit takes under 4 replays instead of 26 | `eachNeedlessUnitCostsAPublicationOnlyAFewReplays` |
+| A removal that had failed once in 25 replays got a check of 100 replays, and then no hit in its series | If it misses its first replays, its series comes first | `removalThatFailedOnlyOnceGetsNoCheckOfItsOwnRemovals` |
+| The next attempt repeated 10 minutes of work, since a schedule with hits only in its series was no checkpoint | It is one | `removalThatFailsAgainInItsLabelSeriesIsACheckpoint` |
+
+- **Cost.** Up to three starts for each checkpoint of a reduction. A case with many needed units can miss its last simplification.
+- **Left.** The claim for an intermittent case takes 25 fresh clusters for each removal, so many such causes can still fill a drain on a few slots.
   Galera and H2 were not run again.

@@ -9,10 +9,16 @@ import isofarm.history.run.ReplayMode;
 import isofarm.history.step.Action;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Step;
+import isofarm.shrinker.cause.CauseClassifier;
 import isofarm.standin.engine.Bug;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -26,16 +32,20 @@ class FaultShrinkTest {
     return schedule.stream().map(Step::action).anyMatch(type::isInstance);
   }
 
-  /** Records {@code prefix}, a pause and a restart of node 2, and then {@code suffix}. */
   private Finding recordAroundFaults(String prefix, String suffix) {
-    Action await = new Action.AwaitRecovery(2, 60_000);
+    return recordAroundFaults(prefix, 2, suffix);
+  }
+
+  /** Records {@code prefix}, a pause and a restart of {@code node}, and then {@code suffix}. */
+  private Finding recordAroundFaults(String prefix, int node, String suffix) {
+    Action await = new Action.AwaitRecovery(node, 60_000);
     List<Step> steps = new ArrayList<>(Scripts.parseScript(prefix, build.getIsolation()));
     Stream.of(
-            new Action.Pause(2),
-            new Action.Resume(2),
+            new Action.Pause(node),
+            new Action.Resume(node),
             await,
-            new Action.Kill(2),
-            new Action.Start(2),
+            new Action.Kill(node),
+            new Action.Start(node),
             await)
         .forEach(action -> steps.add(new Step(0, action, Reply.OK, 0)));
     steps.addAll(Scripts.parseScript(suffix, build.getIsolation()));
@@ -104,6 +114,120 @@ class FaultShrinkTest {
         .isPresent();
 
     assertThat(reductions).isEmpty();
+  }
+
+  private static long countKeys(List<Step> schedule, String prefix) {
+    return schedule.stream()
+        .filter(step -> step.isOperation() && step.request().first().startsWith(prefix))
+        .count();
+  }
+
+  /** The reduction of an intermittent bug keeps many units that it missed by chance. */
+  @Test
+  void eachNeedlessUnitCostsAPublicationOnlyAFewReplays() throws Exception {
+    assertThat(countPublicationReplays(30) - countPublicationReplays(10)).isLessThan(20 * 4);
+  }
+
+  private long countPublicationReplays(int needlessCount) throws InterruptedException {
+    int neededCount = 8;
+    String reads =
+        IntStream.range(0, neededCount + needlessCount)
+            .mapToObj(index -> "3 GET " + (index < neededCount ? "needed" : "extra") + index + ";")
+            .collect(Collectors.joining());
+    Finding finding = recordAroundFaults(reads + "3 COMMIT", Scripts.LOST_UPDATE);
+    Replayer replayer =
+        build.failWhen(
+            (schedule, mode) ->
+                hasAction(schedule, Action.Kill.class)
+                    && countKeys(schedule, "needed") == neededCount);
+    Counterexample history = finding.counterexample();
+    Shrinker shrinker = Shrunk.createShrinker(finding, replayer, ShrinkListener.NONE);
+
+    MinimalCase result =
+        shrinker
+            .publishCase(
+                history, new ReducedFinding(history, CauseClassifier.guessCause(history)), null, 0)
+            .orElseThrow();
+
+    assertThat(result.schedule().counterexample().countOperations()).isEqualTo(neededCount + 4);
+    return shrinker.getCost().replayCount();
+  }
+
+  @Test
+  void unitThatWasNeededBeforeAnotherRemovalIsStillRemoved() throws Exception {
+    Finding finding =
+        recordAroundFaults("3 GET first; 3 GET second; 3 GET third; 3 COMMIT", Scripts.LOST_UPDATE);
+    Replayer replayer =
+        build.failWhen(
+            (schedule, mode) ->
+                hasAction(schedule, Action.Kill.class)
+                    && countKeys(schedule, "third") == 1
+                    && countKeys(schedule, "first") >= countKeys(schedule, "second"));
+    Counterexample history = finding.counterexample();
+
+    MinimalCase result =
+        Shrunk.createShrinker(finding, replayer, ShrinkListener.NONE)
+            .publishCase(
+                history, new ReducedFinding(history, CauseClassifier.guessCause(history)), null, 0)
+            .orElseThrow();
+
+    assertThat(result.schedule().counterexample().countOperations()).isEqualTo(5);
+  }
+
+  /**
+   * Publishes a schedule with one uncited read. Without it, only the fresh replays whose number,
+   * from 1, satisfies {@code isHit} fail.
+   */
+  private Optional<MinimalCase> publishWithRareRemoval(
+      IntPredicate isHit, Consumer<List<Step>> replayListener, ShrinkListener listener)
+      throws InterruptedException {
+    Finding finding = recordAroundFaults("3 GET extra; 3 COMMIT", 1, Scripts.LOST_UPDATE);
+    AtomicInteger runCount = new AtomicInteger();
+    Replayer replayer =
+        build.failWhen(
+            (schedule, mode) -> {
+              replayListener.accept(schedule);
+              return hasAction(schedule, Action.Kill.class)
+                  && hasAction(schedule, Action.Pause.class)
+                  && (countKeys(schedule, "extra") == 1
+                      || (mode == ReplayMode.FRESH
+                          && countKeys(schedule, "") == 4
+                          && isHit.test(runCount.incrementAndGet())));
+            });
+    Counterexample history = finding.counterexample();
+    return Shrunk.createShrinker(finding, replayer, listener)
+        .publishCase(
+            history, new ReducedFinding(history, CauseClassifier.guessCause(history)), null, 0);
+  }
+
+  @Test
+  void removalThatFailedOnlyOnceGetsNoCheckOfItsOwnRemovals() throws Exception {
+    List<List<Step>> schedules = new ArrayList<>();
+
+    assertThat(publishWithRareRemoval(run -> run == 1, schedules::add, ShrinkListener.NONE))
+        .isEmpty();
+
+    assertThat(schedules)
+        .filteredOn(schedule -> countKeys(schedule, "extra") == 0)
+        .extracting(schedule -> countKeys(schedule, ""))
+        .contains(4L)
+        .doesNotContain(3L);
+  }
+
+  @Test
+  void removalThatFailsAgainInItsLabelSeriesIsACheckpoint() throws Exception {
+    List<Counterexample> checkpoints = new ArrayList<>();
+    ShrinkListener listener =
+        new ShrinkListener() {
+          @Override
+          public void acceptCheckpoint(Counterexample checkpoint) {
+            checkpoints.add(checkpoint);
+          }
+        };
+
+    assertThat(publishWithRareRemoval(run -> run % 40 == 1, unused -> {}, listener)).isPresent();
+
+    assertThat(checkpoints).last().extracting(Counterexample::countOperations).isEqualTo(4);
   }
 
   @Test

@@ -33,10 +33,14 @@ public final class Publisher {
   /** The rounds at effort 0 that may end without a smaller schedule. The others are not limited. */
   private static final int STALLED_ROUND_LIMIT = 32;
 
+  /** With more untested units, a further removal probably fails, so simplification can wait. */
+  private static final int MAX_SIMPLIFIED_UNTESTED_COUNT = 4;
+
   private final SearchContext context;
   private final CaseCauses causes;
   private final ProgressTracker progress;
   private final CandidateSearch candidates;
+  private final NeededUnits neededUnits = new NeededUnits();
 
   /** Every series so far, by the hash of its schedule, since no schedule gets a second one. */
   private final Map<Long, LabelSeries> seriesByHash = new LinkedHashMap<>();
@@ -88,7 +92,7 @@ public final class Publisher {
       progress.enterStage(ShrinkProgress.Stage.CHECKING_MINIMALITY);
       // The check has no budget: its trials are finite, and an intermittent case needs them all.
       context.evaluator().clearBudget();
-      Optional<Trial> unrejected = check.findUnrejectedRemoval();
+      Optional<Trial> unrejected = check.findUnrejectedRemoval(neededUnits);
       startBudget(current);
       if (unrejected.isPresent()) {
         Optional<Recording> removal = unrejected.get().findAcceptedHit();
@@ -99,7 +103,11 @@ public final class Publisher {
         Recording failing =
             VaryingErrorText.maskWords(
                 context.evaluator(), removal.get(), context.getEffortFactor());
-        current = reduceRemoval(candidates.preserveCycle(current, failing));
+        Optional<Recording> reduced = reduceRemoval(candidates.preserveCycle(current, failing));
+        if (reduced.isEmpty()) {
+          return Optional.empty();
+        }
+        current = reduced.get();
       } else {
         passedChecks.add(check);
         series = labelAndStabilize(current);
@@ -122,7 +130,8 @@ public final class Publisher {
     context.startBudget((ROUND_BUDGET + 2 * removalCount * replayCost) * context.getEffortFactor());
   }
 
-  private Recording reduceRemoval(Recording removal) throws InterruptedException {
+  /** Returns nothing if {@code removal} has faults, and no hit in its label series. */
+  private Optional<Recording> reduceRemoval(Recording removal) throws InterruptedException {
     candidates.followRemoval(removal);
     Recording reduced = removal;
     try {
@@ -130,12 +139,32 @@ public final class Publisher {
         progress.enterStage(ShrinkProgress.Stage.REDUCING);
         reduced =
             candidates.reduceLongSchedule(removal, gain -> progress.offerCheckpoint(context, gain));
+      } else if (NeededUnits.isTracked(removal.schedule()) && !removal.isRepeated()) {
+        return verifyRemovalWithFaults(removal);
       }
-      return findCandidate(reduced).orElse(reduced);
+      return Optional.of(findCandidate(reduced).orElse(reduced));
     } catch (BudgetExceededException e) {
       // The next check of the removals continues the reduction.
-      return reduced;
+      return Optional.of(reduced);
     }
+  }
+
+  private Optional<Recording> verifyRemovalWithFaults(Recording removal)
+      throws InterruptedException {
+    Optional<Recording> verified =
+        neededUnits.countUntestedUnits(removal) > MAX_SIMPLIFIED_UNTESTED_COUNT
+            ? verifyIntermittent(removal)
+            : findCandidate(removal);
+    if (verified.isPresent()) {
+      return verified;
+    }
+    // The check of a schedule that never fails again would reject each removal in up to 25 replays.
+    LabelSeries series = labelRecording(removal);
+    if (!series.hasHit()) {
+      return Optional.empty();
+    }
+    progress.saveCheckpoint(series.getTypicalRecording());
+    return Optional.of(series.getTypicalRecording());
   }
 
   /** Returns a fresh recording of the simplest form of {@code start}, if one fails. */

@@ -24,8 +24,10 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
@@ -76,6 +78,7 @@ final class RemovalCheck {
   private final List<Unit> units;
   private final long uncitedCount;
   private final HarmlessErrors harmlessErrors = new HarmlessErrors();
+  private final Map<Trial, Unit> unitsByTrial = new HashMap<>();
 
   /** {@code rate} is the reproduction rate of {@code recording} when nothing disturbs it. */
   RemovalCheck(SearchContext context, Recording recording, double rate) {
@@ -103,7 +106,7 @@ final class RemovalCheck {
 
   /** Returns whether {@code other} has the same removals, and a bound that is no stricter. */
   boolean implies(RemovalCheck other) {
-    return rate <= other.rate
+    return getMinimality().reproductionFloor() <= other.getMinimality().reproductionFloor()
         && recording.schedule().hashActions() == other.recording.schedule().hashActions();
   }
 
@@ -118,19 +121,30 @@ final class RemovalCheck {
     return createTrials(units, unit -> test);
   }
 
-  /** Returns the trial of a removal that fails on a fresh instance, or that stayed undecided. */
-  Optional<Trial> findUnrejectedRemoval() throws InterruptedException {
+  /**
+   * Returns the trial of a removal that fails on a fresh instance, or that stayed undecided.
+   *
+   * @param needed the units whose removals are tried last; receives those that this check rejects
+   */
+  Optional<Trial> findUnrejectedRemoval(NeededUnits needed) throws InterruptedException {
     FailureMatcher matcher = new FailureMatcher(context.model(), recording, Criterion.SIGNATURE);
-    Optional<Trial> unrejected = replayRemovals();
+    Optional<Trial> unrejected = replayRemovals(needed);
     while (unrejected.filter(trial -> trial.findAcceptedHit().isEmpty()).isPresent()
         && harmlessErrors.sampleErrors(
             context.evaluator(), recording.schedule(), matcher, UNCOUNTED_RUN_LIMIT)) {
-      unrejected = replayRemovals();
+      unrejected = replayRemovals(needed);
     }
+    unitsByTrial.forEach(
+        (trial, unit) -> {
+          if (trial.getDecision() == SequentialTest.Decision.LOW) {
+            needed.addUnit(recording.schedule(), unit);
+          }
+        });
+    unitsByTrial.clear();
     return unrejected;
   }
 
-  private Optional<Trial> replayRemovals() throws InterruptedException {
+  private Optional<Trial> replayRemovals(NeededUnits needed) throws InterruptedException {
     double floor = getMinimality().reproductionFloor();
     double sharedRunCount =
         context.target().features().contains(Feature.RESET) && isScreeningAffordable()
@@ -165,6 +179,7 @@ final class RemovalCheck {
     List<Unit> bulk = listBulkUnits();
     List<Unit> others = new ArrayList<>(units);
     others.removeAll(Set.copyOf(bulk));
+    others.sort(Comparator.comparing(unit -> needed.containsUnit(recording.schedule(), unit)));
     ReplayEvaluator evaluator = context.evaluator();
     Optional<Trial> unrejected = evaluator.rejectTrials(createTrials(others, chooseTest));
     boolean isDecided =
@@ -231,19 +246,22 @@ final class RemovalCheck {
         .flatMap(
             unit ->
                 streamRemovals(unit)
-                    .map(
-                        removal ->
-                            new Trial(
-                                removal,
-                                matcher,
-                                chooseTest.apply(unit),
-                                UNCOUNTED_RUN_LIMIT * context.getEffortFactor())))
-        .map(trial -> trial.ignoreErrors(harmlessErrors))
+                    .map(removal -> createTrial(unit, removal, matcher, chooseTest.apply(unit))))
         .filter(
             trial ->
                 mayFail(trial.getSchedule())
                     && hashes.add(Reordering.renumberSessions(trial.getSchedule()).hashActions()))
         .iterator();
+  }
+
+  private Trial createTrial(
+      Unit unit, Schedule removal, FailureMatcher matcher, SequentialTest test) {
+    Trial trial =
+        new Trial(removal, matcher, test, UNCOUNTED_RUN_LIMIT * context.getEffortFactor());
+    if (NeededUnits.isTracked(recording.schedule())) {
+      unitsByTrial.put(trial, unit);
+    }
+    return trial.ignoreErrors(harmlessErrors);
   }
 
   /** A fault is removed with the waits for its recovery, and also without them. */
