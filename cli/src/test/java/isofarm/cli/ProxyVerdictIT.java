@@ -239,6 +239,36 @@ class ProxyVerdictIT {
   }
 
   @Test
+  void messageAboutUncheckedKeysEscapesControlCharacters() throws Exception {
+    String key = "k\u001b[2J";
+    try (IsofarmProcess proxy = startProxy("unchecked=.*");
+        Connection client = new Connection(proxy)) {
+      // 31 updates overwrite a value that 30 transactions wrote, which is too many for a proof.
+      for (int index = 0; index < 30; index++) {
+        assertThat(client.callCommands(BEGIN, "PUT " + key + " v", "COMMIT")).isEqualTo("+OK");
+      }
+      overwriteConcurrently(proxy, key, 31);
+      proxy.getHandle().destroy();
+
+      assertThat(proxy.waitForExit().stderr())
+          .contains("cannot be checked in full", "[2J")
+          .doesNotContain("\u001b");
+    }
+  }
+
+  /** Runs {@code count} transactions that all read {@code key} before the first overwrites it. */
+  private static void overwriteConcurrently(IsofarmProcess proxy, String key, int count)
+      throws IOException {
+    try (Connection client = new Connection(proxy)) {
+      assertThat(client.callCommands(BEGIN, "GET " + key)).isEqualTo("$1");
+      if (count > 1) {
+        overwriteConcurrently(proxy, key, count - 1);
+      }
+      assertThat(client.callCommands("PUT " + key + " " + count, "COMMIT")).isEqualTo("+OK");
+    }
+  }
+
+  @Test
   void auditFindsLostCommitsAfterSignal() throws Exception {
     try (IsofarmProcess proxy = startProxy("dropped=k.*[147]");
         Connection client = new Connection(proxy)) {
