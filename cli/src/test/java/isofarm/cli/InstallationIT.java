@@ -7,6 +7,8 @@ import isofarm.base.Json;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -31,17 +33,42 @@ class InstallationIT {
 
     assertThat(result.exitCode()).as(result.stderr()).isEqualTo(1);
     assertThat(directory.resolve("out/campaign.yaml")).content().contains(home.toString());
-    JsonNode cases =
-        Json.MAPPER.readTree(directory.resolve("out/report.json").toFile()).get("cases");
-    for (String anomaly : List.of("lost-update", "write-skew", "read-skew")) {
-      assertThat(cases)
+    JsonNode report = Json.MAPPER.readTree(directory.resolve("out/report.json").toFile());
+    Map<String, String> titlesByGroup =
+        report
+            .get("groups")
+            .valueStream()
+            .collect(
+                Collectors.toMap(
+                    group -> group.get("id").asText(), group -> group.get("title").asText()));
+    for (String bug : List.of("lost-update", "write-skew", "read-skew")) {
+      // Timing decides which sighting becomes the case, such as "read skew, proved as write skew".
+      assertThat(report.get("cases"))
           .as(result.stdout())
-          .anyMatch(
+          .filteredOn(
               row ->
-                  row.get("anomaly").asText().equals(anomaly)
-                      && row.get("label").asText().equals("confirmed")
-                      && row.get("minimal").asBoolean()
-                      && row.get("operation_count").asInt() <= 6);
+                  row.get("anomaly").asText().equals(bug)
+                      || titlesByGroup
+                          .get(row.get("group").asText())
+                          .startsWith(bug.replace('-', ' ')))
+          .anySatisfy(
+              row -> {
+                assertThat(row.get("label").asText()).isEqualTo("confirmed");
+                assertThat(row.get("minimal").asBoolean()).isTrue();
+                assertThat(row.get("operation_count").asInt()).isLessThanOrEqualTo(6);
+                assertThat(countHitsWithOnlyBug(bug, row.get("file").asText())).isOne();
+              });
     }
+  }
+
+  private int countHitsWithOnlyBug(String bug, String caseFile) throws Exception {
+    Path campaign =
+        IsofarmProcess.writeStandinCampaign(
+            directory, "--engine serializable --bug " + bug, "serializable");
+    return IsofarmProcess.runIsofarm(
+            directory, "replay", "out/" + caseFile, "--campaign", campaign, "--runs=1", "--json")
+        .parseJson()
+        .get("hits")
+        .asInt();
   }
 }
