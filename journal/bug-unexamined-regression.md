@@ -15,7 +15,12 @@
   before that timeout. Six gave exit code 1 both before and after. `locking-escalation-drops-locks` went from 0 to 3, in three runs: its
   reduction outlasts a drain of two minutes. `rehash-drops-sharers` stayed 0, probably because `early-lock-release` covers it.
   `locking-late-downgrade` stayed 3. Of about 3,500 sightings of deterministic old bugs, 20 stayed unmatched in one run.
-- **Still open:** An intermittent old bug leaves a third to a half of its sightings unmatched, which can exceed the time of triage.
-  `SightingExaminerTest.rareRegressionIsOfferedInTheFloodOfAnIntermittentBug` is expected to fail.
+- **Intermittent old bugs:** They leave a third to a half of their sightings unmatched, and a slow baseline leaves all. Unmatched sightings are
+  therefore ranked by their novelty among those that recurred on the baseline, in a run or as a slice. A batch of slices is also always
+  compared; its slicing could use up the time. With `bounded-chain-walk` added to `coin-toss`, in process and with 600 or more sightings,
+  the regression came after 28 to 59 screenings instead of 95 to 323 (six samples). Without replays of whole runs, it came after 61 to 217
+  instead of 221 to 619 (four samples).
+- **Limit:** Only a replay tells apart sightings with equal features, and fuzzing can give more of them than triage has time to replay.
 - **Test:** `SightingExaminerTest.rareRegressionIsOfferedAlthoughAFloodExceedsTheTimeOfTriage`,
-  `sightingsThatRecurOnTheBaselineAreScreenedAfterTheRegression`, `GracePeriodTest`
+  `sightingsThatRecurOnTheBaselineAreScreenedAfterTheRegression`, `rareRegressionIsOfferedInTheFloodOfAnIntermittentBug`,
+  `sightingsThatResembleThoseOfAnIntermittentOldBugAreScreenedLast`, `GracePeriodTest`

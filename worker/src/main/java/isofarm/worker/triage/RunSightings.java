@@ -4,6 +4,7 @@ import isofarm.shrinker.trial.RunComparison;
 import isofarm.worker.build.SlotReplays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 
 /**
  * The sightings of one run that are not known to recur on the baseline. It belongs to the queue of
@@ -24,8 +25,8 @@ record RunSightings(List<QueuedSighting> unmatched, boolean hasOneHistory) {
    * Replays the run on the baseline, and removes the sightings that recur. Further replays match
    * those of an intermittent bug.
    */
-  void removeRecurring(SlotReplays replays, RunReplayLimit limit, long nanosPerStatement)
-      throws InterruptedException {
+  void removeRecurring(SlotReplays replays, Triage triage) throws InterruptedException {
+    RunReplayLimit limit = triage.runReplayLimit;
     unmatched.sort(Comparator.comparingInt(each -> each.sighting.stepCount()));
     for (int count = countWorthReplaying(limit.getStepCount());
         hasOneHistory && count > 0;
@@ -34,13 +35,18 @@ record RunSightings(List<QueuedSighting> unmatched, boolean hasOneHistory) {
 
       replays.selectSettings(last.run.origin().target());
       RunComparison comparison =
-          limit.replayRun(replays, last.getHistory().steps(), nanosPerStatement);
+          limit.replayRun(replays, last.getHistory().steps(), triage.getNanosPerStatement());
       if (comparison == null) {
         return;
       }
       List<QueuedSighting> covered = unmatched.subList(0, count);
-      covered.removeIf(each -> comparison.showsFailure(each.sighting.failure()));
-      if ((count - covered.size()) * SIGHTINGS_PER_REQUIRED_MATCH < count) {
+      List<QueuedSighting> recurring =
+          covered.stream()
+              .filter(each -> comparison.showsFailure(each.sighting.failure()))
+              .toList();
+      covered.removeAll(Set.copyOf(recurring));
+      triage.recordRecurring(recurring);
+      if (recurring.size() * SIGHTINGS_PER_REQUIRED_MATCH < count) {
         return;
       }
     }

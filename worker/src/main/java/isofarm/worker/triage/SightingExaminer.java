@@ -123,7 +123,7 @@ public final class SightingExaminer {
 
     replays.startBudget(Long.MAX_VALUE);
     try {
-      run.removeRecurring(replays, triage.runReplayLimit, triage.getNanosPerStatement());
+      run.removeRecurring(replays, triage);
     } catch (InterruptedException | RuntimeException e) {
       if (Thread.interrupted() || e instanceof InterruptedException) {
         triage.queueRun(run);
@@ -219,6 +219,9 @@ public final class SightingExaminer {
     queued.isIntroduced =
         replays.isIntroduced(replays.createShrinker(ShrinkListener.NONE), queued.schedule);
     queued.isCompared = true;
+    if (replays.hasBaseline() && !queued.isIntroduced) {
+      triage.recordRecurring(List.of(queued));
+    }
     // The queue is discarded when fuzzing ends, but the drain waits for a stored finding.
     if (queued.isIntroduced && !triage.hasIntroducedCause()) {
       outbox.accept(Candidate.forUnreducedRegression(queued.run, queued.sighting));

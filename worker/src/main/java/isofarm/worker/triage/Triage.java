@@ -3,6 +3,7 @@ package isofarm.worker.triage;
 import static java.util.Objects.requireNonNull;
 
 import isofarm.history.finding.Cause;
+import isofarm.history.finding.Fingerprint;
 import isofarm.search.Sighting;
 import isofarm.worker.outbox.RunPrefix;
 import java.time.Duration;
@@ -72,6 +73,12 @@ public final class Triage {
 
   /** No cause that the baseline has can explain a slice that passes on the baseline. */
   private final KnownCauses introducedCauses = new KnownCauses();
+
+  /**
+   * The sightings that have recurred on the baseline, by fingerprint key. The unmatched sightings
+   * of an intermittent old bug resemble them, and those of an added bug do not.
+   */
+  private final KnownCauses recurringSamples = new KnownCauses();
 
   /** A slice takes 5 ms in the median, but one with sleeps takes seconds. So do the controls. */
   private final TimeBudget slicingBudget = new TimeBudget(Duration.ofMillis(125), 400);
@@ -211,8 +218,9 @@ public final class Triage {
 
   /** Returns the stage whose turn it is, or null if it is that of fuzzing. */
   synchronized @Nullable Stage chooseStage() {
-    Stage comparisonStage = hasComparisonTime() && !hasRegression ? chooseComparisonStage() : null;
-    if (comparisonStage != null) {
+    Stage comparisonStage = hasRegression ? null : chooseComparisonStage();
+    // A batch of slices can exhaust the time, and shows nothing until it has been compared.
+    if (comparisonStage == Stage.CONTROL || (comparisonStage != null && hasComparisonTime())) {
       return comparisonStage;
     } else if (getTriageNanos() >= grantedNanos) {
       return null;
@@ -279,10 +287,12 @@ public final class Triage {
     hasRegression |= queued.isIntroduced;
     queued.isDropped = false;
     queued.isUnmatched &= queued.isIntroduced || !queued.isCompared;
-    queued.priority =
-        Math.scalb(
-            getCauses(queued).scoreFingerprint(queued.sighting.fingerprint()),
-            -queued.attemptCount);
+    Fingerprint fingerprint = queued.sighting.fingerprint();
+    double score = getCauses(queued).scoreFingerprint(fingerprint);
+    if (queued.isUnmatched && !queued.isIntroduced) {
+      score = Math.min(score, recurringSamples.scoreFingerprint(fingerprint));
+    }
+    queued.priority = Math.scalb(score, -queued.attemptCount);
     NavigableSet<QueuedSighting> queue = getQueue(queued.stage);
     queue.add(queued);
     if (queue.size() > MAX_SIGHTINGS_PER_STAGE) {
@@ -333,10 +343,26 @@ public final class Triage {
       hasChanged |= introducedCauses.addSample(causeKey, queued.sighting.fingerprint());
     }
     if (hasChanged) {
-      List<QueuedSighting> sightings = listSightings();
-      queues.values().forEach(Set::clear);
-      sightings.forEach(this::queueSighting);
+      rankSightings();
     }
+  }
+
+  /** Lowers the priority of the unmatched sightings that resemble {@code recurring}. */
+  synchronized void recordRecurring(List<QueuedSighting> recurring) {
+    boolean hasChanged = false;
+    for (QueuedSighting queued : recurring) {
+      Fingerprint fingerprint = queued.sighting.fingerprint();
+      hasChanged |= recurringSamples.addSample(fingerprint.key(), fingerprint);
+    }
+    if (hasChanged) {
+      rankSightings();
+    }
+  }
+
+  private void rankSightings() {
+    List<QueuedSighting> sightings = listSightings();
+    queues.values().forEach(Set::clear);
+    sightings.forEach(this::queueSighting);
   }
 
   /** Keeps the runs with the best sightings, up to the memory limit, and always the best run. */

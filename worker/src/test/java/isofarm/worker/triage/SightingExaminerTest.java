@@ -42,7 +42,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Triage of real runs on in-process builds. Only replays advance the clock. */
 class SightingExaminerTest implements TimeSource {
@@ -52,6 +51,7 @@ class SightingExaminerTest implements TimeSource {
   private Duration replayTime = Duration.ofMillis(1);
   private long nanos;
   private int sightingCount;
+  private int minSightingCount = 150;
   private SlotReplays replays;
 
   @AfterEach
@@ -161,13 +161,24 @@ class SightingExaminerTest implements TimeSource {
   }
 
   @Test
-  @ExpectedToFail(value = "unexamined-regression", withExceptions = AssertionError.class)
   void rareRegressionIsOfferedInTheFloodOfAnIntermittentBug() throws Exception {
     replayTime = Duration.ofSeconds(30);
 
     examineFlood(openBuild(Bug.COIN_TOSS, Bug.GC_IGNORES_READERS), openBuild(Bug.COIN_TOSS), 10);
 
     assertThat(candidates).extracting(Candidate::sampleKey).contains("unreduced/introduced");
+  }
+
+  @Test
+  void sightingsThatResembleThoseOfAnIntermittentOldBugAreScreenedLast() throws Exception {
+    minSightingCount = 600;
+
+    int replayedCount =
+        examineFlood(
+            openBuild(Bug.COIN_TOSS, Bug.BOUNDED_CHAIN_WALK), openBuild(Bug.COIN_TOSS), 10);
+
+    assertThat(candidates).extracting(Candidate::sampleKey).contains("unreduced/introduced");
+    assertThat(replayedCount).isLessThan(sightingCount / 4);
   }
 
   @Test
@@ -228,7 +239,7 @@ class SightingExaminerTest implements TimeSource {
       throws InterruptedException {
     Triage triage = build.getBuild().getTriage();
     Campaign campaign = build.getCampaign();
-    for (long seed = 1; sightingCount < 150; seed++) {
+    for (long seed = 1; sightingCount < minSightingCount; seed++) {
       ObjectNode drawn = Json.MAPPER.valueToTree(new SearchGuide(campaign).chooseParameters(seed));
       RunParameters parameters =
           Json.MAPPER.convertValue(drawn.put("sleep_millis", 0), RunParameters.class);
