@@ -19,8 +19,9 @@ import org.apache.commons.io.FileUtils;
 
 /**
  * Identifies a build without a bundle by the contents of its files: the executables and libraries
- * that its processes map, the files that their command lines name, and the files beside those and
- * in the working directory. An unrelated file only makes an unchanged build count as changed.
+ * that its processes map, the files that their command lines name, the files beside those and in
+ * the working directory, and the code on an interpreter's search path. An unrelated file only makes
+ * an unchanged build count as changed.
  */
 public final class ProgramDigest {
   private static final int DIGIT_COUNT = 16;
@@ -29,6 +30,13 @@ public final class ProgramDigest {
   /** A line of {@code /proc/PID/maps} with execute permission; the group is its path. */
   private static final Pattern CODE_MAPPING = Pattern.compile("(?m)^\\S+ ..x. [^/\\n]*(/.*)$");
 
+  /**
+   * An entry of {@code /proc/PID/environ} with an interpreter's search path, which is the group.
+   */
+  private static final Pattern SEARCH_PATH =
+      Pattern.compile("(?:^|\0)(?:CLASSPATH|NODE_PATH|PERL5LIB|PYTHONPATH|RUBYLIB)=([^\0]+)");
+
+  private static final Pattern CODE_NAME = Pattern.compile(".*\\.(class|jar|[cm]?js|pm|py|rb|ts)");
   private static final Pattern IGNORED_NAME = Pattern.compile("\\..*|.*\\.(log|out|err|pid|md)");
   private static final Pattern CAMPAIGN_KEY = Pattern.compile("\\btarget\"?:");
 
@@ -55,6 +63,12 @@ public final class ProgramDigest {
           .forEach(match -> digest.files.add(new File(match.group(1))));
       digest.addCommand(
           new File(process, "cwd"), List.of(readText(new File(process, "cmdline")).split("\0")));
+      SEARCH_PATH
+          .matcher(readText(new File(process, "environ")))
+          .results()
+          .flatMap(match -> Stream.of(match.group(1).split(":", -1)))
+          .filter(name -> !name.isEmpty())
+          .forEach(name -> digest.addCode(resolveFile(new File(process, "cwd"), name)));
     }
     Set<String> checksums = new TreeSet<>();
     digest.files.stream()
@@ -67,7 +81,7 @@ public final class ProgramDigest {
     boolean isClassPath = false;
     for (String word : words) {
       for (String name : word.replace("/*", "/").split("[:=]", -1)) {
-        File file = name.startsWith("/") ? new File(name) : new File(directory, name);
+        File file = resolveFile(directory, name);
         if (isClassPath && file.isDirectory()) {
           addDirectory(file, /* isRecursive= */ true);
         } else if (file.isFile() && !IGNORED_NAME.matcher(file.getName()).matches()) {
@@ -95,6 +109,22 @@ public final class ProgramDigest {
         files.add(file);
       }
     }
+  }
+
+  /** Omits the directory of a report, whose exported scripts change with every campaign. */
+  private void addCode(File file) {
+    if (file.isFile() && CODE_NAME.matcher(file.getName()).matches()) {
+      files.add(file);
+    } else if (!new File(file, "report.json").exists()) {
+      Stream.ofNullable(file.listFiles())
+          .flatMap(Stream::of)
+          .filter(child -> !child.isHidden() && (child.isFile() || !FileUtils.isSymlink(child)))
+          .forEach(this::addCode);
+    }
+  }
+
+  private static File resolveFile(File directory, String name) {
+    return name.startsWith("/") ? new File(name) : new File(directory, name);
   }
 
   private static boolean isSystemDirectory(File directory) {

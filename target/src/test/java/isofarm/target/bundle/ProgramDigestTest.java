@@ -9,9 +9,11 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Instant;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ProgramDigestTest {
   private static final List<String> COMMAND = List.of("sh", "bin/serve", "-cp", "classes");
@@ -24,6 +26,13 @@ class ProgramDigestTest {
     "lib/server.sh,true",
     "lib/build.conf,true",
     "lib/engine/__init__.py,true",
+    "python/engine.py,true",
+    "python/storage/table.py,true",
+    "python/data/table.db,false",
+    "python/__pycache__/engine.pyc,false",
+    "compiled/db/Engine.class,true",
+    "jars/engine.jar,true",
+    "python/out/exports/c1-0123456789ab.py,false",
     "server.yaml,true",
     "classes/engine/Store.class,true",
     "nightly.yaml,false",
@@ -35,6 +44,7 @@ class ProgramDigestTest {
     appendText("bin/serve", "exec sh lib/server.sh\n");
     appendText("lib/server.sh", "echo start >> starts; echo ready; read line\n");
     appendText("nightly.yaml", "target:\n");
+    appendText("python/out/report.json", "{}");
     String first = computeDigest(COMMAND);
 
     appendText(fileName, "# changed\n");
@@ -60,6 +70,18 @@ class ProgramDigestTest {
     assertThat(!computeDigest(command).equals(first)).isEqualTo(expectsChange);
   }
 
+  @Test
+  @ExpectedToFail(value = "nights-22", withExceptions = AssertionError.class)
+  void digestChangesWithAScriptWhosePathOnlyTheProgramKnows() throws Exception {
+    appendText("bin/serve", ". other/server.sh\n");
+    appendText("other/server.sh", "echo ready; read line\n");
+    String first = computeDigest(COMMAND);
+
+    appendText("other/server.sh", "# changed\n");
+
+    assertThat(computeDigest(COMMAND)).isNotEqualTo(first);
+  }
+
   private void appendText(String fileName, String text) throws IOException {
     Path file = directory.resolve(fileName);
     Files.createDirectories(file.getParent());
@@ -69,7 +91,10 @@ class ProgramDigestTest {
 
   private String computeDigest(List<String> command) throws Exception {
     Instant startTime = Instant.now().minusSeconds(1);
-    Process process = new ProcessBuilder(command).directory(directory.toFile()).start();
+    ProcessBuilder builder = new ProcessBuilder(command).directory(directory.toFile());
+    builder.environment().put("PYTHONPATH", directory.resolve("python").toString());
+    builder.environment().put("CLASSPATH", "compiled:jars/engine.jar");
+    Process process = builder.start();
     try {
       assertThat(process.getInputStream().read()).isEqualTo('r');
       return ProgramDigest.computeDigest(
