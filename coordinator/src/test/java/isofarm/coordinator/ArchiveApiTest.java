@@ -195,6 +195,31 @@ class ArchiveApiTest {
     }
   }
 
+  @Test
+  void campaignIsArchivedAfterItsLostBlobHasReturned() throws IOException {
+    InMemoryCoordinator coordinator = new InMemoryCoordinator(root);
+    try (InputStream backup =
+        Files.newInputStream(Path.of("../testdata/format-2/snapshot/backup.zip"))) {
+      BackupArchive.restoreBackup(coordinator.getServices().state(), backup);
+    }
+    coordinator.shiftWallClock(Duration.ofDays(60));
+    coordinator.advanceTime(Duration.ofSeconds(1));
+    coordinator.setBlobsLost(true);
+    coordinator.archiveDueCampaigns();
+    coordinator.setBlobsLost(false);
+    assertThat(coordinator.getServices().archives().archiveDueCampaign()).isFalse();
+
+    coordinator.advanceTime(Duration.ofMinutes(11));
+    coordinator.archiveDueCampaigns();
+
+    boolean isArchived =
+        coordinator
+            .getServices()
+            .state()
+            .readLocal(view -> view.getArchives().extractArchivedCampaign("c1").isPresent());
+    assertThat(isArchived).isTrue();
+  }
+
   private static void assertSecondCampaignHasLeftMemory(Path backup) throws IOException {
     try (ZipFile content = new ZipFile(backup.toFile())) {
       JsonNode findings =

@@ -118,6 +118,10 @@ public final class InMemoryCoordinator implements WorkerApi, TimeSource {
     wallClockSkew = wallClockSkew.plus(offset);
   }
 
+  void setBlobsLost(boolean areBlobsLost) {
+    replica.areBlobsLost = areBlobsLost;
+  }
+
   /** Lets the next read barrier reveal a later term, as it does to a deposed leader. */
   void changeLeaderAtReadBarrier() {
     replica.onReadBarrier = this::changeLeader;

@@ -1,5 +1,6 @@
 package isofarm.coordinator;
 
+import isofarm.api.ApiException;
 import isofarm.api.status.Member;
 import isofarm.coordinator.setup.ClusterConfig;
 import isofarm.replication.Application;
@@ -23,6 +24,7 @@ final class InMemoryReplica implements Replica {
 
   final List<byte[]> log = new ArrayList<>();
   long term = 1;
+  volatile boolean areBlobsLost;
   volatile Runnable onReadBarrier = () -> {};
 
   private final Application application;
@@ -63,6 +65,9 @@ final class InMemoryReplica implements Replica {
 
   @Override
   public Path fetchBlob(BlobHash hash) {
+    if (areBlobsLost) {
+      throw ApiException.forLostBlob("no replica has blob " + hash.hex());
+    }
     return blobDirectory.resolve(hash.hex());
   }
 

@@ -16,9 +16,11 @@ import java.io.OutputStream;
 import java.lang.ref.SoftReference;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -42,10 +44,16 @@ public final class ArchiveStore {
   /** Each read verifies the hash of a whole pack, which takes about 20 ms at this size. */
   private static final long PACK_BYTES = 32L << 20;
 
+  /** A lost blob can return with a replica or an upload, and its finding can be deleted. */
+  private static final Duration RETRY_INTERVAL = Duration.ofMinutes(10);
+
   private final ReplicatedState state;
 
-  /** The campaigns with a lost blob, which would block the archiving of all later ones. */
-  private final Set<String> incompleteCampaignIds = ConcurrentHashMap.newKeySet();
+  /**
+   * By id, the time of the next attempt at each campaign with a lost blob, which would otherwise
+   * block the archiving of all later ones.
+   */
+  private final Map<String, Long> retryNanosByCampaignId = new ConcurrentHashMap<>();
 
   /** The download of a report reads one archive many times. Guarded by this. */
   private SoftReference<ArchivedState> cachedState = new SoftReference<>(null);
@@ -87,9 +95,12 @@ public final class ArchiveStore {
 
   /** Archives the oldest campaign that is due, and returns whether another one may be due. */
   public boolean archiveDueCampaign() throws IOException {
+    long nowNanos = state.getClock().getNanos();
+    retryNanosByCampaignId.values().removeIf(retryNanos -> nowNanos - retryNanos >= 0);
     ArchivePolicy.Extract extract =
         state
-            .readLocal(view -> view.getArchives().extractDueCampaign(incompleteCampaignIds))
+            .readLocal(
+                view -> view.getArchives().extractDueCampaign(retryNanosByCampaignId.keySet()))
             .orElse(null);
     if (extract == null) {
       return false;
@@ -101,7 +112,7 @@ public final class ArchiveStore {
         throw e;
       }
       LOG.warn("campaign {} is not archived: {}", extract.campaignId(), e.getMessage());
-      incompleteCampaignIds.add(extract.campaignId());
+      retryNanosByCampaignId.put(extract.campaignId(), nowNanos + RETRY_INTERVAL.toNanos());
       return true;
     }
   }
