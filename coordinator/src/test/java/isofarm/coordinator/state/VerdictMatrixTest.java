@@ -450,6 +450,35 @@ class VerdictMatrixTest {
     assertThat(farm.machine.listReferencedBlobs()).hasSize(5);
   }
 
+  @Test
+  void retentionKeepsTheBaselineOfTheNextCampaignForTenPeriods() {
+    startNight();
+    startNight();
+    nights.finishNight();
+
+    assertThat(listBundlesAfterOneMonth()).containsExactly(bundleHashes.get(1));
+    startNight();
+    assertThat(farm.coordinator.getDefinition("c3").baselineId()).isEqualTo("c2");
+    nights.finishNight();
+    assertThat(listBundlesAfterOneMonth()).containsExactly(bundleHashes.get(2));
+    assertThat(listBundlesAfterOneMonth()).containsExactly(bundleHashes.get(2));
+    assertThat(listBundlesAfterOneMonth()).isEmpty();
+  }
+
+  @Test
+  void retentionDeletesABaselineAfterThreeCampaignsWithoutAComparison() {
+    startNight();
+    startNight();
+    publishCase("x", "key");
+    retestOnNextNight(REPRODUCED);
+    nights.finishNight();
+    assertThat(listBundlesAfterOneMonth()).contains(bundleHashes.get(0));
+
+    retestOnNextNight(REPRODUCED);
+    nights.finishNight();
+    assertThat(listBundlesAfterOneMonth()).doesNotContain(bundleHashes.get(0));
+  }
+
   private void startNight() {
     bundleHashes.add(farm.createHash());
     nights.startNight(hasBundles ? bundleHashes.get(bundleHashes.size() - 1) : null);
