@@ -6,7 +6,8 @@
 - Fix: `Classification` gives those two different variants. `MutingScope` ends a muting at a new variant on a changed build, unless replays show it on the muted build. Cost: without a bundle, a late variant of the muted bug also ends the muting. Grouping stays a heuristic: two bugs of one build can still share a group.
 - Test: `MutingScopeTest.newVariantIsMutedOnlyIfTheMutedBuildHasIt`, `variantThatItsFirstNightMissedIsComparedWithTheMutedBuild` and `newVariantThatIsPendingForANightIsNotMuted`.
 
-`bug-guessed-group.md` removes the guesses that rest on a skipped reduction or comparison. Two remain:
+`bug-guessed-group.md` removes the guesses that rest on a skipped reduction or comparison.
 
-- Without a baseline, `--fail-on new,regressed` passes a changed build's new variant of an unmuted group (`MutingScopeTest.addedVariantOfAnUnmutedGroupDoesNotPassWithoutABaseline`, expected to fail). Only the old build can tell it from a late variant of the old bug. A common bug has hundreds of those, so refusing them would fail most nights. A bundle, a `baseline` or a muting decides it.
-- Two bugs of one build can share a group and its muting. No fix exists: one defect with two triggers gives the same replies as two defects, and an unchanged build with muted bugs must pass. The build that fixes one of them splits the group.
+Without a baseline, `--fail-on new,regressed` also passed a changed build's new variant of an unmuted group. `VariantEvidence` now gives that night exit code 3. A variant that only adds conditions to a reported one is exempt, because a common bug has many of those. Cost: any other late variant of an old bug gives exit code 3 once; a bundle or a `baseline` avoids that. Test: `MutingScopeTest.addedVariantOfAnUnmutedGroupDoesNotPassWithoutABaseline` and `variantIsUnverifiedOnlyIfNothingShowsThatAnEarlierBuildHasIt`.
+
+Two bugs of one build can share a group and its muting. No fix exists: one defect with two triggers gives the same replies as two defects, and an unchanged build with muted bugs must pass. The build that fixes one of them splits the group.

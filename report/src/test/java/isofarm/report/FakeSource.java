@@ -136,6 +136,7 @@ public final class FakeSource implements ReportSource {
             status,
             verdict,
             (status.isFailing() && baseline != null) ? baseline.verdict() == Verdict.ABSENT : null,
+            false,
             muted,
             "",
             CAMPAIGN_ID,

@@ -1,5 +1,6 @@
 package isofarm.api.report;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import isofarm.api.work.Verdict;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  *     is {@code ABSENT} only if every retest is; an unfinished retest counts as {@code UNUSABLE}
  * @param introduced true if a case fails on this build and is absent on the baseline, false if its
  *     cases fail on both, and null if that is unknown or the group does not fail
+ * @param hasUnverifiedVariant whether a changed build without a usable baseline fails with a
+ *     variant that the earlier builds may lack
  * @param lastGoodBuild the latest build before {@code firstBadBuild} on which the group was absent
  * @param firstBadBuild the first of the latest consecutive builds that showed the group
  * @param fixedBuild the first build without the group, if its status is {@code FIXED}
@@ -40,6 +43,7 @@ public record GroupSummary(
     GroupStatus status,
     Verdict verdict,
     @Nullable Boolean introduced,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean hasUnverifiedVariant,
     boolean muted,
     String note,
     String firstCampaignId,

@@ -108,14 +108,15 @@ final class Backdating {
     if (baseline == null || campaign.getBaselineIndex() < 0) {
       return result;
     }
-    String expected = state.campaigns.get(campaign.getBaselineIndex()).counters.build;
-    if (List.of("", expected).contains(baseline.build())
-        || !baseline.build().equals(campaign.counters.build)) {
+    CampaignCounters expected = state.campaigns.get(campaign.getBaselineIndex()).counters;
+    if (baseline.build().isEmpty()
+        || expected.sharesBuildReply(campaign.counters)
+        || !campaign.counters.hasBuildReply(baseline.build())) {
       return result;
     }
     String reason =
         "the baseline answered BUILD like the tested build, and not with '"
-            + expected
+            + expected.build
             + "'; its target may use a path outside its bundle";
     return new TaskResult.Backdated(
         null,

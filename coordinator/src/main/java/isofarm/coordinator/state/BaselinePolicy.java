@@ -85,7 +85,10 @@ final class BaselinePolicy {
         GroupHistory.Column column = group.getColumn(campaign);
         Boolean isIntroduced = backdating.decideIntroduced(column);
         if ((isIntroduced == null || (isIntroduced && !column.wasReportedFailing()))
-            && !succession.isMuted(group)
+            && succession
+                .findMuting(group)
+                .filter(scope -> scope.permitsBaseline(campaign))
+                .isEmpty()
             && !(addsAlternativeSetting(state, campaign)
                 && column.listFailingCases(state).stream().anyMatch(backdating::failsOnBaseline))) {
           return false;

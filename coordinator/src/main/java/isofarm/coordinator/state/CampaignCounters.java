@@ -19,11 +19,17 @@ final class CampaignCounters {
   private static final int MIN_FAILED_RUN_COUNT = 20;
   private static final int MIN_COMMITS_PER_RUN = 5;
   private static final int MAX_PROGRAM_DIGEST_COUNT = 64;
+  private static final int MAX_BUILD_REPLY_COUNT = 64;
 
   /** Below 1, because a run can be preempted before it fails. */
   private static final double MIN_FAILED_RUN_SHARE = 0.9;
 
+  /** The first {@code BUILD} reply. */
   String build = "";
+
+  /** The other replies of a target with alternative settings. Empty before format 4. */
+  @JsonInclude(JsonInclude.Include.NON_EMPTY)
+  final NavigableSet<String> otherBuildReplies = new TreeSet<>();
 
   /** The workers' digests of a target without a bundle. Empty before format 4. */
   @JsonInclude(JsonInclude.Include.NON_EMPTY)
@@ -60,6 +66,24 @@ final class CampaignCounters {
     statistics = statistics.addCounts(outcome.statistics());
     seedCount++;
     targetFailureCount += outcome.endedByFailure() ? 1 : 0;
+  }
+
+  void addOtherBuildReply(String reply) {
+    if (!reply.isEmpty() && !reply.equals(build)) {
+      otherBuildReplies.add(reply);
+    }
+    // Keeping the smallest replies makes the samples of two campaigns overlap.
+    if (otherBuildReplies.size() > MAX_BUILD_REPLY_COUNT) {
+      otherBuildReplies.pollLast();
+    }
+  }
+
+  boolean hasBuildReply(String reply) {
+    return build.equals(reply) || otherBuildReplies.contains(reply);
+  }
+
+  boolean sharesBuildReply(CampaignCounters other) {
+    return other.hasBuildReply(build) || otherBuildReplies.stream().anyMatch(other::hasBuildReply);
   }
 
   /** Format 2 took no samples, and its log must give the same state as its snapshots. */

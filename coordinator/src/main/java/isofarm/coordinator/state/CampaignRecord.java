@@ -220,23 +220,27 @@ final class CampaignRecord {
    * Only a bundle proves that two campaigns test one build; a BUILD reply can stand for several.
    */
   BuildSummary getBuild() {
+    return summarizeBuild(counters.build);
+  }
+
+  private BuildSummary summarizeBuild(String reply) {
     String bundleHash = header.submission().bundleHash();
     if (bundleHash == null) {
-      return new BuildSummary(getId(), counters.build, getId());
+      return new BuildSummary(getId(), reply, getId());
     }
     Campaign campaign = getCampaign();
     ObjectNode target = Json.MAPPER.valueToTree(campaign.target());
     target.remove(List.of("directory", "bundle"));
     String identity =
-        List.of(bundleHash, counters.build, target, campaign.isolation(), campaign.model())
-            .toString();
+        List.of(bundleHash, reply, target, campaign.isolation(), campaign.model()).toString();
     String hash = BlobHash.computeHash(identity.getBytes(UTF_8)).hex();
-    return new BuildSummary(hash.substring(0, BUILD_ID_DIGIT_COUNT), counters.build, getId());
+    return new BuildSummary(hash.substring(0, BUILD_ID_DIGIT_COUNT), reply, getId());
   }
 
   boolean hasSameBuild(CampaignRecord other) {
     return Objects.equals(header.submission().bundleHash(), other.header.submission().bundleHash())
-        && getBuild().id().equals(other.getBuild().id());
+        && counters.sharesBuildReply(other.counters)
+        && getBuild().id().equals(other.summarizeBuild(counters.build).id());
   }
 
   /** Returns whether nothing tells the builds apart. Without a bundle, that is no proof. */
@@ -245,7 +249,7 @@ final class CampaignRecord {
     TargetSpec earlierTarget = earlier.getCampaign().target();
     return Objects.equals(
             header.submission().bundleHash(), earlier.header.submission().bundleHash())
-        && counters.build.equals(earlier.counters.build)
+        && counters.sharesBuildReply(earlier.counters)
         && (earlier.counters.programDigests.isEmpty()
             || earlier.counters.programDigests.containsAll(counters.programDigests))
         && Objects.equals(target.binDir(), earlierTarget.binDir())
@@ -254,6 +258,14 @@ final class CampaignRecord {
         && target.env().equals(earlierTarget.env())
         && target.alternatives().equals(earlierTarget.alternatives())
         && target.settings().equals(earlierTarget.settings());
+  }
+
+  /** Returns whether the build differs from that of every earlier campaign with a verdict. */
+  boolean hasUnreportedBuild(FarmState farm) {
+    return farm.listCampaigns(getCampaign().name()).stream()
+        .filter(
+            earlier -> earlier.header.index() < header.index() && earlier.wasDeliveredBefore(this))
+        .noneMatch(this::seemsUnchangedSince);
   }
 
   Optional<End> findFirstEnd() {

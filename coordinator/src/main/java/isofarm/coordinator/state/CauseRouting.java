@@ -86,7 +86,7 @@ final class CauseRouting {
     String currentId = findRoute(key).orElse(defaultId);
     String chosenId =
         members.get(0).isIntroduced(state)
-            ? chooseIntroducedGroup(cause, defaultId)
+            ? chooseIntroducedGroup(cause, defaultId, members)
             : choosePlainGroup(cause, defaultId, members);
     return currentId.equals(chosenId)
         ? Optional.empty()
@@ -94,15 +94,44 @@ final class CauseRouting {
   }
 
   /** Returns null if the members need a new group. */
-  private @Nullable String chooseIntroducedGroup(Cause cause, String defaultId) {
+  private @Nullable String chooseIntroducedGroup(
+      Cause cause, String defaultId, List<GroupMember> members) {
     return streamOpenCases(cause)
         .filter(backdating::isAbsentOnBaseline)
         .map(matrix::getGroup)
         .filter(this::acceptsIntroducedMembers)
         .map(group -> group.id)
         .findFirst()
+        .or(() -> Optional.of(defaultId).filter(id -> isPendingGroupOf(id, members)))
         .or(() -> findRoute(cause.asIntroduced().key()))
         .orElse(isOlder(defaultId) || failsOnBaseline(defaultId) ? null : defaultId);
+  }
+
+  /**
+   * Returns whether the unmuted group has only pending findings of campaigns after the baseline's,
+   * and the backdated cases of {@code members} fail on the build of the first of these campaigns.
+   */
+  private boolean isPendingGroupOf(String groupId, List<GroupMember> members) {
+    List<GroupMember> earlier =
+        matrix
+            .findGroup(groupId)
+            .map(group -> group.listMembers(campaign.header.index()))
+            .orElse(List.of());
+    if (earlier.isEmpty()
+        || earlier.stream().anyMatch(GroupMember::isCase)
+        || Boolean.TRUE.equals(state.getGroup(groupId).muted)
+        || failsOnBaseline(groupId)) {
+      return false;
+    }
+    int firstIndex = state.getCampaign(earlier.get(0).finding()).header.index();
+    return firstIndex > campaign.getBaselineIndex()
+        && members.stream()
+                .filter(member -> !member.masked())
+                .flatMap(member -> Stream.ofNullable(member.finding().backdating))
+                .mapToInt(range -> CampaignRecord.parseIndex(range.firstBadCampaignId()))
+                .max()
+                .orElse(Integer.MAX_VALUE)
+            <= firstIndex;
   }
 
   /**

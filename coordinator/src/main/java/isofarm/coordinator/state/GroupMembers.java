@@ -80,7 +80,7 @@ final class GroupMembers {
                 .orElse(successorId);
         failing.put(retested, retested.isCase() ? successorId : classifiedId);
         if (VerdictMatrix.TARGET_FAILURES.contains(retested.finding().upload.anomaly())
-            && hasChangedBuild()) {
+            && campaign.hasUnreportedBuild(state)) {
           // The key of a crash or hang is too coarse to tell an added one from an older one.
           changedGroupIds.add(groupId);
           changedGroupIds.add(classifiedId);
@@ -106,15 +106,6 @@ final class GroupMembers {
                   ? GroupRules.getGroupId(state, member)
                   : groupId);
     }
-  }
-
-  private boolean hasChangedBuild() {
-    return state.listCampaigns(campaign.getCampaign().name()).stream()
-        .filter(
-            earlier ->
-                earlier.header.index() < campaign.header.index()
-                    && earlier.wasDeliveredBefore(campaign))
-        .noneMatch(campaign::seemsUnchangedSince);
   }
 
   /** Returns the most frequent group id of each fingerprint key. */

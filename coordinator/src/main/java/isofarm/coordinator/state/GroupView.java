@@ -128,6 +128,7 @@ final class GroupView {
         status,
         group.computeVerdict(campaign),
         isIntroduced,
+        status.isFailing() && VariantEvidence.hasUnverifiedVariant(state, group, campaign),
         succession.isMuted(group),
         succession.getNote(group),
         group.getFirstCampaign().getId(),

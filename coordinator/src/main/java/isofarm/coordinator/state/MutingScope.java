@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -42,15 +43,25 @@ final class MutingScope {
                     && each.mutedCampaignIndex < campaign.header.index());
   }
 
-  /** With a usable baseline, a reduction has shown that the finding is not introduced. */
+  /** Each changed build whose comparison with the baseline was abandoned fails one campaign. */
   boolean coversCampaign(CampaignRecord campaign) {
+    return coversCampaign(campaign, campaign::seemsUnchangedSince);
+  }
+
+  /** With a usable baseline, a reduction has shown that the finding is not introduced. */
+  private boolean coversCampaign(CampaignRecord campaign, Predicate<CampaignRecord> isCounted) {
     return !hasEnded(campaign)
-        && (!isFirstAbandonedComparison(campaign) || hasMutedBuild(campaign))
+        && (!isFirstAbandonedComparison(campaign, isCounted) || hasMutedBuild(campaign))
         && (GroupRules.isProvisional(group.id)
             ? coversUnreducedFindings(campaign)
             : hasMutedBuild(campaign) || !group.getColumn(campaign).hasGuessedMember(state))
         && (campaign.hasUsableBaseline()
             || !hasUnseenVariant(group.getColumn(campaign), /* isCase= */ false));
+  }
+
+  /** The second campaign that could not use a baseline replaces it, whatever its build. */
+  boolean permitsBaseline(CampaignRecord campaign) {
+    return coversCampaign(campaign, unused -> true);
   }
 
   /**
@@ -248,14 +259,16 @@ final class MutingScope {
         .allMatch(member -> seenKeys.contains(member.finding().upload.fingerprint().key()));
   }
 
-  /** A baseline that never starts again must not fail every night until its bundle expires. */
-  private boolean isFirstAbandonedComparison(CampaignRecord campaign) {
+  /** Considers only the earlier campaigns that satisfy {@code isCounted}. */
+  private boolean isFirstAbandonedComparison(
+      CampaignRecord campaign, Predicate<CampaignRecord> isCounted) {
     return campaign.grouping.hasAbandonedComparison
         && state.campaigns.subList(0, campaign.header.index()).stream()
             .noneMatch(
                 earlier ->
                     earlier.grouping.hasAbandonedComparison
                         && Objects.equals(earlier.baselineId, campaign.baselineId)
-                        && earlier.wasDeliveredBefore(campaign));
+                        && earlier.wasDeliveredBefore(campaign)
+                        && isCounted.test(earlier));
   }
 }

@@ -140,6 +140,9 @@ final class ResultRules {
     campaign.counters.addSeed(outcome);
     outcome.sightingCounts().forEach(campaign.sightings::addSightings);
     if (!state.isEntryBeforeFormat4()) {
+      if (!campaign.getCampaign().target().alternatives().isEmpty()) {
+        campaign.counters.addOtherBuildReply(outcome.build());
+      }
       outcome
           .sightingCounts()
           .keySet()

@@ -191,7 +191,18 @@ final class RetestPolicy {
             .filter(key -> !key.isEmpty())
             .orElse(null),
         row.isCase() ? null : row.findControlReplays().orElse(null),
-        hasControl && !control.counters.build.isEmpty() ? control.counters.build : null);
+        hasControl ? findControlReply(control.counters, row).orElse(null) : null);
+  }
+
+  /**
+   * Returns the control's {@code BUILD} reply under the settings of {@code row}, if it is known.
+   */
+  private static Optional<String> findControlReply(CampaignCounters control, ScheduleRow row) {
+    return Optional.of(
+            control.otherBuildReplies.isEmpty()
+                ? control.build
+                : row.finding().upload.origin().build())
+        .filter(reply -> !reply.isEmpty() && control.hasBuildReply(reply));
   }
 
   private static int countEarlierFindings(FarmState state, CampaignRecord campaign) {

@@ -29,6 +29,7 @@ import isofarm.history.finding.Cause;
 import isofarm.history.finding.Fingerprint;
 import isofarm.history.finding.Label;
 import isofarm.history.finding.ReplayCounts;
+import isofarm.history.finding.RunOrigin;
 import isofarm.replication.BlobHash;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -186,12 +187,16 @@ final class FarmDriver {
   /** The anomaly of the findings that are added. */
   String anomaly = "lost-update";
 
+  /** The BUILD reply in the origins of the findings that are added. */
+  String findingBuild = "build-1";
+
   String addFinding(String campaignId, String fingerprintKey) {
     return addFinding(campaignId, new Fingerprint(fingerprintKey, List.of()), null, null);
   }
 
   String addFinding(
       String campaignId, Fingerprint fingerprint, String sampleKey, Outcome.Reduced reduction) {
+    RunOrigin origin = Samples.createOrigin(1);
     return apply(
             new Command.AddFinding(
                 campaignId,
@@ -199,7 +204,7 @@ final class FarmDriver {
                 sampleKey,
                 createSchedule(1000),
                 1,
-                Samples.createOrigin(1),
+                origin.withTarget(origin.target(), findingBuild),
                 anomaly,
                 "signature",
                 !anomaly.equals("aborted-read"),

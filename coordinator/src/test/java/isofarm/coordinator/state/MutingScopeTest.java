@@ -26,7 +26,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Muting and history cover only what the user saw. */
 class MutingScopeTest {
@@ -425,7 +424,6 @@ class MutingScopeTest {
   }
 
   @Test
-  @ExpectedToFail(value = "known-4", withExceptions = AssertionError.class)
   void addedVariantOfAnUnmutedGroupDoesNotPassWithoutABaseline() {
     nights.startBuild("first", false);
     farm.publishCase("c1", "get", "key");
@@ -433,7 +431,67 @@ class MutingScopeTest {
     nights.reportAllRetests(Verdict.REPRODUCED);
     farm.publishCase("c2", "scan", "key");
 
-    assertThat(nights.computeExitCode(FailOn.NEW, FailOn.REGRESSED)).isNotZero();
+    assertThat(nights.computeExitCode(FailOn.NEW, FailOn.REGRESSED)).isEqualTo(3);
+    nights.startBuild("third", false);
+    nights.reportAllRetests(Verdict.REPRODUCED);
+    farm.publishCase("c3", "scan", "key");
+    assertThat(nights.computeExitCode(FailOn.NEW, FailOn.REGRESSED)).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "second,false,read/replaced-scan+gc,3",
+    "second,false,read+flush,3",
+    "second,false,read,3",
+    "second,false,read+gc,0",
+    "second,false,read+abort+gc,0",
+    "first,false,read/replaced-scan+gc,0",
+    "second,true,read/replaced-scan+gc,0"
+  })
+  void variantIsUnverifiedOnlyIfNothingShowsThatAnEarlierBuildHasIt(
+      String buildName, boolean hasBundle, String variant, int expected) {
+    nights.startBuild("first", hasBundle);
+    farm.publishCase("c1", "read+gc", "key");
+    nights.startBuild(buildName, hasBundle);
+    nights.reportAllRetests(Verdict.REPRODUCED);
+    farm.addReducedFinding("c2", variant, "key");
+
+    assertThat(nights.computeExitCode(FailOn.NEW)).isEqualTo(expected);
+    assertThat(nights.computeExitCode(FailOn.REGRESSED)).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"c1,c2,0", "c2,c3,1"})
+  void introducedCaseJoinsAPendingGroupOnlyIfItFailsOnTheBuildOfThatGroup(
+      String lastGoodId, String firstBadId, int expected) {
+    nights.startBuild("first", true);
+    nights.startBuild("second", true);
+    farm.addReducedFinding("c2", "get", "key");
+    nights.startBuild("third", true);
+    nights.reportVerdict(
+        nights.listRetests().get(0), Verdict.REPRODUCED, farm.addFinding("c3", "retest"));
+    farm.publishCase("c3", "scan", "key");
+    BaselineResult baseline = new BaselineResult("", Verdict.ABSENT, "", null);
+    farm.runTask(
+        nights.listBackdateTasks().get(0),
+        new Outcome.Plain(new TaskResult.Backdated(lastGoodId, firstBadId, baseline)));
+    farm.advanceSeconds(3);
+
+    assertThat(nights.computeExitCode(FailOn.NEW)).isEqualTo(expected);
+    assertThat(nights.computeExitCode(FailOn.INTRODUCED)).isOne();
+  }
+
+  @Test
+  void variantOfACancelledCampaignIsStillUnverified() {
+    nights.startBuild("first", false);
+    farm.publishCase("c1", "get", "key");
+    nights.startBuild("second", false);
+    farm.publishCase("c2", "scan", "key");
+    farm.cancelCampaign("c2");
+    nights.startBuild("second", false);
+    nights.reportAllRetests(Verdict.REPRODUCED);
+
+    assertThat(nights.computeExitCode(FailOn.NEW)).isEqualTo(3);
   }
 
   @ParameterizedTest
@@ -489,13 +547,31 @@ class MutingScopeTest {
   @Test
   void baselineThatNeverStartsAgainSuspendsAMutingOnce() {
     muteFirstCase(true);
+    String bundleHash = farm.createHash();
     for (int expected : List.of(1, 0)) {
-      nights.startBuild("second", true);
+      nights.startNight(bundleHash);
       nights.reportAllRetests(Verdict.REPRODUCED);
       reduceWithoutBaseline(FarmDriver.createCause("key", "get"));
 
       assertThat(nights.computeExitCode(FailOn.ANY)).isEqualTo(expected);
     }
+  }
+
+  @Test
+  void secondChangedBuildWithoutItsBaselineIsNotMutedAndReplacesThatBaseline() {
+    muteFirstCase(true);
+    for (String buildName : List.of("second", "third")) {
+      nights.startBuild(buildName, true);
+      nights.reportAllRetests(Verdict.REPRODUCED);
+      reduceWithoutBaseline(FarmDriver.createCause("key", "get"));
+
+      assertThat(nights.computeExitCode(FailOn.ANY)).isOne();
+    }
+    nights.startBuild("fourth", true);
+    nights.reportAllRetests(Verdict.REPRODUCED);
+
+    assertThat(farm.coordinator.getDefinition("c4").baselineId()).isEqualTo("c3");
+    assertThat(nights.computeExitCode(FailOn.ANY)).isZero();
   }
 
   @Test

@@ -73,6 +73,12 @@ class NightEventSimulationTest {
   /** The findings that have a case. */
   private final Set<String> caseIds = new HashSet<>();
 
+  /** The triggers with a reduced finding, and those of them that a finished night has reported. */
+  private final Set<Trigger> reducedTriggers = new HashSet<>();
+
+  private final Set<Trigger> reportedTriggers = new HashSet<>();
+  private final Set<Build> reportedBuilds = new HashSet<>();
+
   /** The bugs with a deleted finding, which may have been their only report. */
   private final Set<Integer> deletedBugs = new TreeSet<>();
 
@@ -246,11 +252,17 @@ class NightEventSimulationTest {
     } else if (sightedBugs.isEmpty() || mutedBuild != null) {
       assertExitCode(List.of(0), FailOn.values());
     }
+    boolean isNewBuild = reportedBuilds.add(build);
+    boolean hasNewVariant =
+        reportedTriggers.addAll(
+            reducedTriggers.stream().filter(each -> build.bugs().contains(each.bug())).toList());
+    boolean mayHaveAddedVariant = isNewBuild && hasNewVariant && build.bundleHash() == null;
     if (!reportedBugs.containsAll(unmutedBugs)) {
       assertExitCode(List.of(1), FailOn.NEW, FailOn.REGRESSED);
     } else if (reportedBugs.containsAll(sightedBugs)
         && Collections.disjoint(sightedBugs, deletedBugs)) {
-      assertExitCode(List.of(0), FailOn.NEW, FailOn.REGRESSED);
+      assertExitCode(
+          mayHaveAddedVariant ? List.of(0, 3) : List.of(0), FailOn.NEW, FailOn.REGRESSED);
     }
     reportedBugs.addAll(sightedBugs);
     checkIntroducedBugs(sightedBugs, unmutedBugs, isCompared);
@@ -320,6 +332,7 @@ class NightEventSimulationTest {
     int stageCount = isDrained ? 2 : random.nextInt(3);
     if (stageCount >= 1) {
       nights.reduceFinding(id, cause);
+      reducedTriggers.add(trigger);
       trace.add("reduced");
     }
     if (stageCount == 2) {

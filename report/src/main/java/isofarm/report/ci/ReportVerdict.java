@@ -184,15 +184,17 @@ public record ReportVerdict(Outcome outcome, String reason) {
         ? Optional.empty()
         : Optional.of(
             "no replay on a baseline shows whether this build introduced "
+                + (failOn.contains(FailOn.INTRODUCED) ? "" : "a new variant of ")
                 + groups.stream().map(GroupSummary::id).collect(joining(", ")));
   }
 
   /**
    * Returns whether {@code group} fails, and {@code failOn} may select it once it is known to be
-   * introduced.
+   * introduced. An introduced variant would be a new group.
    */
   static boolean lacksComparison(GroupSummary group, Collection<FailOn> failOn) {
-    return failOn.contains(FailOn.INTRODUCED)
+    return (failOn.contains(FailOn.INTRODUCED)
+            || (failOn.contains(FailOn.NEW) && group.hasUnverifiedVariant()))
         && !group.muted()
         && group.status().isFailing()
         && group.introduced() == null;
