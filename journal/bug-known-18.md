@@ -14,6 +14,13 @@ is no hit for a plain client, so `confirmed` would be false for it. The label of
 for the label of each case's finding, and stops its optional shrinks once nothing else holds it. Two labels of `retry-applied-twice` took 18 and
 20 minutes after one minute of fuzzing, so that wait is limited to the fuzzing time, or 20 s if that is longer. An unlabeled finding is never called confirmed.
 
+The rest cannot be fixed:
+
+- A series of n runs passes at 89% with at least (89/90)^n of its probability at 90%, so no finite series follows the rule exactly.
+- A finding's label takes ten replays of its whole history, each with up to eight elections. An unbounded wait would fill most drains of such a target,
+  and the drain timeout would still end it.
+
 **Cost.** A longer drain, within that limit.
 
 **Tests.** `SchedulingTest.drainWaitsForTheLabelOfTheFindingBehindACase`, `furtherVariantYieldsItsSlotOnceOnlyALabelHoldsTheDrain`.
+`drainWaitsForALabelThatTakesLongerThanTheFuzzing` is expected to fail.

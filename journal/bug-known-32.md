@@ -1,4 +1,4 @@
-# known-32: loosened limits and deleted tests (partly open)
+# known-32: loosened limits and deleted tests
 
 **Found by.** A model that read the commit history.
 
@@ -17,4 +17,10 @@
 | `NightEventSimulationTest` | A night whose groups are all muted must be the next baseline |
 | `WriteAuditTest` | A single lost blind overwrite is tested again. Its history equals that of a correct store at read committed, so only a model with real-time order can reject it |
 
-Not restored: the race window of `RaceIT` still sleeps. The SQL tests were not examined.
+Three older expectations were wrong, because they depended on chance:
+
+| test | why it is not restored |
+| --- | --- |
+| `RaceIT` | Whether a seed hits a window of 0.2 ms depends on the machine: seed 0 missed in 15 of 15 runs, and seed 1 hit |
+| `RunIT` | A timed run decides whether the case of `read-skew` reads by a scan, which is named a phantom. `ClaimsTest` checks the name on a fixed schedule |
+| `RealAnomaliesIT` | On InnoDB, removals from a read skew gave a lost update and a phantom, which 1-minimality must follow. `SqlCases` lists the allowed names |
