@@ -9,7 +9,7 @@
   if no other verb loses a connection. It excludes `COMMIT`, so random unknown commits pass, and `BEGIN`. A connection that was idle for 100 ms
   counts in neither test: a lock wait of another session had made an idle timeout replay. A crash in a repetition is a failure of the run.
   A number that is all the detail of a failure is a code, unless it is in an unknown outcome or takes over three values in a run: a model tester
-  showed that a transaction id there hid a failure. Replays match any such number. Log lines that precede readiness explain nothing.
+  showed that a transaction id there hid a failure. A shrink [tests](bug-shrink-swaps-error-code.md) whether it is an id. Log lines that precede readiness explain nothing.
 - **Test:** `ErrorClassificationTest`, `ErrorTextsTest.errorCodesWithoutAMarkerStayDistinct` and
   `VaryingErrorTextTest.storedErrorWithAMaskedCodeStillReproduces`.
 - **Cost:** about 700 statements of the verb before a share of 10% is accepted.

@@ -112,7 +112,9 @@ public final class Shrinker {
           classifier.getCache().putFailingMode(slice.recording().schedule(), slice.mode());
           return Optional.of(slice.recording());
         };
-    return new SliceSearch(createContext(effort), Recording.fromCounterexample(sighting), remember)
+    SearchContext context = createContext(effort);
+    return new SliceSearch(
+            context, maskId(context, Recording.fromCounterexample(sighting)), remember)
         .searchSlices(listModes(effort))
         .map(Recording::toCounterexample);
   }
@@ -296,7 +298,22 @@ public final class Shrinker {
 
   private Recording maskVaryingWords(SearchContext context, Recording recording)
       throws InterruptedException {
-    Recording masked = VaryingErrorText.maskWords(evaluator, recording, context.getEffortFactor());
+    return adoptMasking(
+        recording, VaryingErrorText.maskWords(evaluator, recording, context.getEffortFactor()));
+  }
+
+  private Recording maskId(SearchContext context, Recording recording) throws InterruptedException {
+    return adoptMasking(
+        recording,
+        VaryingErrorText.maskId(
+            evaluator,
+            recording,
+            context.begin(),
+            context.effort() == 0 ? context.chooseMode(recording) : ReplayMode.FRESH,
+            context.getEffortFactor()));
+  }
+
+  private Recording adoptMasking(Recording recording, Recording masked) {
     if (!masked.equals(recording)) {
       reproductions.setFinding(masked.toCounterexample());
     }
@@ -325,10 +342,11 @@ public final class Shrinker {
       SearchContext context, Recording finding, List<ReplayMode> modes)
       throws InterruptedException {
     progress.enterStage(ShrinkProgress.Stage.REDUCING);
+    Recording withoutId = maskId(context, finding);
     SliceSearch search =
         new SliceSearch(
             context,
-            context.effort() == 0 ? finding : maskVaryingWords(context, finding),
+            context.effort() == 0 ? withoutId : maskVaryingWords(context, withoutId),
             slice -> reduceSlice(context, slice));
     Optional<ReplayMode> knownMode =
         classifier
@@ -338,7 +356,7 @@ public final class Shrinker {
     Optional<Recording> reduced =
         knownMode.isEmpty()
             ? Optional.empty()
-            : search.resumeFrom(new FailingSlice(finding, knownMode.get()));
+            : search.resumeFrom(new FailingSlice(withoutId, knownMode.get()));
     if (reduced.isEmpty()) {
       reduced = search.searchSlices(modes);
     }

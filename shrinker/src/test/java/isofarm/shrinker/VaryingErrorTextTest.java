@@ -17,6 +17,7 @@ import isofarm.standin.engine.Bug;
 import isofarm.target.ErrorTexts;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
@@ -29,6 +30,11 @@ class VaryingErrorTextTest {
 
   /** Returns a build that answers each DELETE with an error. */
   private Replayer failDeletes(Supplier<String> getText) {
+    return failDeletesAfter(earlierSteps -> getText.get());
+  }
+
+  /** Like {@link #failDeletes}, with a text that depends on the earlier steps of the replay. */
+  private Replayer failDeletesAfter(Function<List<Step>, String> getText) {
     return new SynchronousReplayer(
         (schedule, mode) -> {
           processId += mode == ReplayMode.FRESH ? 1 : 0;
@@ -37,7 +43,7 @@ class VaryingErrorTextTest {
           List<TargetFailure> failures = new ArrayList<>();
           for (Step step : replay.steps()) {
             if (step.hasVerb(Verb.DELETE)) {
-              String text = getText.get();
+              String text = getText.apply(steps);
               steps.add(new Step(step.session(), step.action(), new Reply.Failure(text), 0));
               failures.add(new TargetFailure.ErrorReply("reply -" + ErrorTexts.maskValues(text)));
             } else {
@@ -83,11 +89,54 @@ class VaryingErrorTextTest {
 
   @Test
   void errorWhoseIdChangesAfterTheRecordingGetsACase() throws Exception {
-    Finding finding = recordFinding(failDeletes(() -> "ERR delete failed (1234)"));
+    Replayer replayer =
+        failDeletesAfter(
+            steps -> "ERR delete failed (" + (1000 + countSteps(steps, Verb.BEGIN)) + ")");
 
-    Shrunk result = Shrunk.shrinkFinding(finding, failDeletes(() -> "ERR delete failed (1001)"));
+    Shrunk result = Shrunk.shrinkFinding(recordFinding(replayer), replayer);
 
-    assertMaskedCase(result, "-ERR delete failed (1234)");
+    assertMaskedCase(result, "-ERR delete failed (?)");
+    assertThat(result.minimal().retained()).isNull();
+  }
+
+  @Test
+  void errorWhoseIdGrowsOnAReusedProcessIsReducedWithoutAStart() throws Exception {
+    Replayer replayer = failDeletes(() -> "ERR delete failed (" + (1000 + ++replyCount) + ")");
+    Finding finding = recordFinding(replayer);
+    Shrinker shrinker = Shrunk.createShrinker(finding, replayer, ShrinkListener.NONE);
+
+    assertThat(shrinker.findFailingSlice(finding.counterexample(), 0)).isPresent();
+    assertThat(shrinker.reduceFinding(finding.counterexample(), 0)).isPresent();
+    assertThat(shrinker.getCost().freshReplayCount()).isZero();
+  }
+
+  @Test
+  void removalWithAnotherConstantCodeKeepsTheErrorOfTheFinding() throws Exception {
+    Replayer replayer =
+        failDeletesAfter(
+            steps -> "ERR delete failed (" + (countSteps(steps, Verb.GET) > 0 ? 5200 : 4100) + ")");
+
+    Shrunk result = Shrunk.shrinkFinding(recordFinding(replayer), replayer);
+
+    assertMaskedCase(result, "(4100)");
+    assertThat(result.minimal().retained().counterexample().failure().signature())
+        .endsWith("(5200)");
+  }
+
+  @Test
+  void baselineWithAnotherConstantCodeDoesNotHaveTheFailure() throws Exception {
+    Replayer replayer = failDeletes(() -> "ERR delete failed (5200)");
+    Finding finding = recordFinding(replayer);
+
+    assertThat(
+            Shrunk.createShrinker(finding, replayer, ShrinkListener.NONE)
+                .compareWithBaseline(
+                    finding.counterexample(), failDeletes(() -> "ERR delete failed (4100)")))
+        .isEqualTo(BaselineComparison.UNKNOWN);
+  }
+
+  private static long countSteps(List<Step> steps, Verb verb) {
+    return steps.stream().filter(step -> step.hasVerb(verb)).count();
   }
 
   @Test

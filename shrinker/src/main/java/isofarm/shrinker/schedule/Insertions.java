@@ -37,6 +37,19 @@ public final class Insertions {
         index -> index == 0 ? 1 : 0);
   }
 
+  /** Commits {@code count} writes of an unrelated key before the first BEGIN, in its session. */
+  public static Schedule insertLeadingCommits(Schedule schedule, Request begin, int count) {
+    int beginIndex =
+        (int) schedule.getSteps().stream().takeWhile(step -> !step.hasVerb(Verb.BEGIN)).count();
+    return insertSteps(
+        schedule,
+        number ->
+            Stream.of(begin, new Request(Verb.PUT, "lead", "lead" + number), Request.COMMIT)
+                .map(request -> createStep(schedule.getStep(beginIndex).session(), request))
+                .toList(),
+        index -> index == beginIndex ? count : 0);
+  }
+
   /** Sleeps at each context switch. */
   public static Schedule insertSleeps(Schedule schedule, int millis) {
     return insertAtSwitches(schedule, List.of(createStep(0, new Action.Sleep(millis))));

@@ -4,7 +4,10 @@ import isofarm.execution.replay.Replay;
 import isofarm.history.proof.Failure;
 import isofarm.history.proof.TargetFailure.ErrorReply;
 import isofarm.history.run.ReplayMode;
+import isofarm.history.step.Request;
+import isofarm.shrinker.schedule.Insertions;
 import isofarm.shrinker.schedule.Recording;
+import isofarm.shrinker.schedule.Schedule;
 import isofarm.target.ErrorTexts;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,6 +37,9 @@ public final class VaryingErrorText {
 
   /** The replays at effort 0 in which an intermittent error must give those hits. */
   private static final int REPLAY_LIMIT = 8;
+
+  /** Moves an id further than a history's few errors of one form are usually apart. */
+  private static final int LEADING_COMMIT_COUNT = 13;
 
   private VaryingErrorText() {}
 
@@ -70,15 +76,51 @@ public final class VaryingErrorText {
         .orElse(recording);
   }
 
+  /**
+   * Returns {@code recording} with {@code ?} for the number in an error such as "failed (1234)", if
+   * that is an id. Unlike a code, an id changes with the number of earlier transactions, and so in
+   * every step of a reduction.
+   *
+   * @param begin the BEGIN of a plain transaction
+   */
+  public static Recording maskId(
+      ReplayEvaluator evaluator,
+      Recording recording,
+      Request begin,
+      ReplayMode mode,
+      int effortFactor)
+      throws InterruptedException {
+    if (!(recording.failure() instanceof ErrorReply recorded)) {
+      return recording;
+    }
+    String template = ErrorTexts.maskFailureCodes(recorded.cause());
+    List<String> texts = new ArrayList<>(List.of(recorded.cause()));
+    int hitCount = 0;
+    for (int count = 1; hitCount < HIT_COUNT && !texts.contains(template); count++) {
+      if (count > (effortFactor == 1 ? HIT_COUNT : REPLAY_LIMIT * effortFactor)) {
+        return recording;
+      }
+      Schedule shifted =
+          Insertions.insertLeadingCommits(
+              recording.schedule(),
+              begin,
+              recording.isRepeated() ? 0 : LEADING_COMMIT_COUNT * (hitCount + 1));
+      List<String> replayed =
+          listErrorTexts(evaluator.runReplay(shifted, mode)).stream()
+              .filter(text -> ErrorTexts.maskFailureCodes(text).equals(template))
+              .toList();
+      if (replayed.stream().anyMatch(texts::contains)) {
+        return recording;
+      }
+      hitCount += texts.addAll(replayed) ? 1 : 0;
+    }
+    return new Recording(recording.schedule(), new ErrorReply(template));
+  }
+
   /** Returns {@code reference} if its wildcards match {@code failure}, or else {@code failure}. */
   static Failure applyWildcards(Failure reference, Failure failure) {
     if (!(reference instanceof ErrorReply template && failure instanceof ErrorReply error)) {
       return failure;
-    }
-    // A code may be a transaction's id, which changes during a reduction. Older findings lack it.
-    if (ErrorTexts.maskFailureCodes(error.cause())
-        .equals(ErrorTexts.maskFailureCodes(template.cause()))) {
-      return reference;
     }
     String regex =
         Stream.of(template.cause().split(Pattern.quote(WILDCARD), -1))
