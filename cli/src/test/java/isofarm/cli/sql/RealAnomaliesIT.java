@@ -90,9 +90,24 @@ class RealAnomaliesIT {
             example.requireCampaign(), directory, found -> found.keySet().containsAll(expected));
     for (String anomaly : expected.subList(0, caseCount)) {
       Path caseFile =
-          SqlCases.shrinkFinding(example, findings.get(anomaly), directory.resolve(anomaly));
+          SqlCases.shrinkToAnyAnomaly(example, findings.get(anomaly), directory.resolve(anomaly));
       checkScriptReproduces(example, caseFile);
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "MYSQL, innodb-lost-update",
+    "MARIADB, innodb-lost-update",
+    "MARIADB, innodb-read-skew",
+    "MARIADB, innodb-read-skew-with-write-conflict",
+    "MARIADB, innodb-read-skew-with-append"
+  })
+  void storedFindingKeepsItsTypeAndItsCycle(SqlExample example, String name) throws Exception {
+    checkScriptReproduces(
+        example,
+        SqlCases.shrinkFinding(
+            example, SqlCases.readStoredFinding(name), directory.resolve("out")));
   }
 
   @Test

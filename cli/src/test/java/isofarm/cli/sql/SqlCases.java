@@ -11,6 +11,7 @@ import isofarm.history.finding.Case;
 import isofarm.history.finding.Counterexample;
 import isofarm.history.finding.Finding;
 import isofarm.history.finding.RunOrigin;
+import isofarm.history.format.CaseFormat;
 import isofarm.history.format.FindingFormat;
 import isofarm.history.proof.Anomaly;
 import isofarm.history.proof.Failure;
@@ -118,6 +119,26 @@ final class SqlCases {
    */
   static Path shrinkFinding(SqlExample example, Finding finding, Path output)
       throws IOException, InterruptedException {
+    Path caseFile = shrinkToAnyAnomaly(example, finding, output);
+    Failure original = finding.counterexample().failure();
+    Failure shrunk = CaseFormat.readCase(caseFile).counterexample().failure();
+    assertThat(shrunk.anomaly()).isIn(listNamesAfterShrinking(original));
+    assertThat(shrunk.isConfirmable()).isEqualTo(original.isConfirmable());
+    return caseFile;
+  }
+
+  /** Returns a finding of {@link #fuzzUntil} from the test resources. */
+  static Finding readStoredFinding(String name) throws IOException {
+    return FindingFormat.readFinding(
+        IsofarmProcess.ROOT.resolve("cli/src/test/resources/findings/" + name + ".finding"));
+  }
+
+  /**
+   * Returns the labeled, minimal case's file. Which finding a run gives depends on timing, and one
+   * of its removals can show an anomaly of any type, which 1-minimality then makes the case.
+   */
+  static Path shrinkToAnyAnomaly(SqlExample example, Finding finding, Path output)
+      throws IOException, InterruptedException {
     Path file = output.resolveSibling(output.getFileName() + ".finding");
     FindingFormat.writeFinding(file, finding);
     IsofarmProcess.Result result =
@@ -132,12 +153,13 @@ final class SqlCases {
     assertThat(result.exitCode()).as(result.stderr()).isEqualTo(1);
     JsonNode row = Json.MAPPER.readTree(output.resolve("report.json").toFile()).get("cases").get(0);
 
-    assertThat(row.get("anomaly").asText())
-        .isIn(listNamesAfterShrinking(finding.counterexample().failure()));
+    Path caseFile = output.resolve(row.get("file").asText());
+    Failure failure = CaseFormat.readCase(caseFile).counterexample().failure();
+    assertThat(failure).isInstanceOf(Anomaly.class);
+    assertThat(row.get("anomaly").asText()).isEqualTo(failure.anomaly());
     assertThat(List.of(row.get("label").asText(), row.get("minimal").asText()))
-        .containsExactly(
-            finding.counterexample().failure().isConfirmable() ? "confirmed" : "witnessed", "true");
-    return output.resolve(row.get("file").asText());
+        .containsExactly(failure.isConfirmable() ? "confirmed" : "witnessed", "true");
+    return caseFile;
   }
 
   /** 1-minimality can leave a read skew with one key, or remove the row that a scan had read. */

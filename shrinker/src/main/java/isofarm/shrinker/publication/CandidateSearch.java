@@ -173,8 +173,8 @@ final class CandidateSearch {
 
   /**
    * Returns the schedule from which to continue after {@code removal} of {@code parent} has failed.
-   * A delete that follows no read can violate the model without a cycle, so if the failure needs no
-   * delete, the search continues from {@code parent} with other writes.
+   * A delete or append that follows no read can violate the model without a cycle, so if the
+   * failure does not need it, the search continues from {@code parent} with other writes.
    */
   Recording preserveCycle(Recording parent, Recording removal) throws InterruptedException {
     if (!parent.failure().isConfirmable()
@@ -184,10 +184,15 @@ final class CandidateSearch {
       return removal;
     }
     Reduction reduction = createReduction(parent, mode);
-    Optional<Schedule> edited =
-        new EditPass(WorkloadFeature.DELETE).editAllSites(reduction, parent);
-    Optional<Recording> hit = edited.isEmpty() ? Optional.empty() : reduction.findHit(edited.get());
-    return hit.isPresent() && causes.haveSameCause(hit.get(), parent) ? hit.get() : removal;
+    for (WorkloadFeature feature : List.of(WorkloadFeature.DELETE, WorkloadFeature.APPEND)) {
+      Optional<Schedule> edited = new EditPass(feature).editAllSites(reduction, parent);
+      Optional<Recording> hit =
+          edited.isEmpty() ? Optional.empty() : reduction.findHit(edited.get());
+      if (hit.isPresent() && causes.haveSameCause(hit.get(), parent)) {
+        return hit.get();
+      }
+    }
+    return removal;
   }
 
   /**
