@@ -6,5 +6,6 @@
   gave that removal only a few replays.
 - **Fix:** The checkpoint gets about 60 replays, like a label series, and more in later attempts. A rate of 10% is then missed once in 500.
   A checkpoint that passes them all is still left, because its finding could otherwise never get a case.
-- **Test:** `PublicationProgressTest.scheduleIsNotMinimalIfARareCheckpointIsOneOfItsRemovals`.
+  The later attempts of one `isofarm shrink` ignored the checkpoints of its earlier ones, and now resume from them.
+- **Test:** `PublicationProgressTest`: `scheduleIsNotMinimalIfARareCheckpointIsOneOfItsRemovals`, `secondAttemptOfAShrinkResumesFromTheCheckpointOfTheFirst`.
 - **Cost:** 42 more starts for a checkpoint that no longer fails.

@@ -292,6 +292,7 @@ public final class Shrinker {
     Optional<MinimalCase> result = Optional.empty();
     for (int effort = 0; effort < ATTEMPT_COUNT && result.isEmpty(); effort++) {
       result = publishCase(finding, reduced.get(), publicationStart, effort);
+      publicationStart = progress.findLatestCheckpoint().orElse(publicationStart);
     }
     return result;
   }

@@ -192,6 +192,35 @@ class PublicationProgressTest {
     assertThat(result.schedule().label()).isEqualTo(Label.FLAKY);
   }
 
+  @Test
+  void secondAttemptOfAShrinkResumesFromTheCheckpointOfTheFirst() throws Exception {
+    Finding finding = buggy.recordFinding("1 GET extra1; 1 GET extra2;" + LOST_UPDATE);
+    AtomicInteger shortestRunCount = new AtomicInteger();
+    AtomicInteger checkpointRunCount = new AtomicInteger();
+    // The first attempt ends at 4 operations, which fail only once. Then 5 operations fail rarely.
+    Replayer replayer =
+        buggy.failWhen(
+            (schedule, mode) -> {
+              long extraCount =
+                  schedule.stream()
+                      .filter(
+                          step -> step.isOperation() && step.request().first().startsWith("extra"))
+                      .count();
+              if (countOperations(schedule) != 4 + extraCount) {
+                return false;
+              } else if (mode != ReplayMode.FRESH || extraCount == 2) {
+                return extraCount == 2;
+              }
+              return extraCount == 0
+                  ? checkpointRunCount.get() > 0 && shortestRunCount.incrementAndGet() == 1
+                  : checkpointRunCount.incrementAndGet() % 55 == 0 || shortestRunCount.get() == 0;
+            });
+
+    Shrunk result = Shrunk.shrinkFinding(finding, replayer);
+
+    assertThat(result.counterexample().countOperations()).isEqualTo(5);
+  }
+
   /** Aborts 10% of the commits that directly follow a read of their session. */
   private List<Step> abortReadOnlyCommits(List<Step> steps) {
     return IntStream.range(0, steps.size())

@@ -7,6 +7,7 @@ import isofarm.shrinker.reduction.SearchContext;
 import isofarm.shrinker.schedule.Recording;
 import isofarm.shrinker.schedule.ScheduleOrder;
 import isofarm.shrinker.trial.ReplayCost;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Tells a {@link ShrinkListener} of a job's stages, cost and checkpoints. */
@@ -17,6 +18,7 @@ public final class ProgressTracker {
   private final ShrinkListener listener;
   private ShrinkProgress.Stage stage = ShrinkProgress.Stage.REDUCING;
   private @Nullable Counterexample smallest;
+  private @Nullable Counterexample latestCheckpoint;
   private int operationCount;
 
   /** The steps of the last schedule that {@link #offerFirstAttemptCheckpoint} passed on. */
@@ -47,8 +49,14 @@ public final class ProgressTracker {
   void saveCheckpoint(Recording recording) {
     Counterexample checkpoint = recording.toCounterexample();
     if (recordStored(checkpoint)) {
+      latestCheckpoint = checkpoint;
       listener.acceptCheckpoint(checkpoint);
     }
+  }
+
+  /** Returns the last checkpoint that the listener has received. */
+  public Optional<Counterexample> findLatestCheckpoint() {
+    return Optional.ofNullable(latestCheckpoint);
   }
 
   /**
