@@ -71,7 +71,8 @@ final class Backdating {
       Cause cause = member.finding().findLatestCause().orElseThrow();
       boolean needsRange =
           !member.masked()
-              && causeKeys.add(List.of(cause.key(), datesVariants ? cause.variant() : ""))
+              && (causeKeys.add(List.of(cause.key(), datesVariants ? cause.variant() : ""))
+                  || (datesVariants && !MutingScope.listIntroducedGroups(state, member).isEmpty()))
               && member.finding().backdating == null
               && member.finding().confirmation == null;
       backdating.createTask(member, needsRange ? earlierIds : List.of()).ifPresent(tasks::add);

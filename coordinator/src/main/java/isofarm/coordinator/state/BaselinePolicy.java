@@ -4,6 +4,7 @@ import isofarm.api.campaign.CampaignState;
 import isofarm.config.TargetSpec;
 import isofarm.history.run.EvidenceRules;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 
 /**
@@ -79,16 +80,19 @@ final class BaselinePolicy {
     if (campaign.sightings.countLost() > 0 || mayHaveMissedReturn(matrix, campaign)) {
       return false;
     }
+    // A baseline that never starts again must not prevent every later comparison.
+    boolean replacesBaseline =
+        campaign.grouping.hasAbandonedComparison
+            && !listEarlierAbandonments(state, campaign).isEmpty();
     GroupSuccession succession = new GroupSuccession(state, campaign, matrix);
     for (GroupHistory group : matrix.listGroups()) {
       if (group.hasColumn(campaign) && group.computeStatus(campaign).isFailing()) {
         GroupHistory.Column column = group.getColumn(campaign);
         Boolean isIntroduced = backdating.decideIntroduced(column);
-        if ((isIntroduced == null || (isIntroduced && !column.wasReportedFailing()))
-            && succession
-                .findMuting(group)
-                .filter(scope -> scope.permitsBaseline(campaign))
-                .isEmpty()
+        if ((isIntroduced == null
+                ? !replacesBaseline
+                : (isIntroduced && !column.wasReportedFailing()))
+            && !succession.isMuted(group)
             && !(addsAlternativeSetting(state, campaign)
                 && column.listFailingCases(state).stream().anyMatch(backdating::failsOnBaseline))) {
           return false;
@@ -99,6 +103,38 @@ final class BaselinePolicy {
     // An introduced crash can itself be the cause of a deficit.
     return hasIntroducedGroup
         || EvidenceRules.findCampaignDeficit(campaign.counters.statistics).isEmpty();
+  }
+
+  /**
+   * Returns the campaigns with an earlier verdict that could not use the baseline of {@code
+   * campaign}.
+   */
+  static List<CampaignRecord> listEarlierAbandonments(FarmState state, CampaignRecord campaign) {
+    return state.campaigns.subList(0, campaign.header.index()).stream()
+        .filter(
+            earlier ->
+                earlier.grouping.hasAbandonedComparison
+                    && Objects.equals(earlier.baselineId, campaign.baselineId)
+                    && earlier.wasDeliveredBefore(campaign))
+        .toList();
+  }
+
+  /**
+   * Returns whether {@code campaign} has no baseline, although the previous verdict had a bundle.
+   */
+  static boolean hasExpiredBaseline(FarmState state, CampaignRecord campaign) {
+    return campaign.baselineId == null
+        && state.listCampaigns(campaign.getCampaign().name()).stream()
+            .filter(earlier -> earlier.counters.seedCount > 0)
+            .filter(
+                earlier ->
+                    earlier
+                        .findDelivery()
+                        .filter(end -> end.millis() < campaign.startMillis)
+                        .isPresent())
+            .reduce((earlier, later) -> later)
+            .filter(previous -> previous.header.submission().bundleHash() != null)
+            .isPresent();
   }
 
   /**

@@ -8,9 +8,7 @@ import isofarm.history.finding.CaseVerdict;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -43,25 +41,15 @@ final class MutingScope {
                     && each.mutedCampaignIndex < campaign.header.index());
   }
 
-  /** Each changed build whose comparison with the baseline was abandoned fails one campaign. */
-  boolean coversCampaign(CampaignRecord campaign) {
-    return coversCampaign(campaign, campaign::seemsUnchangedSince);
-  }
-
   /** With a usable baseline, a reduction has shown that the finding is not introduced. */
-  private boolean coversCampaign(CampaignRecord campaign, Predicate<CampaignRecord> isCounted) {
+  boolean coversCampaign(CampaignRecord campaign) {
     return !hasEnded(campaign)
-        && (!isFirstAbandonedComparison(campaign, isCounted) || hasMutedBuild(campaign))
+        && (!(lacksComparison(campaign) || hasCaseOfLaterBug(campaign)) || hasMutedBuild(campaign))
         && (GroupRules.isProvisional(group.id)
             ? coversUnreducedFindings(campaign)
             : hasMutedBuild(campaign) || !group.getColumn(campaign).hasGuessedMember(state))
         && (campaign.hasUsableBaseline()
             || !hasUnseenVariant(group.getColumn(campaign), /* isCase= */ false));
-  }
-
-  /** The second campaign that could not use a baseline replaces it, whatever its build. */
-  boolean permitsBaseline(CampaignRecord campaign) {
-    return coversCampaign(campaign, unused -> true);
   }
 
   /**
@@ -259,16 +247,56 @@ final class MutingScope {
         .allMatch(member -> seenKeys.contains(member.finding().upload.fingerprint().key()));
   }
 
-  /** Considers only the earlier campaigns that satisfy {@code isCounted}. */
-  private boolean isFirstAbandonedComparison(
-      CampaignRecord campaign, Predicate<CampaignRecord> isCounted) {
-    return campaign.grouping.hasAbandonedComparison
-        && state.campaigns.subList(0, campaign.header.index()).stream()
-            .noneMatch(
-                earlier ->
-                    earlier.grouping.hasAbandonedComparison
-                        && Objects.equals(earlier.baselineId, campaign.baselineId)
-                        && earlier.wasDeliveredBefore(campaign)
-                        && isCounted.test(earlier));
+  /** Each build fails one campaign if its baseline has expired, or a worker could not use that. */
+  private boolean lacksComparison(CampaignRecord campaign) {
+    return BaselinePolicy.hasExpiredBaseline(state, campaign)
+        || (campaign.grouping.hasAbandonedComparison
+            && BaselinePolicy.listEarlierAbandonments(state, campaign).stream()
+                .noneMatch(campaign::seemsUnchangedSince));
+  }
+
+  /**
+   * Once the baseline has an introduced bug, its further cases join the older group of their cause.
+   * Only a muting of the introduced group covers those that are absent on the muted build.
+   */
+  private boolean hasCaseOfLaterBug(CampaignRecord campaign) {
+    for (GroupMember member : group.getColumn(campaign).members()) {
+      TaskResult.Backdated range = member.masked() ? null : member.finding().backdating;
+      if (range == null || range.lastGoodCampaignId() == null) {
+        continue;
+      }
+      int lastGoodIndex = CampaignRecord.parseIndex(range.lastGoodCampaignId());
+      List<GroupRecord> laterGroups =
+          listIntroducedGroups(state, member).stream()
+              .filter(later -> !later.id.equals(group.id))
+              .toList();
+      if (lastGoodIndex >= mutedIndex
+          && !laterGroups.isEmpty()
+          && laterGroups.stream()
+              .noneMatch(
+                  later ->
+                      Boolean.TRUE.equals(later.muted)
+                          && requireNonNullElse(later.mutedCampaignIndex, Integer.MAX_VALUE)
+                              > lastGoodIndex)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns the groups that earlier campaigns introduced with the cause of {@code member}. */
+  static List<GroupRecord> listIntroducedGroups(FarmState state, GroupMember member) {
+    CampaignRecord campaign = state.getCampaign(member.finding());
+    return state.listCampaigns(campaign.getCampaign().name()).stream()
+        .filter(earlier -> earlier.header.index() < campaign.header.index())
+        .flatMap(
+            earlier ->
+                member
+                    .findCause()
+                    .map(cause -> earlier.grouping.routes.get(cause.asIntroduced().key()))
+                    .stream())
+        .map(id -> GroupRules.resolveMerges(state, id))
+        .map(state::getGroup)
+        .toList();
   }
 }

@@ -42,8 +42,8 @@ final class VariantEvidence {
   }
 
   /**
-   * Returns whether {@code cause} has the symptom, the verbs and every condition of {@code known}.
-   * A variant has the form {@code stale-read/scan+task:gc+abort/replaced-scan}.
+   * Returns whether {@code cause} has the symptom, the replaced read and every condition of {@code
+   * known}. A variant has the form {@code stale-read/scan+task:gc+abort/replaced-scan}.
    */
   private static boolean containsVariant(Cause cause, Cause known) {
     List<String> parts = splitVariant(cause);
@@ -52,7 +52,10 @@ final class VariantEvidence {
         && parts.stream().allMatch(part -> part.startsWith("+") || knownParts.contains(part));
   }
 
+  /** Omits a verb that only occurs in the proof, since the failure does not need it. */
   private static List<String> splitVariant(Cause cause) {
-    return List.of(cause.variant().split("(?=[+/])", -1));
+    return Stream.of(cause.variant().split("(?=[+/])", -1))
+        .filter(part -> !part.startsWith("/") || part.startsWith("/replaced-"))
+        .toList();
   }
 }

@@ -444,6 +444,7 @@ class MutingScopeTest {
     "second,false,read+flush,3",
     "second,false,read,3",
     "second,false,read+gc,0",
+    "second,false,read/scan+gc,0",
     "second,false,read+abort+gc,0",
     "first,false,read/replaced-scan+gc,0",
     "second,true,read/replaced-scan+gc,0"
@@ -572,6 +573,67 @@ class MutingScopeTest {
 
     assertThat(farm.coordinator.getDefinition("c4").baselineId()).isEqualTo("c3");
     assertThat(nights.computeExitCode(FailOn.ANY)).isZero();
+  }
+
+  @Test
+  void secondNightWithoutItsBaselineReplacesItDespiteAnUnmutedGroup() {
+    nights.startBuild("first", true);
+    farm.publishCase("c1", "get", "key");
+    String bundleHash = farm.createHash();
+    for (int expected : List.of(3, 3, 0)) {
+      nights.startNight(bundleHash);
+      nights.reportAllRetests(Verdict.REPRODUCED);
+      if (farm.coordinator.getDefinition(nights.campaignId).baselineId().equals("c1")) {
+        reduceWithoutBaseline(FarmDriver.createCause("key", "get"));
+      }
+
+      assertThat(nights.computeExitCode(FailOn.INTRODUCED)).isEqualTo(expected);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true,3", "false,0"})
+  void expiredBaselineSuspendsTheMutingOfAChangedBuildOnce(boolean isChanged, int expected) {
+    String mutedHash = farm.createHash();
+    nights.startNight(mutedHash);
+    farm.publishCase("c1", "get", "key");
+    nights.editGroup("g1", new GroupEdit.Mute(true));
+    String baselineHash = farm.createHash();
+    nights.startNight(baselineHash);
+    nights.reportAllRetests(Verdict.REPRODUCED);
+    nights.finishNight();
+    farm.machine.readState(view -> view.state.bundles.remove(baselineHash));
+    String bundleHash = isChanged ? farm.createHash() : mutedHash;
+
+    for (int exitCode : List.of(expected, 0)) {
+      nights.startCampaign(bundleHash);
+      nights.reportAllRetests(Verdict.REPRODUCED);
+      assertThat(nights.computeExitCode(FailOn.INTRODUCED)).isEqualTo(exitCode);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"c1,false,1", ",false,0", "c1,true,0"})
+  void remainderOfAnIntroducedBugIsNotMutedWithTheOlderGroupOfItsCause(
+      String lastGoodId, boolean mutesBothGroups, int expected) {
+    muteFirstCase(true);
+    nights.startBuild("second", true);
+    nights.reportAllRetests(Verdict.REPRODUCED);
+    farm.publishCase("c2", "get", "key");
+    nights.reportAllComparisons(Verdict.ABSENT);
+    nights.editGroup("g2", new GroupEdit.Mute(mutesBothGroups));
+    nights.startBuild("third", true);
+    nights.reportVerdict(nights.listRetests().get(0), Verdict.REPRODUCED, null);
+    nights.reportAllRetests(Verdict.ABSENT);
+    farm.publishCase("c3", "get", "key");
+    Task.Backdate task = nights.listBackdateTasks().get(0);
+    assertThat(task.earlierCampaignIds()).containsExactly("c2", "c1");
+    BaselineResult baseline = new BaselineResult("", Verdict.REPRODUCED, "", null);
+    String firstBadId = lastGoodId == null ? "c1" : "c2";
+    farm.runTask(
+        task, new Outcome.Plain(new TaskResult.Backdated(lastGoodId, firstBadId, baseline)));
+
+    assertThat(nights.computeExitCode(FailOn.ANY)).isEqualTo(expected);
   }
 
   @Test
