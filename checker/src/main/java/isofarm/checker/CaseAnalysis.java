@@ -23,9 +23,14 @@ import java.util.stream.IntStream;
  * Runs an {@link ExecutionSearch} from the order of the recorded times.
  *
  * @param observedTransactions the transactions with an unknown outcome whose writes were read
+ * @param stepLimitOmission the cause to report if the search reaches its step limit
  */
 record CaseAnalysis(
-    History history, Inference inference, int closureWords, BitSet observedTransactions) {
+    History history,
+    Inference inference,
+    int closureWords,
+    BitSet observedTransactions,
+    String stepLimitOmission) {
   /** Returns why the history cannot pass, unless it has an execution under {@code model}. */
   Optional<String> findOmission(ConsistencyModel model) {
     Optional<String> omission = searchExecution(model);
@@ -53,9 +58,7 @@ record CaseAnalysis(
       return Optional.empty();
     }
     return Optional.of(
-        (result == SearchResult.INVALID
-                ? Omissions.NO_VALID_ORDER
-                : "the search for an order that explains all reads reached its step limit")
+        (result == SearchResult.INVALID ? Omissions.NO_VALID_ORDER : stepLimitOmission)
             + ", at transaction "
             + history.getTransactionId(search.getUnexplainedTransaction()));
   }

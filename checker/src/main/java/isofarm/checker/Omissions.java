@@ -36,11 +36,9 @@ record Omissions(
         .map(history::getAccessStart)
         .map(history::getKey)
         .forEach(invalidKeys::set);
-    addOmission(omissions, NO_VALID_ORDER, invalidKeys);
-    addOmission(
-        omissions,
-        "reads do not identify their writes, and no order was found that explains them",
-        removeReplayedKeys(search.getUndecidedKeys()));
+    if (!invalidKeys.isEmpty()) {
+      omissions.add(describeKeys(NO_VALID_ORDER, invalidKeys));
+    }
     if (TruncatedScans.mayHideCycle(history, inference.getGraph(), ModelRules.forModel(model))) {
       omissions.add(
           "a cycle may pass through a key that a scan lacks, beyond the first 64 that are written after its transaction");
@@ -55,10 +53,24 @@ record Omissions(
                       describeAnomaly(anomaly)
                           + " if those with an unknown outcome committed, and an aborted read if not"));
     }
-    if (omissions.isEmpty() && search.needsCaseAnalysis() && history.listOmissions().isEmpty()) {
-      new CaseAnalysis(history, inference, derived.closureWords(), observed)
+    BitSet undecidedKeys = removeReplayedKeys(search.getUndecidedKeys());
+    String ambiguity =
+        describeKeys(
+            "reads do not identify their writes, and no order was found that explains them",
+            undecidedKeys);
+    if (omissions.isEmpty() && history.listOmissions().isEmpty() && search.needsCaseAnalysis()) {
+      new CaseAnalysis(
+              history,
+              inference,
+              derived.closureWords(),
+              observed,
+              undecidedKeys.isEmpty()
+                  ? "the search for an order that explains all reads reached its step limit"
+                  : ambiguity)
           .findOmission(model)
           .ifPresent(omissions::add);
+    } else if (!undecidedKeys.isEmpty()) {
+      omissions.add(ambiguity);
     }
     if (omissions.isEmpty()
         && history.hasReinsertedKey()
@@ -93,10 +105,8 @@ record Omissions(
     return "transactions " + anomaly.proof().listCoreTransactions() + " show " + anomaly.anomaly();
   }
 
-  private void addOmission(List<String> omissions, String cause, BitSet keys) {
-    if (!keys.isEmpty()) {
-      omissions.add(cause + ", on key " + history.getSymbols().formatKeys(keys));
-    }
+  private String describeKeys(String cause, BitSet keys) {
+    return keys.isEmpty() ? cause : cause + ", on key " + history.getSymbols().formatKeys(keys);
   }
 
   private BitSet removeReplayedKeys(BitSet keys) {

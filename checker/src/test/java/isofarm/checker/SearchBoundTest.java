@@ -202,6 +202,15 @@ class SearchBoundTest {
   }
 
   @Test
+  void oftenDeletedListWithUnknownAppendsIsDecided() {
+    String history =
+        repeatSteps(40, "2:r:y 1:d:x 1:c 2:a:x:# 2:u 1:a:x:-# 1:c") + "3:r:x:-100,101, 3:c ";
+
+    assertThat(isPassed(history.strip(), ConsistencyModel.SERIALIZABLE)).isTrue();
+    assertThat(isPassed(history + "3:r:x:102,-100, 3:c", ConsistencyModel.SERIALIZABLE)).isFalse();
+  }
+
+  @Test
   void listThatIsDeletedPassesWithReadsFromSnapshots() {
     String history =
         repeatSteps(

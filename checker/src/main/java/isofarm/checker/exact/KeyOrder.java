@@ -166,7 +166,8 @@ final class KeyOrder {
 
   /**
    * Tests that the commit of {@code source}, with which {@code state} may end, leaves that state.
-   * Adds the versions that the state shows in every order to {@code observed}.
+   * Adds the versions that the state shows to {@code observed}. Also on success, {@code clause}
+   * gains the arcs that would replace one of them.
    */
   boolean leavesState(Version source, State state, List<Version> observed, LongCollection clause) {
     observed.add(source);
@@ -177,9 +178,12 @@ final class KeyOrder {
             createLink(base, source.commit, getPreviousVersion(source)), links, clause)) {
       return false;
     }
-    links.stream()
-        .takeWhile(link -> !link.state.mayBeAbsent && listSources(link.state).size() == 1)
-        .forEach(link -> observed.add(requireNonNull(link.version)));
+    for (Link link : links) {
+      if (!link.state.mayBeAbsent) {
+        observed.add(requireNonNull(link.version));
+        addAlternatives(link, clause);
+      }
+    }
     return true;
   }
 
