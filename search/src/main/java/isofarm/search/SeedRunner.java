@@ -174,6 +174,10 @@ public final class SeedRunner {
       }
       UnknownOutcomeCheck.checkRun(instance, executor, progressListener);
       reportTargetFailures(executor.getSteps());
+    } catch (InconclusiveException e) {
+      // The steps since the latest check precede the cause, so their failures count.
+      checkPrefix(executor.getSteps());
+      throw e;
     } catch (InterruptedException e) {
       if (!listener.keepsInterruptedRun()) {
         throw e;
