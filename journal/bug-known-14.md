@@ -16,9 +16,9 @@
 
 | remainder | state |
 | --- | --- |
-| commits that are unknown in under three quarters of their repetitions; closes at under 7% | No fix: a correct target's noise gives the same replies |
-| an error that names a limit, only in large transactions, without `target.limits` | No fix: a correct target with that limit gives the same replies. An earlier, larger commit proves nothing, since limits on memory and locks are shared |
+| commits that are unknown in under three quarters of their repetitions; closes at under 7% | No fix: a correct target's noise gives the same replies. The expected failure is `connectionThatClosesAtFewDeletesIsFailure` |
+| an error that names a limit, only in large transactions, without `target.limits` | No fix: a correct target with that limit gives the same replies. An earlier, larger commit proves nothing, since limits on memory and locks are shared. The expected failure is `defectThatNamesALimitInALargeTransactionIsFailure` |
 | a comparator bug | No fix: a collation gives the same replies. Exit code 2 fails the gate |
 | a harmless full-disk line that first appears after the start, and a crash | The run is inconclusive. Free space is no evidence, since other instances free theirs at once |
 | the recovery probe's writes hide a counter that recovery set back | 60% of the outages read the acknowledged keys, and write new ones, before the probe that ends them |
-| a write that is refused only at `COMMIT` after a restart | Open. The probe rolls back, because a commit outside the history would be a false anomaly, and a rewrite of the value that it read would be one on a lagging store. The expected failure is `FaultReplayTest.keyThatIsRefusedAtCommitAfterRecoveryIsHang` |
+| a write that is refused only at `COMMIT` after a restart | Fixed. A commit outside the history would be a false anomaly, so each `RefusedKey` is overwritten after the last step of a run or replay. The test is `FaultReplayTest.keyThatIsRefusedAtCommitAfterRecoveryIsHang` |

@@ -32,10 +32,14 @@ if MODE.endswith("-after-warning"):
     print("cannot write /d/statistics: No space left on device", flush=True)
 
 
-def answer_request(verb, write_count):
+def answer_request(verb, key, write_count):
     """Returns the reply, or None to close the connection."""
     commit_number = next(commit_numbers) if verb == "COMMIT" else 0
-    if MODE == "close-at-delete" and verb == "DELETE":
+    if MODE.startswith("short-keys") and verb != "BEGIN" and len(key) > 14:
+        return f"-ERR request failed ({2000 + len(key)})"
+    if MODE == "short-keys-error" and verb == "DELETE":
+        return "-ERR request failed (4100)"
+    if MODE in ("close-at-delete", "short-keys-close") and verb == "DELETE":
         return None
     if MODE.startswith("close-every-") and verb == "DELETE":
         return None if next(delete_numbers) % int(MODE.split("-")[2]) == 0 else "+OK"
@@ -84,10 +88,10 @@ class Session(socketserver.StreamRequestHandler):
         write_count = 0
         try:
             while header := self.rfile.readline():
-                verb = [self.read_word() for _ in range(int(header[1:]))][0].decode()
+                verb, key, *_ = [self.read_word().decode() for _ in range(int(header[1:]))] + [""]
                 write_count = 0 if verb == "BEGIN" else write_count + (verb == "PUT")
                 with mutex:
-                    reply = answer_request(verb, write_count)
+                    reply = answer_request(verb, key, write_count)
                 if reply is None:
                     return
                 self.wfile.write(f"{reply}\r\n".encode())

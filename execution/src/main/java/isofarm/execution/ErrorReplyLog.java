@@ -65,7 +65,7 @@ final class ErrorReplyLog {
     // A text omits the verb, because one defect often fails several kinds of statement. A closed
     // connection has nothing else to tell two defects apart; groups ignore only upper-case verbs.
     boolean isClosed = error.equals(Reply.CLOSED);
-    String text = isClosed ? "CLOSED at " + verb : maskText(verb, error);
+    String text = isClosed ? "CLOSED at " + verb : maskText(session, error);
     if (countsByText.size() < RunStatistics.MAX_ERROR_TEXT_COUNT
         || countsByText.containsKey(text)) {
       countsByText.merge(text, 1L, Long::sum);
@@ -109,13 +109,16 @@ final class ErrorReplyLog {
 
   /**
    * What looks like a code may be a transaction's id. It is masked once it has taken several
-   * values, and in an unknown outcome, which is a failure only if its text recurs.
+   * values, and in an unknown outcome, which is a failure only if its text recurs. The codes of
+   * correct refusals do not count.
    */
-  private String maskText(Verb verb, Reply.Failure error) {
+  private String maskText(Session session, Reply.Failure error) {
     String text = ErrorTexts.maskValues(error.text());
     String template = ErrorTexts.maskFailureCodes(text);
-    if (text.equals(template) || isTransactionOutcome(verb, error)) {
+    if (text.equals(template) || isTransactionOutcome(session.state.getStatementVerb(), error)) {
       return template;
+    } else if (limits.explainsError(session, error.text())) {
+      return text;
     }
     Set<String> texts = codedTextsByTemplate.computeIfAbsent(template, unused -> new HashSet<>());
     if (texts.size() <= MAX_CODE_COUNT) {

@@ -83,14 +83,14 @@ public final class Executor {
     sessions = new Sessions(driver);
     stallTimer = new StallTimer(sessions);
     batches = new BatchSender(driver, source);
-    errorReplies =
-        new ErrorReplyLog(instance, new LimitCheck(instance.getLimits(), sessions, this::getSteps));
+    LimitCheck limits = new LimitCheck(instance.getLimits(), sessions, this::getSteps);
+    errorReplies = new ErrorReplyLog(instance, limits);
     QuiescenceDetector lockDetector =
         driver.getInfo().features().contains(Feature.WAITS)
             ? new ProbingDetector(driver, sessions, source)
             : new TimeoutDetector(driver, sessions, source, timeout);
     if (driver instanceof RoutingDriver routing) {
-      faults = new FaultInjector(routing, sessions);
+      faults = new FaultInjector(routing, sessions, limits);
       detector = new FaultDetector(routing, sessions, source, lockDetector);
       source.acceptFaultState(faults);
     } else {

@@ -37,6 +37,7 @@ final class FaultInjector implements FaultState {
   private final RoutingDriver driver;
   private final Deployment deployment;
   private final Sessions sessions;
+  private final LimitCheck limits;
 
   private final SplitNodes splitNodes = new SplitNodes();
   private final BitSet unrecoveredNodes = new BitSet();
@@ -51,7 +52,10 @@ final class FaultInjector implements FaultState {
    */
   private List<Request> refusedOperations = List.of();
 
-  FaultInjector(RoutingDriver driver, Sessions sessions) {
+  private String latestErrorText = "";
+
+  FaultInjector(RoutingDriver driver, Sessions sessions, LimitCheck limits) {
+    this.limits = limits;
     this.driver = driver;
     this.sessions = sessions;
     deployment = driver.getDeployment();
@@ -225,8 +229,12 @@ final class FaultInjector implements FaultState {
   /** Probes each operation alone, since a correct target may refuse a large transaction. */
   private void requireRefusedOperations(int node) throws InterruptedException {
     for (Request operation : refusedOperations) {
+      if (limits.explainsError(operation, latestErrorText)) {
+        continue;
+      }
       closeActiveSessions();
-      if (!driver.awaitService(node, List.of(operation), getRecoveryTimeout())) {
+      if (!driver.awaitService(node, List.of(operation), getRecoveryTimeout())
+          && !limits.explainsError(operation, driver.getLatestProbeError())) {
         throw createRefusalFailure();
       }
     }
@@ -240,7 +248,9 @@ final class FaultInjector implements FaultState {
     }
     for (RefusedKey refused : RefusedKey.findRefusedKeys(steps)) {
       closeActiveSessions();
-      if (!driver.awaitOverwrite(refused.node(), refused.key(), getRecoveryTimeout())) {
+      Request write = new Request(Verb.PUT, refused.key(), "1");
+      if (!driver.awaitOverwrite(refused.node(), write, getRecoveryTimeout())
+          && !limits.explainsError(write, driver.getLatestProbeError())) {
         throw createRefusalFailure();
       }
     }
@@ -305,6 +315,7 @@ final class FaultInjector implements FaultState {
       session.operations.add(session.request);
     }
     if (session.request.verb() != Verb.ROLLBACK) {
+      latestErrorText = reply instanceof Reply.Failure error ? error.text() : "";
       refusedOperations =
           reply instanceof Reply.Failure && !session.overlapsFault ? session.operations : List.of();
     }

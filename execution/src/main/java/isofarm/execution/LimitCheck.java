@@ -6,7 +6,6 @@ import isofarm.history.step.Step;
 import isofarm.history.step.Verb;
 import isofarm.target.ErrorTexts;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -56,39 +55,53 @@ final class LimitCheck {
     if (session.statement.verb() == Verb.BEGIN) {
       return sessions.hasPossibleHolder(session) && ErrorTexts.namesLimit(errorText);
     }
-    return declaredSizes.isEmpty()
-        ? ErrorTexts.namesLimit(errorText) && exceedsAnyLimit(session, SMALL_TRANSACTION)
-        : exceedsAnyLimit(session, declaredSizes);
-  }
-
-  private boolean exceedsAnyLimit(Session session, Map<Limit, Long> limits) {
     Request statement = session.statement;
-    if (!statement.verb().isOperation() && statement.verb() != Verb.COMMIT) {
+    if ((!statement.verb().isOperation() && statement.verb() != Verb.COMMIT)
+        || selectLimits(errorText).isEmpty()) {
       return false;
     }
-    TransactionSize size = new TransactionSize();
-    Set<String> appendedKeys = new HashSet<>();
-    streamStepsBackwards()
-        .filter(step -> step.session() == session.number)
-        .takeWhile(step -> !step.hasVerb(Verb.BEGIN))
-        .filter(Step::isOperation)
-        .forEach(
-            step -> {
-              size.addOperation(step.request());
-              if (step.hasVerb(Verb.APPEND)) {
-                appendedKeys.add(step.request().first());
-              }
-            });
+    List<Request> operations =
+        streamStepsBackwards()
+            .filter(step -> step.session() == session.number)
+            .takeWhile(step -> !step.hasVerb(Verb.BEGIN))
+            .filter(Step::isOperation)
+            .map(Step::request)
+            .toList();
     long ageMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - session.beginNanos);
+    Map<Limit, Long> limits = selectLimits(errorText);
+    return ageMillis >= limits.getOrDefault(Limit.TRANSACTION_TIME, Long.MAX_VALUE)
+        || exceedsAnySize(statement, operations, limits);
+  }
+
+  /**
+   * Returns whether a limit explains {@code errorText} in a transaction of only {@code operation}.
+   */
+  boolean explainsError(Request operation, String errorText) {
+    return exceedsAnySize(operation, List.of(operation), selectLimits(errorText));
+  }
+
+  private Map<Limit, Long> selectLimits(String errorText) {
+    return declaredSizes.isEmpty() && ErrorTexts.namesLimit(errorText)
+        ? SMALL_TRANSACTION
+        : declaredSizes;
+  }
+
+  private boolean exceedsAnySize(
+      Request statement, List<Request> operations, Map<Limit, Long> limits) {
+    TransactionSize size = new TransactionSize();
+    operations.forEach(size::addOperation);
+    Stream<String> appendedKeys =
+        operations.stream()
+            .filter(each -> each.verb() == Verb.APPEND)
+            .map(Request::first)
+            .distinct();
     Long rowLimit = limits.get(Limit.SCAN_ROWS);
     Long valueLimit = limits.get(Limit.VALUE_BYTES);
     return size.exceedsAnyLimit(limits)
-        || ageMillis >= limits.getOrDefault(Limit.TRANSACTION_TIME, Long.MAX_VALUE)
         || (rowLimit != null
             && statement.verb() == Verb.SCAN
             && mayHaveMoreRows(statement, rowLimit))
-        || (valueLimit != null
-            && appendedKeys.stream().anyMatch(key -> mayHaveMoreBytes(key, valueLimit)));
+        || (valueLimit != null && appendedKeys.anyMatch(key -> mayHaveMoreBytes(key, valueLimit)));
   }
 
   /** A refused scan does not tell its rows, so every key that was written in its range counts. */

@@ -17,7 +17,7 @@ public final class TransactionSize {
 
   private final int keyPrefixBytes;
 
-  TransactionSize() {
+  public TransactionSize() {
     this(KEY_PREFIX_BYTES);
   }
 

@@ -4,7 +4,6 @@ import isofarm.execution.Executor;
 import isofarm.execution.UnknownOutcome;
 import isofarm.history.proof.TargetFailure;
 import isofarm.history.step.Action;
-import isofarm.history.step.KeyPrefix;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Step;
 import isofarm.history.step.Verb;
@@ -255,7 +254,8 @@ public final class UnknownOutcomeCheck {
       return List.of();
     }
     int firstSession = latestExecutor.closeSessions() + 1;
-    KeyPrefix prefix = new KeyPrefix("_r" + firstSession + "_");
+    RepetitionKeys keys =
+        RepetitionKeys.forSteps(slice.steps(), firstSession, instance.getLimits());
     List<Integer> sessions = slice.steps().stream().map(Step::session).distinct().toList();
     List<Step> steps =
         slice.steps().stream()
@@ -263,7 +263,7 @@ public final class UnknownOutcomeCheck {
                 step ->
                     new Step(
                         firstSession + sessions.indexOf(step.session()),
-                        prefix.addToAction(step.action()),
+                        keys.renameKeys(step.action()),
                         step.reply(),
                         step.delay(),
                         step.raced(),

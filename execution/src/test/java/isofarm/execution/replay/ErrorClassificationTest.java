@@ -30,6 +30,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which errors, unknown outcomes and delays are failures of the target. */
 @Timeout(120)
@@ -41,11 +42,12 @@ class ErrorClassificationTest {
   private Target target;
   private Instance instance;
 
-  private void startServer(String mode, String targetKeys) throws Exception {
+  private void startServer(String mode, String targetKeys, String... campaignLines)
+      throws Exception {
     Path script = Path.of(getClass().getResource("/error_server.py").toURI());
     String text =
-        "target: {command: [python3, -S, '%s', '{port}', '%s'], %s}\nisolation: serializable"
-            .formatted(script, mode, targetKeys);
+        "target: {command: [python3, -S, '%s', '{port}', '%s'], %s}\nisolation: serializable\n%s"
+            .formatted(script, mode, targetKeys, String.join("\n", campaignLines));
     target =
         Targets.openTarget(
             CampaignFile.readCampaign(Files.writeString(directory.resolve("c.yaml"), text))
@@ -122,6 +124,71 @@ class ErrorClassificationTest {
     Executor executor = executeRun(formatTransaction(write, writeCount), Map.of());
     assertThat(executor.getErrorCounts()).hasSize(1);
     assertThat(executor.listFailures()).hasSize(failureCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "SCAN -ERR 2104, scan_rows: 2, SCAN a z",
+    "PUT -ERR key too large, '', PUT aKeyThatHasMoreThanThirtyTwoBytesInAll 1"
+  })
+  void limitRefusalBeforeAWaitForRecoveryIsNoHang(String mode, String limit, String operation)
+      throws Exception {
+    startServer(mode, "limits: {" + limit + "}", "faults: [kill]");
+    String lines =
+        "1 BEGIN;1 APPEND a 1;1 APPEND b 1;1 APPEND c 1;1 COMMIT;1 BEGIN;1 "
+            + operation
+            + ";0 await 1";
+
+    Executor executor = executeRun(lines.replace(';', '\n'), Map.of());
+
+    assertThat(executor.getErrorCounts()).hasSize(1);
+    assertThat(executor.listFailures()).isEmpty();
+  }
+
+  @Test
+  void codesOfLimitRefusalsDoNotReplaceAnErrorCode() throws Exception {
+    startServer("short-keys-error", "limits: {key_bytes: 14}");
+    String refusals =
+        IntStream.range(15, 20)
+            .mapToObj(length -> "\n1 GET " + "k".repeat(length))
+            .collect(Collectors.joining());
+
+    assertThat(
+            executeRun(
+                    "1 BEGIN\n1 DELETE x" + refusals.replace("\n", "\n1 ROLLBACK\n1 BEGIN\n"),
+                    Map.of())
+                .listFailures())
+        .containsExactly(
+            new TargetFailure.ErrorReply(
+                "the target answered a valid statement with -ERR request failed (4100)"));
+  }
+
+  @Test
+  void repetitionsStayWithinTheDeclaredKeyLength() throws Exception {
+    startServer("short-keys-close", "limits: {key_bytes: 14}");
+
+    assertThat(executeRun("2000 BEGIN\n2000 DELETE 123456789", Map.of()).listFailures())
+        .containsExactly(
+            new TargetFailure.ErrorReply("the target closed the connection at a valid delete"));
+  }
+
+  /** A correct target with noise gives the same replies. */
+  @Test
+  @ExpectedToFail(value = "known-14", withExceptions = AssertionError.class)
+  void connectionThatClosesAtFewDeletesIsFailure() throws Exception {
+    startServer("close-every-25", "");
+
+    assertThat(executeRun(TWO_COMMITS, Map.of()).listFailures()).isNotEmpty();
+  }
+
+  /** A correct target with an undeclared limit gives the same replies. */
+  @Test
+  @ExpectedToFail(value = "known-14", withExceptions = AssertionError.class)
+  void defectThatNamesALimitInALargeTransactionIsFailure() throws Exception {
+    startServer("COMMIT -ERR too many leaked pages", "");
+
+    assertThat(executeRun(formatTransaction("PUT k%d 1", 30), Map.of()).listFailures())
+        .isNotEmpty();
   }
 
   @Test

@@ -222,14 +222,11 @@ public final class RoutingDriver implements Driver {
     return probe.awaitCommit(this, node, operations, end, System.nanoTime() + timeout.toNanos());
   }
 
-  /**
-   * Returns whether a write of {@code key}, which no step records, commits within {@code timeout}.
-   */
-  public boolean awaitOverwrite(int node, String key, Duration timeout)
+  /** Returns whether {@code write}, which no step records, commits within {@code timeout}. */
+  public boolean awaitOverwrite(int node, Request write, Duration timeout)
       throws InterruptedException {
     // Some targets resolve an interrupted commit only when its key is read.
-    List<Request> operations =
-        List.of(new Request(Verb.GET, key, ""), new Request(Verb.PUT, key, "1"));
+    List<Request> operations = List.of(new Request(Verb.GET, write.first(), ""), write);
     boolean allowsRead =
         deployment.getSpec().limits().getOrDefault(Limit.TRANSACTION_OPERATIONS, Long.MAX_VALUE)
             > 1;
@@ -239,6 +236,10 @@ public final class RoutingDriver implements Driver {
         operations.subList(allowsRead ? 0 : 1, 2),
         Request.COMMIT,
         System.nanoTime() + timeout.toNanos());
+  }
+
+  public String getLatestProbeError() {
+    return probe.getLatestError();
   }
 
   /** Returns the node of {@code session}, which must be connected. */

@@ -1,0 +1,70 @@
+package isofarm.execution.replay;
+
+import isofarm.config.Limit;
+import isofarm.execution.TransactionSize;
+import isofarm.history.step.Action;
+import isofarm.history.step.KeyPrefix;
+import isofarm.history.step.Request;
+import isofarm.history.step.Step;
+import isofarm.history.step.Verb;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/**
+ * Gives repeated steps unused keys in the same order.
+ *
+ * @param rankedKeys the sorted keys, if each is replaced by its rank to fit a declared limit
+ */
+record RepetitionKeys(KeyPrefix prefix, List<String> rankedKeys) {
+  /** {@code number} must be unique among the repetitions on one instance. */
+  static RepetitionKeys forSteps(List<Step> steps, int number, Map<Limit, Long> limits) {
+    KeyPrefix prefix = new KeyPrefix("_r" + Integer.toString(number, Character.MAX_RADIX) + "_");
+    List<String> keys =
+        steps.stream()
+            .filter(Step::isOperation)
+            .map(Step::request)
+            .flatMap(each -> Stream.of(each.first(), each.verb() == Verb.SCAN ? each.second() : ""))
+            .distinct()
+            .sorted()
+            .toList();
+    return new RepetitionKeys(prefix, exceedsAnyLimit(steps, prefix, limits) ? keys : List.of());
+  }
+
+  private static boolean exceedsAnyLimit(
+      List<Step> steps, KeyPrefix prefix, Map<Limit, Long> limits) {
+    Map<Integer, TransactionSize> sizesBySession = new HashMap<>();
+    for (Step step : steps) {
+      if (step.hasVerb(Verb.BEGIN)) {
+        sizesBySession.remove(step.session());
+      } else if (step.isOperation()) {
+        TransactionSize size =
+            sizesBySession.computeIfAbsent(step.session(), unused -> new TransactionSize());
+        size.addOperation(prefix.addToRequest(step.request()));
+        if (size.exceedsAnyLimit(limits)) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  Action renameKeys(Action action) {
+    if (rankedKeys.isEmpty()
+        || !(action instanceof Request request)
+        || !request.verb().isOperation()) {
+      return prefix.addToAction(action);
+    }
+    String second = request.verb() == Verb.SCAN ? formatRank(request.second()) : request.second();
+    return prefix.addToRequest(
+        new Request(request.verb(), formatRank(request.first()), second, request.form()));
+  }
+
+  private String formatRank(String key) {
+    String rank = Integer.toString(Collections.binarySearch(rankedKeys, key), Character.MAX_RADIX);
+    int width = Integer.toString(rankedKeys.size(), Character.MAX_RADIX).length();
+    return "0".repeat(width - rank.length()) + rank;
+  }
+}
