@@ -61,8 +61,13 @@ public final class Secrets {
                   + "=|(?:--|(?<![^\\s'\"])-)[\\w.-]*"
                   + CREDENTIAL_WORD
                   + "['\"]?(?:[ \\t]|\\\\\\R)++(?!--))"
-                  + "((?:'[^']*'|\"[^\"]*\"|\\{[^}]*(?:}}[^}]*)*})?[^;\\s]*"
-                  + "(?:(?<=\\\\)[; \\t][^;\\s]*)*)"));
+                  + "((?:"
+                  + ShellWords.QUOTED_PART
+                  + "|\"[^\"]*\"|\\{[^}]*(?:}}[^}]*)*})?"
+                  // A quote before a delimiter is taken to close a string around the option.
+                  + "(?:(?!\\$?['\"][\\s;&|),])(?:"
+                  + ShellWords.QUOTED_PART
+                  + ")|\\\\[; \\t'\"]|\\w++|[^;\\s])*+)"));
 
   /** Also matches 'PASSWORD=VALUE' as a whole, unless it follows -c or contains an option. */
   private static final Pattern QUOTED_OR_EMBEDDED_CREDENTIAL =
@@ -289,7 +294,10 @@ public final class Secrets {
             .results()
             .map(delimiter -> text.substring(0, delimiter.start()));
     return Stream.concat(Stream.of(text), prefixes)
-        .map(value -> ENCLOSING_QUOTES.matcher(value).replaceAll(""))
+        .flatMap(
+            value ->
+                Stream.of(
+                    ENCLOSING_QUOTES.matcher(value).replaceAll(""), ShellWords.removeQuotes(value)))
         .flatMap(value -> Stream.of(value, ESCAPED_CHARACTER.matcher(value).replaceAll("$1")))
         .toList();
   }

@@ -203,6 +203,12 @@ class SecretsTest {
         "exec env 'PASSWORD=two hidden' server, two hidden",
         "exec env \"PASSWORD=two;hidden\" server, two;hidden",
         "exec server --password two\\ hidden, two hidden",
+        "exec server --password 'it'\"'\"' hidden', it' hidden",
+        "exec server --password 'it'\\''s hidden', it's hidden",
+        "exec server --password \"ab\\\"c hidden\", ab\"c hidden",
+        "exec server --password $'a\\'b hidden', a'b hidden",
+        "exec server --password ab'c hidden'>log, abc hidden",
+        "su -c 'login --password one' && server --token 'two hidden', two hidden",
         "(server --password two\\;hidden\\&3), two;hidden&3"
       })
   void quotedOrEscapedPasswordIsHiddenAndMaskedWhole(String script, String password) {
