@@ -208,6 +208,11 @@ final class FaultInjector implements FaultState {
   private void restartSplitNodes() throws InterruptedException {
     for (int node : splitNodes.takeNodes()) {
       if (deployment.getSpec().faultTolerance().restartsSplitNodes()) {
+        // The source does not know of this kill, and goes on using the node's idle sessions.
+        for (int number = 1; number <= sessions.getHighestNumber(); number++) {
+          sessions.getSession(number).isKilled |=
+              driver.isConnected(number) && driver.getNode(number) == node;
+        }
         executeNodeAction(new Action.Kill(node));
         executeNodeAction(new Action.Start(node));
       }

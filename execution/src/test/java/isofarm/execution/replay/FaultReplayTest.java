@@ -10,6 +10,7 @@ import isofarm.config.CampaignFile;
 import isofarm.config.FaultTolerance;
 import isofarm.config.FaultType;
 import isofarm.config.TargetSpec;
+import isofarm.execution.Executor;
 import isofarm.execution.TestTargets;
 import isofarm.history.proof.TargetFailure;
 import isofarm.history.step.Reply;
@@ -122,6 +123,24 @@ class FaultReplayTest {
             .withNodesAndFaults(3, List.of(FaultType.PARTITION), new FaultTolerance(null, true)),
         WRITE
             + "; 0 stall 1 2; 0 stall 3 2; 0 heal 1 2; 0 heal 3 2; 0 await 2; 2 connect 2; 2 BEGIN; 2 GET x -> nil; 1 BEGIN; 1 GET x -> 1");
+  }
+
+  @Test
+  void restartOfASplitNodeCountsNoErrorOfItsIdleSession() throws Exception {
+    TargetSpec spec =
+        createSpec(3, "")
+            .withNodesAndFaults(3, List.of(FaultType.PARTITION), new FaultTolerance(null, true));
+    List<Step> steps =
+        parseSteps(
+            "1 connect 2; 1 BEGIN; 1 COMMIT; 0 stall 1 2; 0 stall 3 2; 0 heal 1 2; 0 heal 3 2; 0 await 1; 0 await 2; 0 await 3; 1 BEGIN");
+    try (Target target = Targets.openTarget(spec, directory);
+        Instance instance = target.startInstance()) {
+      Executor executor =
+          new Executor(instance, new ScheduleSource(steps, ReplayObserver.NONE, false));
+      executor.executeAllSteps();
+
+      assertThat(executor.getErrorCounts()).isEmpty();
+    }
   }
 
   @Test
