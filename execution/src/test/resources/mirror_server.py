@@ -11,6 +11,7 @@ import socket
 import socketserver
 import sys
 import threading
+import time
 
 port, data_directory, peer_port, peers, *options = sys.argv[1:]
 if os.fork():
@@ -127,6 +128,10 @@ class ClientHandler(socketserver.StreamRequestHandler):
         elif verb == "GET" and is_restart and "refuse-once" in options and key == "x":
             options.remove("refuse-once")
             return "-ABORTED locked"
+        elif verb == "GET" and "long-lag" in options and time.time() - os.path.getmtime(log_path) < 50:
+            return encode_bulk(None)
+        elif verb == "GET" and "lag" in options and time.time() - os.path.getmtime(log_path) < 0.5:
+            return encode_bulk(None)
         elif verb == "GET":
             if key == "x" and "refuse-unread-commit" in options:
                 options.remove("refuse-unread-commit")

@@ -39,8 +39,9 @@ final class BatchRule {
             element.equals(BatchStep.PENDING)
                 ? client.awaitReply(step.session(), step.request())
                 : element;
+        client.recordReply(step.request(), element);
         Reply expected = step.request().verb() == Verb.GET ? new Reply.Value("1") : Reply.OK;
-        if (!reply.equals(expected)) {
+        if (!reply.equals(expected) && !(client.allowsLag() && reply.equals(Reply.NIL))) {
           throw ScriptClient.createViolation(
               step.request(), ScriptClient.describeReply(expected), reply);
         }

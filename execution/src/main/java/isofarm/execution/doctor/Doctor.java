@@ -8,6 +8,7 @@ import isofarm.base.EnumNames;
 import isofarm.base.InconclusiveException;
 import isofarm.base.InvalidInputException;
 import isofarm.config.Campaign;
+import isofarm.config.ConsistencyModel;
 import isofarm.config.FaultType;
 import isofarm.history.step.Reply;
 import isofarm.shim.Feature;
@@ -32,6 +33,10 @@ import org.slf4j.LoggerFactory;
 /** Examines one target. Checks share an instance until one fails, because starts can be slow. */
 public final class Doctor {
   private static final int MAX_CHECK_ATTEMPTS = 5;
+
+  /** Without real-time order a snapshot may lag, so a failed check is repeated with this delay. */
+  private static final Duration VISIBILITY_DELAY = Duration.ofSeconds(1);
+
   private static final String RESTART_KEY = "doctor:restart";
   private static final Logger LOGGER = LoggerFactory.getLogger(Doctor.class);
 
@@ -186,8 +191,10 @@ public final class Doctor {
   }
 
   private void checkRule(Rule rule) throws InterruptedException {
+    Duration commitDelay = Duration.ZERO;
     for (int attempt = 1; ; attempt++) {
       ScriptClient checked = getClient();
+      checked.setCommitDelay(commitDelay);
       var unused = checked.takeTranscript();
       try {
         rule.script().runScript(checked);
@@ -201,7 +208,11 @@ public final class Doctor {
         if (checked.hasExceededLimit()) {
           LOGGER.warn("did not check that {}: the check exceeds target.limits", rule.text());
           return;
-        } else if (!e.isTransient() || attempt == MAX_CHECK_ATTEMPTS) {
+        } else if (commitDelay.isZero()
+            && checked.hasCommitted()
+            && !campaign.model().implies(ConsistencyModel.STRONG_SNAPSHOT_ISOLATION)) {
+          commitDelay = VISIBILITY_DELAY;
+        } else if (!e.isTransient() || attempt >= MAX_CHECK_ATTEMPTS) {
           recordCheck(rule.text(), describeProblem(e, checked.takeTranscript()));
           return;
         }

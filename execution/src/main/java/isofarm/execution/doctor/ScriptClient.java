@@ -31,6 +31,8 @@ final class ScriptClient {
   private final List<String> transcript = new ArrayList<>();
   private final Map<Integer, TransactionSize> sizesBySession = new HashMap<>();
   private boolean hasExceededLimit;
+  private boolean hasCommitted;
+  private Duration commitDelay = Duration.ZERO;
   private int sessionCount;
   private int checkCount;
   private int node = 1;
@@ -50,7 +52,22 @@ final class ScriptClient {
       closeSession(session);
     }
     checkCount++;
+    hasCommitted = false;
     node = 1;
+  }
+
+  /** Returns whether the current check may have committed a transaction. */
+  boolean hasCommitted() {
+    return hasCommitted;
+  }
+
+  /** Sets how long each later commit gets to become visible. */
+  void setCommitDelay(Duration delay) {
+    commitDelay = delay;
+  }
+
+  boolean allowsLag() {
+    return !commitDelay.isZero();
   }
 
   String createKey(String name) {
@@ -177,7 +194,17 @@ final class ScriptClient {
       throw TargetFailureException.forTimeout(
           request.verb().name(), instance.getDriver().getStatementTimeout());
     }
+    recordReply(request, reply);
     return reply;
+  }
+
+  /** Applies the commit delay if {@code reply} may acknowledge a commit. */
+  void recordReply(Request request, Reply reply) throws InterruptedException {
+    if (reply.equals(Reply.OK)
+        && (request.equals(Request.COMMIT) || request.equals(Request.RESUME))) {
+      hasCommitted = true;
+      Thread.sleep(commitDelay.toMillis());
+    }
   }
 
   @Nullable Reply pollReply(int session, Duration timeout) throws InterruptedException {

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(180)
 class DoctorTest {
@@ -80,6 +81,25 @@ class DoctorTest {
     assertThat(examineTarget(CampaignFile.readCampaign(file).target(), "returns").checks())
         .filteredOn(check -> check.rule().startsWith("SCAN") && check.problem() != null)
         .hasSize(isSkipped ? 0 : 1);
+  }
+
+  @Test
+  void laggingSnapshotPassesUnderAModelWithoutRealTimeOrder() throws Exception {
+    assertVisibilityCheckPasses("lag");
+  }
+
+  @Test
+  @ExpectedToFail(value = "doctor-fails-lagging-snapshot", withExceptions = AssertionError.class)
+  void lagOfAlmostTheStatementTimeoutPasses() throws Exception {
+    assertVisibilityCheckPasses("long-lag");
+  }
+
+  private void assertVisibilityCheckPasses(String option) throws Exception {
+    TargetSpec spec = TestTargets.createMirrorSpec(1, LONG_TIMEOUT, option);
+
+    assertThat(examineTarget(spec, "a committed write is visible").checks())
+        .singleElement()
+        .satisfies(check -> assertThat(check.problem()).isNull());
   }
 
   @Test
