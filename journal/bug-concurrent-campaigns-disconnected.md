@@ -1,8 +1,9 @@
-# concurrent-campaigns-disconnected: a campaign that shares the farm passes without most workers
+# concurrent-campaigns-disconnected: a campaign passes without most workers
 
-- **Found by:** an independent model tester of the core.
-- **Symptom:** Two campaigns shared three workers, of which two were disconnected 45 s before the deadline. Both exited 0 with findings in
-  the spools.
-- **Cause:** The campaign's seeds on silent workers were compared with the connected slots of the whole farm.
-- **Fix:** A campaign also fails if one of its seeds is on a silent worker, and more workers are silent than connected.
+- **Found by:** two independent model testers of the core.
+- **Symptom:** Of three workers, two were disconnected before the deadline with findings in their spools. The campaign exited 0 if it shared
+  the farm with another, or if only one of the two had expired (lost-and-silent-majority).
+- **Cause:** The campaign's seeds on silent workers were compared with the connected slots of the whole farm, and the count of lost workers
+  had only expired ones.
+- **Fix:** If a silent worker holds a seed of the campaign, `LostWorkers` counts all silent workers as lost.
 - **Test:** `CampaignRulesTest.campaignWithFewSlotsFailsIfMostWorkersAreDisconnected`.

@@ -9,12 +9,17 @@ final class LostWorkers {
   private LostWorkers() {}
 
   static boolean wasLostDuring(WorkerRecord worker, CampaignRecord campaign) {
-    return !worker.live && campaign.startedAt != null && worker.heardMillis >= campaign.startMillis;
+    return !worker.live && wasHeardDuring(worker, campaign);
+  }
+
+  private static boolean wasHeardDuring(WorkerRecord worker, CampaignRecord campaign) {
+    return campaign.startedAt != null && worker.heardMillis >= campaign.startMillis;
   }
 
   /** Returns whether the campaign could pass although it has lost most of its workers. */
-  static boolean mayHideFailure(FarmState state, CampaignRecord campaign) {
-    return hasLostMajority(state, campaign)
+  static boolean mayHideFailure(
+      FarmState state, CampaignRecord campaign, Predicate<WorkerRecord> isPresent) {
+    return hasLostMajority(state, campaign, isPresent)
         && new GroupView(state, campaign)
             .listGroups().stream()
                 .noneMatch(
@@ -28,11 +33,13 @@ final class LostWorkers {
    * Workers that joined after a loss replace the lost ones, as after a restart. Slots are not
    * compared, because their number follows the load.
    */
-  private static boolean hasLostMajority(FarmState state, CampaignRecord campaign) {
-    List<WorkerRecord> live =
-        state.workers.values().stream().filter(worker -> worker.live).toList();
+  private static boolean hasLostMajority(
+      FarmState state, CampaignRecord campaign, Predicate<WorkerRecord> isPresent) {
+    List<WorkerRecord> live = state.workers.values().stream().filter(isPresent).toList();
     List<WorkerRecord> lost =
-        state.workers.values().stream().filter(worker -> wasLostDuring(worker, campaign)).toList();
+        state.workers.values().stream()
+            .filter(worker -> !isPresent.test(worker) && wasHeardDuring(worker, campaign))
+            .toList();
     return lost.stream()
         .mapToLong(worker -> worker.heardMillis)
         .distinct()

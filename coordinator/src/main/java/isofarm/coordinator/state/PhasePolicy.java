@@ -15,6 +15,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -90,17 +91,16 @@ final class PhasePolicy {
     long seedCount = 0;
     long expiredSlotCount = 0;
     long slotCount = 0;
-    int connectedCount = 0;
-    int silentCount = 0;
+    Predicate<WorkerRecord> isConnected =
+        worker ->
+            worker.heardMillis > outageMillis
+                && state.getNow() - worker.heardMillis < SPOOL_TIMEOUT_MILLIS;
     for (WorkerRecord worker : state.workers.values()) {
-      if (worker.heardMillis > outageMillis
-          && state.getNow() - worker.heardMillis < SPOOL_TIMEOUT_MILLIS) {
-        connectedCount++;
+      if (isConnected.test(worker)) {
         slotCount += worker.identity.slotCount();
       } else if (!worker.live) {
         expiredSlotCount += worker.identity.slotCount();
       } else {
-        silentCount++;
         seedCount +=
             worker.taskIds.stream()
                 .map(taskId -> state.getLease(taskId).getTask())
@@ -109,12 +109,12 @@ final class PhasePolicy {
                 .count();
       }
     }
-    boolean hasSilentMajority = seedCount > 0 && silentCount > connectedCount;
+    boolean hasSilentSeed = seedCount > 0;
+    Predicate<WorkerRecord> isPresent =
+        worker -> worker.live && (!hasSilentSeed || isConnected.test(worker));
     // A worker that stops in order also leaves pending seeds, but no record.
     seedCount += Math.min(campaign.seeds.pending.size(), expiredSlotCount);
-    return (seedCount <= slotCount
-            && !hasSilentMajority
-            && !LostWorkers.mayHideFailure(state, campaign))
+    return (seedCount <= slotCount && !LostWorkers.mayHideFailure(state, campaign, isPresent))
         ? Optional.empty()
         : Optional.of(
             new TaskResult.Failed(

@@ -394,12 +394,19 @@ class CampaignRulesTest {
   }
 
   /** The campaign has one slot of each worker, as beside other campaigns. */
-  @Test
-  void campaignWithFewSlotsFailsIfMostWorkersAreDisconnected() {
-    String id = startCampaignWithDeadlineIn200Seconds();
+  @ParameterizedTest
+  @CsvSource({"0", "90"})
+  void campaignWithFewSlotsFailsIfMostWorkersAreDisconnected(int secondsBetweenLosses) {
+    String id =
+        farm.submitCampaign(
+            Samples.createCampaign(Duration.ofHours(1), FarmDriver.START.plusSeconds(200), null),
+            null,
+            false);
+    assertThat(farm.leaseTask("a")).isInstanceOf(Task.Fuzz.class);
     assertThat(farm.leaseTask("b")).isInstanceOf(Task.Fuzz.class);
     assertThat(farm.leaseTask("c")).isInstanceOf(Task.Fuzz.class);
-    farm.advanceSeconds(175, "a", "b", "c");
+    farm.advanceSeconds(175 - secondsBetweenLosses, "a", "b", "c");
+    farm.advanceSeconds(secondsBetweenLosses, "a", "b");
 
     farm.advanceSeconds(30, "a");
 
