@@ -22,6 +22,7 @@ import isofarm.shrinker.slice.FailingSlice;
 import isofarm.shrinker.slice.SliceSearch;
 import isofarm.shrinker.trial.BaselineCheck;
 import isofarm.shrinker.trial.BudgetExceededException;
+import isofarm.shrinker.trial.ErrorCodeCounter;
 import isofarm.shrinker.trial.FailureMatcher;
 import isofarm.shrinker.trial.ReplayCache;
 import isofarm.shrinker.trial.ReplayCost;
@@ -50,6 +51,7 @@ public final class Shrinker {
   private final ProgressTracker progress;
   private final ReplayEvaluator evaluator;
   private final ReproductionCounter reproductions;
+  private final ErrorCodeCounter errorCodes = new ErrorCodeCounter();
   private @Nullable BaselineCheck baseline;
   private int flakyCaseCount;
 
@@ -67,6 +69,7 @@ public final class Shrinker {
     evaluator = new ReplayEvaluator(replayer, progress::reportCost);
     reproductions = new ReproductionCounter(model);
     evaluator.setFreshReplayListener(reproductions::addReplay);
+    evaluator.setReplayListener(errorCodes::addReplay);
   }
 
   /**
@@ -360,6 +363,12 @@ public final class Shrinker {
             : search.resumeFrom(new FailingSlice(withoutId, knownMode.get()));
     if (reduced.isEmpty()) {
       reduced = search.searchSlices(modes);
+    }
+    Optional<Recording> masked = errorCodes.maskNumber(reduced.orElse(withoutId));
+    if (masked.isPresent()) {
+      Optional<Recording> reducedMasked =
+          reduceInModes(context, adoptMasking(finding, masked.get()), modes);
+      return reducedMasked.isPresent() ? reducedMasked : reduced;
     }
     Optional<Recording> serial =
         reduced.isPresent() && reduced.get().isRepeated()

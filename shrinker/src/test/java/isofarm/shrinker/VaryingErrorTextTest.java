@@ -100,6 +100,23 @@ class VaryingErrorTextTest {
   }
 
   @Test
+  void errorWhoseNumberChangesOnlyWithRemovalsIsReducedAtOnce() throws Exception {
+    Replayer replayer =
+        failDeletesAfter(
+            steps -> "ERR delete failed (" + (1000 + countSteps(steps, Verb.GET)) + ")");
+    Finding finding = recordFinding(replayer);
+
+    Counterexample reduced =
+        Shrunk.createShrinker(finding, replayer, ShrinkListener.NONE)
+            .reduceFinding(finding.counterexample(), 0)
+            .orElseThrow()
+            .counterexample();
+
+    assertThat(reduced.countOperations()).isEqualTo(1);
+    assertThat(reduced.failure().signature()).endsWith("(?)");
+  }
+
+  @Test
   void errorWhoseIdGrowsOnAReusedProcessIsReducedWithoutAStart() throws Exception {
     Replayer replayer = failDeletes(() -> "ERR delete failed (" + (1000 + ++replyCount) + ")");
     Finding finding = recordFinding(replayer);

@@ -37,16 +37,26 @@ public final class Insertions {
         index -> index == 0 ? 1 : 0);
   }
 
-  /** Commits {@code count} writes of an unrelated key before the first BEGIN, in its session. */
+  /**
+   * Before the first BEGIN, inserts {@code count} rows in its session, and opens and closes as many
+   * connections.
+   */
   public static Schedule insertLeadingCommits(Schedule schedule, Request begin, int count) {
     int beginIndex =
         (int) schedule.getSteps().stream().takeWhile(step -> !step.hasVerb(Verb.BEGIN)).count();
+    int unusedSession = schedule.findUnusedSession();
     return insertSteps(
         schedule,
-        number ->
-            Stream.of(begin, new Request(Verb.PUT, "lead", "lead" + number), Request.COMMIT)
-                .map(request -> createStep(schedule.getStep(beginIndex).session(), request))
-                .toList(),
+        number -> {
+          int session = schedule.getStep(beginIndex).session();
+          return List.of(
+              createStep(unusedSession + number, begin),
+              createStep(unusedSession + number, Request.COMMIT),
+              createStep(unusedSession + number, new Action.Disconnect()),
+              createStep(session, begin),
+              createStep(session, new Request(Verb.PUT, "lead" + number, "lead" + number)),
+              createStep(session, Request.COMMIT));
+        },
         index -> index == beginIndex ? count : 0);
   }
 

@@ -53,6 +53,7 @@ public final class ReplayEvaluator {
   private ReplayCache cache = new ReplayCache();
   private final Consumer<ReplayCost> costListener;
   private BiConsumer<Schedule, Replay> freshReplayListener = (schedule, replay) -> {};
+  private Consumer<Replay> replayListener = replay -> {};
   private ReplayCost cost = ReplayCost.ZERO;
   private boolean skipsQuietPeriods;
   private int statementsPerLockWait;
@@ -81,6 +82,11 @@ public final class ReplayEvaluator {
   /** {@code listener} receives each fresh replay that has skipped no quiet period. */
   public void setFreshReplayListener(BiConsumer<Schedule, Replay> listener) {
     freshReplayListener = listener;
+  }
+
+  /** {@code listener} receives every replay, cached or not. */
+  public void setReplayListener(Consumer<Replay> listener) {
+    replayListener = listener;
   }
 
   private boolean skipsWaitsOf(Schedule schedule) {
@@ -298,6 +304,7 @@ public final class ReplayEvaluator {
       CompletableFuture<Replay> future = completed.take();
       T owner = requireNonNull(owners.remove(future));
       if (cachedReplays.remove(future) != null) {
+        replayListener.accept(future.join());
         return Map.entry(owner, future.join());
       }
       getWaitNanos(mode).add(replayer.getNanos() - startNanos);
@@ -317,6 +324,7 @@ public final class ReplayEvaluator {
       if (mode == ReplayMode.FRESH && !skipsWaitsOf(schedule)) {
         freshReplayListener.accept(schedule, replay);
       }
+      replayListener.accept(replay);
       cost = cost.addReplay(replay, mode);
       costListener.accept(cost);
       return Map.entry(owner, replay);

@@ -131,7 +131,7 @@ public final class VaryingErrorText {
         : failure;
   }
 
-  private static List<String> listErrorTexts(Replay replay) {
+  static List<String> listErrorTexts(Replay replay) {
     return replay.listTraces().stream()
         .flatMap(trace -> trace.replay().failures().stream())
         .filter(ErrorReply.class::isInstance)
