@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.function.Consumer;
+import org.apache.commons.io.IOUtils;
 
 /**
  * Gives a command standard streams that stay open for its descendants. The JDK closes its own pipes
@@ -16,7 +17,10 @@ import java.util.function.Consumer;
 final class StandardPipes {
   private StandardPipes() {}
 
-  /** Standard input stays open and empty until {@code outputConsumer} closes its stream. */
+  /**
+   * Standard input stays open and empty until the command has exited and {@code outputConsumer} has
+   * closed its stream.
+   */
   static Process startProcess(ProcessBuilder builder, Consumer<InputStream> outputConsumer)
       throws IOException {
     int[] inputPipe = {-1, -1};
@@ -35,9 +39,8 @@ final class StandardPipes {
           new FilterInputStream(new FileInputStream(getDescriptorFile(outputPipe[0]))) {
             @Override
             public void close() throws IOException {
-              try (input) {
-                super.close();
-              }
+              var unused = process.onExit().thenRun(() -> IOUtils.closeQuietly(input));
+              super.close();
             }
           });
       return process;

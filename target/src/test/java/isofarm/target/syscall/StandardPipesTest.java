@@ -14,6 +14,21 @@ import org.junit.jupiter.api.io.TempDir;
 
 class StandardPipesTest {
   @Test
+  void commandThatRedirectsItsOutputKeepsItsInput(@TempDir Path directory) throws Exception {
+    String script = "exec >log 2>&1; until [ -e closed ]; do sleep 0.1; done; timeout 0.2 cat";
+    AtomicReference<InputStream> output = new AtomicReference<>();
+    Process process =
+        new Supervisor()
+            .startProcess(
+                new ProcessBuilder("sh", "-c", script).directory(directory.toFile()), output::set);
+
+    output.get().close();
+    Files.createFile(directory.resolve("closed"));
+
+    assertThat(process.waitFor()).isEqualTo(124);
+  }
+
+  @Test
   void descendantKeepsItsStreamsIfTheCommandExitsBeforeTheFirstRead(@TempDir Path directory)
       throws Exception {
     // timeout(1) exits with 124 only if the input has not ended.
