@@ -9,6 +9,10 @@
   transaction without any read has [its own repetition](bug-checker-18.md). If the write went missing after kills and is still
   missing, `Restarts` repeats those kills after each repetition. `RecordedOutage` repeats any other outage around the write:
   its faults and sleeps before the `BEGIN`, before the `COMMIT`, before the reply, and afterwards. That costs up to five repetitions each of up to three outages.
+  If a kill leaves half of an unknown commit of blind overwrites, a reader that gets its other key from an earlier writer of both keys
+  now proves a `partial-commit`, from `repeatable-read` and `snapshot-isolation` up.
   A run that ended during a fault had no final audit at all; the audit now ends the faults first.
+- **Open:** a loss that does not recur in the repetitions, for example because it needs another leader or a race with another commit. Without
+  session or real-time order, a correct store gives the same history. The expected failure is `lossOfABlindOverwriteThatNoRepetitionShowsDoesNotPass`.
 - **Test:** `WriteAuditTest`, with `blindOverwriteThatARecoveryLosesDoesNotPass` and
   `blindOverwriteThatIsLostDuringAFaultDoesNotPass`; `LostWriteTest`

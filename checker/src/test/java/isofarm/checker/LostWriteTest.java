@@ -91,4 +91,21 @@ class LostWriteTest {
         .extracting(Anomaly::anomaly)
         .containsExactly("stale-read-realtime");
   }
+
+  @Test
+  void halfOfAnUnknownCommitOfBlindOverwritesIsProved() {
+    String suffix = " 1:w:y:1 1:c 2:w:x:2 2:w:y:2 2:u 3:r:x:2 3:r:y:1 3:c";
+    List<Step> steps = Notation.parseSteps("1:w:x:1" + suffix);
+    ConsistencyModel model = ConsistencyModel.SERIALIZABLE;
+
+    assertThat(Checker.checkSteps(steps, model).anomalies())
+        .singleElement()
+        .satisfies(
+            anomaly -> {
+              assertThat(anomaly.anomaly()).isEqualTo("partial-commit");
+              assertThat(ProofVerifier.verifyProof(steps, model, anomaly)).isEmpty();
+            });
+    assertThat(Checker.checkSteps(Notation.parseSteps("1:w:x:1 1:c" + suffix), model).anomalies())
+        .isEmpty();
+  }
 }

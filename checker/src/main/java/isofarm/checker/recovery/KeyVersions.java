@@ -29,6 +29,9 @@ final class KeyVersions {
   /** The write of each value, aborted ones too. */
   private final Int2IntOpenHashMap writeOfValue = new Int2IntOpenHashMap();
 
+  /** The committed transactions that have a write with a value. */
+  private final IntSet committedWriters = new IntOpenHashSet();
+
   private final IntSet deleters = new IntOpenHashSet();
   private final DeleteTimeline deletes;
   private boolean hasRepeatedValue;
@@ -58,6 +61,9 @@ final class KeyVersions {
     hasWeakerWriter |= !isAborted && history.getOwnModel(writer) != null;
     if (history.getValue(write) != NONE) {
       hasRepeatedValue |= writeOfValue.put(history.getValue(write), write) != NONE;
+      if (history.isCommitted(writer)) {
+        committedWriters.add(writer);
+      }
     } else if (!isAborted) {
       deleters.add(writer);
       possibleDeletes.add(write);
@@ -69,6 +75,18 @@ final class KeyVersions {
 
   boolean hasUniqueValues() {
     return !hasRepeatedValue;
+  }
+
+  /**
+   * Returns whether {@code read} of this register returned the value of an earlier commit that also
+   * put the register {@code other}.
+   */
+  boolean observesWriterOf(int read, KeyVersions other) {
+    int source = isList || other.isList ? NONE : writeOfValue.get(history.getValue(read));
+    int writer = source == NONE ? NONE : history.getTransaction(source);
+    return other.committedWriters.contains(writer)
+        && !other.deleters.contains(writer)
+        && history.getEndPosition(writer) < history.getEndPosition(history.getTransaction(read));
   }
 
   /** Returns the writes with an unknown outcome whose value {@code read} returned. */

@@ -154,12 +154,19 @@ public final class RecoveryAnomalies {
       Integer write = versions.unknownWrites.get(writer);
       ObservedWrite other = observedByWriter.get(writer);
       // Two reads of one key are a changed-reread.
-      if (write != null
-          && other != null
-          && history.getKey(other.read()) != history.getKey(read)
-          && !observedWrites.contains(write.intValue())
-          && versions.precedesWrite(read, write, promised.includesRealTimeOrder())) {
+      if (write == null
+          || other == null
+          || history.getKey(other.read()) == history.getKey(read)
+          || observedWrites.contains(write.intValue())) {
+        continue;
+      }
+      if (versions.precedesWrite(read, write, promised.includesRealTimeOrder())) {
         addAnomaly("partial-commit", findWeakestModel(write, read), write, read, other);
+      } else if (history.getValue(write) != History.NONE
+          && versions.observesWriterOf(
+              read, requireNonNull(versionsByKey.get(history.getKey(other.read()))))) {
+        // Two transactions wrote both keys, so in either order the reader misses the later one.
+        addAnomaly("partial-commit", findUnorderedModel(), write, read, other);
       }
     }
   }
@@ -173,9 +180,12 @@ public final class RecoveryAnomalies {
   }
 
   private ConsistencyModel findWeakestModel(int write, int read) {
-    if (needsRealTimeOrder(write, read)) {
-      return ConsistencyModel.STRONG_SNAPSHOT_ISOLATION;
-    }
+    return needsRealTimeOrder(write, read)
+        ? ConsistencyModel.STRONG_SNAPSHOT_ISOLATION
+        : findUnorderedModel();
+  }
+
+  private ConsistencyModel findUnorderedModel() {
     return model.implies(ConsistencyModel.SNAPSHOT_ISOLATION)
         ? ConsistencyModel.SNAPSHOT_ISOLATION
         : model;

@@ -7,7 +7,10 @@ import isofarm.config.ConsistencyModel;
 import isofarm.history.proof.Anomaly;
 import isofarm.history.proof.EdgeType;
 import isofarm.history.proof.Observation;
+import isofarm.history.step.Outcome;
+import isofarm.history.step.Verb;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -51,7 +54,7 @@ final class RecoveryVerifier {
             default -> false;
           };
       require(
-          isShown && missesWrite(model),
+          isShown && (missesWrite(model) || mixesTwoWriters(witness, model)),
           "the cited operations do not show " + anomaly.anomaly() + " under " + model);
     }
   }
@@ -74,6 +77,36 @@ final class RecoveryVerifier {
         && (forbidsEdge(model, type)
             || new VisibilityVerifier(keys.getHistory(), model)
                 .requiresVisibility(cited.get(3), cited.get(1)));
+  }
+
+  /** Returns whether the reader got one key from each of two transactions that put both keys. */
+  private boolean mixesTwoWriters(KeyEvidence witness, ConsistencyModel model) {
+    if (!anomaly.anomaly().equals("partial-commit")
+        || !forbidsEdge(model, EdgeType.RW)
+        || missed.isList()
+        || witness.isList()
+        || cited.get(1).value() == null
+        || getTransaction(0).hasFailedWrite()) {
+      return false;
+    }
+    Set<Long> sources = missed.getWrites().findSources(cited.get(1));
+    return !sources.isEmpty()
+        && !sources.contains(cited.get(0).transaction())
+        && missed.listOwnWrites(cited.get(1)).isEmpty()
+        && findFinalPut(cited.get(0).transaction(), cited.get(0).key())
+            .equals(Optional.of(cited.get(0)))
+        && sources.stream()
+            .allMatch(
+                source ->
+                    keys.getHistory().getTransaction(source).outcome() == Outcome.COMMITTED
+                        && findFinalPut(source, cited.get(3).key()).isPresent());
+  }
+
+  private Optional<Observation> findFinalPut(long transaction, String key) {
+    return keys.getHistory().listAccesses(transaction, key).stream()
+        .filter(access -> access.verb().isWrite())
+        .reduce((first, second) -> second)
+        .filter(write -> write.verb() == Verb.PUT);
   }
 
   private boolean missesWrite(ConsistencyModel model) {

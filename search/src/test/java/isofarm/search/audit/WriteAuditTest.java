@@ -36,6 +36,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Audits a serial store with a simulated clock, at read committed. */
 class WriteAuditTest {
@@ -301,6 +302,17 @@ class WriteAuditTest {
             new Action.Heal(1, 2),
             new Action.AwaitRecovery(1, 0),
             new Action.AwaitRecovery(2, 0));
+    assertThat(Checker.checkSteps(steps, MODEL).anomalies()).isNotEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(value = "known-12", withExceptions = AssertionError.class)
+  void lossOfABlindOverwriteThatNoRepetitionShowsDoesNotPass() {
+    runOverwriteDuring(new Action.Stall(1, 2, 0));
+    lossyFault = null;
+
+    runAudit();
+
     assertThat(Checker.checkSteps(steps, MODEL).anomalies()).isNotEmpty();
   }
 
