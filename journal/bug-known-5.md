@@ -13,6 +13,8 @@
 | A removal that had failed once in 25 replays got a check of 100 replays, and then no hit in its series | If it misses its first replays, its series comes first | `removalThatFailedOnlyOnceGetsNoCheckOfItsOwnRemovals` |
 | The next attempt repeated 10 minutes of work, since a schedule with hits only in its series was no checkpoint | It is one | `removalThatFailsAgainInItsLabelSeriesIsACheckpoint` |
 
+- **Result.** Three such campaigns on four shared cores finished after 8, 11 and 16 minutes, with a case in each group, and the first within about 3.
+  The first of them had only the first three fixes.
 - **Cost.** Up to three starts for each checkpoint of a reduction. A case with many needed units can miss its last simplification.
 - **Left.** The claim for an intermittent case takes 25 fresh clusters for each removal, so many such causes can still fill a drain on a few slots.
   Galera and H2 were not run again.
