@@ -4,31 +4,59 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import java.net.URLDecoder;
-import java.net.URLEncoder;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /** The standard encodings in which a target may print a secret. */
 final class SecretEncodings {
   private static final int BASE64_GROUP_BYTES = 3;
 
+  /** The matcher recurses once for each character with alternatives. */
+  private static final int MAX_ESCAPED_LENGTH = 512;
+
   private SecretEncodings() {}
 
-  /** Returns {@code secret} as in a URL, a JSON string, hexadecimal and Base64, and URL-decoded. */
+  /** Returns a regex for {@code text} with any of its punctuation escaped as in JSON or a URL. */
+  static String createEscapeRegex(String text) {
+    return text.length() > MAX_ESCAPED_LENGTH
+        ? Pattern.quote(text)
+        : text.codePoints()
+            .mapToObj(SecretEncodings::createCharacterRegex)
+            .collect(Collectors.joining());
+  }
+
+  private static String createCharacterRegex(int codePoint) {
+    String character = Character.toString(codePoint);
+    if (codePoint < 0x80 && Character.isLetterOrDigit(codePoint)) {
+      return character;
+    }
+    String unicodeEscape =
+        character
+            .chars()
+            .mapToObj(unit -> "\\\\u" + HexFormat.of().toHexDigits((char) unit))
+            .collect(Collectors.joining());
+    return "(?:(?i:%s|%s)|%s|\\\\?%s%s)"
+        .formatted(
+            unicodeEscape,
+            HexFormat.of().withPrefix("%").formatHex(character.getBytes(UTF_8)),
+            Pattern.quote(new String(JsonStringEncoder.getInstance().quoteAsString(character))),
+            Pattern.quote(character),
+            codePoint == ' ' ? "|\\+" : "");
+  }
+
+  /** Returns {@code secret} in hexadecimal and Base64, and URL-decoded. */
   static Set<String> listEncodings(String secret) {
     byte[] bytes = secret.getBytes(UTF_8);
     Set<String> encodings = new HashSet<>();
-    String formValue = URLEncoder.encode(secret, UTF_8);
-    String urlComponent = formValue.replace("+", "%20").replace("*", "%2A").replace("%7E", "~");
-    encodings.addAll(List.of(formValue, urlComponent, urlComponent.replace("%2F", "/")));
     encodings.add(
         URLDecoder.decode(
             secret.replaceAll("%(?!\\p{XDigit}{2})", "%25").replace("+", "%2B"), UTF_8));
-    encodings.add(new String(JsonStringEncoder.getInstance().quoteAsString(secret)));
     encodings.add(HexFormat.of().formatHex(bytes));
     encodings.add(HexFormat.of().withUpperCase().formatHex(bytes));
     for (Base64.Encoder encoder : List.of(Base64.getEncoder(), Base64.getUrlEncoder())) {

@@ -258,21 +258,34 @@ public final class Secrets {
     if (replacements.isEmpty()) {
       return UnaryOperator.identity();
     }
+    List<String> texts =
+        replacements.keySet().stream()
+            .sorted(Comparator.comparingInt(String::length).reversed())
+            .toList();
     Pattern pattern =
         Pattern.compile(
-            replacements.keySet().stream()
-                .sorted(Comparator.comparingInt(String::length).reversed())
+            texts.stream()
                 .map(
                     value ->
                         value.length() < MIN_MASKED_LENGTH
-                            ? "(?<!\\w)" + Pattern.quote(value) + "(?!\\w)"
-                            : Pattern.quote(value))
-                .collect(Collectors.joining("|")));
+                            ? "(?<!\\w)" + SecretEncodings.createEscapeRegex(value) + "(?!\\w)"
+                            : SecretEncodings.createEscapeRegex(value))
+                .collect(Collectors.joining(")|(", "(", ")")));
     return log ->
         pattern
             .matcher(log)
             .replaceAll(
-                match -> Matcher.quoteReplacement(requireNonNull(replacements.get(match.group()))));
+                match ->
+                    Matcher.quoteReplacement(
+                        requireNonNull(replacements.get(texts.get(findMatchedGroup(match) - 1)))));
+  }
+
+  private static int findMatchedGroup(MatchResult match) {
+    int group = 1;
+    while (match.start(group) < 0) {
+      group++;
+    }
+    return group;
   }
 
   private static void addEncodings(
@@ -334,10 +347,7 @@ public final class Secrets {
         .matcher(field.text())
         .replaceAll(
             match -> {
-              int group = 1;
-              while (match.start(group) < 0) {
-                group++;
-              }
+              int group = findMatchedGroup(match);
               return Matcher.quoteReplacement(
                   field.text().substring(match.start(), match.start(group))
                       + createNumberedReference(match.group(group))
