@@ -9,5 +9,7 @@
   message; `ProxyCommand` now reports it first.
 - **Test:** In `ProxyVerdictIT`: `slowStatementDoesNotHideTheHangOfADisconnectedClient`, `blockedStatementDoesNotHideTheHangOfADisconnectedClient`,
   `cancelledStatementThatWaitsForNoLockInItsRepetitionIsInconclusive`
-- **Cost:** A client waits for `statement_timeout` before it gets the locks of a disconnected waiter. A real lock wait that depends on rows which
-  have changed since gives exit code 3.
+- **Cost:** A client waits for `statement_timeout` before it gets the locks of a disconnected waiter.
+- **Review:** An independent model tester got exit code 3 on a correct server, which granted a lock to another waiter in the repetition. A wait now also
+  counts as explained if it recurs at first, or another transaction used its key (`waitForAKeyOfAnOpenTransactionNeedNotRecur`). An intermittent hang
+  of such a statement cannot be told from a lock wait once it is cancelled. Repetitions use the run's trained timeout.

@@ -180,6 +180,14 @@ class ProxyVerdictIT {
     }
   }
 
+  @Test
+  void waitForAKeyOfAnOpenTransactionNeedNotRecur() throws Exception {
+    try (IsofarmProcess proxy = startProxy("locking=1", "wait_once=x")) {
+      abandonStatement(proxy, "PUT x 2");
+      assertExit(proxy, 0, "");
+    }
+  }
+
   /** Makes the proxy cancel {@code blockedRequest} of a disconnected client, and stops it. */
   private static void abandonStatement(IsofarmProcess proxy, String blockedRequest)
       throws IOException {

@@ -7,7 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** The operations of one open transaction. Modes are bit masks of the three constants. */
-final class AccessSet {
+public final class AccessSet {
   static final int READ = 1;
   static final int WRITE = 2;
   static final int LOCKING_READ = 4;
@@ -90,7 +90,7 @@ final class AccessSet {
         : request.verb() == Verb.GETFORUPDATE ? LOCKING_READ : READ;
   }
 
-  static boolean haveCommonKey(Request first, Request second) {
+  public static boolean haveCommonKey(Request first, Request second) {
     return first.coversKey(second.first())
         || (second.verb() == Verb.SCAN && second.coversKey(first.first()));
   }

@@ -47,6 +47,7 @@ public final class Executor {
   private final Driver driver;
   private final StatementSource source;
   private final Sessions sessions;
+  private final AdaptiveTimeout timeout;
   private final StallTimer stallTimer;
   private final BatchSender batches;
   private final QuiescenceDetector detector;
@@ -80,6 +81,7 @@ public final class Executor {
     this.instance = instance;
     driver = instance.getDriver();
     this.source = source;
+    this.timeout = timeout;
     sessions = new Sessions(driver);
     stallTimer = new StallTimer(sessions);
     batches = new BatchSender(driver, source);
@@ -206,6 +208,10 @@ public final class Executor {
       addSteps(batches.listUnansweredSteps());
     }
     return !isFinished;
+  }
+
+  public AdaptiveTimeout getAdaptiveTimeout() {
+    return timeout;
   }
 
   public int getStepCount() {

@@ -1,9 +1,12 @@
 package isofarm.execution.replay;
 
+import isofarm.execution.AccessSet;
+import isofarm.execution.AdaptiveTimeout;
 import isofarm.execution.Executor;
 import isofarm.history.proof.TargetFailure;
 import isofarm.history.step.Action;
 import isofarm.history.step.Reply;
+import isofarm.history.step.Request;
 import isofarm.history.step.Step;
 import isofarm.history.step.Verb;
 import isofarm.shim.Feature;
@@ -11,6 +14,7 @@ import isofarm.target.Instance;
 import isofarm.target.SessionState;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -31,11 +35,13 @@ public final class CancellationCheck {
   private final Instance instance;
   private final List<Step> runSteps;
   private final List<Step> repeatedSteps = new ArrayList<>();
+  private final AdaptiveTimeout timeout;
   private Executor latestExecutor;
 
   private CancellationCheck(Instance instance, Executor executor) {
     this.instance = instance;
     runSteps = executor.getSteps();
+    timeout = executor.getAdaptiveTimeout();
     latestExecutor = executor;
   }
 
@@ -47,13 +53,16 @@ public final class CancellationCheck {
   public static @Nullable String checkRun(
       Instance instance, Executor executor, Runnable progressListener) throws InterruptedException {
     CancellationCheck check = new CancellationCheck(instance, executor);
-    List<Integer> unexplainedStepNumbers = new ArrayList<>();
+    List<Request> unexplainedRequests = new ArrayList<>();
     for (int index = 0; index < check.runSteps.size() && !executor.hasTerminalFailure(); index++) {
       if (!check.isCancelled(index)) {
         continue;
       }
-      if (!check.repeatWait(index)) {
-        unexplainedStepNumbers.add(index + 1);
+      Step statement = check.runSteps.get(index);
+      List<Step> overlappingSteps = check.listOverlappingSteps(index);
+      if (!check.repeatWait(statement, overlappingSteps)
+          && !hasKeyConflict(statement, overlappingSteps)) {
+        unexplainedRequests.add(statement.request());
       }
       progressListener.run();
       for (TargetFailure failure : check.latestExecutor.listFailures()) {
@@ -64,11 +73,11 @@ public final class CancellationCheck {
       executor.reserveSessions(check.repeatedSteps);
     }
     // With a wait probe, the target has named the lock of each blocked statement.
-    if (unexplainedStepNumbers.isEmpty() || instance.getInfo().features().contains(Feature.WAITS)) {
+    if (unexplainedRequests.isEmpty() || instance.getInfo().features().contains(Feature.WAITS)) {
       return null;
     }
-    return "the statement of step %d may have hung: it had no reply within statement_timeout, its client's disconnect cancelled it, and it waited for no lock in a repetition"
-        .formatted(unexplainedStepNumbers.get(0));
+    return "%s of the key '%s' may have hung: it had no reply within statement_timeout, its client's disconnect cancelled it, and it waited for no lock in a repetition"
+        .formatted(unexplainedRequests.get(0).verb(), unexplainedRequests.get(0).first());
   }
 
   private boolean isCancelled(int index) {
@@ -79,31 +88,52 @@ public final class CancellationCheck {
         && lastStep.action() instanceof Action.Disconnect;
   }
 
-  /** Returns whether the statement at {@code statementIndex} is blocked in a repetition too. */
-  private boolean repeatWait(int statementIndex) throws InterruptedException {
+  /**
+   * Returns whether another session's last transaction uses a key of {@code statement}. That
+   * explains a wait even if a repetition grants the lock in another order.
+   */
+  private static boolean hasKeyConflict(Step statement, List<Step> overlappingSteps) {
+    Set<Integer> skippedSessions = new HashSet<>(Set.of(statement.session()));
+    for (int index = overlappingSteps.size() - 1; index >= 0 && statement.isOperation(); index--) {
+      Step step = overlappingSteps.get(index);
+      if (step.hasVerb(Verb.BEGIN)) {
+        skippedSessions.add(step.session());
+      } else if (step.isOperation()
+          && !skippedSessions.contains(step.session())
+          && AccessSet.haveCommonKey(statement.request(), step.request())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns whether {@code statement} is blocked at its release in a repetition too. */
+  private boolean repeatWait(Step statement, List<Step> overlappingSteps)
+      throws InterruptedException {
     if (latestExecutor.hasTerminalFailure()) {
       return false;
     }
     int sessionOffset = latestExecutor.closeSessions() + 1;
-    List<Step> overlappingSteps = listOverlappingSteps(statementIndex);
     List<Integer> sessions = overlappingSteps.stream().map(Step::session).distinct().toList();
     List<Step> schedule = new ArrayList<>();
     for (Step step : overlappingSteps) {
       int session = sessionOffset + sessions.indexOf(step.session());
-      schedule.add(new Step(session, step.action(), step.reply(), step.delay()));
+      // No late reply is due at a known step, because locks may be granted in another order.
+      int delay = step.isBlocked() ? overlappingSteps.size() + 1 : 0;
+      schedule.add(new Step(session, step.action(), step.reply(), delay));
     }
-    int sleepIndex = schedule.size();
+    int sleepIndex = schedule.size() - statement.delay() + 1;
     long timeoutMillis = instance.getDriver().getStatementTimeout().toMillis();
     Action sleep = new Action.Sleep((int) (timeoutMillis / BLOCKED_TIMEOUT_DIVISOR));
-    schedule.add(new Step(0, sleep, Reply.OK, 0));
+    schedule.add(sleepIndex, new Step(0, sleep, Reply.OK, 0));
 
     ScheduleSource source = new ScheduleSource(schedule, ReplayObserver.NONE, false);
-    latestExecutor = new Executor(instance, source);
+    latestExecutor = new Executor(instance, source, timeout);
     latestExecutor.executeAllSteps();
     List<Step> steps = latestExecutor.getSteps();
     repeatedSteps.addAll(steps);
     List<Integer> sourceIndexes = IntStream.of(source.buildSourceIndexes()).boxed().toList();
-    int repeatedIndex = sourceIndexes.indexOf(sleepIndex - runSteps.get(statementIndex).delay());
+    int repeatedIndex = sourceIndexes.indexOf(sleepIndex - 1);
     return repeatedIndex >= 0
         && repeatedIndex + steps.get(repeatedIndex).delay()
             >= sourceIndexes.indexOf(sleepIndex) + 1;
