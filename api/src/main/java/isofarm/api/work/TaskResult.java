@@ -133,12 +133,21 @@ public sealed interface TaskResult {
    *
    * @param lastGoodCampaignId null if the case is absent from none of the earlier builds
    * @param baseline null if the task names no baseline
+   * @param lacksBaseline whether the baseline did not start
    */
   record Backdated(
       @Nullable String lastGoodCampaignId,
       String firstBadCampaignId,
-      @Nullable BaselineResult baseline)
-      implements TaskResult {}
+      @Nullable BaselineResult baseline,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean lacksBaseline)
+      implements TaskResult {
+    public Backdated(
+        @Nullable String lastGoodCampaignId,
+        String firstBadCampaignId,
+        @Nullable BaselineResult baseline) {
+      this(lastGoodCampaignId, firstBadCampaignId, baseline, false);
+    }
+  }
 
   /** The worker returns the task unfinished, for example because it is shutting down. */
   record Released() implements TaskResult {}

@@ -85,6 +85,8 @@ final class Backdating {
         state.isEntryBeforeFormat4()
             ? reported
             : checkBaselineBuild(state, state.getCampaign(task.campaignId()), reported);
+    state.getCampaign(task.campaignId()).grouping.hasAbandonedComparison |=
+        reported.lacksBaseline();
     GroupMember member = new GroupMember(state.getFinding(task.findingId()), task.retained());
     if (!task.earlierCampaignIds().isEmpty()) {
       member.finding().backdating =

@@ -575,16 +575,25 @@ class MutingScopeTest {
     assertThat(nights.computeExitCode(FailOn.ANY)).isZero();
   }
 
-  @Test
-  void secondNightWithoutItsBaselineReplacesItDespiteAnUnmutedGroup() {
+  @ParameterizedTest
+  @CsvSource({"true", "false"})
+  void secondNightWithoutItsBaselineReplacesItDespiteAnUnmutedGroup(boolean failsInReduction) {
     nights.startBuild("first", true);
     farm.publishCase("c1", "get", "key");
     String bundleHash = farm.createHash();
     for (int expected : List.of(3, 3, 0)) {
       nights.startNight(bundleHash);
       nights.reportAllRetests(Verdict.REPRODUCED);
-      if (farm.coordinator.getDefinition(nights.campaignId).baselineId().equals("c1")) {
+      boolean lacksBaseline =
+          farm.coordinator.getDefinition(nights.campaignId).baselineId().equals("c1");
+      if (lacksBaseline && failsInReduction) {
         reduceWithoutBaseline(FarmDriver.createCause("key", "get"));
+      } else if (lacksBaseline) {
+        farm.publishCase(nights.campaignId, "get", "key");
+        BaselineResult baseline = new BaselineResult("", Verdict.UNUSABLE, "", null);
+        farm.runTask(
+            nights.listBackdateTasks().get(0),
+            new Outcome.Plain(new TaskResult.Backdated(null, nights.campaignId, baseline, true)));
       }
 
       assertThat(nights.computeExitCode(FailOn.INTRODUCED)).isEqualTo(expected);

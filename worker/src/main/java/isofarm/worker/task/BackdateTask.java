@@ -11,10 +11,12 @@ import isofarm.base.Json;
 import isofarm.config.Campaign;
 import isofarm.execution.replay.Replayer;
 import isofarm.history.finding.Case;
+import isofarm.history.run.ReplayMode;
 import isofarm.shrinker.retest.BuildComparison;
 import isofarm.shrinker.retest.CaseMigration;
 import isofarm.worker.replay.SpreadReplayer;
 import java.io.IOException;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -40,6 +42,11 @@ record BackdateTask(TaskRunner runner, Task.Backdate task, Replayer ownBuild) {
     runner.builds().selectSettings(stored.origin().target());
     BaselineResult baseline =
         task.baselineId() == null ? null : replayOnBuild(task.baselineId(), stored, held);
+    boolean lacksBaseline =
+        task.baselineId() != null
+            && baseline != null
+            && baseline.verdict() == Verdict.UNUSABLE
+            && failsToStart(task.baselineId(), held);
     String firstBadId = task.campaignId();
     for (String earlierId : task.earlierCampaignIds()) {
       BaselineResult result =
@@ -47,12 +54,24 @@ record BackdateTask(TaskRunner runner, Task.Backdate task, Replayer ownBuild) {
               ? baseline
               : replayOnBuild(earlierId, stored, held);
       if (result.verdict() == Verdict.ABSENT) {
-        return new TaskResult.Backdated(earlierId, firstBadId, baseline);
+        return new TaskResult.Backdated(earlierId, firstBadId, baseline, lacksBaseline);
       } else if (result.verdict() == Verdict.REPRODUCED) {
         firstBadId = earlierId;
       }
     }
-    return new TaskResult.Backdated(null, firstBadId, baseline);
+    return new TaskResult.Backdated(null, firstBadId, baseline, lacksBaseline);
+  }
+
+  /** Triage can still use an instance from the baseline's own campaign, so this needs a new one. */
+  private boolean failsToStart(String definitionId, HeldTask held)
+      throws IOException, InterruptedException {
+    held.recordProgress();
+    try {
+      runner.builds().getInstances(definitionId).replaySchedule(List.of(), ReplayMode.FRESH);
+      return false;
+    } catch (InconclusiveException | InvalidInputException | ApiException e) {
+      return true;
+    }
   }
 
   private BaselineResult replayOnBuild(String definitionId, Case stored, HeldTask held)
