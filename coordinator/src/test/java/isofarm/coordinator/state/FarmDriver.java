@@ -16,6 +16,7 @@ import isofarm.api.work.TaskReport;
 import isofarm.api.work.TaskResult;
 import isofarm.api.work.WorkerIdentity;
 import isofarm.config.Campaign;
+import isofarm.config.TargetSpec;
 import isofarm.coordinator.InMemoryCoordinator;
 import isofarm.coordinator.Samples;
 import isofarm.coordinator.command.CaseRef;
@@ -190,6 +191,8 @@ final class FarmDriver {
   /** The BUILD reply in the origins of the findings that are added. */
   String findingBuild = "build-1";
 
+  TargetSpec findingTarget = Samples.createOrigin(1).target();
+
   String addFinding(String campaignId, String fingerprintKey) {
     return addFinding(campaignId, new Fingerprint(fingerprintKey, List.of()), null, null);
   }
@@ -204,7 +207,7 @@ final class FarmDriver {
                 sampleKey,
                 createSchedule(1000),
                 1,
-                origin.withTarget(origin.target(), findingBuild),
+                origin.withTarget(findingTarget, findingBuild),
                 anomaly,
                 "signature",
                 !anomaly.equals("aborted-read"),

@@ -26,6 +26,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Muting and history cover only what the user saw. */
 class MutingScopeTest {
@@ -625,6 +626,12 @@ class MutingScopeTest {
   @CsvSource({"c1,false,1", ",false,0", "c1,true,0"})
   void remainderOfAnIntroducedBugIsNotMutedWithTheOlderGroupOfItsCause(
       String lastGoodId, boolean mutesBothGroups, int expected) {
+    runNightsWithAPartialFix(lastGoodId, mutesBothGroups);
+
+    assertThat(nights.computeExitCode(FailOn.ANY)).isEqualTo(expected);
+  }
+
+  private void runNightsWithAPartialFix(String lastGoodId, boolean mutesBothGroups) {
     muteFirstCase(true);
     nights.startBuild("second", true);
     nights.reportAllRetests(Verdict.REPRODUCED);
@@ -641,8 +648,21 @@ class MutingScopeTest {
     String firstBadId = lastGoodId == null ? "c1" : "c2";
     farm.runTask(
         task, new Outcome.Plain(new TaskResult.Backdated(lastGoodId, firstBadId, baseline)));
+  }
 
-    assertThat(nights.computeExitCode(FailOn.ANY)).isEqualTo(expected);
+  @Test
+  @ExpectedToFail(value = "partial-fix-of-settings", withExceptions = AssertionError.class)
+  void findingWithAnotherSettingIsNotMutedWithoutAReplayOnTheMutedBuild(@TempDir Path directory)
+      throws IOException {
+    nights.setAlternatives(directory, "[2MB, 1MB]");
+    TargetSpec otherTarget = nights.campaign.target();
+    nights.setAlternatives(directory, "[1MB, 2MB]");
+    farm.findingTarget = nights.campaign.target();
+    runNightsWithAPartialFix(null, false);
+    farm.findingTarget = otherTarget;
+    farm.addReducedFinding("c3", "get", "key");
+
+    assertThat(nights.computeExitCode(FailOn.ANY)).isNotZero();
   }
 
   @Test
