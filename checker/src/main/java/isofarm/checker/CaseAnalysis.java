@@ -4,7 +4,6 @@ import static isofarm.history.table.History.NONE;
 
 import isofarm.checker.derivation.Saturation;
 import isofarm.checker.exact.ExecutionSearch;
-import isofarm.checker.exact.SearchResult;
 import isofarm.checker.graph.EventGraph;
 import isofarm.checker.graph.EventOrder;
 import isofarm.checker.graph.ModelRules;
@@ -18,6 +17,7 @@ import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.BitSet;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Runs an {@link ExecutionSearch} from the order of the recorded times.
@@ -31,6 +31,8 @@ record CaseAnalysis(
     int closureWords,
     BitSet observedTransactions,
     String stepLimitOmission) {
+  private static final int INVERSION_COST_FACTOR = 8;
+
   /** Returns why the history cannot pass, unless it has an execution under {@code model}. */
   Optional<String> findOmission(ConsistencyModel model) {
     Optional<String> omission = searchExecution(model);
@@ -42,7 +44,23 @@ record CaseAnalysis(
         : omission;
   }
 
+  /** A search that reaches its step limit is repeated with other heuristics. */
   private Optional<String> searchExecution(ConsistencyModel model) {
+    Optional<String> omission = searchExecution(model, INVERSION_COST_FACTOR);
+    if (!omission.equals(Optional.of(stepLimitOmission))) {
+      return omission;
+    }
+    // Most databases keep session order, with which the search has far fewer orders to try.
+    return Stream.of(
+                ConsistencyModel.STRONG_SESSION_SNAPSHOT_ISOLATION,
+                ConsistencyModel.STRONG_SESSION_SERIALIZABLE)
+            .filter(stronger -> stronger != model && stronger.implies(model))
+            .anyMatch(stronger -> searchExecution(stronger, INVERSION_COST_FACTOR).isEmpty())
+        ? Optional.empty()
+        : searchExecution(model, 1);
+  }
+
+  private Optional<String> searchExecution(ConsistencyModel model, int inversionCostFactor) {
     BitSet unknown = new BitSet();
     IntStream.range(0, history.getTransactionCount())
         .filter(each -> history.getOutcome(each) == Outcome.UNKNOWN && !history.isPartial(each))
@@ -52,15 +70,17 @@ record CaseAnalysis(
     if (order.hasCycle()) {
       return Optional.of(Omissions.NO_VALID_ORDER);
     }
-    ExecutionSearch search = new ExecutionSearch(history, inference, model, order);
-    SearchResult result = search.searchOrders();
-    if (result == SearchResult.VALID) {
-      return Optional.empty();
-    }
-    return Optional.of(
-        (result == SearchResult.INVALID ? Omissions.NO_VALID_ORDER : stepLimitOmission)
-            + ", at transaction "
-            + history.getTransactionId(search.getUnexplainedTransaction()));
+    ExecutionSearch search =
+        new ExecutionSearch(history, inference, model, order, inversionCostFactor);
+    return switch (search.searchOrders()) {
+      case VALID -> Optional.empty();
+      case UNDECIDED -> Optional.of(stepLimitOmission);
+      case INVALID ->
+          Optional.of(
+              Omissions.NO_VALID_ORDER
+                  + ", at transaction "
+                  + history.getTransactionId(search.getUnexplainedTransaction()));
+    };
   }
 
   private EventGraph buildGraph(ConsistencyModel model) {

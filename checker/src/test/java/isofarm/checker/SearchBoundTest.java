@@ -4,13 +4,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import isofarm.checker.verifier.ProofVerifier;
 import isofarm.config.ConsistencyModel;
+import isofarm.history.format.HistoryFiles;
 import isofarm.history.proof.Anomaly;
 import isofarm.history.step.Step;
 import isofarm.history.table.StepTabulator;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -208,6 +215,34 @@ class SearchBoundTest {
 
     assertThat(isPassed(history.strip(), ConsistencyModel.SERIALIZABLE)).isTrue();
     assertThat(isPassed(history + "3:r:x:102,-100, 3:c", ConsistencyModel.SERIALIZABLE)).isFalse();
+  }
+
+  @Test
+  void serialHistoryWithoutTimesPassesUnderRepeatableRead(@TempDir Path directory)
+      throws IOException {
+    Random random = new Random(1);
+    int[] valuesByKey = new int[200];
+    List<StringBuilder> linesBySession = Stream.generate(StringBuilder::new).limit(20).toList();
+    for (int transaction = 0, value = 0; transaction < 5000; transaction++) {
+      int session = random.nextInt(linesBySession.size());
+      for (int count = random.nextInt(4); count >= 0; count--) {
+        int key = random.nextInt(valuesByKey.length);
+        boolean isWrite = random.nextBoolean();
+        valuesByKey[key] = isWrite ? ++value : valuesByKey[key];
+        linesBySession
+            .get(session)
+            .append(
+                "%s(%d,%d,%d,%d)\n"
+                    .formatted(isWrite ? "w" : "r", key, valuesByKey[key], session, transaction));
+      }
+    }
+    Path file = Files.writeString(directory.resolve("history"), String.join("", linesBySession));
+
+    CheckResult result =
+        Checker.checkHistory(HistoryFiles.readHistory(file), ConsistencyModel.REPEATABLE_READ, 1);
+
+    assertThat(result.anomalies()).isEmpty();
+    assertThat(result.omissions()).isEmpty();
   }
 
   @Test

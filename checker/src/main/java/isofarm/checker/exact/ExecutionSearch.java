@@ -52,6 +52,7 @@ public final class ExecutionSearch {
   private final Inference inference;
   private final ConsistencyModel model;
   private final ModelRules rules;
+  private final long inversionCostFactor;
   private final EventGraph events;
   private final Contributors contributors;
   private final PrecedenceSolver solver;
@@ -65,9 +66,18 @@ public final class ExecutionSearch {
 
   private int unexplainedTransaction = NONE;
 
-  /** {@code order} must contain the events of all transactions that were not aborted. */
+  /**
+   * {@code order} must contain the events of all transactions that were not aborted. {@code
+   * inversionCostFactor} multiplies the cost of a repair that inverts the recorded order of two
+   * writers.
+   */
   public ExecutionSearch(
-      History history, Inference inference, ConsistencyModel model, EventOrder order) {
+      History history,
+      Inference inference,
+      ConsistencyModel model,
+      EventOrder order,
+      long inversionCostFactor) {
+    this.inversionCostFactor = inversionCostFactor;
     this.history = history;
     this.inference = inference;
     this.model = model;
@@ -114,11 +124,23 @@ public final class ExecutionSearch {
       }
       satisfiedCount = 0;
       unexplainedTransaction = constraint.transaction;
-      if (!solver.satisfyClause(clause)) {
+      if (!solver.satisfyClause(clause, this::computeCost)) {
         return solver.isExhausted() ? SearchResult.UNDECIDED : SearchResult.INVALID;
       }
     }
     return SearchResult.VALID;
+  }
+
+  /** Writers mostly commit in the order of their replies, while a snapshot can be of any age. */
+  private long computeCost(long arc) {
+    int source = PrecedenceSolver.getSource(arc);
+    int target = PrecedenceSolver.getTarget(arc);
+    boolean invertsCommits =
+        versionsByCommit.containsKey(source)
+            && versionsByCommit.containsKey(events.getCommit(events.getVertex(target)))
+            && history.getEndPosition(events.getVertex(source))
+                > history.getEndPosition(events.getVertex(target));
+    return solver.measureViolation(arc) * (invertsCommits ? inversionCostFactor : 1);
   }
 
   /** Returns the transaction at which an unsuccessful search ended. */

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntConsumer;
+import java.util.function.LongUnaryOperator;
 
 /**
  * Keeps a topological order of an {@link EventGraph}, and changes it to satisfy clauses. A clause
@@ -96,11 +97,11 @@ public final class PrecedenceSolver {
     return createArc(nextVariable - 2, nextVariable - 1);
   }
 
-  private static int getSource(long arc) {
+  public static int getSource(long arc) {
     return (int) (arc >> Integer.SIZE);
   }
 
-  private static int getTarget(long arc) {
+  public static int getTarget(long arc) {
     return (int) arc;
   }
 
@@ -123,15 +124,17 @@ public final class PrecedenceSolver {
   }
 
   /**
-   * Makes the shortest possible arc of {@code violatedClause} agree with the order. That can
+   * Makes the cheapest possible arc of {@code violatedClause} agree with the order. That can
    * violate earlier clauses, which the caller must then submit again.
    *
    * @return false if no order satisfies all clauses so far, or the step limit is exceeded
    */
-  public boolean satisfyClause(LongCollection violatedClause) {
+  public boolean satisfyClause(LongCollection violatedClause, LongUnaryOperator computeCost) {
     LongList clause = new LongArrayList(new LongOpenHashSet(violatedClause));
     clause.removeIf((long arc) -> getSource(arc) == getTarget(arc));
-    clause.sort((long first, long second) -> measureViolation(first) - measureViolation(second));
+    clause.sort(
+        (long first, long second) ->
+            Long.compare(computeCost.applyAsLong(first), computeCost.applyAsLong(second)));
     if (!clause.isEmpty() && measureViolation(clause.getLong(0)) < 0) {
       throw new IllegalArgumentException("violatedClause has an arc that agrees with the order");
     }

@@ -1,0 +1,10 @@
+# Correct histories reached the step limit of `check`
+
+- **Found by:** an independent model tester of the fix of known-15.
+- **Symptom:** Exit code 3 for 2 of about 310 correct histories: one without times under `repeatable-read`, and one with deletes and stale snapshots.
+- **Cause:** The search took the shortest repair, which often inverted two writers where a snapshot was old. Without times and session edges, it
+  starts far from an execution.
+- **Fix:** Such an inversion costs eight times as much. At the step limit, `CaseAnalysis` tries session order, and then equal costs. Restarts were tried,
+  and made most long histories reach the limit.
+- **Test:** `SearchBoundTest.serialHistoryWithoutTimesPassesUnderRepeatableRead`.
+- **Cost:** up to four step limits before exit code 3. Thousands of transactions on few keys, with deletes and without session order, still get it, as before known-15.
