@@ -235,12 +235,14 @@ public final class Deployment implements AutoCloseable {
           throw createLostPortFailure(node);
         }
       }
-      if (connection != null || attempt == MAX_RESTART_ATTEMPTS || !process.hasLostPort()) {
+      if (connection != null || !process.hasLostPort()) {
         if (connection == null) {
           checkProcesses();
         }
         process.listProcesses();
         return connection;
+      } else if (attempt == MAX_RESTART_ATTEMPTS) {
+        throw createLostPortFailure(node);
       }
       changeNodeState(node, NodeState.KILLED);
       changeNodeState(node, NodeState.RUNNING);
@@ -380,7 +382,12 @@ public final class Deployment implements AutoCloseable {
     for (int node = 1; node <= getNodeCount(); node++) {
       TargetProcess process = getProcess(node);
       if (process.getState() != NodeState.KILLED && !process.isRunning()) {
-        throw process.hasLostPort() ? createLostPortFailure(node) : process.diagnoseCrash();
+        if (!process.hasLostPort()) {
+          throw process.diagnoseCrash();
+        } else if (getNodeCount() > 1) {
+          // Other nodes may wait for this one. A single node's start is repeated by reconnectNode.
+          throw createLostPortFailure(node);
+        }
       }
     }
   }

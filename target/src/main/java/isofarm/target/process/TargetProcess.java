@@ -25,6 +25,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
 import org.jspecify.annotations.Nullable;
@@ -60,6 +61,8 @@ public final class TargetProcess implements AutoCloseable {
   /** A dying process closes its sockets shortly before its exit code is available. */
   private static final Duration EXIT_DELAY = Duration.ofSeconds(1);
 
+  private static final Pattern PORT_CONFLICT =
+      Pattern.compile("(?i)(address|port).* in use|EADDRINUSE");
   private static final long PORT_POLL_MILLIS = 5;
   private static final ScheduledExecutorService MONITOR =
       Executors.newSingleThreadScheduledExecutor(new DaemonThreadFactory("target-monitor"));
@@ -73,6 +76,7 @@ public final class TargetProcess implements AutoCloseable {
   private final ProcessBuilder builder = new ProcessBuilder(SETSID, "--");
   private final LogTail log = new LogTail();
   private final TemporaryDirectory temporaryDirectory;
+  private final PortHolder portHolder = new PortHolder();
   private final SharedMemory sharedMemory = new SharedMemory();
   private final AtomicBoolean isClosed = new AtomicBoolean();
   private final Supervisor supervisor = new Supervisor();
@@ -216,6 +220,9 @@ public final class TargetProcess implements AutoCloseable {
       throw new IOException("SIGKILL had no effect within start_timeout");
     }
     state = NodeState.KILLED;
+    for (PortReservation reservation : placeholders.getReservations()) {
+      portHolder.holdPort(reservation.port());
+    }
     getDisk().endHold();
     sharedMemory.recordSegments(this::getKnownProcesses);
     knownProcesses = List.of();
@@ -293,8 +300,15 @@ public final class TargetProcess implements AutoCloseable {
     if (!isStarting || process == null || isRunning()) {
       return false;
     }
-    hadTakenPort = hadTakenPort || hasTakenPort();
+    hadTakenPort = hadTakenPort || hasTakenPort() || releaseConflictingPorts();
     return hadTakenPort;
+  }
+
+  /** A server may test its port without SO_REUSEADDR before it listens with that option. */
+  private boolean releaseConflictingPorts() {
+    String text = readLog();
+    return PORT_CONFLICT.matcher(text).find(Math.max(0, text.lastIndexOf(RESTART_NOTE)))
+        && portHolder.releasePorts();
   }
 
   private boolean hasTakenPort() {
@@ -438,6 +452,7 @@ public final class TargetProcess implements AutoCloseable {
               : launcher.getSpec().stopTimeout());
       getDisk().closeFiles();
     }
+    portHolder.releasePorts();
     try {
       placeholders.close();
       if (tree != null) {
