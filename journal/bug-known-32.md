@@ -21,6 +21,6 @@ Three older expectations were wrong, because they depended on chance:
 
 | test | why it is not restored |
 | --- | --- |
-| `RaceIT` | Whether a seed hits a window of 0.2 ms depends on the machine: seed 0 missed in 15 of 15 runs, and seed 1 hit |
+| `RaceIT` | Shrinking and exporting a race without a sleep depend on the load. `raceIsFoundAlthoughItsWindowHasNoSleep` restores the original window for the search, with 34 to 37 sightings in each of 9 runs |
 | `RunIT` | A timed run decides whether the case of `read-skew` reads by a scan, which is named a phantom. `ClaimsTest` checks the name on a fixed schedule |
 | `RealAnomaliesIT` | On InnoDB, removals from a read skew gave a lost update and a phantom, which 1-minimality must follow. `SqlCases` lists the allowed names |

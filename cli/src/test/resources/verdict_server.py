@@ -10,6 +10,7 @@ is repeatable.
 from __future__ import annotations
 
 import bisect
+import hashlib
 import os
 import random
 import socketserver
@@ -118,6 +119,10 @@ class Transaction:
         if draw_behavior("unlock_before_install"):
             mutex.release()
             time.sleep(0.0002)  # Unlike a computation, this needs no preemption on a busy core.
+            mutex.acquire()
+        if draw_behavior("compute_before_install"):
+            mutex.release()
+            hashlib.md5(bytes(100_000))  # Computes without the interpreter lock.
             mutex.acquire()
         if not draw_behavior("drop_commit"):
             for key, verb in self.verbs.items():
