@@ -113,7 +113,8 @@ final class Backdating {
     }
     CampaignCounters expected = state.campaigns.get(campaign.getBaselineIndex()).counters;
     if (baseline.build().isEmpty()
-        || expected.sharesBuildReply(campaign.counters)
+        || expected.hasBuildReply(baseline.build())
+        || expected.overlapsTruncatedReplies(campaign.counters)
         || !campaign.counters.hasBuildReply(baseline.build())) {
       return result;
     }

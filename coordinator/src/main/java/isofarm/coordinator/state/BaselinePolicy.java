@@ -90,7 +90,8 @@ final class BaselinePolicy {
         GroupHistory.Column column = group.getColumn(campaign);
         Boolean isIntroduced = backdating.decideIntroduced(column);
         if ((isIntroduced == null
-                ? !replacesBaseline
+                ? !(replacesBaseline
+                    && (succession.findMuting(group).isPresent() || mayBeInBaseline(state, column)))
                 : (isIntroduced && !column.wasReportedFailing()))
             && !succession.isMuted(group)
             && !(addsAlternativeSetting(state, campaign)
@@ -135,6 +136,17 @@ final class BaselinePolicy {
             .reduce((earlier, later) -> later)
             .filter(previous -> previous.header.submission().bundleHash() != null)
             .isPresent();
+  }
+
+  /** Returns whether a case failed on the baseline, or only a setting was added to its bundle. */
+  private static boolean mayBeInBaseline(FarmState state, GroupHistory.Column column) {
+    CampaignRecord campaign = column.campaign();
+    return column.listFailingCases(state).stream()
+            .anyMatch(new Backdating(state, campaign)::failsOnBaseline)
+        || (addsAlternativeSetting(state, campaign)
+            && Objects.equals(
+                campaign.header.submission().bundleHash(),
+                state.campaigns.get(campaign.getBaselineIndex()).header.submission().bundleHash()));
   }
 
   /**

@@ -82,8 +82,22 @@ final class CampaignCounters {
     return build.equals(reply) || otherBuildReplies.contains(reply);
   }
 
-  boolean sharesBuildReply(CampaignCounters other) {
-    return other.hasBuildReply(build) || otherBuildReplies.stream().anyMatch(other::hasBuildReply);
+  /** A short campaign draws only some of the settings. */
+  boolean matchesBuildReplies(CampaignCounters other) {
+    return containsBuildReplies(other)
+        || other.containsBuildReplies(this)
+        || overlapsTruncatedReplies(other);
+  }
+
+  private boolean containsBuildReplies(CampaignCounters other) {
+    return hasBuildReply(other.build)
+        && other.otherBuildReplies.stream().allMatch(this::hasBuildReply);
+  }
+
+  /** Returns whether this campaign had too many replies to record, and {@code other} shares one. */
+  boolean overlapsTruncatedReplies(CampaignCounters other) {
+    return otherBuildReplies.size() == MAX_BUILD_REPLY_COUNT
+        && otherBuildReplies.stream().anyMatch(other::hasBuildReply);
   }
 
   /** Format 2 took no samples, and its log must give the same state as its snapshots. */

@@ -239,7 +239,7 @@ final class CampaignRecord {
 
   boolean hasSameBuild(CampaignRecord other) {
     return Objects.equals(header.submission().bundleHash(), other.header.submission().bundleHash())
-        && counters.sharesBuildReply(other.counters)
+        && counters.matchesBuildReplies(other.counters)
         && getBuild().id().equals(other.summarizeBuild(counters.build).id());
   }
 
@@ -249,7 +249,7 @@ final class CampaignRecord {
     TargetSpec earlierTarget = earlier.getCampaign().target();
     return Objects.equals(
             header.submission().bundleHash(), earlier.header.submission().bundleHash())
-        && counters.sharesBuildReply(earlier.counters)
+        && counters.matchesBuildReplies(earlier.counters)
         && (earlier.counters.programDigests.isEmpty()
             || earlier.counters.programDigests.containsAll(counters.programDigests))
         && Objects.equals(target.binDir(), earlierTarget.binDir())

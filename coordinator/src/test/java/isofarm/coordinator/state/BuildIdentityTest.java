@@ -65,6 +65,28 @@ class BuildIdentityTest {
   }
 
   @Test
+  void unchangedReplyOfOneSettingDoesNotValidateTheBaselineOfAnother() {
+    startNight(farm.createHash(), "v1 1MB", "v1 2MB");
+    startNight(farm.createHash(), "v1 1MB", "v2 2MB");
+    publishCase("get");
+    reportBaselineReply("v2 2MB");
+
+    assertThat(nights.computeExitCode(FailOn.INTRODUCED)).isEqualTo(3);
+  }
+
+  @Test
+  void changedReplyOfOneSettingIsAChangedBuild() {
+    startNight(null, "v1 1MB", "v1 2MB");
+    publishCase("get");
+    nights.editGroup("g1", new GroupEdit.Mute(true));
+    startNight(null, "v1 1MB", "v2 2MB");
+    nights.reportAllRetests(Verdict.REPRODUCED);
+    publishCase("scan");
+
+    assertThat(nights.computeExitCode(FailOn.ANY)).isOne();
+  }
+
+  @Test
   void failureCountsForItsBuildInAnyOrderOfTheDrawnSettings() {
     String bundleHash = farm.createHash();
     startNight(bundleHash, "v1 1MB", "v1 2MB");

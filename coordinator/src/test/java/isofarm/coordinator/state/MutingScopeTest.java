@@ -666,6 +666,20 @@ class MutingScopeTest {
   }
 
   @Test
+  void groupThatNeverFailedOnTheBaselinePreventsItsReplacement() {
+    nights.startBuild("first", true);
+    String bundleHash = farm.createHash();
+    for (int night = 0; night < 3; night++) {
+      nights.startNight(bundleHash);
+      nights.reportAllRetests(Verdict.REPRODUCED);
+      reduceWithoutBaseline(FarmDriver.createCause("key", "get"));
+      farm.publishCase(nights.campaignId, "get", "key");
+
+      assertThat(nights.computeExitCode(FailOn.INTRODUCED)).isEqualTo(3);
+    }
+  }
+
+  @Test
   void comparingTheMutedBuildWithAnOlderReleaseKeepsItsMuting() {
     muteFirstCase(false);
     setNamedBaseline();

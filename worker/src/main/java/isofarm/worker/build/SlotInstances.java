@@ -109,6 +109,15 @@ public final class SlotInstances implements AutoCloseable {
     return fetchProfile().info();
   }
 
+  /** Starts an instance, because a program outside the bundle can change after the first start. */
+  public String fetchBuildReply() throws InterruptedException {
+    preparePool(1);
+    Instance instance = pool.startFreshInstance();
+    String reply = instance.getInfo().build();
+    pool.releaseInstance(instance);
+    return reply;
+  }
+
   /** Starts an instance only if the worker has had none with the selected settings. */
   Build.Profile fetchProfile() throws InterruptedException {
     Build.Profile profile = build.findProfile(getSelectedTarget().getSpec().settings());

@@ -11,12 +11,10 @@ import isofarm.base.Json;
 import isofarm.config.Campaign;
 import isofarm.execution.replay.Replayer;
 import isofarm.history.finding.Case;
-import isofarm.history.run.ReplayMode;
 import isofarm.shrinker.retest.BuildComparison;
 import isofarm.shrinker.retest.CaseMigration;
 import isofarm.worker.replay.SpreadReplayer;
 import java.io.IOException;
-import java.util.List;
 import java.util.Optional;
 
 /**
@@ -67,7 +65,7 @@ record BackdateTask(TaskRunner runner, Task.Backdate task, Replayer ownBuild) {
       throws IOException, InterruptedException {
     held.recordProgress();
     try {
-      runner.builds().getInstances(definitionId).replaySchedule(List.of(), ReplayMode.FRESH);
+      runner.builds().getInstances(definitionId).fetchBuildReply();
       return false;
     } catch (InconclusiveException | InvalidInputException | ApiException e) {
       return true;
@@ -79,7 +77,7 @@ record BackdateTask(TaskRunner runner, Task.Backdate task, Replayer ownBuild) {
     // The slot closes its least recently used build, which must not be the task's own.
     runner.builds().getInstances(task.campaignId());
     try (SpreadReplayer otherBuild = runner.openOtherBuild(definitionId, held)) {
-      String build = runner.builds().getInstances(definitionId).fetchTargetInfo().build();
+      String build = runner.builds().getInstances(definitionId).fetchBuildReply();
       return convertComparison(build, BuildComparison.compareBuilds(stored, ownBuild, otherBuild));
     } catch (InconclusiveException | InvalidInputException | ApiException e) {
       String cause = String.valueOf(e.getMessage()).lines().findFirst().orElse("");
