@@ -260,7 +260,7 @@ final class MutingScope {
    * Only a muting of the introduced group covers those that are absent on the muted build.
    */
   private boolean hasCaseOfLaterBug(CampaignRecord campaign) {
-    for (GroupMember member : group.getColumn(campaign).members()) {
+    for (GroupMember member : group.getColumn(campaign).listFailingCases(state)) {
       TaskResult.Backdated range = member.masked() ? null : member.finding().backdating;
       if (range == null || range.lastGoodCampaignId() == null) {
         continue;

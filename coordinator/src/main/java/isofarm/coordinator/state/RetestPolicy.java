@@ -2,6 +2,7 @@ package isofarm.coordinator.state;
 
 import isofarm.api.campaign.CampaignState;
 import isofarm.api.work.Task;
+import isofarm.api.work.TaskResult;
 import isofarm.api.work.Verdict;
 import isofarm.coordinator.command.CampaignPlan;
 import isofarm.coordinator.command.Command;
@@ -93,6 +94,7 @@ final class RetestPolicy {
         boolean isFirstReliable = row.isReliableCase() && reliableKeys.add(row.getVariantKey());
         if (isFirst
             || isFirstReliable
+            || mayShowLaterBug(state, group, row)
             || (!row.isCase() && !PASSING_VERDICTS.contains(findLastVerdict(matrix, row)))) {
           selected.add(row);
         }
@@ -103,6 +105,16 @@ final class RetestPolicy {
         .limit(MAX_EXTRA_ABSENT_COUNT)
         .forEach(selected::add);
     return selected;
+  }
+
+  /** An older case of its variant cannot stand for an open case of an introduced bug. */
+  private static boolean mayShowLaterBug(FarmState state, GroupHistory group, ScheduleRow row) {
+    TaskResult.Backdated range = row.retained() ? null : row.finding().backdating;
+    return range != null
+        && range.lastGoodCampaignId() != null
+        && !row.hasPassed()
+        && MutingScope.listIntroducedGroups(state, row.getMember()).stream()
+            .anyMatch(later -> !later.id.equals(group.id));
   }
 
   /**

@@ -631,6 +631,18 @@ class MutingScopeTest {
     assertThat(nights.computeExitCode(FailOn.ANY)).isEqualTo(expected);
   }
 
+  @Test
+  void retestOfTheRemainderOfAnIntroducedBugIsNotMuted() {
+    runNightsWithAPartialFix("c1", false);
+    nights.startBuild("fourth", true);
+    for (Task.Retest task : nights.listRetests()) {
+      nights.reportVerdict(
+          task, task.findingId().startsWith("c2-") ? Verdict.ABSENT : Verdict.REPRODUCED, null);
+    }
+
+    assertThat(nights.computeExitCode(FailOn.ANY)).isOne();
+  }
+
   private void runNightsWithAPartialFix(String lastGoodId, boolean mutesBothGroups) {
     muteFirstCase(true);
     nights.startBuild("second", true);

@@ -36,7 +36,8 @@ public final class ProgramDigest {
   private static final Pattern SEARCH_PATH =
       Pattern.compile("(?:^|\0)(?:CLASSPATH|NODE_PATH|PERL5LIB|PYTHONPATH|RUBYLIB)=([^\0]+)");
 
-  private static final Pattern CODE_NAME = Pattern.compile(".*\\.(class|jar|[cm]?js|pm|py|rb|ts)");
+  private static final Pattern CODE_NAME =
+      Pattern.compile(".*\\.(class|egg|jar|[cm]?js|pm|py|rb|ts|whl|zip)");
   private static final Pattern IGNORED_NAME = Pattern.compile("\\..*|.*\\.(log|out|err|pid|md)");
   private static final Pattern CAMPAIGN_KEY = Pattern.compile("\\btarget\"?:");
 
@@ -66,7 +67,7 @@ public final class ProgramDigest {
       SEARCH_PATH
           .matcher(readText(new File(process, "environ")))
           .results()
-          .flatMap(match -> Stream.of(match.group(1).split(":", -1)))
+          .flatMap(match -> Stream.of(match.group(1).replace("*", ".").split(":", -1)))
           .filter(name -> !name.isEmpty())
           .forEach(name -> digest.addCode(resolveFile(new File(process, "cwd"), name)));
     }
@@ -111,11 +112,12 @@ public final class ProgramDigest {
     }
   }
 
-  /** Omits the directory of a report, whose exported scripts change with every campaign. */
+  /** Omits the exported scripts of a report, which change with every campaign. */
   private void addCode(File file) {
     if (file.isFile() && CODE_NAME.matcher(file.getName()).matches()) {
       files.add(file);
-    } else if (!new File(file, "report.json").exists()) {
+    } else if (!file.getName().equals("exports")
+        || !new File(file.getParentFile(), "report.json").exists()) {
       Stream.ofNullable(file.listFiles())
           .flatMap(Stream::of)
           .filter(child -> !child.isHidden() && (child.isFile() || !FileUtils.isSymlink(child)))

@@ -32,6 +32,9 @@ class ProgramDigestTest {
     "python/__pycache__/engine.pyc,false",
     "compiled/db/Engine.class,true",
     "jars/engine.jar,true",
+    "plugins/index.jar,true",
+    "python/engine.zip,true",
+    "python/out/engine.py,true",
     "python/out/exports/c1-0123456789ab.py,false",
     "server.yaml,true",
     "classes/engine/Store.class,true",
@@ -93,7 +96,7 @@ class ProgramDigestTest {
     Instant startTime = Instant.now().minusSeconds(1);
     ProcessBuilder builder = new ProcessBuilder(command).directory(directory.toFile());
     builder.environment().put("PYTHONPATH", directory.resolve("python").toString());
-    builder.environment().put("CLASSPATH", "compiled:jars/engine.jar");
+    builder.environment().put("CLASSPATH", "compiled:jars/engine.jar:plugins/*");
     Process process = builder.start();
     try {
       assertThat(process.getInputStream().read()).isEqualTo('r');
