@@ -14,6 +14,7 @@ import threading
 import time
 
 port, data_directory, peer_port, peers, *options = sys.argv[1:]
+options = " ".join(options).split()
 if os.fork():
     os._exit(os.waitstatus_to_exitcode(os.wait()[1]))
 address_path = data_directory + "/../../addresses"
@@ -72,6 +73,18 @@ def replicate_writes(writes: dict[str, str]) -> str:
     return "+OK"
 
 
+sessions: list["ClientHandler"] = []
+
+
+def execute_batch(steps: str) -> str:
+    replies = []
+    for step in ("\r\n" + steps).split("\r\n:")[1:]:
+        session, _, *lines = step.split("\r\n")
+        is_dropped = lines[1] == "PUT" and "drop-batched-puts" in options
+        replies.append("+OK" if is_dropped else sessions[int(session) - 1].execute_request(*lines[1::2]))
+    return "\r\n".join([f"*{len(replies) + 1}", *replies, "$-1"])
+
+
 class PeerHandler(socketserver.StreamRequestHandler):
     def handle(self) -> None:
         for record in self.rfile:
@@ -97,6 +110,13 @@ class ClientHandler(socketserver.StreamRequestHandler):
             self.writes = {}
         elif verb == "PUT" and "two-writes" in options and len(self.writes) == 2:
             return "-ERR too many writes"
+        elif verb == "FEATURES" and "batch" in options:
+            return "*2\r\n$5\r\nwaits\r\n$5\r\nbatch"
+        elif verb == "SESSION" and "batch" in options:
+            sessions.append(self)
+            return f":{len(sessions)}"
+        elif verb == "BATCH":
+            return execute_batch(key)
         elif verb == "FEATURES" and "refuse-sessions" in options:
             return "*1\r\n$5\r\nwaits"
         elif verb == "GET" and "timer" in options:

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import java.net.URLDecoder;
+import java.net.URLEncoder;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.HashSet;
@@ -50,10 +51,18 @@ final class SecretEncodings {
             codePoint == ' ' ? "|\\+" : "");
   }
 
-  /** Returns {@code secret} in hexadecimal and Base64, and URL-decoded. */
+  /**
+   * Returns {@code secret} in hexadecimal and Base64, and URL-decoded. A long one is also escaped.
+   */
   static Set<String> listEncodings(String secret) {
     byte[] bytes = secret.getBytes(UTF_8);
     Set<String> encodings = new HashSet<>();
+    if (secret.length() > MAX_ESCAPED_LENGTH) {
+      String formValue = URLEncoder.encode(secret, UTF_8);
+      String urlComponent = formValue.replace("+", "%20").replace("*", "%2A").replace("%7E", "~");
+      encodings.addAll(List.of(formValue, urlComponent, urlComponent.replace("%2F", "/")));
+      encodings.add(new String(JsonStringEncoder.getInstance().quoteAsString(secret)));
+    }
     encodings.add(
         URLDecoder.decode(
             secret.replaceAll("%(?!\\p{XDigit}{2})", "%25").replace("+", "%2B"), UTF_8));

@@ -158,6 +158,12 @@ class SecretsTest {
         .isEqualTo(expectedLog);
   }
 
+  @ParameterizedTest
+  @CsvSource({"k%2B%22", "k+\\\""})
+  void logMaskReplacesLongEncodedSecret(String encodedPart) {
+    logMaskReplacesEncodedSecret("k+\"".repeat(400), encodedPart.repeat(400), "{secret:KEY}");
+  }
+
   @Test
   void logMaskReplacesShortSecretInsideItsWord() {
     TargetSpec target = TargetSpec.forCommand(List.of("server", "-p{secret:PIN}"));

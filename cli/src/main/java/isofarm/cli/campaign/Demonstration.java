@@ -26,7 +26,7 @@ public final class Demonstration {
                     --features, "append,waits,reset"]
         isolation: serializable
         duration: 5s
-        drain_timeout: 30s
+        drain_timeout: 5m
         """
             .formatted(Json.MAPPER.writeValueAsString(Installation.getLauncher().toString()));
     Path file = Files.createDirectories(directory).resolve("campaign.yaml");

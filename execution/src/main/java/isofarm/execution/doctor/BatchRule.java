@@ -15,6 +15,8 @@ final class BatchRule {
   /** A pending step without a reply after this long is taken to wait for the lock. */
   private static final Duration BLOCKING_TIMEOUT = Duration.ofMillis(300);
 
+  private static final int WRITER_STEP_COUNT = 2;
+
   private BatchRule() {}
 
   static void checkBatches(ScriptClient client) throws RuleViolation, InterruptedException {
@@ -33,7 +35,10 @@ final class BatchRule {
             new BatchStep(reader, client.createBegin()),
             new BatchStep(reader, createGet(key)));
     for (int index = 0; index < steps.size(); ) {
-      for (Reply element : executeBatch(client, steps.subList(index, steps.size()))) {
+      // A second batch lets the commit become visible before the reader begins.
+      int endIndex =
+          client.allowsLag() && index < WRITER_STEP_COUNT ? WRITER_STEP_COUNT : steps.size();
+      for (Reply element : executeBatch(client, steps.subList(index, endIndex))) {
         BatchStep step = steps.get(index++);
         Reply reply =
             element.equals(BatchStep.PENDING)
@@ -41,7 +46,7 @@ final class BatchRule {
                 : element;
         client.recordReply(step.request(), element);
         Reply expected = step.request().verb() == Verb.GET ? new Reply.Value("1") : Reply.OK;
-        if (!reply.equals(expected) && !(client.allowsLag() && reply.equals(Reply.NIL))) {
+        if (!reply.equals(expected)) {
           throw ScriptClient.createViolation(
               step.request(), ScriptClient.describeReply(expected), reply);
         }

@@ -8,9 +8,11 @@ import isofarm.history.step.Request;
 import isofarm.history.step.Step;
 import isofarm.history.step.Verb;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -19,6 +21,8 @@ import java.util.stream.Stream;
  * @param rankedKeys the sorted keys, if each is replaced by its rank to fit a declared limit
  */
 record RepetitionKeys(KeyPrefix prefix, List<String> rankedKeys) {
+  private static final int PREFIX_AND_RANK_BYTES = 8;
+
   /** {@code number} must be unique among the repetitions on one instance. */
   static RepetitionKeys forSteps(List<Step> steps, int number, Map<Limit, Long> limits) {
     KeyPrefix prefix = new KeyPrefix("_r" + Integer.toString(number, Character.MAX_RADIX) + "_");
@@ -65,6 +69,18 @@ record RepetitionKeys(KeyPrefix prefix, List<String> rankedKeys) {
   private String formatRank(String key) {
     String rank = Integer.toString(Collections.binarySearch(rankedKeys, key), Character.MAX_RADIX);
     int width = Integer.toString(rankedKeys.size(), Character.MAX_RADIX).length();
-    return "0".repeat(width - rank.length()) + rank;
+    return "0".repeat(width - rank.length()) + rank + selectSpecialBytes(key);
+  }
+
+  /** Returns the non-alphanumeric bytes, unprintable first, since one may trigger the failure. */
+  private static String selectSpecialBytes(String key) {
+    return key.chars()
+        .filter(code -> code > '~' || !Character.isLetterOrDigit(code))
+        .distinct()
+        .boxed()
+        .sorted(Comparator.comparing(code -> code >= '!' && code <= '~'))
+        .limit(Math.max(1, key.length() - PREFIX_AND_RANK_BYTES))
+        .map(Character::toString)
+        .collect(Collectors.joining());
   }
 }

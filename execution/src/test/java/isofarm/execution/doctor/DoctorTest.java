@@ -94,6 +94,18 @@ class DoctorTest {
     assertVisibilityCheckPasses("long-lag");
   }
 
+  @ParameterizedTest
+  @CsvSource({"lag, true", "drop-batched-puts, false"})
+  void batchMayLagButMustNotDropAWrite(String option, boolean passes) throws Exception {
+    TargetSpec spec =
+        TestTargets.createMirrorSpec(1, LONG_TIMEOUT, "batch " + option)
+            .withNodesAndFaults(1, List.of());
+
+    assertThat(examineTarget(spec, "BATCH executes in order").checks())
+        .singleElement()
+        .satisfies(check -> assertThat(check.problem() == null).as("%s", check).isEqualTo(passes));
+  }
+
   private void assertVisibilityCheckPasses(String option) throws Exception {
     TargetSpec spec = TestTargets.createMirrorSpec(1, LONG_TIMEOUT, option);
 
