@@ -3,8 +3,8 @@
 - **Found by:** `FaultCaseIT`, once, at a load of 100.
 - **Symptom:** Exit code 3: "node 1 cannot restart, because one of its ports is in use".
 - **Cause:** The port is ephemeral, and was free from the kill until the restarted server bound it.
-- **Fix:** From the first kill on, `PortHolder` keeps it bound without listening, if the killed server's connections show `SO_REUSEADDR`. If a restart
-  then exits with a port conflict in its log, the ports are released. A single node's failed restart is also repeated if another step noticed it first.
+- **Fix:** `PortHolder` keeps it bound from the kill until the new process starts. A single node that loses it during its start-up starts again,
+  also if another step noticed the exit first.
+- **Rejected:** Holding it during the start-up too. An independent model tester showed a false crash and a false hang of a server that first tests its
+  port, and a crash that an unrelated log line hid.
 - **Test:** `RestartPortTest`
-- **Cost:** A server that tests its port without `SO_REUSEADDR`, and then listens with it, starts twice. A cluster of these can get exit code 3, and
-  one that exits without naming the conflict a crash.

@@ -70,6 +70,9 @@ class RestartPortTest {
   @ValueSource(
       strings = {
         "sys.excepthook = lambda *_: None",
+        "sys.excepthook = lambda *_: None; "
+            + REUSE_ADDRESS
+            + "; socket.socket().bind(('127.0.0.1', int(sys.argv[1])))",
         REUSE_ADDRESS + "; socket.socket().bind(('127.0.0.1', int(sys.argv[1])))"
       })
   void serverThatBindsWithoutAddressReuseRestarts(String setup) throws Exception {

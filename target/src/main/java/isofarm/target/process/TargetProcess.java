@@ -25,7 +25,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
 import org.jspecify.annotations.Nullable;
@@ -61,8 +60,6 @@ public final class TargetProcess implements AutoCloseable {
   /** A dying process closes its sockets shortly before its exit code is available. */
   private static final Duration EXIT_DELAY = Duration.ofSeconds(1);
 
-  private static final Pattern PORT_CONFLICT =
-      Pattern.compile("(?i)(address|port).* in use|EADDRINUSE");
   private static final long PORT_POLL_MILLIS = 5;
   private static final ScheduledExecutorService MONITOR =
       Executors.newSingleThreadScheduledExecutor(new DaemonThreadFactory("target-monitor"));
@@ -238,6 +235,7 @@ public final class TargetProcess implements AutoCloseable {
     launcher.checkOpen();
     log.awaitEndOfStream();
     log.appendNote(RESTART_NOTE);
+    portHolder.releasePorts();
     spawnProcess();
     monitorPorts(
         getProcess(),
@@ -300,15 +298,8 @@ public final class TargetProcess implements AutoCloseable {
     if (!isStarting || process == null || isRunning()) {
       return false;
     }
-    hadTakenPort = hadTakenPort || hasTakenPort() || releaseConflictingPorts();
+    hadTakenPort = hadTakenPort || hasTakenPort();
     return hadTakenPort;
-  }
-
-  /** A server may test its port without SO_REUSEADDR before it listens with that option. */
-  private boolean releaseConflictingPorts() {
-    String text = readLog();
-    return PORT_CONFLICT.matcher(text).find(Math.max(0, text.lastIndexOf(RESTART_NOTE)))
-        && portHolder.releasePorts();
   }
 
   private boolean hasTakenPort() {
