@@ -50,11 +50,16 @@ record CaseAnalysis(
     if (!omission.equals(Optional.of(stepLimitOmission))) {
       return omission;
     }
+    // Serializability exempts the keys of weaker transactions, which the snapshot models check.
+    boolean allowsSerializable =
+        !inference.getMixingRule().hasMixedKey() || model.implies(ConsistencyModel.REPEATABLE_READ);
     // Most databases keep session order, with which the search has far fewer orders to try.
     return Stream.of(
                 ConsistencyModel.STRONG_SESSION_SNAPSHOT_ISOLATION,
                 ConsistencyModel.STRONG_SESSION_SERIALIZABLE)
             .filter(stronger -> stronger != model && stronger.implies(model))
+            .filter(
+                stronger -> allowsSerializable || !stronger.implies(ConsistencyModel.SERIALIZABLE))
             .anyMatch(stronger -> searchExecution(stronger, INVERSION_COST_FACTOR).isEmpty())
         ? Optional.empty()
         : searchExecution(model, 1);

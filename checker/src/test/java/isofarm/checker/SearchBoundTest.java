@@ -153,8 +153,7 @@ class SearchBoundTest {
   }
 
   /** Each order of the two writes of x, with each order of those of y, closes another cycle. */
-  @Test
-  void caseAnalysisOfLongCyclesDoesNotPass() {
+  private static String createLongCycles() {
     String chains =
         IntStream.range(0, 30)
             .mapToObj(
@@ -162,11 +161,41 @@ class SearchBoundTest {
                     "5:r:p%1$d:1 5:w:p%2$d:1 5:c 6:r:q%1$d:1 6:w:q%2$d:1 6:c "
                         .formatted(index, index + 1))
             .collect(Collectors.joining());
+    return "1:w:x:1 1:w:a:1 2:w:x:2 2:w:b:1 3:w:y:1 3:w:c:1 4:w:y:2 4:w:d:1 1:c 2:c 3:c 4:c "
+        + "5:r:a:1 5:r:b:1 5:w:p0:1 5:c 6:r:c:1 6:r:d:1 6:w:q0:1 6:c "
+        + chains
+        + "1:r:q30:1 1:r:x:1 1:c 2:r:q30:1 2:r:x:2 2:c 3:r:p30:1 3:r:y:1 3:c 4:r:p30:1 4:r:y:2 4:c";
+  }
+
+  /** The serial transactions, sorted by session, take the first search to its step limit. */
+  @Test
+  void repeatedSearchKeepsSnapshotIsolationOnTheKeysOfAWeakerReader() {
+    Random random = new Random(1);
+    int[] valuesByKey = new int[200];
+    List<StringBuilder> textsBySession = Stream.generate(StringBuilder::new).limit(20).toList();
+    for (int transaction = 0, value = 0; transaction < 5000; transaction++) {
+      int index = random.nextInt(textsBySession.size());
+      StringBuilder text = textsBySession.get(index);
+      for (int count = random.nextInt(4); count >= 0; count--) {
+        int key = random.nextInt(valuesByKey.length);
+        boolean isWrite = random.nextBoolean() || valuesByKey[key] == 0;
+        valuesByKey[key] = isWrite ? ++value : valuesByKey[key];
+        text.append(
+            "%d:%s:k%d:%d ".formatted(10 + index, isWrite ? "w" : "r", key, valuesByKey[key]));
+      }
+      text.append(10 + index).append(":c ");
+    }
     String history =
-        "1:w:x:1 1:w:a:1 2:w:x:2 2:w:b:1 3:w:y:1 3:w:c:1 4:w:y:2 4:w:d:1 1:c 2:c 3:c 4:c "
-            + "5:r:a:1 5:r:b:1 5:w:p0:1 5:c 6:r:c:1 6:r:d:1 6:w:q0:1 6:c "
-            + chains
-            + "1:r:q30:1 1:r:x:1 1:c 2:r:q30:1 2:r:x:2 2:c 3:r:p30:1 3:r:y:1 3:c 4:r:p30:1 4:r:y:2 4:c";
+        String.join("", textsBySession)
+            + "7:b:read-committed 7:r:x 7:r:y 7:c "
+            + createLongCycles();
+
+    assertThat(isPassed(history, ConsistencyModel.SNAPSHOT_ISOLATION)).isFalse();
+  }
+
+  @Test
+  void caseAnalysisOfLongCyclesDoesNotPass() {
+    String history = createLongCycles();
     for (ConsistencyModel model :
         List.of(
             ConsistencyModel.REPEATABLE_READ,
