@@ -133,11 +133,15 @@ class ProxyVerdictIT {
     }
   }
 
-  /** The scheduler releases a held statement after at most 500 others. */
   private static void blockWaiter(Connection holder, Connection waiter) throws IOException {
     assertThat(holder.callCommands(BEGIN, "PUT y 1")).isEqualTo("+OK");
     assertThat(waiter.callCommands(BEGIN, "PUT z 1")).isEqualTo("+OK");
     waiter.sendRequest("PUT y 2");
+    releaseHeldStatements(holder);
+  }
+
+  /** The scheduler releases a held statement after at most 500 others. */
+  private static void releaseHeldStatements(Connection holder) throws IOException {
     for (int index = 0; index < 600; index++) {
       assertThat(holder.callCommands("GET x")).startsWith("$");
     }
@@ -173,11 +177,37 @@ class ProxyVerdictIT {
   void cancelledStatementThatWaitsForNoLockInItsRepetitionIsInconclusive() throws Exception {
     try (IsofarmProcess proxy = startProxy("locking=1", "hang_once=z")) {
       abandonStatement(proxy, "PUT z 2");
-
-      Result result = proxy.waitForExit();
-      assertThat(result.exitCode()).isEqualTo(3);
-      assertThat(result.stderr()).contains("may have hung");
+      assertPossibleHang(proxy);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"COMMIT", "ROLLBACK"})
+  void endedTransactionOnTheSameKeyDoesNotHideHang(String endRequest) throws Exception {
+    try (IsofarmProcess proxy = startProxy("locking=1", "hang_once=z");
+        Connection holder = new Connection(proxy);
+        Connection reader = new Connection(proxy)) {
+      assertThat(holder.callCommands(BEGIN, "PUT x 1", "COMMIT", BEGIN)).isEqualTo("+OK");
+      try (Connection waiter = new Connection(proxy)) {
+        assertThat(waiter.callCommands(BEGIN, "PUT y 1")).isEqualTo("+OK");
+        waiter.sendRequest("GET z");
+        releaseHeldStatements(holder);
+      }
+      assertThat(reader.callCommands(BEGIN, "GET z", endRequest)).isEqualTo("+OK");
+      try (Connection writer = new Connection(proxy)) {
+        assertThat(writer.callCommands(BEGIN, "PUT y 2", "COMMIT")).isEqualTo("+OK");
+      }
+      assertThat(holder.callCommands("COMMIT")).isEqualTo("+OK");
+      proxy.getHandle().destroy();
+
+      assertPossibleHang(proxy);
+    }
+  }
+
+  private static void assertPossibleHang(IsofarmProcess proxy) throws Exception {
+    Result result = proxy.waitForExit();
+    assertThat(result.exitCode()).isEqualTo(3);
+    assertThat(result.stderr()).contains("may have hung");
   }
 
   @Test

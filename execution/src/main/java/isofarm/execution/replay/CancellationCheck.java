@@ -14,7 +14,6 @@ import isofarm.target.Instance;
 import isofarm.target.SessionState;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -59,9 +58,8 @@ public final class CancellationCheck {
         continue;
       }
       Step statement = check.runSteps.get(index);
-      List<Step> overlappingSteps = check.listOverlappingSteps(index);
-      if (!check.repeatWait(statement, overlappingSteps)
-          && !hasKeyConflict(statement, overlappingSteps)) {
+      if (!check.repeatWait(statement, check.listOverlappingSteps(index))
+          && !check.hasKeyConflict(index)) {
         unexplainedRequests.add(statement.request());
       }
       progressListener.run();
@@ -89,22 +87,39 @@ public final class CancellationCheck {
   }
 
   /**
-   * Returns whether another session's last transaction uses a key of {@code statement}. That
-   * explains a wait even if a repetition grants the lock in another order.
+   * Returns whether another transaction that was open at the cancellation uses a key of the
+   * statement at {@code statementIndex}. That explains a wait even if a repetition grants the lock
+   * in another order.
    */
-  private static boolean hasKeyConflict(Step statement, List<Step> overlappingSteps) {
-    Set<Integer> skippedSessions = new HashSet<>(Set.of(statement.session()));
-    for (int index = overlappingSteps.size() - 1; index >= 0 && statement.isOperation(); index--) {
-      Step step = overlappingSteps.get(index);
-      if (step.hasVerb(Verb.BEGIN)) {
-        skippedSessions.add(step.session());
-      } else if (step.isOperation()
-          && !skippedSessions.contains(step.session())
-          && AccessSet.haveCommonKey(statement.request(), step.request())) {
-        return true;
+  private boolean hasKeyConflict(int statementIndex) {
+    Step statement = runSteps.get(statementIndex);
+    int disconnectIndex = statementIndex + statement.delay();
+    return statement.isOperation()
+        && IntStream.range(0, disconnectIndex)
+            .filter(createUnfinishedStepFilter(disconnectIndex))
+            .mapToObj(runSteps::get)
+            .filter(step -> step.isOperation() && step.session() != statement.session())
+            .anyMatch(step -> AccessSet.haveCommonKey(statement.request(), step.request()));
+  }
+
+  /**
+   * Returns a filter that rejects the step indexes of transactions ended before {@code endIndex}.
+   */
+  private IntPredicate createUnfinishedStepFilter(int endIndex) {
+    Map<Integer, SessionState> states = new HashMap<>();
+    Map<Integer, Integer> lastEndIndexBySession = new HashMap<>();
+    for (int index = 0; index < endIndex; index++) {
+      Step step = runSteps.get(index);
+      SessionState state = states.computeIfAbsent(step.session(), unused -> new SessionState());
+      if (step.isRequest()) {
+        state.acceptRequest(step.request());
+      }
+      state.acceptReply(step.isRequest() ? step.reply() : Reply.CLOSED);
+      if (!state.isInTransaction() && !state.isPaused() && index + step.delay() < endIndex) {
+        lastEndIndexBySession.put(step.session(), index);
       }
     }
-    return false;
+    return index -> index > lastEndIndexBySession.getOrDefault(runSteps.get(index).session(), -1);
   }
 
   /** Returns whether {@code statement} is blocked at its release in a repetition too. */
@@ -144,21 +159,7 @@ public final class CancellationCheck {
    * steps of the transactions that were open then, and the YIELDS of their sessions.
    */
   private List<Step> listOverlappingSteps(int statementIndex) {
-    Map<Integer, SessionState> states = new HashMap<>();
-    Map<Integer, Integer> lastEndIndexBySession = new HashMap<>();
-    for (int index = 0; index < statementIndex; index++) {
-      Step step = runSteps.get(index);
-      SessionState state = states.computeIfAbsent(step.session(), unused -> new SessionState());
-      if (step.isRequest()) {
-        state.acceptRequest(step.request());
-      }
-      state.acceptReply(step.isRequest() ? step.reply() : Reply.CLOSED);
-      if (!state.isInTransaction() && !state.isPaused() && index + step.delay() < statementIndex) {
-        lastEndIndexBySession.put(step.session(), index);
-      }
-    }
-    IntPredicate isOverlapping =
-        index -> index > lastEndIndexBySession.getOrDefault(runSteps.get(index).session(), -1);
+    IntPredicate isOverlapping = createUnfinishedStepFilter(statementIndex);
     int disconnectIndex = statementIndex + runSteps.get(statementIndex).delay();
     Set<Integer> sessions =
         IntStream.range(0, disconnectIndex)
