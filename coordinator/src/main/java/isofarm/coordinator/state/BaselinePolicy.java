@@ -138,15 +138,13 @@ final class BaselinePolicy {
             .isPresent();
   }
 
-  /** Returns whether a case failed on the baseline, or only a setting was added to its bundle. */
+  /** Returns whether only a setting was added to the baseline's bundle. */
   private static boolean mayBeInBaseline(FarmState state, GroupHistory.Column column) {
     CampaignRecord campaign = column.campaign();
-    return column.listFailingCases(state).stream()
-            .anyMatch(new Backdating(state, campaign)::failsOnBaseline)
-        || (addsAlternativeSetting(state, campaign)
-            && Objects.equals(
-                campaign.header.submission().bundleHash(),
-                state.campaigns.get(campaign.getBaselineIndex()).header.submission().bundleHash()));
+    return addsAlternativeSetting(state, campaign)
+        && Objects.equals(
+            campaign.header.submission().bundleHash(),
+            state.campaigns.get(campaign.getBaselineIndex()).header.submission().bundleHash());
   }
 
   /**

@@ -89,7 +89,7 @@ final class CampaignCounters {
         || overlapsTruncatedReplies(other);
   }
 
-  private boolean containsBuildReplies(CampaignCounters other) {
+  boolean containsBuildReplies(CampaignCounters other) {
     return hasBuildReply(other.build)
         && other.otherBuildReplies.stream().allMatch(this::hasBuildReply);
   }

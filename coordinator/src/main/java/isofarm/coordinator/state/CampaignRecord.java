@@ -249,7 +249,8 @@ final class CampaignRecord {
     TargetSpec earlierTarget = earlier.getCampaign().target();
     return Objects.equals(
             header.submission().bundleHash(), earlier.header.submission().bundleHash())
-        && counters.matchesBuildReplies(earlier.counters)
+        && (earlier.counters.containsBuildReplies(counters)
+            || counters.overlapsTruncatedReplies(earlier.counters))
         && (earlier.counters.programDigests.isEmpty()
             || earlier.counters.programDigests.containsAll(counters.programDigests))
         && Objects.equals(target.binDir(), earlierTarget.binDir())

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Targets whose {@code BUILD} reply contains the drawn value of a setting. */
 class BuildIdentityTest {
@@ -39,6 +40,17 @@ class BuildIdentityTest {
     reportBaselineReply(version + " 2MB");
 
     assertThat(nights.computeExitCode(FailOn.INTRODUCED)).isEqualTo(expected);
+  }
+
+  @Test
+  @ExpectedToFail(value = "undrawn-setting-reply", withExceptions = AssertionError.class)
+  void baselineMayHaveTheReplyOfASettingThatItsCampaignNeverDrew() {
+    startNight(farm.createHash(), "v1 1MB", "v1 1MB");
+    startNight(farm.createHash(), "v1 1MB", "v1 2MB");
+    publishCase("get");
+    reportBaselineReply("v1 2MB");
+
+    assertThat(nights.computeExitCode(FailOn.INTRODUCED)).isZero();
   }
 
   @Test
@@ -74,9 +86,10 @@ class BuildIdentityTest {
     assertThat(nights.computeExitCode(FailOn.INTRODUCED)).isEqualTo(3);
   }
 
-  @Test
-  void changedReplyOfOneSettingIsAChangedBuild() {
-    startNight(null, "v1 1MB", "v1 2MB");
+  @ParameterizedTest
+  @CsvSource({"v1 2MB", "v1 1MB"})
+  void changedReplyOfOneSettingIsAChangedBuild(String secondReply) {
+    startNight(null, "v1 1MB", secondReply);
     publishCase("get");
     nights.editGroup("g1", new GroupEdit.Mute(true));
     startNight(null, "v1 1MB", "v2 2MB");
