@@ -462,6 +462,18 @@ class MutingScopeTest {
     assertThat(nights.computeExitCode(FailOn.REGRESSED)).isZero();
   }
 
+  @Test
+  @ExpectedToFail(value = "known-4", withExceptions = AssertionError.class)
+  void addedCaseWithAFurtherConditionDoesNotPassWithoutABaseline() {
+    nights.startBuild("first", false);
+    farm.publishCase("c1", "read+gc", "key");
+    nights.startBuild("second", false);
+    nights.reportAllRetests(Verdict.REPRODUCED);
+    farm.publishCase("c2", "read+abort+gc", "key");
+
+    assertThat(nights.computeExitCode(FailOn.NEW)).isNotZero();
+  }
+
   @ParameterizedTest
   @CsvSource({"c1,c2,0", "c2,c3,1"})
   void introducedCaseJoinsAPendingGroupOnlyIfItFailsOnTheBuildOfThatGroup(
