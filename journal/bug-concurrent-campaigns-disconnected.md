@@ -6,4 +6,5 @@
 - **Cause:** The campaign's seeds on silent workers were compared with the connected slots of the whole farm, and the count of lost workers
   had only expired ones.
 - **Fix:** If a silent worker holds a seed of the campaign, `LostWorkers` counts all silent workers as lost.
-- **Test:** `CampaignRulesTest.campaignWithFewSlotsFailsIfMostWorkersAreDisconnected`.
+  The campaign also fails if more workers are silent than connected.
+- **Test:** `CampaignRulesTest.campaignWithFewSlotsFailsIfMostWorkersAreDisconnected`, `campaignWithAFindingFailsIfMostWorkersAreSilent`.

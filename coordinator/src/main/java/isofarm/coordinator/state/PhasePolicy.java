@@ -112,9 +112,14 @@ final class PhasePolicy {
     boolean hasSilentSeed = seedCount > 0;
     Predicate<WorkerRecord> isPresent =
         worker -> worker.live && (!hasSilentSeed || isConnected.test(worker));
+    boolean hasSilentMajority =
+        2 * state.workers.values().stream().filter(isPresent).count()
+            < state.workers.values().stream().filter(worker -> worker.live).count();
     // A worker that stops in order also leaves pending seeds, but no record.
     seedCount += Math.min(campaign.seeds.pending.size(), expiredSlotCount);
-    return (seedCount <= slotCount && !LostWorkers.mayHideFailure(state, campaign, isPresent))
+    return (seedCount <= slotCount
+            && !hasSilentMajority
+            && !LostWorkers.mayHideFailure(state, campaign, isPresent))
         ? Optional.empty()
         : Optional.of(
             new TaskResult.Failed(

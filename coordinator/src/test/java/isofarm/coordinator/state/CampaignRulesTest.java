@@ -414,6 +414,17 @@ class CampaignRulesTest {
   }
 
   @Test
+  void campaignWithAFindingFailsIfMostWorkersAreSilent() {
+    String id = startCampaignWithDeadlineIn200Seconds();
+    List.of("b", "c").forEach(farm::leaseTask);
+    farm.advanceSeconds(175, "a", "b", "c");
+
+    farm.advanceSeconds(30, "a");
+
+    assertThat(getState(id)).isEqualTo(CampaignState.FAILED);
+  }
+
+  @Test
   void outagesCountTowardsTheDeadline() {
     String id = startCampaignWithDeadlineIn200Seconds();
     for (int outage = 0; outage < 2; outage++) {
