@@ -1,10 +1,13 @@
-# export-loses-port: an exported script reports a crash if another program takes its port
+# export-loses-port: an exported script reported a crash if another program took its port
 
 - **Found by:** `ReplayEvidenceIT.replayRetestAndExportAgree`, once, on a machine with many other servers.
 - **Symptom:** The server exited with "Address already in use". The Python script sent its steps to the listener on that port, and exited 1
   with "a crash or a hang".
-- **Cause:** By that output, the script takes any listener on the port for its server, and then any exit of the server for a crash. The
-  other listener was not identified.
-- **Fix:** Open, and not attempted. The script should check that its node owns the listener (`find_port_owner`), and otherwise start again
-  on another port.
-- **Test:** None forces the collision yet.
+- **Cause:** The script took any listener on the port for its server. Its reservation does not stop a program that chose the port
+  earlier and binds it with `SO_REUSEADDR`, as a target of a concurrent campaign does.
+- **Fix:** After each start the script checks that a process of the node owns the listener, and otherwise starts again on other ports. If
+  that happens twice in a row, a forwarder listens for the server, as for a container, and the check ends. A run with faults is checked
+  again at its end, and replaced if a restart lost the port.
+- **Cost:** A scan of `/proc` in each run, and one more start behind a forwarder.
+- **Test:** `PythonVerdictTest.listenerOfAnotherProgramIsNotTheServer` and `portThatIsTakenDuringARestartIsNoReproduction`; the control is
+  `serverWhoseListenerAlwaysBelongsToAnotherProgramIsJudged`.

@@ -22,6 +22,7 @@ PROCESS_ACTIONS = ("start", "kill", "pause", "resume")
 LINK_ACTIONS = ("stall", "heal", "reset")
 # The processes of a node inherit this environment variable, also if they leave its session.
 NODE_VARIABLE = "ISOFARM_EXPORT_NODE"
+TCP_LISTEN = "0A"
 
 
 class Link:
@@ -69,6 +70,23 @@ def shut_down_sockets(*sockets: socket.socket) -> None:
 
 def start_thread(function: Callable[..., None], *arguments: object) -> None:
     threading.Thread(target=function, args=arguments, daemon=True).start()
+
+
+def list_sockets(port: int, is_listening: bool = False) -> set[str]:
+    """Returns the names that /proc gives to the TCP sockets on the local port. Needs Linux."""
+    tables = [path.read_text() for path in Path("/proc/net").glob("tcp*")]
+    rows = [line.split() for table in tables for line in table.splitlines()]
+    rows = [row for row in rows if row[3] == TCP_LISTEN or not is_listening]
+    return {f"socket:[{row[9]}]" for row in rows if row[1].endswith(f":{port:04X}")}
+
+
+def has_socket(process_id: int, names: set[str]) -> bool:
+    with contextlib.suppress(OSError):
+        for path in Path(f"/proc/{process_id}/fd").iterdir():
+            with contextlib.suppress(OSError):
+                if os.readlink(path) in names:
+                    return True
+    return False
 
 
 class Deployment:
@@ -149,17 +167,24 @@ class Deployment:
 
     def find_port_owner(self, port: int) -> int | None:
         """Returns the node with a process that has a socket on the local port. Needs Linux."""
-        tables = [path.read_text() for path in Path("/proc/net").glob("tcp*")]
-        rows = [line.split() for table in tables for line in table.splitlines()]
-        names = {f"socket:[{row[9]}]" for row in rows if row[1].endswith(f":{port:04X}")}
+        names = list_sockets(port)
         nodes_by_session = {process.pid: node for node, process in list(self.processes.items())}
         for directory in Path("/proc").glob("[0-9]*"):
             with contextlib.suppress(OSError):
                 node = nodes_by_session.get(os.getsid(int(directory.name)))
-                paths = (directory / "fd").iterdir() if node else iter(())
-                if any(os.path.basename(os.path.realpath(path)) in names for path in paths):
+                if node and has_socket(int(directory.name), names):
                     return node
         return None
+
+    def has_foreign_listener(self) -> bool:
+        """Returns whether only another program listens on a port of a node that was started."""
+        for (node, _), port in list(self.ports.items()):
+            names = list_sockets(port, is_listening=True) if node in self.processes else set()
+            if names and not any(has_socket(each, names) for each in self.list_processes(node)):
+                # The listener of a node that has just exited is gone by now.
+                if names & list_sockets(port, is_listening=True):
+                    return True
+        return False
 
     def apply_action(self, name: str, node: int, to: int = 0, message_count: int = 0) -> None:
         has_proxies = bool(self.proxy_ports) and not self.names_real_ports

@@ -813,6 +813,43 @@ def start_all_nodes(deployment: Deployment, timeout: float) -> None:
         wait_until_ready(deployment, node, timeout)
 
 
+class Launcher:
+    """Starts deployments, and learns from failed starts how the server treats its ports."""
+
+    def __init__(self, arguments: argparse.Namespace) -> None:
+        self.arguments = arguments
+        self.reserves_ports = True
+        # Whether another program listens for the server, as for one in a container.
+        self.has_forwarder = False
+
+    def start_deployment(self, resources: contextlib.ExitStack) -> Deployment:
+        """Starts again on other ports after an exit, or if another program has taken one."""
+        has_exited = had_foreign_listener = False
+        while True:
+            deployment = Deployment(self.arguments.command, NODE_TOTAL, self.arguments.port)
+            resources.callback(deployment.close)
+            if not self.reserves_ports:
+                deployment.release_ports()
+            try:
+                start_all_nodes(deployment, self.arguments.start_timeout)
+            except ConnectionError as error:
+                if has_exited:
+                    raise
+                print(f"{error}; starting again without reserved ports", file=sys.stderr)
+                has_exited, self.reserves_ports = True, False
+            else:
+                if not self.has_lost_port(deployment):
+                    return deployment
+                if had_foreign_listener:
+                    self.has_forwarder = True
+                    return deployment
+                had_foreign_listener = True
+            deployment.close()
+
+    def has_lost_port(self, deployment: Deployment) -> bool:
+        return not self.has_forwarder and deployment.has_foreign_listener()
+
+
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
@@ -916,26 +953,14 @@ def replay_case(arguments: argparse.Namespace) -> int:
     problems: list[str] = []
     mismatches = []
     was_blocked = False
-    reserves_ports = True
+    launcher = Launcher(arguments)
     unknown_run_count = 0
     reuses_data = bool(arguments.port) and not arguments.reset
     run_index = 0
     # A run with a problem is no evidence of absence, so another one replaces it.
     while run_index < arguments.runs + len(problems) * (2 * len(problems) < arguments.runs):
         with contextlib.ExitStack() as resources:
-            deployment = Deployment(arguments.command, NODE_TOTAL, arguments.port)
-            resources.callback(deployment.close)
-            if not reserves_ports:
-                deployment.release_ports()
-            try:
-                start_all_nodes(deployment, arguments.start_timeout)
-            except ConnectionError as error:
-                print(f"{error}; starting again without reserved ports", file=sys.stderr)
-                reserves_ports = False
-                deployment.release_ports()
-                for node in deployment.nodes:
-                    deployment.apply_action("kill", node)
-                start_all_nodes(deployment, arguments.start_timeout)
+            deployment = launcher.start_deployment(resources)
             if arguments.reset:
                 reset_server(arguments.port, arguments.timeout)
             if arguments.reset or (reuses_data and run_index == 0):
@@ -944,14 +969,18 @@ def replay_case(arguments: argparse.Namespace) -> int:
             replay = (RaceReplay if REPEAT_COUNT else Replay)(deployment, arguments, prefix)
             resources.callback(replay.close)
             replay.trust_waits = was_blocked
+            failure: Exception | None = None
             try:
                 problem = judge_replay(replay, f"!{run_index};", HAS_FAULTS and run_index % 2 == 1)
-            except ServerFailure as failure:
+            except (ServerFailure, SerialReadMismatch) as error:
+                failure, problem = error, str(error)
+            if HAS_FAULTS and launcher.has_lost_port(deployment):
+                problem = "another program took the port of a node during its restart"
+            elif isinstance(failure, ServerFailure):
                 print(*replay.lines, f"reproduced: {failure}", sep="\n")
                 return 1
-            except SerialReadMismatch as mismatch:
-                problem = str(mismatch)
-                mismatches.append(problem)
+            elif failure:
+                mismatches.append(str(failure))
             if replay.may_have_exceeded_lock_timeout() and arguments.block_timeout > MIN_BLOCK_TIMEOUT:
                 arguments.block_timeout /= 4
                 arguments.runs += 1

@@ -212,6 +212,66 @@ class PythonVerdictTest {
     assertExit(3, Cases.createCase("a", steps, Protocol.RESP, "1"), "locking=1");
   }
 
+  @Test
+  void listenerOfAnotherProgramIsNotTheServer() throws Exception {
+    Case skew = Cases.createCase("a", Cases.WRITE_SKEW);
+
+    assertThat(runWithTakenPort(0, skew, 1)).contains("not reproduced");
+  }
+
+  @Test
+  void portThatIsTakenDuringARestartIsNoReproduction() throws Exception {
+    List<Step> steps = new ArrayList<>();
+    steps.add(new Step(0, new Action.Kill(1, false), Reply.OK, 0));
+    steps.add(new Step(0, new Action.Start(1), Reply.OK, 0));
+    steps.addAll(Cases.parseSteps(OVERLAP + "-CLOSED"));
+    Case crash = createFailureCase(steps, new TargetFailure.Crash("exit status 1"));
+
+    // The fourth start is the restart of the second and last run.
+    assertThat(runWithTakenPort(3, crash, 4)).contains("another program took the port");
+  }
+
+  @Test
+  void serverWhoseListenerAlwaysBelongsToAnotherProgramIsJudged() throws Exception {
+    Case skew = Cases.createCase("a", Cases.WRITE_SKEW);
+
+    assertThat(runWithTakenPort(1, skew, 0)).contains("reproduced");
+  }
+
+  /**
+   * At start number {@code takenStart}, or at each if it is 0, the server never binds its port, and
+   * a process outside of the node listens on it and has defects.
+   */
+  private String runWithTakenPort(int expectedCode, Case exported, int takenStart)
+      throws Exception {
+    Path processIds = Files.createFile(directory.resolve("foreign-pids"));
+    resources.add(
+        () ->
+            Files.readAllLines(processIds)
+                .forEach(
+                    id -> ProcessHandle.of(Long.parseLong(id)).ifPresent(ProcessHandle::destroy)));
+    String wrapper =
+        """
+        echo >> "$0/starts"
+        [ $1 = 0 ] || [ $1 = "$(wc -l < "$0/starts")" ] || exec python3 $2 $3
+        env -u ISOFARM_EXPORT_NODE setsid python3 $2 $3 'unchecked=.*' overlap=garbage &
+        echo $! >> "$0/foreign-pids"
+        exec sleep 600
+        """;
+    return runScript(
+        expectedCode,
+        exported,
+        List.of(
+            "--",
+            "sh",
+            "-c",
+            wrapper,
+            directory.toString(),
+            Integer.toString(takenStart),
+            SERVER,
+            "{port}"));
+  }
+
   private String startServer(String option) throws Exception {
     Socket reservation = new Socket();
     resources.add(reservation);
@@ -239,12 +299,16 @@ class PythonVerdictTest {
   }
 
   private static Case createFailureCase(String schedule, TargetFailure failure) {
+    return createFailureCase(Cases.parseSteps(schedule), failure);
+  }
+
+  private static Case createFailureCase(List<Step> steps, TargetFailure failure) {
     Case template = Cases.createCase("a", Cases.WRITE_SKEW);
     return new Case(
         "a",
         "g1",
         template.origin(),
-        new Counterexample(Cases.parseSteps(schedule), failure),
+        new Counterexample(steps, failure),
         Label.WITNESSED,
         template.replays(),
         null,
