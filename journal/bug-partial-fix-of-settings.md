@@ -2,7 +2,8 @@
 
 - Found by: an independent model tester of the operator's tools.
 - Symptom: a bug was muted in one mode, and a build added it to four more. A fix of the mode of the introduced case gave exit code 0.
-- Cause: once the baseline had the added bug, its cases joined the muted group. Their variant was known, so nothing replayed them on the muted build.
-- Fix: after a muting, every case of a cause that was introduced is replayed on earlier builds. An absence on the muted build suspends the muting, and that case is retested until it passes. Cost: those replays, until the introducing campaign is archived.
-- Still open: a night whose cases all have the muted mode passes, since each variant gets one case. A case for each combination of settings would multiply the work of a drain, and was not tried. `MutingScopeTest.findingWithAnotherSettingIsNotMutedWithoutAReplayOnTheMutedBuild` is expected to fail.
-- Test: `MutingScopeTest.remainderOfAnIntroducedBugIsNotMutedWithTheOlderGroupOfItsCause`.
+- Cause: once the baseline had the added bug, its cases joined the muted group. Their variant was known, so nothing replayed them on the muted build. Each variant also got only one case, which could have the muted mode, and one run could fill every sample key.
+- Fix: after a muting, a cause that was introduced gets a case for each value of a setting, and each is replayed on earlier builds. An absence on the muted build suspends the muting, and that case is retested until it passes. A value without such a replay suspends it too. With a baseline, workers offer the first sighting of each value, and reduce each cause once for each value.
+- Cost: those cases and replays, until the introducing campaign is archived. With a baseline and alternative settings, up to three more findings for each value, and for each cause and value.
+- Limit: values are covered, not their combinations, whose number would multiply the work of a drain.
+- Test: `MutingScopeTest.remainderOfAnIntroducedBugIsNotMutedWithTheOlderGroupOfItsCause`, `findingWithAnotherSettingIsNotMutedWithoutAReplayOnTheMutedBuild` and the three tests after it, `SettingSampleTest`, `SightingExaminerTest.causeIsSampledUnderEachValueOfASettingIfThereIsABaseline`.

@@ -21,6 +21,7 @@
   the regression came after 28 to 59 screenings instead of 95 to 323 (six samples). Without replays of whole runs, it came after 61 to 217
   instead of 221 to 619 (four samples).
 - **Limit:** Only a replay tells apart sightings with equal features, and fuzzing can give more of them than triage has time to replay.
+  `SightingExaminerTest.rareRegressionIsOfferedInAFloodOfUnmatchedSightingsWithItsFeatures` is expected to fail.
 - **Test:** `SightingExaminerTest.rareRegressionIsOfferedAlthoughAFloodExceedsTheTimeOfTriage`,
   `sightingsThatRecurOnTheBaselineAreScreenedAfterTheRegression`, `rareRegressionIsOfferedInTheFloodOfAnIntermittentBug`,
   `sightingsThatResembleThoseOfAnIntermittentOldBugAreScreenedLast`, `GracePeriodTest`

@@ -262,6 +262,11 @@ public record TargetSpec(
     return result;
   }
 
+  /** Returns {@code NAME=VALUE} for each of {@code settings} that has alternatives. */
+  public List<String> listDrawnValues() {
+    return alternatives.keySet().stream().map(name -> name + "=" + settings.get(name)).toList();
+  }
+
   public boolean listsSetting(String name, String value) {
     return value.equals(settings.get(name))
         || alternatives.getOrDefault(name, List.of()).contains(value);

@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -71,12 +72,41 @@ class BackdateTaskTest {
     }
   }
 
+  /** The program of a baseline can lie outside its bundle, and be replaced between campaigns. */
+  @Test
+  void baselineGivesItsPresentBuildReplyAlthoughTheWorkerHasAnEarlierOne(@TempDir Path directory)
+      throws Exception {
+    try (SimulatedFarm farm =
+        new SimulatedFarm(directory, 1, Set.of(Bug.LOST_UPDATE), Duration.ofHours(1), 1)) {
+      farm.runUntil(report -> !report.cases().isEmpty());
+      String caseId = farm.getReport().cases().get(0).id();
+      AtomicReference<String> reply = new AtomicReference<>("earlier");
+      farm.addProgram(
+          "replaced",
+          () -> farm.startInstance(Set.of(), EnumSet.allOf(Feature.class), reply.get()));
+      farm.submitCampaign("replaced", "snapshot-isolation", "snapshot-isolation");
+      WorkerContext context = farm.workers.get(0).context();
+      try (SlotBuilds otherSlot = openSlotBuilds(context)) {
+        assertThat(otherSlot.getInstances("c2").fetchTargetInfo().build()).isEqualTo("earlier");
+        reply.set("present");
+
+        TaskResult result =
+            runTask(farm, new Task.Backdate(0, "c1", caseId, List.of(), false, "c2"));
+
+        assertThat(((TaskResult.Backdated) result).baseline().build()).isEqualTo("present");
+      }
+    }
+  }
+
+  private static SlotBuilds openSlotBuilds(WorkerContext context) {
+    return new SlotBuilds(
+        context.builds(), StartConcurrency.createSerial(), SlotCores.createUnpinned());
+  }
+
   private static TaskResult runTask(SimulatedFarm farm, Task task) throws Exception {
     WorkerContext context = farm.workers.get(0).context();
     farm.workers.get(0).slots().forEach(Slot::close);
-    try (SlotBuilds builds =
-        new SlotBuilds(
-            context.builds(), StartConcurrency.createSerial(), SlotCores.createUnpinned())) {
+    try (SlotBuilds builds = openSlotBuilds(context)) {
       return new TaskRunner(
               context.link(), context.outbox(), builds, context.state().getIdentity(), farm)
           .runTask(task, new HeldTask(0));

@@ -5,11 +5,14 @@ import isofarm.api.work.BaselineResult;
 import isofarm.api.work.Task;
 import isofarm.api.work.TaskResult;
 import isofarm.api.work.Verdict;
+import isofarm.config.TargetSpec;
 import isofarm.history.finding.Cause;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -150,7 +153,14 @@ final class Backdating {
    */
   Optional<BaselineResult> findResult(GroupMember member) {
     BaselineResult result = campaign.grouping.baselineResults.get(member.getId());
-    if (result != null || baselineId == null) {
+    if (result != null && result.verdict() == Verdict.UNUSABLE && addsOnlyValueOf(member, result)) {
+      return Optional.of(
+          new BaselineResult(
+              result.build(),
+              Verdict.REPRODUCED,
+              "the baseline is the same build under the settings of the case",
+              null));
+    } else if (result != null || baselineId == null) {
       return Optional.ofNullable(result);
     } else if (isBuildUnchanged) {
       return Optional.of(describeKnownFailure(campaign, "the baseline is the same build"));
@@ -170,6 +180,33 @@ final class Backdating {
     return hasFailed
         ? Optional.of(describeKnownFailure(previous, "it failed in campaign " + baselineId))
         : Optional.empty();
+  }
+
+  /**
+   * Returns whether the campaign only adds values of settings to its baseline, and {@code member}
+   * has one of them. The baseline's campaign cannot have recorded the {@code BUILD} reply for it.
+   */
+  private boolean addsOnlyValueOf(GroupMember member, BaselineResult result) {
+    if (campaign.getBaselineIndex() < 0 || !campaign.counters.hasBuildReply(result.build())) {
+      return false;
+    }
+    CampaignRecord previous = state.campaigns.get(campaign.getBaselineIndex());
+    TargetSpec baseline = previous.getCampaign().target().withoutLocation();
+    TargetSpec target = campaign.getCampaign().target().withoutLocation();
+    Map<String, String> drawn = member.finding().upload.origin().target().settings();
+    Set<String> names = target.alternatives().keySet();
+    return Objects.equals(
+            campaign.header.submission().bundleHash(), previous.header.submission().bundleHash())
+        && campaign.counters.containsBuildReplies(previous.counters)
+        && drawn.keySet().containsAll(names)
+        && drawn.entrySet().stream()
+            .anyMatch(
+                each ->
+                    names.contains(each.getKey())
+                        && !baseline.listsSetting(each.getKey(), each.getValue()))
+        && baseline.protocol() == target.protocol()
+        && baseline.command().equals(target.command())
+        && baseline.withSettingsOf(target).equals(target);
   }
 
   boolean isAbsentOnBaseline(GroupMember member) {

@@ -197,7 +197,12 @@ final class Backlog {
     }
     for (String key : causeKeys) {
       Partition partition = getPartition(partitionsByCause, key);
-      PublicationJobs publications = new PublicationJobs(campaign, key, partition.findingsByIndex);
+      PublicationJobs publications =
+          new PublicationJobs(
+              campaign,
+              key,
+              partition.findingsByIndex,
+              MutingScope.needsCaseForEachValue(state, campaign, key));
       partition.duplicateIds = publications.duplicateIds;
       replaceJobs(partition, publications.jobs);
     }

@@ -10,6 +10,7 @@ import isofarm.history.finding.Cause;
 import isofarm.history.finding.Fingerprint;
 import isofarm.history.finding.Label;
 import java.time.Instant;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -139,6 +140,10 @@ final class FindingRecord {
   /** Returns whether this is a retest's reproduction with every reply of the retested schedule. */
   boolean hasRetestedReplies() {
     return upload.fingerprint().features().contains(Fingerprint.SAME_REPLIES);
+  }
+
+  List<String> listDrawnValues() {
+    return upload.origin().target().listDrawnValues();
   }
 
   /** Returns the fingerprint key under which fuzzing sights this failure. */

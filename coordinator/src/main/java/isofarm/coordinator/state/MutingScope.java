@@ -5,12 +5,15 @@ import static java.util.Objects.requireNonNullElse;
 import isofarm.api.work.TaskResult;
 import isofarm.coordinator.command.RetainedEdits;
 import isofarm.history.finding.CaseVerdict;
+import isofarm.history.finding.Cause;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Limits a muting to what the user saw. It does not cover a bug that returns after an absence, or a
@@ -41,10 +44,23 @@ final class MutingScope {
                     && each.mutedCampaignIndex < campaign.header.index());
   }
 
+  /**
+   * Returns whether {@code causeKey} may be that of a muted bug under some values of a setting, and
+   * of the remainder of an introduced bug under others.
+   */
+  static boolean needsCaseForEachValue(FarmState state, CampaignRecord campaign, String causeKey) {
+    return !campaign.getCampaign().target().alternatives().isEmpty()
+        && hasEarlierMuting(state, campaign)
+        && !listIntroducedGroups(state, campaign, Cause.formatIntroducedKey(causeKey), 0).isEmpty();
+  }
+
   /** With a usable baseline, a reduction has shown that the finding is not introduced. */
   boolean coversCampaign(CampaignRecord campaign) {
     return !hasEnded(campaign)
-        && (!(lacksComparison(campaign) || hasCaseOfLaterBug(campaign)) || hasMutedBuild(campaign))
+        && (!(lacksComparison(campaign)
+                || hasCaseOfLaterBug(campaign)
+                || hasUnexaminedValue(campaign))
+            || hasMutedBuild(campaign))
         && (GroupRules.isProvisional(group.id)
             ? coversUnreducedFindings(campaign)
             : hasMutedBuild(campaign) || !group.getColumn(campaign).hasGuessedMember(state))
@@ -284,17 +300,66 @@ final class MutingScope {
     return false;
   }
 
+  /**
+   * Returns whether the campaign ended with a member that may show a bug which was introduced after
+   * the muting, because no replay has compared one of its settings' values with the muted build.
+   */
+  private boolean hasUnexaminedValue(CampaignRecord campaign) {
+    for (GroupMember member : group.getColumn(campaign).members()) {
+      Cause cause = member.findCause().orElse(null);
+      List<String> values = member.finding().listDrawnValues();
+      if (cause != null
+          && !values.isEmpty()
+          && campaign.state.hasEnded()
+          && listIntroducedGroups(state, campaign, cause.asIntroduced().key(), mutedIndex + 1L)
+              .stream()
+              .anyMatch(later -> !Boolean.TRUE.equals(later.muted))
+          && !listExaminedValues(campaign, cause.getPlainKey()).containsAll(values)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** A finding whose case got another cause counts too, since its value gets no further case. */
+  private Set<String> listExaminedValues(CampaignRecord campaign, String plainKey) {
+    Predicate<@Nullable Cause> hasKey =
+        cause -> cause != null && cause.getPlainKey().equals(plainKey);
+    Stream<FindingRecord> muted =
+        group.listMembers(mutedIndex + 1).stream()
+            .filter(member -> hasKey.test(member.findCause().orElse(null)))
+            .map(GroupMember::finding);
+    Stream<FindingRecord> replayed =
+        state.listFindings(campaign.caseIds).stream()
+            .filter(
+                each ->
+                    hasKey.test(each.caseCause)
+                        ? each.backdating != null
+                        : hasKey.test(each.cause));
+    return Stream.concat(muted, replayed)
+        .flatMap(finding -> finding.listDrawnValues().stream())
+        .collect(Collectors.toSet());
+  }
+
   /** Returns the groups that earlier campaigns introduced with the cause of {@code member}. */
   static List<GroupRecord> listIntroducedGroups(FarmState state, GroupMember member) {
-    CampaignRecord campaign = state.getCampaign(member.finding());
+    return member
+        .findCause()
+        .map(
+            cause ->
+                listIntroducedGroups(
+                    state, state.getCampaign(member.finding()), cause.asIntroduced().key(), 0))
+        .orElse(List.of());
+  }
+
+  private static List<GroupRecord> listIntroducedGroups(
+      FarmState state, CampaignRecord campaign, String routeKey, long startIndex) {
     return state.listCampaigns(campaign.getCampaign().name()).stream()
-        .filter(earlier -> earlier.header.index() < campaign.header.index())
-        .flatMap(
+        .filter(
             earlier ->
-                member
-                    .findCause()
-                    .map(cause -> earlier.grouping.routes.get(cause.asIntroduced().key()))
-                    .stream())
+                startIndex <= earlier.header.index()
+                    && earlier.header.index() < campaign.header.index())
+        .flatMap(earlier -> Stream.ofNullable(earlier.grouping.routes.get(routeKey)))
         .map(id -> GroupRules.resolveMerges(state, id))
         .map(state::getGroup)
         .toList();

@@ -53,6 +53,24 @@ class BuildIdentityTest {
     assertThat(nights.computeExitCode(FailOn.INTRODUCED)).isZero();
   }
 
+  @ParameterizedTest
+  @CsvSource({"true,v1,0", "true,v2,3", "false,v1,3"})
+  void replyOfAnAddedValueIsAcceptedOnlyIfNothingElseChanged(
+      boolean hasSameBundle, String version, int expected, @TempDir Path directory)
+      throws IOException {
+    String bundleHash = farm.createHash();
+    startNight(bundleHash, "v1 1MB", "v1 2MB");
+    nights.setAlternatives(directory, "[3MB, 1MB, 2MB]");
+    startNight(hasSameBundle ? bundleHash : farm.createHash(), version + " 1MB", version + " 2MB");
+    nights.build = version + " 3MB";
+    nights.recordSeed(2, Map.of());
+    farm.findingTarget = nights.campaign.target();
+    publishCase("get");
+    reportBaselineReply(nights.build);
+
+    assertThat(nights.computeExitCode(FailOn.INTRODUCED)).isEqualTo(expected);
+  }
+
   @Test
   void baselineThatStartsTheTestedBuildIsUnusableUnderEverySetting() {
     startNight(farm.createHash(), "v1 1MB", "v1 2MB");

@@ -687,18 +687,101 @@ class MutingScopeTest {
   }
 
   @Test
-  @ExpectedToFail(value = "partial-fix-of-settings", withExceptions = AssertionError.class)
   void findingWithAnotherSettingIsNotMutedWithoutAReplayOnTheMutedBuild(@TempDir Path directory)
       throws IOException {
-    nights.setAlternatives(directory, "[2MB, 1MB]");
-    TargetSpec otherTarget = nights.campaign.target();
-    nights.setAlternatives(directory, "[1MB, 2MB]");
-    farm.findingTarget = nights.campaign.target();
+    TargetSpec otherTarget = setTwoValues(directory);
     runNightsWithAPartialFix(null, false);
     farm.findingTarget = otherTarget;
     farm.addReducedFinding("c3", "get", "key");
 
     assertThat(nights.computeExitCode(FailOn.ANY)).isNotZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"c1,c2,1", ",c1,0", ",,1"})
+  void drainWaitsForOneCaseOfEachValueAndItsReplayDecidesTheMuting(
+      String lastGoodId, String firstBadId, int expected, @TempDir Path directory)
+      throws IOException {
+    TargetSpec otherTarget = setTwoValues(directory);
+    runNightsWithAPartialFix(null, false);
+    farm.addReducedFinding("c3", "get", "key");
+    farm.findingTarget = otherTarget;
+    String findingId = farm.addReducedFinding("c3", "get", "key");
+    farm.addReducedFinding("c3", "get", "key");
+    assertThat(listRequiredPublications()).containsExactly(findingId);
+
+    nights.publishFinding(
+        findingId, farm.createCase(4, Label.CONFIRMED, FarmDriver.createCause("key", "get")));
+    assertThat(listRequiredPublications()).isEmpty();
+    if (firstBadId != null) {
+      BaselineResult baseline = new BaselineResult("", Verdict.REPRODUCED, "", null);
+      farm.runTask(
+          nights.listBackdateTasks().get(0),
+          new Outcome.Plain(new TaskResult.Backdated(lastGoodId, firstBadId, baseline)));
+    }
+    assertThat(nights.computeExitCode(FailOn.ANY)).isEqualTo(expected);
+  }
+
+  @Test
+  void mutingOfTheIntroducedGroupCoversEveryValue(@TempDir Path directory) throws IOException {
+    TargetSpec otherTarget = setTwoValues(directory);
+    runNightsWithAPartialFix(null, true);
+    farm.findingTarget = otherTarget;
+    farm.addReducedFinding("c3", "get", "key");
+
+    assertThat(nights.computeExitCode(FailOn.ANY)).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true", "false"})
+  void furtherValueNeedsNoCaseUnlessItsCauseWasIntroduced(
+      boolean isChanged, @TempDir Path directory) throws IOException {
+    TargetSpec otherTarget = setTwoValues(directory);
+    muteFirstCase(isChanged);
+    nights.startBuild(isChanged ? "second" : "first", isChanged);
+    nights.reportAllRetests(Verdict.REPRODUCED);
+    farm.publishCase("c2", "get", "key");
+    nights.reportAllComparisons(Verdict.REPRODUCED);
+    farm.findingTarget = otherTarget;
+    farm.addReducedFinding("c2", "get", "key");
+
+    assertThat(listRequiredPublications()).isEmpty();
+    assertThat(nights.computeExitCode(FailOn.ANY)).isZero();
+  }
+
+  /** The baseline's command lacks the placeholder, so it starts under no value of the setting. */
+  @Test
+  @ExpectedToFail(value = "added-setting-suspends-muting", withExceptions = AssertionError.class)
+  void addedPlaceholderKeepsTheMutingOfAnUnchangedBundle(@TempDir Path directory)
+      throws IOException {
+    String bundleHash = farm.createHash();
+    nights.startNight(bundleHash);
+    farm.publishCase("c1", "get", "key");
+    nights.editGroup("g1", new GroupEdit.Mute(true));
+    setTwoValues(directory);
+    nights.startNight(bundleHash);
+    nights.reportAllRetests(Verdict.REPRODUCED);
+    reduceWithoutBaseline(FarmDriver.createCause("key", "get"));
+
+    assertThat(nights.computeExitCode(FailOn.ANY)).isZero();
+  }
+
+  /** Gives later findings the first value of a setting, and returns a target with the second. */
+  private TargetSpec setTwoValues(Path directory) throws IOException {
+    nights.setAlternatives(directory, "[2MB, 1MB]");
+    TargetSpec otherTarget = nights.campaign.target();
+    nights.setAlternatives(directory, "[1MB, 2MB]");
+    farm.findingTarget = nights.campaign.target();
+    return otherTarget;
+  }
+
+  private List<String> listRequiredPublications() {
+    return farm.machine.readState(
+        view ->
+            PhasePolicy.streamRequiredJobs(view.state, view.state.getCampaign(nights.campaignId))
+                .filter(job -> job.task() instanceof Task.Publish)
+                .map(job -> ((Task.Publish) job.task()).findingId())
+                .toList());
   }
 
   @Test

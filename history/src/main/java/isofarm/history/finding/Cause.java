@@ -33,7 +33,12 @@ public record Cause(
    * Returns this cause for a schedule that fails on the tested build and passes on its baseline.
    */
   public Cause asIntroduced() {
-    return new Cause(INTRODUCED_PREFIX + getPlainKey(), variant, title, description, conditions);
+    return new Cause(formatIntroducedKey(key), variant, title, description, conditions);
+  }
+
+  /** Returns the key of {@link #asIntroduced} for a cause with {@code key}. */
+  public static String formatIntroducedKey(String key) {
+    return key.startsWith(INTRODUCED_PREFIX) ? key : INTRODUCED_PREFIX + key;
   }
 
   public boolean isIntroduced() {

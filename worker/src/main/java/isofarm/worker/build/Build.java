@@ -130,8 +130,9 @@ public final class Build {
     return triage;
   }
 
-  boolean ignoresBaseline() {
-    return ignoresBaseline;
+  /** Returns whether the campaign has a baseline that is not known to be this build. */
+  public boolean mayHaveBaseline() {
+    return definition.baselineId() != null && !ignoresBaseline;
   }
 
   /** Records that the baseline is this build, so that there is nothing to compare. */

@@ -89,7 +89,7 @@ public final class SlotBuilds implements AutoCloseable {
       throws InterruptedException {
     Build build = instances.getBuild();
     String baselineId = build.getDefinition().baselineId();
-    if (baselineId == null || build.ignoresBaseline()) {
+    if (baselineId == null || !build.mayHaveBaseline()) {
       return null;
     }
     long startNanos = clock.getNanos();

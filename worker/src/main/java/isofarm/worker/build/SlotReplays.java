@@ -101,11 +101,7 @@ public final class SlotReplays {
 
   /** Returns whether the campaign has a baseline that this object could not open or start. */
   public boolean lacksBaseline() {
-    Build build = instances.getBuild();
-    return hasBaselineFailed
-        || (baseline == null
-            && build.getDefinition().baselineId() != null
-            && !build.ignoresBaseline());
+    return hasBaselineFailed || (baseline == null && instances.getBuild().mayHaveBaseline());
   }
 
   /** Returns whether {@code slice}, which fails on the tested build, passes on the baseline. */

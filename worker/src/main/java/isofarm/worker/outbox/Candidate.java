@@ -22,6 +22,11 @@ public record Candidate(
     return new Candidate(run, sighting, sighting.fingerprint().key(), null);
   }
 
+  /** Returns the candidate for a worker's first sighting under one value of a setting. */
+  public static Candidate forUnexaminedValue(RunPrefix run, Sighting sighting, String value) {
+    return new Candidate(run, sighting, "setting/" + DigestUtils.md5Hex(value), null);
+  }
+
   /** Returns the candidate for a sighting whose slice has just passed on the baseline. */
   public static Candidate forUnreducedRegression(RunPrefix run, Sighting sighting) {
     return new Candidate(run, sighting, "unreduced/introduced", null);
@@ -42,6 +47,15 @@ public record Candidate(
         Offer.formatCauseKey(
             DigestUtils.md5Hex(reduced.cause().key()),
             DigestUtils.md5Hex(reduced.cause().variant()) + "-" + sizeClass);
+    return new Candidate(run, sighting, sampleKey, reduced);
+  }
+
+  /** Returns the candidate for a classified sighting that stands for one value of a setting. */
+  public static Candidate forReducedValue(
+      RunPrefix run, Sighting sighting, ReducedFinding reduced, String value) {
+    String sampleKey =
+        Offer.formatCauseKey(
+            DigestUtils.md5Hex(reduced.cause().key()), "setting-" + DigestUtils.md5Hex(value));
     return new Candidate(run, sighting, sampleKey, reduced);
   }
 

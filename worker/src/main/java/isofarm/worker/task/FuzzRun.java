@@ -38,6 +38,7 @@ final class FuzzRun implements RunListener {
   private final Triage triage;
   private final Duration startTime;
   private final @Nullable String programDigest;
+  private final boolean hasBaseline;
   private long sightingCount;
 
   FuzzRun(
@@ -50,6 +51,7 @@ final class FuzzRun implements RunListener {
     triage = instances.getBuild().getTriage();
     startTime = instances.getStartTime();
     programDigest = instances.getBuild().findProgramDigest(instance);
+    hasBaseline = instances.getBuild().mayHaveBaseline();
     this.runner = runner;
     this.task = task;
     this.held = held;
@@ -76,12 +78,20 @@ final class FuzzRun implements RunListener {
             runner.worker().host(),
             needsLog ? instance.readLog() : "",
             runner.clock().getWallTime());
+    String campaignId = runner.builds().qualifyId(task.campaignId());
     for (Sighting sighting : sightings) {
-      runner
-          .outbox()
-          .addCandidate(
-              runner.builds().qualifyId(task.campaignId()),
-              Candidate.forUnexamined(prefix, sighting));
+      runner.outbox().addCandidate(campaignId, Candidate.forUnexamined(prefix, sighting));
+    }
+    if (hasBaseline && !sightings.isEmpty()) {
+      // An added bug can have an old one's fingerprint key, and differ only in its settings.
+      for (String value : origin.target().listDrawnValues()) {
+        if (triage.addSightedValue(value)) {
+          runner
+              .outbox()
+              .addCandidate(
+                  campaignId, Candidate.forUnexaminedValue(prefix, sightings.get(0), value));
+        }
+      }
     }
     triage.addSightings(prefix, sightings);
     sightingCount += sightings.size();

@@ -5,6 +5,7 @@ import isofarm.history.run.KnownGroup;
 import isofarm.search.Novelty;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -21,6 +22,9 @@ final class KnownCauses {
 
   /** By cause key, the smallest set of trigger conditions of its sightings. */
   private final Map<String, Set<String>> conditions = new HashMap<>();
+
+  /** By cause key, the values of alternative settings under which a reduction has shown it. */
+  private final Map<String, Set<String>> settingValues = new HashMap<>();
 
   private Novelty novelty = new Novelty(List.of());
 
@@ -47,15 +51,25 @@ final class KnownCauses {
         causeKey, Set.copyOf(names), (known, added) -> added.size() < known.size() ? added : known);
   }
 
+  /** Returns those of {@code values} that the cause did not have yet. */
+  List<String> addSettingValues(String causeKey, List<String> values) {
+    Set<String> known = settingValues.computeIfAbsent(causeKey, unused -> new HashSet<>());
+    List<String> added = values.stream().filter(value -> !known.contains(value)).toList();
+    known.addAll(added);
+    return added;
+  }
+
   double scoreFingerprint(Fingerprint fingerprint) {
     return novelty.scoreFingerprint(fingerprint);
   }
 
   /**
-   * Returns the conditions of each known cause, the one most similar to {@code fingerprint} first.
+   * Returns the conditions of each known cause that had all {@code values}, the one most similar to
+   * {@code fingerprint} first.
    */
-  List<Set<String>> listConditions(Fingerprint fingerprint) {
+  List<Set<String>> listConditions(Fingerprint fingerprint, List<String> values) {
     return novelty.rankCauseKeys(fingerprint).stream()
+        .filter(key -> settingValues.getOrDefault(key, Set.of()).containsAll(values))
         .map(conditions::get)
         .filter(Objects::nonNull)
         .distinct()

@@ -203,7 +203,7 @@ public final class SightingExaminer {
     compareWithBaseline(queued);
     Set<String> present = shrinker.listConditions(queued.schedule);
     List<Set<String>> controls =
-        triage.listKnownConditions(queued).stream()
+        triage.listKnownConditions(queued, listSampledValues(queued)).stream()
             .filter(present::containsAll)
             .limit(CONTROL_COUNT)
             .toList();
@@ -213,6 +213,14 @@ public final class SightingExaminer {
       }
     }
     return Stage.UNEXPLAINED;
+  }
+
+  /**
+   * With a baseline, each cause is sampled under each value of a setting: a bug of the baseline can
+   * be muted under one value, and newer than the muting under another.
+   */
+  private List<String> listSampledValues(QueuedSighting queued) {
+    return replays.hasBaseline() ? queued.run.origin().target().listDrawnValues() : List.of();
   }
 
   private void compareWithBaseline(QueuedSighting queued) throws InterruptedException {
@@ -268,6 +276,10 @@ public final class SightingExaminer {
     triage.recordCause(queued, reduced.get().cause());
     TriageLog.recordCause(queued, reduced.get().cause());
     outbox.accept(Candidate.forReduced(queued.run, queued.sighting, reduced.get()));
+    for (String value :
+        triage.recordSettingValues(queued, reduced.get().cause(), listSampledValues(queued))) {
+      outbox.accept(Candidate.forReducedValue(queued.run, queued.sighting, reduced.get(), value));
+    }
     return null;
   }
 

@@ -69,6 +69,7 @@ public final class Triage {
   private final Deque<RunSightings> uncomparedRuns = new ArrayDeque<>();
   final Semaphore slotPermits;
   final RunReplayLimit runReplayLimit = new RunReplayLimit();
+  private final Set<String> sightedValues = new HashSet<>();
   private final KnownCauses allCauses = new KnownCauses();
 
   /** No cause that the baseline has can explain a slice that passes on the baseline. */
@@ -138,6 +139,11 @@ public final class Triage {
           .add(queued);
       queueSighting(queued);
     }
+  }
+
+  /** Returns whether this is the first call with {@code value}, a setting's {@code NAME=VALUE}. */
+  public synchronized boolean addSightedValue(String value) {
+    return sightedValues.add(value);
   }
 
   /**
@@ -309,8 +315,15 @@ public final class Triage {
   }
 
   /** Returns the trigger conditions of the causes that could explain {@code queued}, best first. */
-  synchronized List<Set<String>> listKnownConditions(QueuedSighting queued) {
-    return getCauses(queued).listConditions(queued.sighting.fingerprint());
+  synchronized List<Set<String>> listKnownConditions(
+      QueuedSighting queued, List<String> settingValues) {
+    return getCauses(queued).listConditions(queued.sighting.fingerprint(), settingValues);
+  }
+
+  /** Returns those of {@code values} under which no earlier reduction has shown {@code cause}. */
+  synchronized List<String> recordSettingValues(
+      QueuedSighting queued, Cause cause, List<String> values) {
+    return getCauses(queued).addSettingValues(cause.key(), values);
   }
 
   synchronized boolean hasRegression() {

@@ -31,12 +31,15 @@ public final class InMemoryBuilds {
   /** {@code onStart} runs before each start of an instance, and may throw. */
   public static SlotInstances openInstances(
       long seed, EnumSet<Feature> features, Runnable onStart, Bug... bugs) {
+    return openInstances(
+        TargetSpec.forCommand(List.of("in-memory", "{port}")), seed, features, onStart, bugs);
+  }
+
+  public static SlotInstances openInstances(
+      TargetSpec spec, long seed, EnumSet<Feature> features, Runnable onStart, Bug... bugs) {
     Campaign campaign =
         Campaign.forTarget(
-            "test",
-            TargetSpec.forCommand(List.of("in-memory", "{port}")),
-            IsolationLevel.SNAPSHOT_ISOLATION,
-            ConsistencyModel.SNAPSHOT_ISOLATION);
+            "test", spec, IsolationLevel.SNAPSHOT_ISOLATION, ConsistencyModel.SNAPSHOT_ISOLATION);
     SplittableRandom random = new SplittableRandom(seed);
     Target target =
         new Target(

@@ -9,7 +9,10 @@ import isofarm.base.Json;
 import isofarm.base.TimeSource;
 import isofarm.checker.Checker;
 import isofarm.config.Campaign;
+import isofarm.config.CampaignFile;
 import isofarm.config.ConsistencyModel;
+import isofarm.config.TargetSpec;
+import isofarm.history.finding.Fingerprint;
 import isofarm.history.finding.RunOrigin;
 import isofarm.history.run.ReplayMode;
 import isofarm.history.run.RunParameters;
@@ -27,21 +30,29 @@ import isofarm.worker.build.SlotInstances;
 import isofarm.worker.build.SlotReplays;
 import isofarm.worker.outbox.Candidate;
 import isofarm.worker.outbox.RunPrefix;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiConsumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Triage of real runs on in-process builds. Only replays advance the clock. */
 class SightingExaminerTest implements TimeSource {
@@ -227,6 +238,84 @@ class SightingExaminerTest implements TimeSource {
     assertThat(build.getBuild().getTriage().hasWork()).isTrue();
   }
 
+  @Test
+  @ExpectedToFail(value = "unexamined-regression", withExceptions = AssertionError.class)
+  void rareRegressionIsOfferedInAFloodOfUnmatchedSightingsWithItsFeatures() throws Exception {
+    examineSightingsWithEqualFeatures(600);
+
+    assertThat(candidates).extracting(Candidate::sampleKey).contains("unreduced/introduced");
+  }
+
+  @Test
+  void regressionIsOfferedAfterAFewUnmatchedSightingsWithItsFeatures() throws Exception {
+    examineSightingsWithEqualFeatures(4);
+
+    assertThat(candidates).extracting(Candidate::sampleKey).contains("unreduced/introduced");
+  }
+
+  /** Like race runs, the runs are not replayed as a whole, so every sighting stays unmatched. */
+  private void examineSightingsWithEqualFeatures(int oldSightingCount) throws InterruptedException {
+    replayTime = Duration.ofSeconds(30);
+    SlotInstances build = openBuild(Bug.COIN_TOSS, Bug.GC_IGNORES_READERS);
+    Triage triage = build.getBuild().getTriage();
+    long endSeed = queueSightings(triage, openBuild(Bug.COIN_TOSS), 1, oldSightingCount);
+    queueSightings(triage, openBuild(Bug.GC_IGNORES_READERS), endSeed, 1);
+    examineQueue(build, openBuild(Bug.COIN_TOSS), 100);
+  }
+
+  /**
+   * Queues {@code count} sightings of {@code source} with one fingerprint. Returns the next seed.
+   */
+  private long queueSightings(Triage triage, SlotInstances source, long firstSeed, int count)
+      throws InterruptedException {
+    Fingerprint fingerprint = new Fingerprint("equal", List.of());
+    AtomicInteger remainingCount = new AtomicInteger(count);
+    long seed = firstSeed;
+    for (; remainingCount.get() > 0; seed++) {
+      runSeed(
+          source,
+          seed,
+          (run, sightings) ->
+              triage.addSightings(
+                  run,
+                  sightings.stream()
+                      .filter(unused -> remainingCount.getAndDecrement() > 0)
+                      .map(each -> new Sighting(each.failure(), fingerprint, each.stepCount()))
+                      .toList()));
+      triage.closeRun(seed, false);
+    }
+    return seed;
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true,3", "false,0"})
+  void causeIsSampledUnderEachValueOfASettingIfThereIsABaseline(
+      boolean hasBaseline, int expected, @TempDir Path directory) throws Exception {
+    Path file =
+        Files.writeString(
+            directory.resolve("campaign.yaml"),
+            "{isolation: serializable, target: {command: [server, '{port}', '{setting:mode}'], settings: {mode: [a, b, c]}}}");
+    TargetSpec spec = CampaignFile.readCampaign(file).target();
+    for (int index = 0; index < 2; index++) {
+      openBuilds.add(
+          InMemoryBuilds.openInstances(spec, index, features, () -> {}, Bug.LOST_UPDATE));
+    }
+    Triage triage = openBuilds.get(0).getBuild().getTriage();
+    Set<List<String>> sightedValues = new HashSet<>();
+    for (long seed = 1; sightedValues.size() < 3; ) {
+      seed = queueSightings(triage, openBuilds.get(0), seed, 20);
+      sightedValues.add(spec.drawSettings(seed - 1).listDrawnValues());
+    }
+
+    examineQueue(openBuilds.get(0), hasBaseline ? openBuilds.get(1) : null, 100_000);
+
+    List<Candidate> samples =
+        candidates.stream().filter(each -> each.sampleKey().contains("/setting-")).toList();
+    assertThat(samples).extracting(Candidate::sampleKey).doesNotHaveDuplicates();
+    assertThat(samples.stream().map(each -> each.run().origin().target().settings()).distinct())
+        .hasSize(expected);
+  }
+
   private SlotInstances openBuild(Bug... bugs) {
     openBuilds.add(InMemoryBuilds.openInstances(openBuilds.size(), features, bugs));
     return openBuilds.get(openBuilds.size() - 1);
@@ -238,29 +327,44 @@ class SightingExaminerTest implements TimeSource {
   private int examineFlood(SlotInstances build, SlotInstances baseline, int fuzzingReplayCount)
       throws InterruptedException {
     Triage triage = build.getBuild().getTriage();
-    Campaign campaign = build.getCampaign();
     for (long seed = 1; sightingCount < minSightingCount; seed++) {
-      ObjectNode drawn = Json.MAPPER.valueToTree(new SearchGuide(campaign).chooseParameters(seed));
-      RunParameters parameters =
-          Json.MAPPER.convertValue(drawn.put("sleep_millis", 0), RunParameters.class);
-      RunOrigin origin = RunOrigin.forCampaign(campaign, seed, null, "");
-      Instance instance = build.acquireInstanceForRun(parameters.races());
-      SeedRunner.runSeed(
-          instance,
-          Duration.ZERO,
-          campaign,
-          seed,
-          parameters,
-          new RunListener() {
-            @Override
-            public void acceptSightings(List<Step> steps, List<Sighting> sightings) {
-              sightingCount += sightings.size();
-              triage.addSightings(new RunPrefix(origin, steps, "", "", Instant.EPOCH), sightings);
-            }
-          });
-      build.returnInstance(instance, true);
+      RunParameters parameters = runSeed(build, seed, triage::addSightings);
       triage.closeRun(seed, !parameters.races().racesStatements());
     }
+    return examineQueue(build, baseline, fuzzingReplayCount);
+  }
+
+  private RunParameters runSeed(
+      SlotInstances build, long seed, BiConsumer<RunPrefix, List<Sighting>> consumer)
+      throws InterruptedException {
+    Campaign campaign = build.getCampaign();
+    ObjectNode drawn = Json.MAPPER.valueToTree(new SearchGuide(campaign).chooseParameters(seed));
+    RunParameters parameters =
+        Json.MAPPER.convertValue(drawn.put("sleep_millis", 0), RunParameters.class);
+    RunOrigin origin =
+        RunOrigin.forCampaign(
+            campaign.withTarget(campaign.target().drawSettings(seed)), seed, null, "");
+    Instance instance = build.acquireInstanceForRun(parameters.races());
+    SeedRunner.runSeed(
+        instance,
+        Duration.ZERO,
+        campaign,
+        seed,
+        parameters,
+        new RunListener() {
+          @Override
+          public void acceptSightings(List<Step> steps, List<Sighting> sightings) {
+            sightingCount += sightings.size();
+            consumer.accept(new RunPrefix(origin, steps, "", "", Instant.EPOCH), sightings);
+          }
+        });
+    build.returnInstance(instance, true);
+    return parameters;
+  }
+
+  private int examineQueue(SlotInstances build, SlotInstances baseline, int fuzzingReplayCount)
+      throws InterruptedException {
+    Triage triage = build.getBuild().getTriage();
     triage.addRun(fuzzingReplayCount * replayTime.toNanos(), 10L * fuzzingReplayCount);
     replays = new SlotReplays(build, baseline, this, () -> nanos += replayTime.toNanos());
     SightingExaminer examiner = new SightingExaminer(triage, replays, candidates::add);
