@@ -159,5 +159,6 @@ final class ArchiveRules {
     campaign.usage.clear();
     campaign.repeatedJobIds.clear();
     campaign.spoolingWorkerIds.clear();
+    campaign.stoppedWorkers.clear();
   }
 }

@@ -115,6 +115,10 @@ final class CampaignRecord {
   @JsonInclude(JsonInclude.Include.NON_EMPTY)
   final NavigableSet<String> spoolingWorkerIds = new TreeSet<>();
 
+  /** The workers that deregistered during this campaign (format 4). */
+  @JsonInclude(JsonInclude.Include.NON_EMPTY)
+  final List<StoppedWorker> stoppedWorkers = new ArrayList<>();
+
   final List<MigratedFailure> migratedFailures = new ArrayList<>();
 
   /** If not null, this record keeps only what later campaigns need; see {@link PruningPolicy}. */
@@ -162,6 +166,9 @@ final class CampaignRecord {
 
   /** A worker's consecutive setup failures. */
   record SetupFailure(TaskResult.Failed last, int count, long lastMillis) {}
+
+  /** The times of a worker's first contact and of its deregistration. */
+  record StoppedWorker(long joinedMillis, long stoppedMillis) {}
 
   @JsonCreator
   CampaignRecord(@JsonProperty("header") Header header) {

@@ -1,6 +1,7 @@
 package isofarm.coordinator.state;
 
 import isofarm.api.report.GroupStatus;
+import isofarm.coordinator.state.CampaignRecord.StoppedWorker;
 import java.util.List;
 import java.util.function.Predicate;
 
@@ -14,6 +15,19 @@ final class LostWorkers {
 
   private static boolean wasHeardDuring(WorkerRecord worker, CampaignRecord campaign) {
     return campaign.startedAt != null && worker.heardMillis >= campaign.startMillis;
+  }
+
+  /** Records in each active campaign that the worker stops in order. */
+  static void recordStop(FarmState state, String workerId) {
+    WorkerRecord worker = state.workers.get(workerId);
+    if (worker == null || state.isEntryBeforeFormat4()) {
+      return;
+    }
+    for (CampaignRecord campaign : state.listActiveCampaigns()) {
+      if (wasHeardDuring(worker, campaign)) {
+        campaign.stoppedWorkers.add(new StoppedWorker(worker.joinedMillis, state.getNow()));
+      }
+    }
   }
 
   /** Returns whether the campaign could pass although it has lost most of its workers. */
@@ -30,8 +44,9 @@ final class LostWorkers {
   }
 
   /**
-   * Workers that joined after a loss replace the lost ones, as after a restart. Slots are not
-   * compared, because their number follows the load.
+   * Workers that joined after a loss first replace those that stopped in order after it, and then
+   * the lost ones. A stopped worker that is not replaced counts as present. Slots are not compared,
+   * because their number follows the load.
    */
   private static boolean hasLostMajority(
       FarmState state, CampaignRecord campaign, Predicate<WorkerRecord> isPresent) {
@@ -44,11 +59,18 @@ final class LostWorkers {
         .mapToLong(worker -> worker.heardMillis)
         .distinct()
         .anyMatch(
-            millis ->
-                countWorkers(
-                            lost, each -> each.joinedMillis <= millis && millis <= each.heardMillis)
-                        - countWorkers(live, each -> each.joinedMillis >= millis)
-                    > live.size());
+            millis -> {
+              long lostCount =
+                  countWorkers(
+                      lost, each -> each.joinedMillis <= millis && millis <= each.heardMillis);
+              long joinedCount = countWorkers(live, each -> each.joinedMillis >= millis);
+              long stoppedCount =
+                  campaign.stoppedWorkers.stream()
+                      .filter(
+                          each -> each.joinedMillis() < millis && millis <= each.stoppedMillis())
+                      .count();
+              return lostCount > live.size() + Math.abs(joinedCount - stoppedCount);
+            });
   }
 
   private static long countWorkers(List<WorkerRecord> workers, Predicate<WorkerRecord> filter) {

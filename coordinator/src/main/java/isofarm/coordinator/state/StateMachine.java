@@ -155,6 +155,7 @@ public final class StateMachine implements Application {
       LeaseRules.expireWorker(state, expire.workerId(), expire.cause());
       return true;
     } else if (command instanceof Command.RemoveWorker remove) {
+      LostWorkers.recordStop(state, remove.workerId());
       LeaseRules.removeWorker(state, remove.workerId());
       return true;
     }

@@ -365,6 +365,30 @@ class CampaignRulesTest {
   }
 
   @Test
+  void restartedSurvivorDoesNotReplaceALostWorker() {
+    String id = startCleanCampaignWithDeadlineIn200Seconds();
+    farm.advanceSeconds(10, "a", "b", "c");
+    farm.advanceSeconds(100, "a");
+    farm.coordinator.deregisterWorker("a");
+
+    farm.advanceSeconds(100, "restarted-a");
+
+    assertThat(getState(id)).isEqualTo(CampaignState.FAILED);
+  }
+
+  @Test
+  void workersThatDeregisterAfterALossDoNotMakeItAMajority() {
+    String id = startCleanCampaignWithDeadlineIn200Seconds();
+    farm.advanceSeconds(10, "a", "b", "c", "d", "e");
+    farm.advanceSeconds(100, "a", "b", "c");
+    List.of("b", "c").forEach(farm.coordinator::deregisterWorker);
+
+    farm.advanceSeconds(100, "a");
+
+    assertThat(getState(id)).isEqualTo(CampaignState.FINISHED);
+  }
+
+  @Test
   void workerThatDeregistersIsNotDisconnected() {
     String id = startCampaignWithDeadlineIn200Seconds();
     assertThat(farm.leaseTask("b")).isInstanceOf(Task.Fuzz.class);
@@ -461,6 +485,16 @@ class CampaignRulesTest {
             null,
             false);
     farm.addFinding(id, "key");
+    farm.leaseTask("a");
+    return id;
+  }
+
+  private String startCleanCampaignWithDeadlineIn200Seconds() {
+    String id =
+        farm.submitCampaign(
+            Samples.createCampaign(Duration.ofHours(1), FarmDriver.START.plusSeconds(200), null),
+            null,
+            false);
     farm.leaseTask("a");
     return id;
   }
