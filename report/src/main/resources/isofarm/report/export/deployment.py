@@ -105,6 +105,7 @@ class Deployment:
         self.links = {(source, to): Link() for source in self.nodes for to in self.nodes}
         self.processes: dict[int, subprocess.Popen[bytes]] = {}
         self.paused_nodes: set[int] = set()
+        self.killed_nodes: set[int] = set()  # includes those that have been started again
         self.names_real_ports = False
         self.commands = {node: self.expand_command(command, node) for node in self.nodes}
 
@@ -201,9 +202,11 @@ class Deployment:
             self.signal_node(node, signal.SIGKILL)
             self.processes.pop(node).wait()
             self.paused_nodes.discard(node)
+            self.killed_nodes.add(node)
         elif name == "pause" and self.is_running(node):
             self.signal_node(node, signal.SIGSTOP)
-            os.waitid(os.P_PID, self.processes[node].pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+            if self.processes[node].returncode is None:
+                os.waitid(os.P_PID, self.processes[node].pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
             self.paused_nodes.add(node)
         elif name == "resume" and node in self.paused_nodes:
             self.signal_node(node, signal.SIGCONT)
@@ -229,7 +232,8 @@ class Deployment:
             with contextlib.suppress(OSError):
                 is_in_session = os.getsid(int(directory.name)) == self.processes[node].pid
                 if is_in_session or marker in (directory / "environ").read_bytes():
-                    process_ids.append(int(directory.name))
+                    if b"\nState:\tZ" not in (directory / "status").read_bytes():
+                        process_ids.append(int(directory.name))
         return process_ids
 
     def is_running(self, node: int) -> bool:
@@ -249,9 +253,19 @@ class Deployment:
             if not self.is_running(node):
                 self.apply_action("resume" if node in self.paused_nodes else "start", node)
 
+    def has_exited(self, node: int) -> bool:
+        """A command that exits with status 0 may leave the server in the background."""
+        status = self.processes[node].poll()
+        return status is not None and (status != 0 or not self.list_processes(node))
+
+    def has_occupied_port(self) -> bool:
+        """Returns whether a restarted node has exited, and a socket remains on one of its ports."""
+        nodes = list(filter(self.has_exited, self.killed_nodes & self.processes.keys()))
+        return any(node in nodes and list_sockets(port) for (node, _), port in self.ports.items())
+
     def check_processes(self) -> None:
         for node, process in self.processes.items():
-            if process.poll() is not None:
+            if self.has_exited(node):
                 raise ConnectionError(f"node {node} exited with status {process.returncode}")
 
     def close(self) -> None:

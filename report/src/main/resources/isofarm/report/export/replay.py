@@ -847,6 +847,9 @@ class Launcher:
             deployment.close()
 
     def has_lost_port(self, deployment: Deployment) -> bool:
+        # Without SO_REUSEADDR, the connections of a killed server make its restart fail.
+        if not self.reserves_ports and deployment.has_occupied_port():
+            return True
         return not self.has_forwarder and deployment.has_foreign_listener()
 
 
@@ -975,7 +978,7 @@ def replay_case(arguments: argparse.Namespace) -> int:
             except (ServerFailure, SerialReadMismatch) as error:
                 failure, problem = error, str(error)
             if HAS_FAULTS and launcher.has_lost_port(deployment):
-                problem = "another program took the port of a node during its restart"
+                problem = "a restart could not bind its port: it was taken, or SO_REUSEADDR is missing"
             elif isinstance(failure, ServerFailure):
                 print(*replay.lines, f"reproduced: {failure}", sep="\n")
                 return 1

@@ -221,14 +221,45 @@ class PythonVerdictTest {
 
   @Test
   void portThatIsTakenDuringARestartIsNoReproduction() throws Exception {
+    // The fourth start is the restart of the second and last run.
+    assertThat(runWithTakenPort(3, createRestartCase(), 4)).contains("could not bind its port");
+  }
+
+  @Test
+  void restartOfAServerWithoutAddressReuseIsNoCrash() throws Exception {
+    String server =
+        """
+        import asyncio, functools, runpy, sys
+        asyncio.start_server = functools.partial(asyncio.start_server, reuse_address=False)
+        runpy.run_path(sys.argv.pop(1))
+        """;
+    List<String> arguments = List.of("--runs=1", "--", "python3", "-c", server, SERVER, "{port}");
+
+    assertThat(runScript(3, createRestartCase(), arguments)).contains("SO_REUSEADDR");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "python3 $0 $1 & exit 0, 0",
+    "[ ! -e $2/started ] || exit 0; touch $2/started; python3 $0 $1 & exit 0, 1",
+    "[ ! -e $2/started ] || exit 1; touch $2/started; exec python3 $0 $1, 1"
+  })
+  void exitOfTheCommandIsACrashUnlessItLeavesTheServerInTheBackground(
+      String wrapper, int expectedCode) throws Exception {
+    List<String> arguments =
+        List.of("--runs=1", "--", "sh", "-c", wrapper, SERVER, "{port}", "{data_dir}");
+
+    assertThat(runScript(expectedCode, createRestartCase(), arguments)).contains("reproduced: ");
+  }
+
+  private static Case createRestartCase() {
     List<Step> steps = new ArrayList<>();
+    steps.add(new Step(0, new Action.Pause(1), Reply.OK, 0));
+    steps.add(new Step(0, new Action.Resume(1), Reply.OK, 0));
     steps.add(new Step(0, new Action.Kill(1, false), Reply.OK, 0));
     steps.add(new Step(0, new Action.Start(1), Reply.OK, 0));
     steps.addAll(Cases.parseSteps(OVERLAP + "-CLOSED"));
-    Case crash = createFailureCase(steps, new TargetFailure.Crash("exit status 1"));
-
-    // The fourth start is the restart of the second and last run.
-    assertThat(runWithTakenPort(3, crash, 4)).contains("another program took the port");
+    return createFailureCase(steps, new TargetFailure.Crash("exit status 1"));
   }
 
   @Test
