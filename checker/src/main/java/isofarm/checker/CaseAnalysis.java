@@ -16,6 +16,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.BitSet;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -24,13 +25,16 @@ import java.util.stream.Stream;
  *
  * @param observedTransactions the transactions with an unknown outcome whose writes were read
  * @param stepLimitOmission the cause to report if the search reaches its step limit
+ * @param usesDeclaredModels whether a transaction that reinserts a key has the level that it began
+ *     with, except for its write conflict with the deleted row
  */
 record CaseAnalysis(
     History history,
     Inference inference,
     int closureWords,
     BitSet observedTransactions,
-    String stepLimitOmission) {
+    String stepLimitOmission,
+    boolean usesDeclaredModels) {
   private static final int INVERSION_COST_FACTOR = 8;
 
   /** Returns why the history cannot pass, unless it has an execution under {@code model}. */
@@ -49,6 +53,13 @@ record CaseAnalysis(
     Optional<String> omission = searchExecution(model, INVERSION_COST_FACTOR);
     if (!omission.equals(Optional.of(stepLimitOmission))) {
       return omission;
+    }
+    // Real-time order leaves the fewest orders to try, and SQL databases keep it.
+    if (usesDeclaredModels
+        && model != ConsistencyModel.STRONG_SNAPSHOT_ISOLATION
+        && searchExecution(ConsistencyModel.STRONG_SNAPSHOT_ISOLATION, INVERSION_COST_FACTOR)
+            .isEmpty()) {
+      return Optional.empty();
     }
     // Serializability exempts the keys of weaker transactions, which the snapshot models check.
     boolean allowsSerializable =
@@ -70,13 +81,19 @@ record CaseAnalysis(
     IntStream.range(0, history.getTransactionCount())
         .filter(each -> history.getOutcome(each) == Outcome.UNKNOWN && !history.isPartial(each))
         .forEach(unknown::set);
-    EventGraph events = history.assumeCommitted(unknown, () -> buildGraph(model));
+    // The edges of a reinserted key would imply the excused write conflict.
+    EventGraph events =
+        history.assumeCommitted(unknown, () -> applyModels(true, () -> buildGraph(model)));
     EventOrder order = new EventOrder(events, sortEvents(events, model));
     if (order.hasCycle()) {
       return Optional.of(Omissions.NO_VALID_ORDER);
     }
     ExecutionSearch search =
-        new ExecutionSearch(history, inference, model, order, inversionCostFactor);
+        applyModels(
+            false,
+            () ->
+                new ExecutionSearch(
+                    history, inference, model, order, inversionCostFactor, usesDeclaredModels));
     return switch (search.searchOrders()) {
       case VALID -> Optional.empty();
       case UNDECIDED -> Optional.of(stepLimitOmission);
@@ -86,6 +103,12 @@ record CaseAnalysis(
                   + ", at transaction "
                   + history.getTransactionId(search.getUnexplainedTransaction()));
     };
+  }
+
+  private <T> T applyModels(boolean skipsReinsertedKeys, Supplier<T> action) {
+    return usesDeclaredModels
+        ? history.assumeDeclaredModels(skipsReinsertedKeys, action)
+        : action.get();
   }
 
   private EventGraph buildGraph(ConsistencyModel model) {

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -25,6 +26,9 @@ record Omissions(
     History history, Inference inference, DerivedAnomalies derived, ConsistencyModel model) {
   static final String NO_VALID_ORDER =
       "no valid order exists, but a proof needs too many transactions, an unknown outcome or a case analysis";
+
+  private static final String STEP_LIMIT_REACHED =
+      "the search for an order that explains all reads reached its step limit";
 
   /** {@code unprovedTransactions} have no valid order, but are too many for a proof. */
   List<String> listOmissions(BitSet unprovedTransactions) {
@@ -64,9 +68,8 @@ record Omissions(
               inference,
               derived.closureWords(),
               observed,
-              undecidedKeys.isEmpty()
-                  ? "the search for an order that explains all reads reached its step limit"
-                  : ambiguity)
+              undecidedKeys.isEmpty() ? STEP_LIMIT_REACHED : ambiguity,
+              /* usesDeclaredModels= */ false)
           .findOmission(model)
           .ifPresent(omissions::add);
     } else if (!undecidedKeys.isEmpty()) {
@@ -75,25 +78,40 @@ record Omissions(
     if (omissions.isEmpty()
         && history.hasReinsertedKey()
         && model != ConsistencyModel.READ_COMMITTED) {
-      omissions.addAll(checkReinsertingTransactions());
+      omissions.addAll(checkReinsertingTransactions(observed));
     }
     return omissions;
   }
 
   /**
    * A proof treats a transaction that reinserts a key as read committed. Only its write conflict on
-   * that key is excused, and only by the models that rest on write conflicts.
+   * that key is excused, and only by the models that rest on write conflicts. Their graph cannot
+   * express that, so a case analysis checks those keys.
    */
-  private List<String> checkReinsertingTransactions() {
+  private List<String> checkReinsertingTransactions(BitSet observedUnknownTransactions) {
     boolean skipsKeys =
-        !model.implies(ConsistencyModel.SERIALIZABLE) && !model.promisesOnlyAtomicVisibility();
+        model.implies(ConsistencyModel.SNAPSHOT_ISOLATION)
+            && !model.implies(ConsistencyModel.SERIALIZABLE);
     CheckResult result =
         history.assumeDeclaredModels(skipsKeys, () -> Checker.checkHistory(history, model, 1));
-    return Stream.concat(
-            result.anomalies().stream().map(Omissions::describeAnomaly),
-            result.omissions().stream()
-                .filter(omission -> !history.listOmissions().contains(omission)))
-        .limit(1)
+    Optional<String> firstCause =
+        Stream.concat(
+                result.anomalies().stream().map(Omissions::describeAnomaly),
+                result.omissions().stream()
+                    .filter(omission -> !history.listOmissions().contains(omission)))
+            .findFirst();
+    if (firstCause.isEmpty() && skipsKeys && history.listOmissions().isEmpty()) {
+      firstCause =
+          new CaseAnalysis(
+                  history,
+                  inference,
+                  derived.closureWords(),
+                  observedUnknownTransactions,
+                  STEP_LIMIT_REACHED,
+                  /* usesDeclaredModels= */ true)
+              .findOmission(model);
+    }
+    return firstCause.stream()
         .map(
             cause ->
                 cause

@@ -114,6 +114,27 @@ class SearchBoundTest {
     assertThat(isPassed(reinsertion + "2:w:x:2 2:c", model)).isFalse();
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        // A changed reread, a read skew and a lost update, each on the reinserted key.
+        "1:r:z 3:w:z:1 3:c 1:r:z:1 3:d1:z 3:c 1:w:z:2 1:c",
+        "1:r:y 3:w:z:1 3:w:y:1 3:c 1:r:z:1 3:d1:z 3:c 1:w:z:2 1:c",
+        "3:w:z:0 3:c 1:r:z:0 3:r:z:0 3:d1:z 3:c 3:w:z:1 3:c 3:r:z:1 3:d1:z 3:c 1:w:z:2 1:c"
+      })
+  void anomalyOnAReinsertedKeyDoesNotPassSnapshotIsolation(String history) {
+    assertThat(isPassed(history, ConsistencyModel.SNAPSHOT_ISOLATION)).isFalse();
+    assertThat(isPassed(history, ConsistencyModel.READ_COMMITTED)).isTrue();
+  }
+
+  @Test
+  void repeatableReadExcusesOnlyTheNilReadOfAReinsertedKey() {
+    String others = "3:w:z:1 3:c 3:r:z:1 3:d1:z 3:c 1:w:z:2 1:c 3:r:z:2 3:c";
+    ConsistencyModel model = ConsistencyModel.REPEATABLE_READ;
+    assertThat(isPassed("1:r:z " + others, model)).isTrue();
+    assertThat(isPassed("3:w:z:0 3:c 1:r:z:0 3:r:z:0 3:d1:z 3:c " + others, model)).isFalse();
+  }
+
   @Test
   void serialReinsertionPasses() {
     assertThat(ConsistencyModel.values())

@@ -53,6 +53,7 @@ public final class ExecutionSearch {
   private final ConsistencyModel model;
   private final ModelRules rules;
   private final long inversionCostFactor;
+  private final boolean excusesReinsertion;
   private final EventGraph events;
   private final Contributors contributors;
   private final PrecedenceSolver solver;
@@ -69,14 +70,17 @@ public final class ExecutionSearch {
   /**
    * {@code order} must contain the events of all transactions that were not aborted. {@code
    * inversionCostFactor} multiplies the cost of a repair that inverts the recorded order of two
-   * writers.
+   * writers. With {@code excusesReinsertion}, a reinserting transaction has no write conflict on a
+   * key that is absent at its snapshot and at its commit.
    */
   public ExecutionSearch(
       History history,
       Inference inference,
       ConsistencyModel model,
       EventOrder order,
-      long inversionCostFactor) {
+      long inversionCostFactor,
+      boolean excusesReinsertion) {
+    this.excusesReinsertion = excusesReinsertion;
     this.inversionCostFactor = inversionCostFactor;
     this.history = history;
     this.inference = inference;
@@ -346,13 +350,24 @@ public final class ExecutionSearch {
         other != null && solver.precedes(snapshot, other.commit);
         other = version.key.getPreviousVersion(other)) {
       clause.clear();
-      if (!other.isOptional && !findsNoRow(version, clause) && !findsNoRow(other, clause)) {
+      if (!other.isOptional
+          && !findsNoRow(version, clause)
+          && !findsNoRow(other, clause)
+          && !reinsertsRow(version, snapshot, clause)) {
         clause.add(createArc(other.commit, snapshot));
         clause.add(createArc(version.commit, other.commit));
         return false;
       }
     }
     return true;
+  }
+
+  private boolean reinsertsRow(Version version, int snapshot, LongCollection clause) {
+    return excusesReinsertion
+        && version.text != null
+        && history.isReinserting(version.transaction)
+        && version.key.hasState(State.ABSENT, snapshot, clause)
+        && version.key.hasState(State.ABSENT, version.commit, clause);
   }
 
   private static boolean findsNoRow(Version version, LongCollection clause) {

@@ -75,9 +75,13 @@ public final class OwnModels {
 
   /** Returns the model of {@code transaction}, or null if the checked model applies. */
   public @Nullable ConsistencyModel findModel(Transaction transaction) {
-    return reinserterIds.contains(transaction.id())
+    return reinsertsKey(transaction)
         ? ConsistencyModel.READ_COMMITTED
         : TransactionMode.findOwnModel(steps.get(transaction.id()));
+  }
+
+  public boolean reinsertsKey(Transaction transaction) {
+    return reinserterIds.contains(transaction.id());
   }
 
   /** Returns the keys that a transaction inserts after a concurrent insert and delete. */

@@ -48,6 +48,7 @@ public final class History {
   private int committedCount;
   private final BitSet partialTransactions = new BitSet();
   private final BitSet repeatableReadTransactions = new BitSet();
+  private final BitSet reinsertingTransactions = new BitSet();
   private final BitSet rowDeletes = new BitSet();
   private Int2ObjectOpenHashMap<ConsistencyModel> ownModels = new Int2ObjectOpenHashMap<>();
   private final Int2ObjectOpenHashMap<ConsistencyModel> declaredModels =
@@ -188,6 +189,16 @@ public final class History {
     declaredModels.put(transactionCount, model);
   }
 
+  /** Records that the transaction that is being added reinserts a key. */
+  void markReinserting() {
+    reinsertingTransactions.set(transactionCount);
+  }
+
+  /** Returns whether {@code transaction} inserts a key after a concurrent insert and delete. */
+  public boolean isReinserting(int transaction) {
+    return reinsertingTransactions.get(transaction);
+  }
+
   void setReinsertedKeys(Set<String> names) {
     reinsertedKeys = names;
   }
@@ -199,7 +210,8 @@ public final class History {
 
   /**
    * Returns the result of {@code check} on this history with each transaction at the level that it
-   * began with. No other thread may use the history meanwhile.
+   * began with. Under repeatable read, a reinserting one locks no absent row. No other thread may
+   * use the history meanwhile.
    */
   public <T> T assumeDeclaredModels(boolean skipsReinsertedKeys, Supplier<T> check) {
     Int2ObjectOpenHashMap<ConsistencyModel> recordedModels = ownModels;
@@ -210,6 +222,8 @@ public final class History {
         skippedKeys.set(key);
       }
     }
+    BitSet recordedRepeatableRead = (BitSet) repeatableReadTransactions.clone();
+    repeatableReadTransactions.or(reinsertingTransactions);
     ownModels = declaredModels;
     reinsertedKeys = Set.of();
     try {
@@ -218,6 +232,7 @@ public final class History {
       ownModels = recordedModels;
       reinsertedKeys = recordedKeys;
       skippedKeys.and(recordedSkippedKeys);
+      repeatableReadTransactions.and(recordedRepeatableRead);
     }
   }
 

@@ -125,6 +125,9 @@ public final class StepTabulator {
         Optional.ofNullable(TransactionMode.findOwnModel(steps.get(transaction.id())))
             .ifPresent(tabulator.history::setDeclaredModel);
       }
+      if (ownModels.reinsertsKey(transaction)) {
+        tabulator.history.markReinserting();
+      }
       if (TransactionMode.requestsRepeatableRead(steps.get(transaction.id()))) {
         tabulator.history.markRepeatableRead();
       }

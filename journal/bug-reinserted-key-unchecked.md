@@ -1,0 +1,12 @@
+# reinserted-key-unchecked: `check` passed anomalies on a reinserted key
+
+- **Found by:** a model tester's brute-force oracle, and a second one that a model developer wrote.
+- **Symptom:** Of 14,500 random histories of 3 to 12 transactions with deletes, 13 had no execution under snapshot isolation, and exit code 0.
+- **Cause:** In 6 the oracle was wrong: a transaction that inserts a key and deletes it again leaves no row, and so has no write conflict.
+  The other 7 had `+OK 1 row`. The second check of a [reinserting transaction](sql-row-counts.md) skipped the whole key, and so hid a changed
+  reread, a read skew or a lost update on it.
+- **Fix:** Under the snapshot models, `ExecutionSearch` now checks that key at the declared level. It excuses the write conflict only if the key is absent
+  at the snapshot and at the commit. `repeatable-read` skips no key, and takes the transaction's nil reads as predicate reads. All 7 exit with 3.
+- **Test:** `SearchBoundTest.anomalyOnAReinsertedKeyDoesNotPassSnapshotIsolation`, `repeatableReadExcusesOnlyTheNilReadOfAReinsertedKey`.
+- **Cost:** One more search for a file with such a key. Of 3,636 histories of a correct engine, 2 of 5,000 transactions with unknown commits
+  reach its step limit, and exit with 3. A campaign needs proofs, so it still treats the transaction as read committed.
