@@ -1,25 +1,33 @@
 package isofarm.base;
 
 import java.io.IOException;
-import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.channels.ServerSocketChannel;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 
-/** Ports for servers that start later, in other processes. */
+/** Ports that the system assigns, except those that a starting target is about to bind. */
 public final class LoopbackPorts {
   private static final Queue<Socket> OPEN_SOCKETS = new ConcurrentLinkedQueue<>();
 
   private LoopbackPorts() {}
 
+  /** Returns a socket that listens on a port without a {@link PortReservation}. */
+  public static ServerSocketChannel openListener(int backlog) throws IOException {
+    PortReservation.Listener listener = PortReservation.openListener(backlog);
+    // The system assigns a bound port to nobody else.
+    listener.reservation().close();
+    return listener.channel();
+  }
+
   /**
-   * Returns a port that the system assigned. A half-closed connection occupies it until a minute
-   * after this process exits. Linux assigns it to nobody else meanwhile, while a server that sets
-   * {@code SO_REUSEADDR} can bind it.
+   * Returns a port for a server that starts later, in another process. A half-closed connection
+   * occupies it until a minute after this process exits. Linux assigns it to nobody else meanwhile,
+   * while a server that sets {@code SO_REUSEADDR} can bind it.
    */
   public static int reservePort() throws IOException {
-    try (ServerSocket listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+    try (ServerSocket listener = openListener(1).socket()) {
       OPEN_SOCKETS.add(new Socket(listener.getInetAddress(), listener.getLocalPort()));
       Socket accepted = listener.accept();
       OPEN_SOCKETS.add(accepted);

@@ -1,6 +1,7 @@
 package isofarm.search.proxy;
 
 import isofarm.base.InvalidInputException;
+import isofarm.base.LoopbackPorts;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -23,16 +24,21 @@ final class ClientListener implements AutoCloseable {
   private final ByteBuffer readBuffer = ByteBuffer.allocate(64 << 10);
 
   ClientListener(int port) throws IOException {
-    listener = ServerSocketChannel.open(StandardProtocolFamily.INET);
+    listener = port == 0 ? LoopbackPorts.openListener(ACCEPT_BACKLOG) : openListener(port);
+    selector = Selector.open();
+    listener.configureBlocking(false).register(selector, SelectionKey.OP_ACCEPT);
+  }
+
+  private static ServerSocketChannel openListener(int port) throws IOException {
+    ServerSocketChannel channel = ServerSocketChannel.open(StandardProtocolFamily.INET);
     try {
-      listener.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), port), ACCEPT_BACKLOG);
+      return channel.bind(
+          new InetSocketAddress(InetAddress.getLoopbackAddress(), port), ACCEPT_BACKLOG);
     } catch (IOException e) {
-      listener.close();
+      channel.close();
       throw new InvalidInputException(
           "cannot listen on 127.0.0.1:" + port + ": " + e.getMessage(), e);
     }
-    selector = Selector.open();
-    listener.configureBlocking(false).register(selector, SelectionKey.OP_ACCEPT);
   }
 
   int getPort() {

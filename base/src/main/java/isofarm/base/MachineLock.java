@@ -1,4 +1,4 @@
-package isofarm.target.process;
+package isofarm.base;
 
 import java.io.IOException;
 import java.net.BindException;

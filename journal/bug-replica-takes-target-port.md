@@ -1,0 +1,8 @@
+# replica-takes-target-port: a replica or the proxy got the port of a starting target
+
+- **Found by:** a model developer who read the code after port collisions in the tests.
+- **Symptom:** Beside another isofarm process, `run`, `init` or `proxy` could choose a port that a target was about to bind. Either
+  the replica or the target then failed to listen.
+- **Cause:** A target's port is unbound until its server has started, and only a `MachineLock` marks it. `LoopbackPorts` and the proxy ignored that lock.
+- **Fix:** Both take their ports through `PortReservation`, which moved to the `base` module. No cost.
+- **Test:** `LoopbackPortsTest`
