@@ -16,7 +16,7 @@
   contains an `env` value without a digit or slash gets a new signature. Tests: `ErrorClassificationTest.secretInAnErrorReplyIsMasked`,
   `ReplyMaskTest`, `SqlErrorsTest`.
 - **Encodings:** The mask also covers a secret's URL, JSON, hexadecimal and Base64 forms of at least 8 characters. Inside a longer Base64 text, up to
-  two bytes at each end remain. Encoders differ in what they escape, so each punctuation character of a secret of up to 512 characters matches in any form.
+  two bytes at each end remain. Encoders differ in what they escape, so each punctuation character of a secret matches in any form.
   Test: `SecretsTest.logMaskReplacesEncodedSecret`.
 - **Open:** A secret that the target returns as data is not masked: `ReplyMaskTest.secretThatIsReturnedAsAValueIsMasked` is expected to fail. A written
   value can equal a secret, such as `1234`, and its masked read would be a false anomaly. A masked `BUILD` would give two builds one name.

@@ -25,11 +25,18 @@ final class SecretEncodings {
 
   /** Returns a regex for {@code text} with any of its punctuation escaped as in JSON or a URL. */
   static String createEscapeRegex(String text) {
-    return text.length() > MAX_ESCAPED_LENGTH
-        ? Pattern.quote(text)
-        : text.codePoints()
-            .mapToObj(SecretEncodings::createCharacterRegex)
-            .collect(Collectors.joining());
+    List<String> characters =
+        text.codePoints().mapToObj(SecretEncodings::createCharacterRegex).toList();
+    if (characters.size() <= MAX_ESCAPED_LENGTH) {
+      return String.join("", characters);
+    }
+    // An atomic group returns from its recursion. It cannot backtrack, so the literal comes first.
+    StringBuilder regex = new StringBuilder("(?:" + Pattern.quote(text) + "|");
+    for (int start = 0; start < characters.size(); start += MAX_ESCAPED_LENGTH) {
+      int end = Math.min(start + MAX_ESCAPED_LENGTH, characters.size());
+      regex.append("(?>").append(String.join("", characters.subList(start, end))).append(')');
+    }
+    return regex.append(')').toString();
   }
 
   private static String createCharacterRegex(int codePoint) {
@@ -52,17 +59,11 @@ final class SecretEncodings {
   }
 
   /**
-   * Returns {@code secret} in hexadecimal and Base64, and URL-decoded. A long one is also escaped.
+   * Returns {@code secret} in hexadecimal and Base64, and URL-decoded.
    */
   static Set<String> listEncodings(String secret) {
     byte[] bytes = secret.getBytes(UTF_8);
     Set<String> encodings = new HashSet<>();
-    if (secret.length() > MAX_ESCAPED_LENGTH) {
-      String formValue = URLEncoder.encode(secret, UTF_8);
-      String urlComponent = formValue.replace("+", "%20").replace("*", "%2A").replace("%7E", "~");
-      encodings.addAll(List.of(formValue, urlComponent, urlComponent.replace("%2F", "/")));
-      encodings.add(new String(JsonStringEncoder.getInstance().quoteAsString(secret)));
-    }
     encodings.add(
         URLDecoder.decode(
             secret.replaceAll("%(?!\\p{XDigit}{2})", "%25").replace("+", "%2B"), UTF_8));

@@ -159,9 +159,16 @@ class SecretsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"k%2B%22", "k+\\\""})
+  @CsvSource({"k%2B%22", "k+\\\"", "k\\u002b\\u0022", "k%2b%22"})
   void logMaskReplacesLongEncodedSecret(String encodedPart) {
     logMaskReplacesEncodedSecret("k+\"".repeat(400), encodedPart.repeat(400), "{secret:KEY}");
+  }
+
+  @Test
+  void logMaskReplacesVeryLongSecretWithBackslashes() {
+    String secret = "a\\\\/".repeat(5001) + "\\".repeat(600);
+
+    logMaskReplacesEncodedSecret(secret, secret, "{secret:KEY}");
   }
 
   @Test
