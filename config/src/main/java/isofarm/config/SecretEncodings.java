@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import java.net.URLDecoder;
-import java.net.URLEncoder;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.HashSet;
@@ -58,9 +57,7 @@ final class SecretEncodings {
             codePoint == ' ' ? "|\\+" : "");
   }
 
-  /**
-   * Returns {@code secret} in hexadecimal and Base64, and URL-decoded.
-   */
+  /** Returns {@code secret} in hexadecimal and Base64, and URL-decoded. */
   static Set<String> listEncodings(String secret) {
     byte[] bytes = secret.getBytes(UTF_8);
     Set<String> encodings = new HashSet<>();

@@ -200,6 +200,16 @@ class JdbcTargetIT {
   }
 
   @Test
+  void checkpointOfDuckDbBesideAWriterIsSkipped() throws IOException, InterruptedException {
+    Campaign campaign = readWithKeys(SqlExample.DUCKDB, "statements: {maintain: CHECKPOINT}");
+    String writer = "1 BEGIN snapshot-isolation\n1 PUT x 1\n";
+
+    assertThat(runSchedule(campaign, writer + "1 COMMIT\n" + writer + "2 MAINTAIN maintain"))
+        .extracting(Step::reply)
+        .containsOnly(Reply.OK);
+  }
+
+  @Test
   void commandLineHasNeitherUrlNorPassword() throws IOException, InterruptedException {
     Campaign campaign = readWithKeys(SqlExample.DERBY, "settings: {user: app, password: hidden-1}");
     try (Target target = Targets.openTarget(campaign.target(), directory);

@@ -5,12 +5,14 @@ import static org.awaitility.Awaitility.await;
 
 import isofarm.cli.IsofarmProcess;
 import isofarm.config.CampaignFile;
+import isofarm.config.FaultType;
 import isofarm.config.Protocol;
 import isofarm.config.TargetSpec;
 import isofarm.execution.replay.Replay;
 import isofarm.execution.replay.ReplayObserver;
 import isofarm.execution.replay.ScheduleReplay;
 import isofarm.history.proof.TargetFailure;
+import isofarm.history.step.Action;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Step;
 import isofarm.target.Instance;
@@ -65,6 +67,39 @@ class SqlSettingsIT {
           .extracting(Step::reply)
           .anyMatch(Reply::isAborted)
           .doesNotContain(Reply.CLOSED);
+    }
+  }
+
+  @Test
+  void writeThatStatementLoggingRefusesAtAWeakerLevelIsAnAbort() throws Exception {
+    Path file = writeCampaign(SqlExample.MARIADB, "log_bin: binlog, binlog_format: STATEMENT");
+    try (Target target = Targets.openTarget(CampaignFile.readCampaign(file).target(), directory);
+        Instance instance = target.startInstance()) {
+      assertThat(
+              Schedules.runSchedule(instance, "1 BEGIN read-committed\n1 PUT x 1").get(1).reply())
+          .matches(Reply::isAborted);
+    }
+  }
+
+  @Test
+  void mariadbSyncsItsBinaryLogUnderPowerLoss() throws Exception {
+    TargetSpec spec =
+        CampaignFile.readCampaign(writeCampaign(SqlExample.MARIADB, "log_bin: binlog"))
+            .target()
+            .withNodesAndFaults(1, List.of(FaultType.POWER_LOSS));
+    List<Step> steps =
+        new ArrayList<>(Schedules.parseSteps("1 BEGIN serializable\n1 PUT x 1\n1 COMMIT"));
+    for (Action action :
+        List.of(
+            new Action.Kill(1, true), new Action.Start(1), new Action.AwaitRecovery(1, 60_000))) {
+      steps.add(new Step(0, action, Reply.OK, 0));
+    }
+    steps.addAll(Schedules.parseSteps("2 BEGIN serializable\n2 GET x"));
+    try (Target target = Targets.openTemporaryTarget(spec);
+        Instance instance = target.startInstance()) {
+      assertThat(ScheduleReplay.replaySchedule(instance, steps, ReplayObserver.NONE).steps())
+          .extracting(Step::reply)
+          .contains(new Reply.Value("1"));
     }
   }
 

@@ -79,7 +79,8 @@ public record JdbcDialect(
       // DuckDB's errors have no SQLSTATE, and an internal one may quote a conflict.
       case "duckdb" ->
           abortErrors +=
-              "|(?<!(INTERNAL|FATAL) Error(?s:.{0,999}))(Conflict on \\w+|write-write conflict|[Dd]uplicate key)";
+              "|(?<!(INTERNAL|FATAL) Error(?s:.{0,999}))(Conflict on \\w+|write-write conflict|[Dd]uplicate key"
+                  + "|Cannot CHECKPOINT: there are other)";
       default -> {}
     }
     statements.putAll(spec.statements());

@@ -325,6 +325,13 @@ final class SqlDriver implements Driver {
   @Override
   public void checkHealth() throws InterruptedException {
     control.checkHealth();
+    // Only now is the server known to answer. The transaction would keep its locks for ever.
+    for (SqlSession session : sessions.values()) {
+      if (session.mayHaveLeftPrepared) {
+        control.rollBackPrepared(SqlSchema.formatTransactionId(session.number)::equals);
+        session.mayHaveLeftPrepared = false;
+      }
+    }
   }
 
   boolean hasRows() throws InterruptedException {

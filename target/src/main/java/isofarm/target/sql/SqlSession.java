@@ -30,6 +30,9 @@ final class SqlSession {
   /** Joins the values of several rows for one key, which the checker then reports as garbage. */
   private static final String ROW_SEPARATOR = " | ";
 
+  private static final String CANCELLED_STATE = "57014";
+  private static final String UNDEFINED_OBJECT_STATE = "42704";
+
   private static final Reply PREPARED = new Reply.Status("YIELD prepared");
   private static final Reply DEADLOCK_VICTIM = new Reply.Failure(SqlSchema.DEADLOCK_VICTIM_REPLY);
 
@@ -44,12 +47,19 @@ final class SqlSession {
   /** Set between the cancellation of a deadlock victim and its reply. */
   boolean isVictim;
 
+  /** Set if the connection has ended while its transaction may have been prepared. */
+  boolean mayHaveLeftPrepared;
+
   private final Dialect dialect;
   private final ReplyMask mask;
   private final StatementFormatter formatter;
   private final boolean supportsPrepare;
   private boolean isAwaitingResult;
   private boolean hasRolledBack;
+
+  /** Whether the latest error of a COMMIT PREPARED was a cancellation. */
+  private boolean wasCancelled;
+
   private String deferredSql = "";
 
   /** The reply to the outstanding request; an error's reply still awaits the ROLLBACK. */
@@ -167,20 +177,41 @@ final class SqlSession {
     return reply;
   }
 
-  /** A ROLLBACK that fails tells a lost connection from every other error. */
+  /**
+   * A ROLLBACK that fails tells a lost connection from every other error. A server can report a
+   * cancellation after the statement has taken effect, so that of a commit is no abort.
+   */
   private void acceptResult(SqlResult result) {
     SQLException error = result.error();
     if (reply == null && error == null) {
       reply = convertResult(result);
-    } else if (reply == null && error != null) {
-      reply = convertError(error);
-      sendSql("ROLLBACK");
     } else if (error == null) {
       hasRolledBack = true;
+    } else if (reply == null && state.isPaused()) {
+      reply = convertError(error);
+      wasCancelled = isCancelledCommit(error);
+      sendSql("ROLLBACK PREPARED " + SqlSchema.formatTransactionId(number));
+    } else if (reply == null && !isCancelledCommit(error)) {
+      reply = convertError(error);
+      sendSql("ROLLBACK");
+    } else if (reply != null
+        && state.isPaused()
+        && UNDEFINED_OBJECT_STATE.equals(error.getSQLState())) {
+      // The transaction is no longer prepared, and only its commit was requested.
+      if (wasCancelled) {
+        reply = Reply.OK;
+      } else {
+        hasRolledBack = true;
+      }
     } else {
+      mayHaveLeftPrepared = mayBePrepared();
       channel.close();
       reply = Reply.CLOSED;
     }
+  }
+
+  private boolean isCancelledCommit(SQLException error) {
+    return state.getStatementVerb() == Verb.COMMIT && CANCELLED_STATE.equals(error.getSQLState());
   }
 
   private Reply convertResult(SqlResult result) {

@@ -23,11 +23,11 @@ import org.mariadb.jdbc.Driver;
 public abstract class InnodbDialect implements Dialect {
   /**
    * Record changed since the snapshot, duplicate key, lock timeout, full lock table, deadlock, a
-   * snapshot older than a rebuilt table (159 and 1412), and the statement timeouts of MariaDB and
-   * MySQL.
+   * snapshot older than a rebuilt table (159 and 1412), a write at read committed under statement
+   * logging (1665), and the statement timeouts of MariaDB and MySQL.
    */
   private static final Set<Integer> CONFLICT_CODES =
-      Set.of(159, 1020, 1062, 1205, 1206, 1213, 1412, 1969, 3024);
+      Set.of(159, 1020, 1062, 1205, 1206, 1213, 1412, 1665, 1969, 3024);
 
   @Override
   public Connection openConnection(Endpoint endpoint, Duration timeout) throws SQLException {

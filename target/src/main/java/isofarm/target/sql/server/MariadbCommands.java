@@ -22,6 +22,8 @@ public final class MariadbCommands extends InnodbCommands {
   public Map<String, String> getSyncSettings() {
     Map<String, String> settings = new TreeMap<>(super.getSyncSettings());
     settings.put("debug-no-sync", "0");
+    // With a binary log, recovery takes the outcome of a commit from it.
+    settings.put("sync-binlog", "1");
     return settings;
   }
 
