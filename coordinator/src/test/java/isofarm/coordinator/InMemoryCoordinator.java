@@ -188,7 +188,8 @@ public final class InMemoryCoordinator implements WorkerApi, TimeSource {
             heartbeat.diskBytes(),
             Duration.ZERO,
             heartbeat.unsentCampaignIds(),
-            heartbeat.openSlotIndexes());
+            heartbeat.openSlotIndexes(),
+            heartbeat.sightingCampaignIds());
     return callService(() -> services.heartbeats().acceptHeartbeat(immediate).join());
   }
 

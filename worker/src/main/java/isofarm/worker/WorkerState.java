@@ -135,7 +135,8 @@ final class WorkerState {
         diskBytes,
         getHeartbeatInterval(),
         List.copyOf(unsentIds),
-        List.copyOf(openSlotIndexes));
+        List.copyOf(openSlotIndexes),
+        outbox.listSightingCampaignIds());
   }
 
   void applyReply(HeartbeatReply reply) {

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param unsentCampaignIds the campaigns whose drains wait for this worker's sightings or offline
  *     runs; null stands for all campaigns while {@code spooledFindingCount} is positive
  * @param openSlotIndexes the slots that may have running instances; null stands for none
+ * @param sightingCampaignIds the campaigns with unsent sightings; null if the worker does not say
  */
 public record Heartbeat(
     WorkerIdentity worker,
@@ -23,14 +24,15 @@ public record Heartbeat(
     long diskBytes,
     Duration maxWait,
     @Nullable List<String> unsentCampaignIds,
-    @Nullable List<Integer> openSlotIndexes) {
+    @Nullable List<Integer> openSlotIndexes,
+    @Nullable List<String> sightingCampaignIds) {
   public Heartbeat(
       WorkerIdentity worker,
       List<HeldTask> tasks,
       int spooledFindingCount,
       long diskBytes,
       Duration maxWait) {
-    this(worker, tasks, spooledFindingCount, diskBytes, maxWait, null, null);
+    this(worker, tasks, spooledFindingCount, diskBytes, maxWait, null, null, null);
   }
 
   /**

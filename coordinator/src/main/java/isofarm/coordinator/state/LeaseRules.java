@@ -84,9 +84,7 @@ final class LeaseRules {
     for (CampaignRecord campaign : state.listActiveCampaigns()) {
       if (!worker.hasUnsentData(campaign.getId())) {
         campaign.spoolingWorkerIds.remove(worker.identity.id());
-      } else if (!state.isEntryBeforeFormat4()
-          && worker.spooledFindingCount > 0
-          && List.of(campaign.getId()).equals(worker.unsentCampaignIds)) {
+      } else if (!state.isEntryBeforeFormat4() && announcesSighting(heartbeat, campaign.getId())) {
         campaign.spoolingWorkerIds.add(worker.identity.id());
       }
     }
@@ -107,6 +105,14 @@ final class LeaseRules {
         }
       }
     }
+  }
+
+  private static boolean announcesSighting(Heartbeat heartbeat, String campaignId) {
+    List<String> sightingIds = heartbeat.sightingCampaignIds();
+    return sightingIds != null
+        ? sightingIds.contains(campaignId)
+        : heartbeat.spooledFindingCount() > 0
+            && List.of(campaignId).equals(heartbeat.unsentCampaignIds());
   }
 
   /** Marks a worker as lost, and revokes its leases with {@code failureCause}. */

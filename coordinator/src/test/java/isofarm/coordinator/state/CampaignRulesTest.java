@@ -294,11 +294,41 @@ class CampaignRulesTest {
             false);
     assertThat(farm.leaseTask("b")).isInstanceOf(Task.Fuzz.class);
     farm.coordinator.sendHeartbeat(
-        new Heartbeat(farm.createIdentity("b"), List.of(), 1, 0, Duration.ZERO, List.of(id), null));
+        new Heartbeat(
+            farm.createIdentity("b"),
+            List.of(),
+            1,
+            0,
+            Duration.ZERO,
+            List.of(id),
+            null,
+            List.of(id)));
 
     farm.advanceSeconds(205, "a");
 
     assertThat(getState(id)).isEqualTo(CampaignState.FAILED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, FAILED", "false, FINISHED"})
+  void announcedSightingCountsBesideTheSpoolOfAnotherCampaign(
+      boolean hasSighting, CampaignState expected) {
+    String id = startCleanCampaignWithDeadlineIn200Seconds();
+    List<String> unsentIds = List.of("c0", id);
+    farm.coordinator.sendHeartbeat(
+        new Heartbeat(
+            farm.createIdentity("b"),
+            List.of(),
+            2,
+            0,
+            Duration.ZERO,
+            unsentIds,
+            null,
+            hasSighting ? unsentIds : List.of("c0")));
+
+    farm.advanceSeconds(205, "a");
+
+    assertThat(getState(id)).isEqualTo(expected);
   }
 
   @Test
@@ -344,7 +374,14 @@ class CampaignRulesTest {
     for (int second = 0; second < 8; second++) {
       farm.coordinator.sendHeartbeat(
           new Heartbeat(
-              farm.createIdentity("a"), List.of(), 1, 0, Duration.ZERO, List.of(spooledId), null));
+              farm.createIdentity("a"),
+              List.of(),
+              1,
+              0,
+              Duration.ZERO,
+              List.of(spooledId),
+              null,
+              List.of(spooledId)));
       farm.advanceSeconds(1);
     }
 

@@ -48,6 +48,11 @@ public final class CoordinatorLink {
     return trafficLog;
   }
 
+  /** Returns whether the latest request met an outage. */
+  public boolean isOffline() {
+    return isOffline.get();
+  }
+
   /** Returns false during an outage. */
   public boolean tryCommand(Command command) throws InterruptedException {
     return tryCall(

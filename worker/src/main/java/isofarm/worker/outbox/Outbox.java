@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -60,6 +61,7 @@ public final class Outbox {
   private final AtomicLong offlineResultCount = new AtomicLong();
   private volatile String cacheEpoch = "";
   private String flushedCacheEpoch = "";
+  private String lastRefusedCampaignId = "";
 
   private record FinishedRun(String campaignId, TaskResult.Fuzzed result, Runnable onSettled) {}
 
@@ -143,10 +145,19 @@ public final class Outbox {
     return senders.values().stream().mapToInt(SightingSender::countUnsentSightings).sum();
   }
 
+  /** Returns the plain ids of the campaigns that have unsent sightings. */
+  public List<String> listSightingCampaignIds() {
+    return streamSightingCampaignIds().map(QualifiedIds::removeUids).toList();
+  }
+
+  private Stream<String> streamSightingCampaignIds() {
+    return senders.keySet().stream().filter(id -> getSender(id).countUnsentSightings() > 0);
+  }
+
   /** Returns the plain ids of the campaigns that have unsent sightings or results of runs. */
   public Set<String> listUnsentCampaignIds() {
     return Stream.of(
-            senders.keySet().stream().filter(id -> getSender(id).countUnsentSightings() > 0),
+            streamSightingCampaignIds(),
             finishedRuns.stream().map(FinishedRun::campaignId),
             results.stream().flatMap(result -> Stream.ofNullable(result.offlineCampaignId())))
         .flatMap(ids -> ids)
@@ -192,13 +203,21 @@ public final class Outbox {
     // A run that finishes later can have sightings that this flush does not offer.
     int finishedCount = finishedRuns.size();
     int unsavedCount = unsavedResults.size();
-    for (SightingSender sender : senders.values()) {
+    // Full disks refuse only uploads, so the campaign that met the last outage comes last.
+    List<String> campaignIds = new ArrayList<>(senders.keySet());
+    Collections.rotate(campaignIds, -(campaignIds.indexOf(lastRefusedCampaignId) + 1));
+    for (String campaignId : campaignIds) {
+      SightingSender sender = getSender(campaignId);
+      boolean wasOffline = link.isOffline();
       try {
         sender.sendSpool();
       } catch (IOException e) {
         LOGGER.warn("cannot remove a spool file: {}", e.toString());
       }
       sender.sendSample();
+      if (!wasOffline && link.isOffline()) {
+        lastRefusedCampaignId = campaignId;
+      }
     }
     saveOfflineResults(unsavedCount);
     for (int index = 0; index < finishedCount; index++) {

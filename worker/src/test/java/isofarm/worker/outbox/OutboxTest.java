@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import isofarm.api.CoordinatorUnavailableException;
 import isofarm.api.TrafficLog;
+import isofarm.api.WorkerApi;
 import isofarm.api.campaign.Submission;
 import isofarm.api.finding.FindingUpload;
 import isofarm.coordinator.InMemoryCoordinator;
 import isofarm.coordinator.Samples;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -87,6 +89,38 @@ class OutboxTest {
 
     assertThat(coordinator.getReport("c1").summary().totals().offlineSeedCount()).isEqualTo(2);
     assertThat(new Outbox(online, "fourth", spool, 1 << 20).listUnsentCampaignIds()).isEmpty();
+  }
+
+  @Test
+  void refusedUploadOfOneCampaignDoesNotHoldBackTheOffersOfAnother() throws Exception {
+    coordinator.submitCampaign(
+        new Submission("next", Samples.createCampaign(Duration.ofHours(1)), 1, null, false, false));
+    Spool spool = new Spool(spoolDirectory);
+    spool.addFinding("c1", UPLOAD);
+    spool.addFinding("c2", UPLOAD);
+    WorkerApi fullCluster =
+        (WorkerApi)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {WorkerApi.class},
+                (proxy, method, arguments) -> {
+                  if (method.getName().equals("uploadFinding")) {
+                    throw new CoordinatorUnavailableException("the disks are full");
+                  }
+                  return method.invoke(coordinator, arguments);
+                });
+    CoordinatorLink link = new CoordinatorLink(fullCluster, TrafficLog.DISABLED);
+    Outbox outbox = new Outbox(link, "worker", spoolDirectory, 1 << 20);
+
+    for (int heartbeatCount = 0; heartbeatCount < 2; heartbeatCount++) {
+      link.probeWithCall(api -> true);
+      outbox.flushOutbox();
+      outbox.flushOutbox();
+    }
+    coordinator.advanceTime(Duration.ofSeconds(1));
+
+    assertThat(coordinator.getReport("c2").summary().totals().lostSightingCount()).isEqualTo(1);
+    assertThat(outbox.listSightingCampaignIds()).containsExactly("c1", "c2");
   }
 
   private void assertQuarantinedAndLost() throws Exception {
