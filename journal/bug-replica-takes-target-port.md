@@ -4,5 +4,5 @@
 - **Symptom:** Beside another isofarm process, `run`, `init` or `proxy` could choose a port that a target was about to bind. Either
   the replica or the target then failed to listen.
 - **Cause:** A target's port is unbound until its server has started, and only a `MachineLock` marks it. `LoopbackPorts` and the proxy ignored that lock.
-- **Fix:** Both take their ports through `PortReservation`, which moved to the `base` module. No cost.
+- **Fix:** Both skip a locked port. `MachineLock` is in the `base` module for that. No cost.
 - **Test:** `LoopbackPortsTest`

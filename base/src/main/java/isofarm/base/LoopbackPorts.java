@@ -1,24 +1,37 @@
 package isofarm.base;
 
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.StandardProtocolFamily;
 import java.nio.channels.ServerSocketChannel;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 
 /** Ports that the system assigns, except those that a starting target is about to bind. */
 public final class LoopbackPorts {
+  private static final int MAX_ATTEMPTS = 1000;
   private static final Queue<Socket> OPEN_SOCKETS = new ConcurrentLinkedQueue<>();
 
   private LoopbackPorts() {}
 
-  /** Returns a socket that listens on a port without a {@link PortReservation}. */
+  /** Returns a socket that listens on a port whose {@link MachineLock} no target holds. */
   public static ServerSocketChannel openListener(int backlog) throws IOException {
-    PortReservation.Listener listener = PortReservation.openListener(backlog);
-    // The system assigns a bound port to nobody else.
-    listener.reservation().close();
-    return listener.channel();
+    for (int attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
+      ServerSocketChannel channel =
+          ServerSocketChannel.open(StandardProtocolFamily.INET)
+              .bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), backlog);
+      try (MachineLock lock =
+          MachineLock.tryLock(MachineLock.Resource.PORT, channel.socket().getLocalPort())) {
+        if (lock != null) {
+          return channel;
+        }
+      }
+      channel.close();
+    }
+    throw new IOException("no free port in " + MAX_ATTEMPTS + " attempts");
   }
 
   /**

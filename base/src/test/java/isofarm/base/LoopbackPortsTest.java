@@ -3,29 +3,35 @@ package isofarm.base;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.channels.ServerSocketChannel;
 import java.util.HashMap;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class LoopbackPortsTest {
-  /** Linux prefers about 7,000 ports, so 300 unchecked draws hit 300 reservations 13 times. */
+  /** Linux prefers about 7,000 ports, so 300 unchecked draws hit 300 locked ones 13 times. */
   private static final int PORT_COUNT = 300;
 
   @Test
   void portOfAStartingTargetIsNotReturned() throws IOException {
-    Map<Integer, PortReservation> reservationsByPort = new HashMap<>();
+    Map<Integer, MachineLock> locksByPort = new HashMap<>();
     try {
-      for (int index = 0; index < PORT_COUNT; index++) {
-        PortReservation reservation = PortReservation.reservePort();
-        reservationsByPort.put(reservation.port(), reservation);
+      while (locksByPort.size() < PORT_COUNT) {
+        try (ServerSocketChannel listener = LoopbackPorts.openListener(1)) {
+          int port = listener.socket().getLocalPort();
+          MachineLock lock = MachineLock.tryLock(MachineLock.Resource.PORT, port);
+          if (lock != null) {
+            locksByPort.put(port, lock);
+          }
+        }
       }
 
       for (int index = 0; index < PORT_COUNT; index++) {
-        assertThat(reservationsByPort.get(LoopbackPorts.reservePort())).isNull();
+        assertThat(locksByPort.get(LoopbackPorts.reservePort())).isNull();
       }
     } finally {
-      for (PortReservation reservation : reservationsByPort.values()) {
-        reservation.close();
+      for (MachineLock lock : locksByPort.values()) {
+        lock.close();
       }
     }
   }

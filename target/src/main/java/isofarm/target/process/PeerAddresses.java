@@ -1,6 +1,5 @@
 package isofarm.target.process;
 
-import isofarm.base.PortReservation;
 import isofarm.target.network.ConnectionRedirector;
 import isofarm.target.network.Network;
 import java.io.IOException;

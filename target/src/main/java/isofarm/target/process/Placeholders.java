@@ -1,6 +1,5 @@
 package isofarm.target.process;
 
-import isofarm.base.PortReservation;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -1,6 +1,5 @@
 package isofarm.target.process;
 
-import isofarm.base.PortReservation;
 import java.io.IOException;
 import java.net.BindException;
 import java.net.InetSocketAddress;

@@ -2,7 +2,6 @@ package isofarm.target.process;
 
 import static java.util.Objects.requireNonNull;
 
-import isofarm.base.PortReservation;
 import isofarm.config.FaultType;
 import isofarm.config.Protocol;
 import isofarm.history.proof.TargetFailure;

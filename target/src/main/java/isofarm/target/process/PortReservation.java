@@ -1,5 +1,6 @@
-package isofarm.base;
+package isofarm.target.process;
 
+import isofarm.base.MachineLock;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.BindException;
@@ -11,16 +12,16 @@ import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
 
 /** A free TCP port that no other isofarm process on this machine hands out until it is closed. */
-public record PortReservation(int port, MachineLock lock) implements AutoCloseable {
+record PortReservation(int port, MachineLock lock) implements AutoCloseable {
   @SuppressWarnings("AddressSelection") // The protocol prescribes this literal address.
-  public static final InetAddress LOOPBACK = new InetSocketAddress("127.0.0.1", 0).getAddress();
+  static final InetAddress LOOPBACK = new InetSocketAddress("127.0.0.1", 0).getAddress();
 
   private static final int MAX_ATTEMPTS = 1000;
 
   /** A socket that listens on a reserved port. */
-  public record Listener(ServerSocketChannel channel, PortReservation reservation) {}
+  record Listener(ServerSocketChannel channel, PortReservation reservation) {}
 
-  public static PortReservation reservePort() throws IOException {
+  static PortReservation reservePort() throws IOException {
     for (int attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
       try (SocketChannel socket = SocketChannel.open(StandardProtocolFamily.INET)) {
         // The port may be that of a restarting node, which this option still lets bind it.
@@ -38,7 +39,7 @@ public record PortReservation(int port, MachineLock lock) implements AutoCloseab
   /**
    * Listens only once the port is reserved: before, it could be that of a node that is restarting.
    */
-  public static Listener openListener(int backlog) throws IOException {
+  static Listener openListener(int backlog) throws IOException {
     for (int attempt = 1; ; attempt++) {
       PortReservation reservation = reservePort();
       ServerSocketChannel channel = ServerSocketChannel.open(StandardProtocolFamily.INET);
@@ -58,7 +59,7 @@ public record PortReservation(int port, MachineLock lock) implements AutoCloseab
   /**
    * Returns whether a server could bind the port now. Does not listen, so no client can connect.
    */
-  public boolean isBindable() {
+  boolean isBindable() {
     try (SocketChannel socket = SocketChannel.open(StandardProtocolFamily.INET)) {
       // The closed connections of a server that sets either option do not occupy its port.
       socket.setOption(StandardSocketOptions.SO_REUSEADDR, true);
