@@ -7,7 +7,8 @@
   earlier and binds it with `SO_REUSEADDR`, as a target of a concurrent campaign does.
 - **Fix:** After each start the script checks that a process of the node owns the listener, and otherwise starts again on other ports. If
   that happens twice in a row, a forwarder listens for the server, as for a container, and the check ends. A run with faults is checked
-  again at its end, and replaced if a restart lost the port.
+  again at its end, and replaced if a restart lost the port. A model tester showed that a listener can be gone by then
+  (export-brief-listener-at-restart), so the exit of a restarted node triggers a check too; `deployment_test.py` tests that.
 - **Cost:** A scan of `/proc` in each run, and one more start behind a forwarder.
 - **Test:** `PythonVerdictTest.listenerOfAnotherProgramIsNotTheServer` and `portThatIsTakenDuringARestartIsNoReproduction`; the control is
   `serverWhoseListenerAlwaysBelongsToAnotherProgramIsJudged`.

@@ -56,6 +56,22 @@ class DeploymentTest(unittest.TestCase):
         self.call_node(source, "send delivered")
         self.assertEqual(self.call_node(destination, "receive"), "delivered")
 
+    def test_listener_of_another_program_is_recorded_at_the_exit_of_a_restart(self) -> None:
+        self.deployment.apply_action("kill", 1)
+        self.deployment.commands[1] = ["false"]
+        with socket.create_server(("127.0.0.1", self.deployment.get_port(1))):
+            self.deployment.apply_action("start", 1)
+            deadline = time.monotonic() + REPLY_TIMEOUT
+            while not self.deployment.had_foreign_listener:
+                self.assertLess(time.monotonic(), deadline)
+                time.sleep(0.01)
+
+    def test_split_nodes_are_the_common_ends_of_the_stalled_links(self) -> None:
+        self.deployment.apply_action("stall", 1, 2)
+        self.deployment.apply_action("pause", 2)
+        self.assertEqual(self.deployment.take_split_nodes(), [2])
+        self.assertEqual(self.deployment.take_split_nodes(), [])
+
     def test_stall_holds_one_direction_until_heal(self) -> None:
         for source, destination in (1, 2), (2, 1):
             self.deployment.apply_action("stall", source, destination, 1)

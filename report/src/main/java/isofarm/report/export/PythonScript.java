@@ -54,6 +54,7 @@ public final class PythonScript {
                 !target.limits().isEmpty(),
                 ReproductionCriteria.needsCommitOrder(counterexample),
                 ReproductionCriteria.findErrorIndex(counterexample))
+            + formatRejoin(target.faultTolerance().restartsSplitNodes())
             + formatSettings(
                 counterexample.failure().anomaly(),
                 target.statementTimeout(),
@@ -68,6 +69,7 @@ public final class PythonScript {
     return fillTemplate(
         formatAbsenceRule(AbsenceRule.MINIMUM_RUN_COUNT, "")
             + formatCriteria(false, false, false, -1)
+            + formatRejoin(false)
             + formatSettings(
                 "crash or hang",
                 TargetSpec.DEFAULT_STATEMENT_TIMEOUT,
@@ -112,6 +114,10 @@ public final class PythonScript {
 
   private static String formatAbsenceRule(int runCount, String obstacle) {
     return "RUN_COUNT = " + runCount + "\nABSENCE_OBSTACLE = " + quoteString(obstacle) + "\n";
+  }
+
+  private static String formatRejoin(boolean restartsSplitNodes) {
+    return "RESTARTS_SPLIT_NODES = " + (restartsSplitNodes ? "True" : "False") + "\n";
   }
 
   private static String formatCriteria(

@@ -106,6 +106,10 @@ class Deployment:
         self.processes: dict[int, subprocess.Popen[bytes]] = {}
         self.paused_nodes: set[int] = set()
         self.killed_nodes: set[int] = set()  # includes those that have been started again
+        self.killed_processes: set[subprocess.Popen[bytes]] = set()
+        # The paused nodes and the ends of the stalled links since the last take_split_nodes.
+        self.splits: set[tuple[int, ...]] = set()
+        self.had_foreign_listener = False
         self.names_real_ports = False
         self.commands = {node: self.expand_command(command, node) for node in self.nodes}
 
@@ -187,10 +191,29 @@ class Deployment:
                     return True
         return False
 
+    def check_listeners_at_exit(self, process: subprocess.Popen[bytes]) -> None:
+        """A program that made a restart fail may release the port before the run ends."""
+        with contextlib.suppress(ChildProcessError):
+            os.waitid(os.P_PID, process.pid, os.WEXITED | os.WNOWAIT)
+        with contextlib.suppress(KeyError):  # A concurrent kill removes a node's process.
+            if process not in self.killed_processes and self.has_foreign_listener():
+                self.had_foreign_listener = True
+
+    def take_split_nodes(self) -> list[int]:
+        """Returns few nodes that together take part in every split, and forgets the splits."""
+        all_ends = [end for split in self.splits for end in split]
+        nodes = []
+        while self.splits:
+            nodes.append(max((end for split in self.splits for end in split), key=all_ends.count))
+            self.splits = {split for split in self.splits if nodes[-1] not in split}
+        return nodes
+
     def apply_action(self, name: str, node: int, to: int = 0, message_count: int = 0) -> None:
         has_proxies = bool(self.proxy_ports) and not self.names_real_ports
         if name not in PROCESS_ACTIONS and not (name in LINK_ACTIONS and has_proxies):
             raise ValueError(f"this script cannot run the step {name}; use `isofarm replay`")
+        if name in ("pause", "stall"):
+            self.splits.add((node, to) if name == "stall" else (node,))
         if name == "start" and node not in self.processes:
             self.processes[node] = subprocess.Popen(
                 self.commands[node],
@@ -198,7 +221,10 @@ class Deployment:
                 start_new_session=True,
                 env={**os.environ, NODE_VARIABLE: self.directories[node - 1]},
             )
+            if node in self.killed_nodes:
+                start_thread(self.check_listeners_at_exit, self.processes[node])
         elif name == "kill" and node in self.processes:
+            self.killed_processes.add(self.processes[node])
             self.signal_node(node, signal.SIGKILL)
             self.processes.pop(node).wait()
             self.paused_nodes.discard(node)

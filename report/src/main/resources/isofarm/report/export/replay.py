@@ -88,6 +88,7 @@ REPEAT_COUNT = 0
 CORE_COUNT = 1
 HAS_UNSUPPORTED_STEP = False
 EMPTIES_STORE = False
+RESTARTS_SPLIT_NODES = False  # the campaign has `rejoin: restart`
 HAS_LIMITS = False  # the campaign declares limits, beyond which any error is valid
 NEEDS_COMMIT_ORDER = False  # the proof does not hold if a commit completes later than recorded
 IS_FLAKY = False  # some replays on fresh servers missed the failure
@@ -223,6 +224,7 @@ class Replay:
     def apply_action(self, step: Step) -> None:
         node = step.arguments[0]
         if step.action == "await-recovery":
+            self.restart_split_nodes()
             try:
                 wait_until_ready(self.deployment, node, self.start_timeout)
             except TimeoutError:
@@ -239,6 +241,13 @@ class Replay:
                 with contextlib.suppress(ScheduleBlocked):
                     self.receive_reply(session)
                 self.close_session(session)
+
+    def restart_split_nodes(self) -> None:
+        """With `rejoin: restart`, a node that was paused or cut off serves only after a restart."""
+        if RESTARTS_SPLIT_NODES and not self.deployment.has_fault():
+            for node in self.deployment.take_split_nodes():
+                for action in "kill", "start":
+                    self.apply_action(Step(0, [], "+OK", action=action, arguments=(node,)))
 
     def check_node_stopped(self, node: int, action: str) -> None:
         """Raises ValueError if the signal of action has missed the server, as in a container."""
@@ -850,7 +859,9 @@ class Launcher:
         # Without SO_REUSEADDR, the connections of a killed server make its restart fail.
         if not self.reserves_ports and deployment.has_occupied_port():
             return True
-        return not self.has_forwarder and deployment.has_foreign_listener()
+        return not self.has_forwarder and (
+            deployment.has_foreign_listener() or deployment.had_foreign_listener
+        )
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -915,6 +926,8 @@ def judge_replay(replay: Replay, serial_prefix: str, writes_marker: bool) -> str
             raise ServerFailure(ANOMALY)
         replay.check_reads()
         replay.close()
+        replay.deployment.end_faults()
+        replay.restart_split_nodes()
         start_all_nodes(replay.deployment, replay.start_timeout)
         with contextlib.closing(Connection(replay.port, replay.timeout)) as connection:
             difference = find_serial_difference(connection, serial_prefix, transactions, rows)

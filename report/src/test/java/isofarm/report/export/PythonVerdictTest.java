@@ -1,5 +1,10 @@
 package isofarm.report.export;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import isofarm.history.finding.RunOrigin;
+import isofarm.config.FaultTolerance;
+import isofarm.config.FaultType;
+import isofarm.base.Json;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import isofarm.config.ConsistencyModel;
@@ -250,6 +255,33 @@ class PythonVerdictTest {
         List.of("--runs=1", "--", "sh", "-c", wrapper, SERVER, "{port}", "{data_dir}");
 
     assertThat(runScript(expectedCode, createRestartCase(), arguments)).contains("reproduced: ");
+  }
+
+  @Test
+  void pausedNodeThatRejoinsOnlyByARestartIsRestarted() throws Exception {
+    List<Step> steps = new ArrayList<>();
+    for (Action action :
+        List.of(new Action.Pause(1), new Action.Resume(1), new Action.AwaitRecovery(1, 1000))) {
+      steps.add(new Step(0, action, Reply.OK, 0));
+    }
+    steps.addAll(Cases.parseSteps(OVERLAP + "-CLOSED"));
+    Case template = createFailureCase(steps, new TargetFailure.Crash("exit status 1"));
+    ObjectNode origin = Json.MAPPER.valueToTree(template.origin());
+    origin.putPOJO(
+        "target",
+        template.origin().target().withNodesAndFaults(1, List.of(FaultType.PAUSE), new FaultTolerance(null, true)));
+    Case exported =
+        new Case("a", "g1", Json.MAPPER.convertValue(origin, RunOrigin.class), template.counterexample(), Label.WITNESSED, template.replays(), null, 0, "");
+    // Until its restart, a resumed server is out of service.
+    String server =
+        """
+        import runpy, signal, sys
+        signal.signal(signal.SIGCONT, lambda *_: signal.pause())
+        runpy.run_path(sys.argv.pop(1))
+        """;
+    List<String> arguments = List.of("--runs=1", "--start-timeout=20", "--", "python3", "-c", server, SERVER, "{port}");
+
+    assertThat(runScript(0, exported, arguments)).contains("not reproduced");
   }
 
   private static Case createRestartCase() {
