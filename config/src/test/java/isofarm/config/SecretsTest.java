@@ -187,6 +187,8 @@ class SecretsTest {
         "cd db; DB_PASSWORD='hidden-one' exec server",
         "cd db; DB_PASSWORD=hidden-one API_TOKEN='two hidden' exec server",
         "exec server --password hidden-one",
+        "exec server --crypt_key=hidden-one",
+        "exec server --encryptionKey=hidden-one",
         "exec server -password hidden-one",
         "exec server --password \\\n  hidden-one",
         "exec server '--password=hidden-one --verbose'",
