@@ -6,6 +6,9 @@ import isofarm.replication.concurrent.PeriodicTask;
 import isofarm.replication.gate.GateState;
 import isofarm.replication.raft.RaftNode;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Function;
@@ -28,6 +31,9 @@ final class LeadershipTransfer implements AutoCloseable {
   private final Function<Peer, Optional<PeerReport>> reports;
   private final PeriodicTask task;
 
+  /** Only the task uses it. */
+  private String lastSuccessorId = "";
+
   LeadershipTransfer(
       ReplicaResources resources, RaftNode node, Function<Peer, Optional<PeerReport>> reports) {
     this.resources = resources;
@@ -38,9 +44,14 @@ final class LeadershipTransfer implements AutoCloseable {
 
   private Duration checkDisk() throws InterruptedException {
     if (node.getRole() == Role.LEADER && !resources.blobFiles().acceptsBlobs(BLOB_HEADROOM_BYTES)) {
-      Optional<Peer> successor = node.listMembers().stream().filter(this::acceptsBlobs).findFirst();
+      // A follower whose log has stalled reports no problem, so each attempt starts further on.
+      List<Peer> members = new ArrayList<>(node.listMembers());
+      int lastIndex = members.stream().map(Peer::id).toList().indexOf(lastSuccessorId);
+      Collections.rotate(members, -(lastIndex + 1));
+      Optional<Peer> successor = members.stream().filter(this::acceptsBlobs).findFirst();
       if (successor.isPresent()) {
-        transferLeadership(successor.get().id());
+        lastSuccessorId = successor.get().id();
+        transferLeadership(lastSuccessorId);
       }
     }
     return INTERVAL;
