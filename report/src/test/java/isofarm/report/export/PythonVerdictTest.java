@@ -1,18 +1,18 @@
 package isofarm.report.export;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import isofarm.history.finding.RunOrigin;
-import isofarm.config.FaultTolerance;
-import isofarm.config.FaultType;
-import isofarm.base.Json;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import isofarm.base.Json;
 import isofarm.config.ConsistencyModel;
+import isofarm.config.FaultTolerance;
+import isofarm.config.FaultType;
 import isofarm.config.Protocol;
 import isofarm.history.finding.Case;
 import isofarm.history.finding.Counterexample;
 import isofarm.history.finding.Label;
 import isofarm.history.finding.ReplayCounts;
+import isofarm.history.finding.RunOrigin;
 import isofarm.history.proof.TargetFailure;
 import isofarm.history.step.Action;
 import isofarm.history.step.Reply;
@@ -269,9 +269,21 @@ class PythonVerdictTest {
     ObjectNode origin = Json.MAPPER.valueToTree(template.origin());
     origin.putPOJO(
         "target",
-        template.origin().target().withNodesAndFaults(1, List.of(FaultType.PAUSE), new FaultTolerance(null, true)));
+        template
+            .origin()
+            .target()
+            .withNodesAndFaults(1, List.of(FaultType.PAUSE), new FaultTolerance(null, true)));
     Case exported =
-        new Case("a", "g1", Json.MAPPER.convertValue(origin, RunOrigin.class), template.counterexample(), Label.WITNESSED, template.replays(), null, 0, "");
+        new Case(
+            "a",
+            "g1",
+            Json.MAPPER.convertValue(origin, RunOrigin.class),
+            template.counterexample(),
+            Label.WITNESSED,
+            template.replays(),
+            null,
+            0,
+            "");
     // Until its restart, a resumed server is out of service.
     String server =
         """
@@ -279,7 +291,8 @@ class PythonVerdictTest {
         signal.signal(signal.SIGCONT, lambda *_: signal.pause())
         runpy.run_path(sys.argv.pop(1))
         """;
-    List<String> arguments = List.of("--runs=1", "--start-timeout=20", "--", "python3", "-c", server, SERVER, "{port}");
+    List<String> arguments =
+        List.of("--runs=1", "--start-timeout=20", "--", "python3", "-c", server, SERVER, "{port}");
 
     assertThat(runScript(0, exported, arguments)).contains("not reproduced");
   }
