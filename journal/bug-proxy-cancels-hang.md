@@ -13,3 +13,10 @@
 - **Review:** An independent model tester got exit code 3 on a correct server, which granted a lock to another waiter in the repetition. A wait now also
   counts as explained if it recurs at first, or another transaction used its key (`waitForAKeyOfAnOpenTransactionNeedNotRecur`). An intermittent hang
   of such a statement cannot be told from a lock wait once it is cancelled. Repetitions use the run's trained timeout.
+- **Second review:** A model review found five more defects, each now fixed. The tests are in `ProxyVerdictIT`.
+  - A statement that a slow predecessor delayed counted as blocked (`slowEarlierStatementDoesNotHideHang`).
+  - A use of its key after its release explained its wait (`laterReadOfTheSameKeyDoesNotHideHang`).
+  - Clients that disconnect before `statement_timeout` never caused a cancellation (`clientWithAShortTimeoutGetsTheLocksOfADisconnectedWaiter`).
+  - The inconclusive run wrote no recording (`cancelledStatementThatWaitsForNoLockInItsRepetitionIsInconclusive`).
+  - A campaign repeated such a seed like a failed start. It now ends as failed.
+- **Open:** `intermittentHangOnTheKeyOfAnOpenTransactionDoesNotPass` is expected to fail: every reply equals that of a correct, locking server.

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.io.InputStreamReader;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.nio.channels.Channels;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The proxy's verdict and recording with idle clients, reconnections and signals. */
 class ProxyVerdictIT {
@@ -118,11 +120,7 @@ class ProxyVerdictIT {
     try (IsofarmProcess proxy = startProxy("locking=1", "graceful=1");
         Connection holder = new Connection(proxy);
         Connection waiter = new Connection(proxy)) {
-      // Without enough committed reads, the run is inconclusive.
-      for (int index = 0; index < 100; index++) {
-        assertThat(holder.callCommands(BEGIN, "GET x", "PUT x " + index, "COMMIT"))
-            .isEqualTo("+OK");
-      }
+      commitUpdates(holder);
       blockWaiter(holder, waiter);
       for (int index = 0; index < 20_000; index++) {
         holder.sendRequest("GET x");
@@ -130,6 +128,13 @@ class ProxyVerdictIT {
       proxy.getHandle().destroy();
 
       assertExit(proxy, 0, " 0 sightings");
+    }
+  }
+
+  /** Without enough committed reads, a long run is inconclusive. */
+  private static void commitUpdates(Connection client) throws IOException {
+    for (int index = 0; index < 100; index++) {
+      assertThat(client.callCommands(BEGIN, "GET x", "PUT x " + index, "COMMIT")).isEqualTo("+OK");
     }
   }
 
@@ -178,6 +183,56 @@ class ProxyVerdictIT {
     try (IsofarmProcess proxy = startProxy("locking=1", "hang_once=z")) {
       abandonStatement(proxy, "PUT z 2");
       assertPossibleHang(proxy);
+      assertThat(directory.resolve("out/schedule.jsonl")).content().contains("disconnect");
+    }
+  }
+
+  @Test
+  void slowEarlierStatementDoesNotHideHang() throws Exception {
+    try (IsofarmProcess proxy = startProxy("locking=1", "hang_once=z", "delay=1.5")) {
+      abandonStatement(proxy, "PUT z 2", "GET slow");
+      assertPossibleHang(proxy);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(value = "proxy-cancels-hang", withExceptions = AssertionError.class)
+  void intermittentHangOnTheKeyOfAnOpenTransactionDoesNotPass() throws Exception {
+    try (IsofarmProcess proxy = startProxy("locking=1", "hang_once=x", "hang_verb=GET")) {
+      abandonStatement(proxy, "GET x");
+      assertThat(proxy.waitForExit().exitCode()).isNotZero();
+    }
+  }
+
+  @Test
+  void clientWithAShortTimeoutGetsTheLocksOfADisconnectedWaiter() throws Exception {
+    try (IsofarmProcess proxy = startProxy("locking=1");
+        Connection holder = new Connection(proxy)) {
+      commitUpdates(holder);
+      try (Connection waiter = new Connection(proxy)) {
+        assertThat(holder.callCommands(BEGIN, "PUT x held")).isEqualTo("+OK");
+        assertThat(waiter.callCommands(BEGIN, "PUT y 1")).isEqualTo("+OK");
+        waiter.sendRequest("PUT x blocked");
+        releaseHeldStatements(holder);
+      }
+      int attemptCount = 0;
+      while (!tryWrite(proxy, "PUT y " + (attemptCount + 2))) {
+        assertThat(++attemptCount).isLessThan(40);
+      }
+      assertThat(holder.callCommands("COMMIT")).isEqualTo("+OK");
+      proxy.getHandle().destroy();
+
+      assertExit(proxy, 0, " 0 sightings");
+    }
+  }
+
+  /** Returns whether {@code write} commits with a third of statement_timeout for each reply. */
+  private static boolean tryWrite(IsofarmProcess proxy, String write) throws IOException {
+    try (Connection client = new Connection(proxy)) {
+      client.socket.setSoTimeout(1000);
+      return client.callCommands(BEGIN, write, "COMMIT").equals("+OK");
+    } catch (SocketTimeoutException e) {
+      return false;
     }
   }
 
@@ -204,6 +259,26 @@ class ProxyVerdictIT {
     }
   }
 
+  @Test
+  void laterReadOfTheSameKeyDoesNotHideHang() throws Exception {
+    try (IsofarmProcess proxy = startProxy("locking=1", "hang_once=z");
+        Connection holder = new Connection(proxy);
+        Connection writer = new Connection(proxy)) {
+      assertThat(holder.callCommands(BEGIN, "PUT x 1", "COMMIT", BEGIN)).isEqualTo("+OK");
+      try (Connection waiter = new Connection(proxy)) {
+        assertThat(waiter.callCommands(BEGIN, "PUT y 1")).isEqualTo("+OK");
+        waiter.sendRequest("GET z");
+        releaseHeldStatements(holder);
+      }
+      assertThat(holder.callCommands("GET z")).isEqualTo("$-1");
+      assertThat(writer.callCommands(BEGIN, "PUT y 2", "COMMIT")).isEqualTo("+OK");
+      assertThat(holder.callCommands("COMMIT")).isEqualTo("+OK");
+      proxy.getHandle().destroy();
+
+      assertPossibleHang(proxy);
+    }
+  }
+
   private static void assertPossibleHang(IsofarmProcess proxy) throws Exception {
     Result result = proxy.waitForExit();
     assertThat(result.exitCode()).isEqualTo(3);
@@ -219,13 +294,14 @@ class ProxyVerdictIT {
   }
 
   /** Makes the proxy cancel {@code blockedRequest} of a disconnected client, and stops it. */
-  private static void abandonStatement(IsofarmProcess proxy, String blockedRequest)
-      throws IOException {
+  private static void abandonStatement(
+      IsofarmProcess proxy, String blockedRequest, String... earlierRequests) throws IOException {
     try (Connection holder = new Connection(proxy);
         Connection successor = new Connection(proxy)) {
       assertThat(holder.callCommands(BEGIN, "PUT x 1")).isEqualTo("+OK");
       try (Connection waiter = new Connection(proxy)) {
         assertThat(waiter.callCommands(BEGIN, "PUT y 1")).isEqualTo("+OK");
+        var unused = waiter.callCommands(earlierRequests);
         waiter.sendRequest(blockedRequest);
       }
 

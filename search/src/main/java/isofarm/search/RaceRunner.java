@@ -267,6 +267,7 @@ final class RaceRunner {
             .withErrorCounts(blocks.getExecutor().getErrorCounts()),
         RunFeedback.forRaceRun(blocks.getRaceCounts().showsSerialTarget()),
         blocks.getExecutor().getFailure(),
-        instance.readLog());
+        instance.readLog(),
+        /* unexplainedWait= */ null);
   }
 }

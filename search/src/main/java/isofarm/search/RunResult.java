@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  *     later steps make ambiguous
  * @param failure the failure that ended the run, or else its first error reply, or else null
  * @param targetLog the end of the target's log
+ * @param unexplainedWait a message about a cancelled statement that may have hung, or null
  */
 public record RunResult(
     List<Step> steps,
@@ -24,4 +25,5 @@ public record RunResult(
     RunStatistics statistics,
     RunFeedback feedback,
     @Nullable TargetFailure failure,
-    String targetLog) {}
+    String targetLog,
+    @Nullable String unexplainedWait) {}

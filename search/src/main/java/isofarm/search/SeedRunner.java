@@ -187,9 +187,6 @@ public final class SeedRunner {
     if (checked == null || checked.stepCount() < steps.size()) {
       checked = checkPrefix(steps);
     }
-    if (unexplainedWait != null && reportedSightings.isEmpty()) {
-      throw new InconclusiveException(unexplainedWait);
-    }
     List<Anomaly> anomalies = checked.anomalies();
     return new RunResult(
         steps,
@@ -202,7 +199,8 @@ public final class SeedRunner {
             startTime,
             runTime != null ? runTime : Duration.ofNanos(System.nanoTime() - startNanos)),
         executor.getFailure(),
-        instance.readLog());
+        instance.readLog(),
+        reportedSightings.isEmpty() ? unexplainedWait : null);
   }
 
   private void executeRun(Duration timeLimit, int plannedOperationCount)

@@ -1,5 +1,6 @@
 package isofarm.cli.command;
 
+import isofarm.base.InconclusiveException;
 import isofarm.base.InvalidInputException;
 import isofarm.cli.CommandRunner;
 import isofarm.cli.ExitCodes;
@@ -156,6 +157,9 @@ public final class ProxyCommand implements Callable<Integer> {
   private static int reportRun(RunOutput output, RunResult result, ConsistencyModel model)
       throws IOException {
     int verdict = output.reportRun(result);
+    if (result.unexplainedWait() != null) {
+      throw new InconclusiveException(result.unexplainedWait());
+    }
     String problem = ClientSeedRunner.describeUncheckedKeys(result, model);
     if (problem == null) {
       return verdict;

@@ -105,7 +105,8 @@ final class ProxyRunListener implements RunListener {
         result.statistics(),
         result.feedback(),
         result.failure(),
-        result.targetLog());
+        result.targetLog(),
+        result.unexplainedWait());
   }
 
   /**

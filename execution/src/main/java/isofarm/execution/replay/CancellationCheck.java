@@ -87,16 +87,20 @@ public final class CancellationCheck {
   }
 
   /**
-   * Returns whether another transaction that was open at the cancellation uses a key of the
-   * statement at {@code statementIndex}. That explains a wait even if a repetition grants the lock
-   * in another order.
+   * Returns whether other open transactions had used a key of the statement at {@code
+   * statementIndex}, both at its release and at its cancellation. That explains a wait even if a
+   * repetition grants the lock in another order.
    */
   private boolean hasKeyConflict(int statementIndex) {
     Step statement = runSteps.get(statementIndex);
-    int disconnectIndex = statementIndex + statement.delay();
+    return hasKeyConflict(statement, statementIndex)
+        && hasKeyConflict(statement, statementIndex + statement.delay());
+  }
+
+  private boolean hasKeyConflict(Step statement, int endIndex) {
     return statement.isOperation()
-        && IntStream.range(0, disconnectIndex)
-            .filter(createUnfinishedStepFilter(disconnectIndex))
+        && IntStream.range(0, endIndex)
+            .filter(createUnfinishedStepFilter(endIndex))
             .mapToObj(runSteps::get)
             .filter(step -> step.isOperation() && step.session() != statement.session())
             .anyMatch(step -> AccessSet.haveCommonKey(statement.request(), step.request()));
@@ -137,10 +141,15 @@ public final class CancellationCheck {
       int delay = step.isBlocked() ? overlappingSteps.size() + 1 : 0;
       schedule.add(new Step(session, step.action(), step.reply(), delay));
     }
-    int sleepIndex = schedule.size() - statement.delay() + 1;
+    int statementIndex = schedule.size() - statement.delay();
     long timeoutMillis = instance.getDriver().getStatementTimeout().toMillis();
-    Action sleep = new Action.Sleep((int) (timeoutMillis / BLOCKED_TIMEOUT_DIVISOR));
-    schedule.add(sleepIndex, new Step(0, sleep, Reply.OK, 0));
+    if (overlappingSteps.subList(0, statementIndex).stream()
+        .anyMatch(step -> step.session() == statement.session() && step.isBlocked())) {
+      // A slow earlier statement must have replied for this one to be released in its turn.
+      schedule.add(statementIndex++, createSleep(timeoutMillis));
+    }
+    int sleepIndex = statementIndex + 1;
+    schedule.add(sleepIndex, createSleep(timeoutMillis / BLOCKED_TIMEOUT_DIVISOR));
 
     ScheduleSource source = new ScheduleSource(schedule, ReplayObserver.NONE, false);
     latestExecutor = new Executor(instance, source, timeout);
@@ -148,10 +157,15 @@ public final class CancellationCheck {
     List<Step> steps = latestExecutor.getSteps();
     repeatedSteps.addAll(steps);
     List<Integer> sourceIndexes = IntStream.of(source.buildSourceIndexes()).boxed().toList();
-    int repeatedIndex = sourceIndexes.indexOf(sleepIndex - 1);
+    int repeatedIndex = sourceIndexes.indexOf(statementIndex);
+    int repeatedSleepIndex = sourceIndexes.indexOf(sleepIndex);
     return repeatedIndex >= 0
-        && repeatedIndex + steps.get(repeatedIndex).delay()
-            >= sourceIndexes.indexOf(sleepIndex) + 1;
+        && repeatedIndex < repeatedSleepIndex
+        && repeatedIndex + steps.get(repeatedIndex).delay() > repeatedSleepIndex;
+  }
+
+  private static Step createSleep(long millis) {
+    return new Step(0, new Action.Sleep((int) millis), Reply.OK, 0);
   }
 
   /**

@@ -127,31 +127,35 @@ public final class ProxySource implements StatementSource, AutoCloseable {
   }
 
   /**
-   * Returns a disconnected client whose statement has waited for {@code statement_timeout} beside a
-   * transaction that was idle as long, if another statement, which may need its locks, has waited
-   * as long. Otherwise the statement stays outstanding, so that a client with a short timeout does
-   * not hide a hang.
+   * Returns the oldest disconnected client whose statement has waited for {@code statement_timeout}
+   * beside a transaction that was idle as long, if another statement, which may need its locks, has
+   * waited as long, and a connected client waits now. Otherwise the statement stays outstanding, so
+   * that a client with a short timeout does not hide a hang.
    */
   private @Nullable Client findAbandonedWaiter() {
     long limitNanos = System.nanoTime() - instance.getDriver().getStatementTimeout().toNanos();
     Client waiter = null;
+    int longWaitCount = 0;
     boolean hasIdleTransaction = false;
     boolean hasConnectedWaiter = false;
     for (Client client : clients) {
+      boolean isConnected = !client.socket.isDisconnected();
+      hasConnectedWaiter |= isConnected && client.isOutstanding;
       if (client.progressNanos - limitNanos > 0) {
         continue;
       }
-      if (client.socket.isDisconnected()) {
-        waiter = client.isOutstanding ? client : waiter;
-      } else {
-        hasConnectedWaiter |= client.isOutstanding;
+      longWaitCount += client.isOutstanding ? 1 : 0;
+      if (isConnected) {
         hasIdleTransaction |=
             client.session != Client.UNNUMBERED
                 && !client.isWaiting()
                 && client.state.isInTransaction();
+      } else if (client.isOutstanding
+          && (waiter == null || client.progressNanos - waiter.progressNanos < 0)) {
+        waiter = client;
       }
     }
-    return hasIdleTransaction && hasConnectedWaiter ? waiter : null;
+    return hasIdleTransaction && hasConnectedWaiter && longWaitCount > 1 ? waiter : null;
   }
 
   private void pollClients(long timeoutMillis) {
