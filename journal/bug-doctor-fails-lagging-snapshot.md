@@ -3,8 +3,9 @@
 - **Found by:** An independent model tester of the clients, as a lead.
 - **Symptom:** With a lag of 1 ms under `serializable`, a check's read missed the preceding commit, and the exit code was 3.
 - **Cause:** The checks assumed real-time order under every model.
-- **Fix:** Without that order, a check that fails after a commit is repeated once, with a delay of 1 s after each commit.
-- **Test:** `DoctorTest.laggingSnapshotPassesUnderAModelWithoutRealTimeOrder`
-- **Cost:** A failing check takes a few seconds longer.
-- **Open:** A lag above 1 s still fails (`lagOfAlmostTheStatementTimeoutPasses`, expected to fail). A delay of `statement_timeout` would make
-  the diagnosis of a broken target take many minutes. Campaigns do not run these checks.
+- **Fix:** Without that order, a read that misses the check's only commit is polled on the same instance, for up to `statement_timeout`. If the write appears,
+  the check is repeated with a delay of twice the lag, at least 1 s, after each commit. After an abort or several commits, a new write measures the lag.
+  The first fix repeated every failed check with a delay of 1 s, which failed longer lags and hid an intermittent defect.
+- **Test:** In `DoctorTest`: `laggingSnapshotPassesUnderAModelWithoutRealTimeOrder`, `lagOfAlmostTheStatementTimeoutPasses`, `defectThatARepetitionWouldNotShowIsReported`
+- **Cost:** The first lost write takes `statement_timeout` to diagnose. A wrong read after several commits, in the checks of `APPEND` and `DELETE`,
+  is still repeated once, because a serializable order may reverse them.

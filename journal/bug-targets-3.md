@@ -7,8 +7,10 @@
   absolute wall-clock timer of those three is therefore early or late by the offset during a step. A library of our own would be C, and isofarm is
   Java.
 - **Test:** `WallClockTest.absoluteMonotonicTimersAreUnchanged`.
-- **Open:** A target that relies on such a timer not expiring early, as in a commit wait, can be accused. Renaming cannot select by clock, and libfaketime
-  has no setting for that. Under interception, the supervisor would have to hold the sleep, which no signal could then interrupt.
-  No conversion at the call would suffice either: a real step also moves the timers that are already armed, which needs a wall clock
-  for each process in the kernel, and time namespaces have none.
-  `WallClockTest.absoluteWallClockTimerFollowsTheOffset` is expected to fail.
+- **Second fix:** A target that relies on such a timer, as in a commit wait, could be accused. `ClockMonitor` now looks for these timers in `/proc`. Once it has
+  seen one, a failure on a shifted clock is unattributed (exit code 3, with the cause). A refusal at the start would also stop harmless uses.
+  Test: `ClockSideEffectTest.failureAfterAStepBesideAnAbsoluteWallClockTimerIsUnattributed`, with two controls.
+- **Cost:** Such a target's real bugs are inconclusive under `clock`, also if its `timer_create` timer is relative, which `/proc` does not show.
+- **Open:** The timer is still wrong (`WallClockTest.absoluteWallClockTimerFollowsTheOffset`, expected to fail), and a rare, brief one can escape the samples.
+  Renaming cannot select by clock. Interception would see every call, but `clock` would then need its kernel and privileges. No conversion at the call
+  would suffice either: a real step also moves armed timers, which needs a wall clock for each process in the kernel, and time namespaces have none.

@@ -155,7 +155,7 @@ final class FaultInjector implements FaultState {
   private void setClockOffset(int node, int offsetMillis) {
     if (offsetMillis != 0 || deployment.getClock(node).hasOffset()) {
       recordDisruption();
-      deployment.getClock(node).setOffset(offsetMillis);
+      deployment.setClockOffset(node, offsetMillis);
     }
   }
 

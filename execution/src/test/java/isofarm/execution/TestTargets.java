@@ -136,6 +136,8 @@ public final class TestTargets {
           new Action.HoldWrite(Integer.parseInt(first), Integer.parseInt(second), 1);
       case "holdsync" -> new Action.HoldSync(Integer.parseInt(first), Integer.parseInt(second), 1);
       case "release" -> new Action.ReleaseDisk(Integer.parseInt(first));
+      case "shiftclock" -> new Action.ShiftClock(Integer.parseInt(first), Integer.parseInt(second));
+      case "restoreclock" -> new Action.RestoreClock(Integer.parseInt(first));
       case "start" -> new Action.Start(Integer.parseInt(first));
       case "pause" -> new Action.Pause(Integer.parseInt(first));
       case "resume" -> new Action.Resume(Integer.parseInt(first));

@@ -12,6 +12,7 @@ import isofarm.target.CpuAffinity;
 import isofarm.target.Instance;
 import isofarm.target.Target;
 import isofarm.target.Targets;
+import isofarm.target.UnsafeClockException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -65,7 +66,8 @@ public final class FuzzCommand implements Callable<Integer> {
       try (Instance instance = target.startInstance()) {
         campaign = Preflight.checkInstance(instance, campaign);
       }
-      return executeRun(target, campaign, parameters);
+      Campaign checked = campaign;
+      return UnsafeClockException.repeatRun(() -> executeRun(target, checked, parameters));
     }
   }
 

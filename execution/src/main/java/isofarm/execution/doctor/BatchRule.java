@@ -47,8 +47,7 @@ final class BatchRule {
         client.recordReply(step.request(), element);
         Reply expected = step.request().verb() == Verb.GET ? new Reply.Value("1") : Reply.OK;
         if (!reply.equals(expected)) {
-          throw ScriptClient.createViolation(
-              step.request(), ScriptClient.describeReply(expected), reply);
+          throw client.recordViolation(step.request(), expected, reply);
         }
       }
     }

@@ -18,6 +18,7 @@ import isofarm.target.Target;
 import isofarm.target.TargetFailureException;
 import isofarm.target.TargetInfo;
 import isofarm.target.Targets;
+import isofarm.target.UnsafeClockException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -34,15 +35,13 @@ import org.slf4j.LoggerFactory;
 public final class Doctor {
   private static final int MAX_CHECK_ATTEMPTS = 5;
 
-  /** Without real-time order a snapshot may lag, so a failed check is repeated with this delay. */
-  private static final Duration VISIBILITY_DELAY = Duration.ofSeconds(1);
-
   private static final String RESTART_KEY = "doctor:restart";
   private static final Logger LOGGER = LoggerFactory.getLogger(Doctor.class);
 
   private final Campaign campaign;
   private final Consumer<Diagnosis.Check> listener;
   private final TargetMeter meter;
+  private final SnapshotLag lag;
   private final List<Diagnosis.Check> checks = new ArrayList<>();
   private @Nullable ScriptClient client;
   private String selectedText = "";
@@ -52,6 +51,7 @@ public final class Doctor {
     this.campaign = campaign;
     this.listener = listener;
     meter = new TargetMeter(target, campaign);
+    lag = new SnapshotLag(campaign.target().statementTimeout());
   }
 
   /**
@@ -204,23 +204,57 @@ public final class Doctor {
         recordCheck(rule.text(), null);
         return;
       } catch (RuleViolation e) {
+        String problem = describeProblem(e, checked.takeTranscript());
+        boolean hasExceededLimit = checked.hasExceededLimit();
+        boolean mayLag = !hasExceededLimit && measureLag(checked, e, commitDelay);
         stopInstance();
-        if (checked.hasExceededLimit()) {
+        if (hasExceededLimit) {
           LOGGER.warn("did not check that {}: the check exceeds target.limits", rule.text());
           return;
-        } else if (commitDelay.isZero()
-            && checked.hasCommitted()
-            && !campaign.model().implies(ConsistencyModel.STRONG_SNAPSHOT_ISOLATION)) {
-          commitDelay = VISIBILITY_DELAY;
+        } else if (mayLag) {
+          commitDelay = lag.computeCommitDelay();
         } else if (!e.isTransient() || attempt >= MAX_CHECK_ATTEMPTS) {
+          recordCheck(rule.text(), problem);
+          return;
+        }
+      } catch (UnsafeClockException e) {
+        stopInstance();
+      } catch (TargetFailureException e) {
+        boolean isRepeated = checked.getInstance().hasUnsafeClock();
+        stopInstance();
+        if (!isRepeated) {
           recordCheck(rule.text(), describeProblem(e, checked.takeTranscript()));
           return;
         }
-      } catch (TargetFailureException e) {
-        stopInstance();
-        recordCheck(rule.text(), describeProblem(e, checked.takeTranscript()));
-        return;
       }
+    }
+  }
+
+  /**
+   * Returns whether a lagging snapshot can explain {@code violation} of {@code checked} despite
+   * {@code commitDelay}. Any other repetition would hide an intermittent defect.
+   */
+  private boolean measureLag(ScriptClient checked, RuleViolation violation, Duration commitDelay)
+      throws InterruptedException {
+    if (campaign.model().implies(ConsistencyModel.STRONG_SNAPSHOT_ISOLATION)
+        || !checked.hasCommitted()) {
+      return false;
+    }
+    SnapshotLag.StaleRead read = checked.getStaleRead();
+    try {
+      if (read != null) {
+        return lag.awaitVisibility(checked, read)
+            && lag.computeCommitDelay().compareTo(commitDelay) > 0;
+      } else if (!commitDelay.isZero()
+          || !(violation.isTransient() || checked.mayHaveReorderedCommits())) {
+        return false;
+      }
+      stopInstance();
+      lag.measureLag(getClient());
+      return true;
+    } catch (TargetFailureException e) {
+      LOGGER.debug("the target failed while its lag was measured", e);
+      return false;
     }
   }
 
@@ -230,7 +264,7 @@ public final class Doctor {
       return null;
     }
     try {
-      Diagnosis.Measurements measurements = meter.measureTarget();
+      Diagnosis.Measurements measurements = UnsafeClockException.repeatRun(meter::measureTarget);
       recordCheck(rule, null);
       return measurements;
     } catch (RuleViolation | TargetFailureException e) {

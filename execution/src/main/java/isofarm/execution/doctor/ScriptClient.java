@@ -31,7 +31,15 @@ final class ScriptClient {
   private final List<String> transcript = new ArrayList<>();
   private final Map<Integer, TransactionSize> sizesBySession = new HashMap<>();
   private boolean hasExceededLimit;
-  private boolean hasCommitted;
+  private boolean hasUncommittedWrite;
+
+  /** The verb of the latest statement, which RESUME continues. */
+  private Verb statementVerb = Verb.BEGIN;
+
+  private int writeCommitCount;
+  private long commitNanos;
+  private SnapshotLag.@Nullable StaleRead staleRead;
+  private boolean hasWrongRead;
   private Duration commitDelay = Duration.ZERO;
   private int sessionCount;
   private int checkCount;
@@ -48,17 +56,48 @@ final class ScriptClient {
 
   /** Closes the sessions of the current check and moves on to unused keys. */
   void finishCheck() throws InterruptedException {
-    for (int session : List.copyOf(openSessions)) {
-      closeSession(session);
-    }
+    closeSessions();
     checkCount++;
-    hasCommitted = false;
+    writeCommitCount = 0;
+    staleRead = null;
+    hasWrongRead = false;
     node = 1;
   }
 
-  /** Returns whether the current check may have committed a transaction. */
+  void closeSessions() throws InterruptedException {
+    for (int session : List.copyOf(openSessions)) {
+      closeSession(session);
+    }
+    hasUncommittedWrite = false;
+  }
+
+  /** Returns whether the current check may have committed a write. */
   boolean hasCommitted() {
-    return hasCommitted;
+    return writeCommitCount > 0;
+  }
+
+  /** Returns the time since the latest commit of a write. */
+  Duration measureCommitAge() {
+    return Duration.ofNanos(System.nanoTime() - commitNanos);
+  }
+
+  /** Returns the failed read, if it returned the state before the check's only commit. */
+  SnapshotLag.@Nullable StaleRead getStaleRead() {
+    return writeCommitCount == 1 ? staleRead : null;
+  }
+
+  /** Returns whether a read failed after several commits, which a lag can reorder. */
+  boolean mayHaveReorderedCommits() {
+    return hasWrongRead && writeCommitCount > 1;
+  }
+
+  /** Notes that {@code request} got {@code reply}, and returns the violation. */
+  RuleViolation recordViolation(Request request, Reply expected, Reply reply) {
+    if (reply.equals(Reply.NIL) || reply.equals(new Reply.Rows(List.of()))) {
+      staleRead = new SnapshotLag.StaleRead(request, expected);
+    }
+    hasWrongRead = !(reply instanceof Reply.Failure);
+    return createViolation(request, describeReply(expected), reply);
   }
 
   /** Sets how long each later commit gets to become visible. */
@@ -128,6 +167,7 @@ final class ScriptClient {
     }
     Reply reply = callExpectedStatement(session, read, expected);
     if (!reply.equals(expected)) {
+      hasWrongRead = !(reply instanceof Reply.Failure);
       throw createViolation(
           read,
           describeReply(expected) + " after the transaction's own " + writes.get(0).verb(),
@@ -140,7 +180,7 @@ final class ScriptClient {
       throws RuleViolation, InterruptedException {
     Reply reply = callExpectedStatement(session, request, expected);
     if (!reply.equals(expected) && !(request.verb().isWrite() && Reply.isRowCount(reply))) {
-      throw createViolation(request, describeReply(expected), reply);
+      throw recordViolation(request, expected, reply);
     }
   }
 
@@ -198,11 +238,15 @@ final class ScriptClient {
     return reply;
   }
 
-  /** Applies the commit delay if {@code reply} may acknowledge a commit. */
+  /** Applies the commit delay if {@code reply} may acknowledge a commit of a write. */
   void recordReply(Request request, Reply reply) throws InterruptedException {
-    if (reply.equals(Reply.OK)
-        && (request.equals(Request.COMMIT) || request.equals(Request.RESUME))) {
-      hasCommitted = true;
+    statementVerb = request.equals(Request.RESUME) ? statementVerb : request.verb();
+    hasUncommittedWrite =
+        statementVerb.isWrite() || (hasUncommittedWrite && statementVerb != Verb.ROLLBACK);
+    if (hasUncommittedWrite && statementVerb == Verb.COMMIT && reply.equals(Reply.OK)) {
+      hasUncommittedWrite = false;
+      writeCommitCount++;
+      commitNanos = System.nanoTime();
       Thread.sleep(commitDelay.toMillis());
     }
   }

@@ -9,6 +9,7 @@ import isofarm.history.step.Step;
 import isofarm.target.DaemonThreadFactory;
 import isofarm.target.Instance;
 import isofarm.target.InstancePool;
+import isofarm.target.UnsafeClockException;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
@@ -82,6 +83,10 @@ public final class LocalReplayer implements Replayer, AutoCloseable {
 
   /** Replays on the calling thread. */
   public Replay runReplay(List<Step> schedule, ReplayMode mode) throws InterruptedException {
+    return UnsafeClockException.repeatRun(() -> runReplayOnce(schedule, mode));
+  }
+
+  private Replay runReplayOnce(List<Step> schedule, ReplayMode mode) throws InterruptedException {
     // Every published result rests on fresh replays, so only those wait through a quiet period.
     if (mode == ReplayMode.ACCELERATED && schedule.stream().anyMatch(QuietPeriods::isQuietPeriod)) {
       return QuietPeriods.restoreWaits(

@@ -21,7 +21,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(180)
 class DoctorTest {
@@ -89,7 +89,6 @@ class DoctorTest {
   }
 
   @Test
-  @ExpectedToFail(value = "doctor-fails-lagging-snapshot", withExceptions = AssertionError.class)
   void lagOfAlmostTheStatementTimeoutPasses() throws Exception {
     assertVisibilityCheckPasses("long-lag");
   }
@@ -104,6 +103,16 @@ class DoctorTest {
     assertThat(examineTarget(spec, "BATCH executes in order").checks())
         .singleElement()
         .satisfies(check -> assertThat(check.problem() == null).as("%s", check).isEqualTo(passes));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"drop-first-commit", "corrupt-first-commit"})
+  void defectThatARepetitionWouldNotShowIsReported(String option) throws Exception {
+    TargetSpec spec = TestTargets.createMirrorSpec(1, Duration.ofSeconds(10), option);
+
+    assertThat(examineTarget(spec, "a committed write is visible").checks())
+        .singleElement()
+        .satisfies(check -> assertThat(check.problem()).contains("expected \"1\""));
   }
 
   private void assertVisibilityCheckPasses(String option) throws Exception {

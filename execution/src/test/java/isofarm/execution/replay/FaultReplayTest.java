@@ -367,19 +367,6 @@ class FaultReplayTest {
   }
 
   @Test
-  @ExpectedToFail(value = "targets-4", withExceptions = AssertionError.class)
-  void serverWithALateSignalHandlerGetsTheSignalSafeClock() throws Exception {
-    TargetSpec spec = createSpec(1, "late-signal").withNodesAndFaults(1, List.of(FaultType.CLOCK));
-    try (Target target = Targets.openTarget(spec, directory);
-        Instance instance = target.startInstance()) {
-      List<Step> steps = parseSteps("1 BEGIN; 1 GET clock -> signal-safe");
-
-      assertThat(ScheduleReplay.replaySchedule(instance, steps, ReplayObserver.NONE).steps())
-          .isEqualTo(steps);
-    }
-  }
-
-  @Test
   void signalHandlerIsRefusedIfNoStepWouldReachASecond() throws Exception {
     TargetSpec spec =
         TestTargets.createMirrorSpec(1, Duration.ofMillis(1900), "user-signal")

@@ -20,6 +20,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The port of a node between its kill and its restart. */
@@ -63,6 +64,42 @@ class RestartPortTest {
         driver.changeNodeState(1, NodeState.RUNNING);
         assertThat(driver.awaitReadiness(1, TestTargets.LONG_TIMEOUT)).isTrue();
       }
+    }
+  }
+
+  /** Start 1 is the first. A sleep lets a health check, not the reconnection, notice the exit. */
+  @ParameterizedTest
+  @CsvSource({
+    "count == 2, count == 2, 0 await 1, 0",
+    "count == 2, count == 2, 0 sleep 2000, 0",
+    "count % 2 == 0, count % 2 == 0, 0 await 1; 0 kill 1; 0 start 1; 0 await 1, 0",
+    "count >= 2, count >= 2, 0 await 1, 1",
+    "True, count == 2, 0 await 1, 1",
+    "False, count == 2, 0 await 1, 1"
+  })
+  void failedRestartIsRepeatedOnceIfOnlyItReportsATakenPort(
+      String reportCondition, String exitCondition, String laterSteps, int failureCount)
+      throws Exception {
+    String setup =
+        """
+        %s
+        with open(sys.argv[2] + '/starts', 'a') as starts:
+            starts.write('.')
+            count = starts.tell()
+        if %s:
+            print('bind: Address already in use', flush=True)
+        if %s:
+            sys.exit(1)
+        """
+            .formatted(REUSE_ADDRESS, reportCondition, exitCondition);
+    try (Target target = openTarget(setup);
+        Instance instance = target.startInstance()) {
+      String steps = "0 kill 1; 0 start 1; " + laterSteps + "; 1 BEGIN";
+      Replay replay =
+          ScheduleReplay.replaySchedule(
+              instance, TestTargets.parseSteps(steps.replace(';', '\n')), ReplayObserver.NONE);
+
+      assertThat(replay.failures()).hasSize(failureCount);
     }
   }
 

@@ -38,11 +38,13 @@ public final class Deployment implements AutoCloseable {
 
   private final TargetSpec spec;
   private final List<TargetProcess> processes;
+  private final ClockMonitor clockMonitor;
   private final List<ServerStartup> startups = new ArrayList<>();
   private @Nullable PeerAddresses proxies;
   private boolean namesOnlyProxies;
 
-  Deployment(TargetSpec spec, List<TargetProcess> processes) {
+  Deployment(TargetSpec spec, List<TargetProcess> processes, ClockMonitor clockMonitor) {
+    this.clockMonitor = clockMonitor;
     this.spec = spec;
     this.processes = processes;
   }
@@ -151,21 +153,34 @@ public final class Deployment implements AutoCloseable {
     markDisksDurable();
     Set<String> listeners = SocketTable.findAllListeners();
     for (TargetProcess process : processes) {
-      for (ProcessStatus member : process.listProcesses()) {
-        if (SocketTable.isOpenIn(member.pid(), listeners)) {
-          process.getSupervisor().getInterruptions().addServer(member.pid());
-          if (spec.faults().contains(FaultType.CLOCK)) {
-            WallClock.checkEffect(member);
-            process.getClock().checkSignalSafety(member, process.listProcesses());
-          }
+      List<ProcessStatus> servers =
+          process.listProcesses().stream()
+              .filter(member -> SocketTable.isOpenIn(member.pid(), listeners))
+              .toList();
+      servers.forEach(server -> process.getSupervisor().getInterruptions().addServer(server.pid()));
+      if (spec.faults().contains(FaultType.CLOCK)) {
+        // First, so that the check below covers each handler that the monitor counts as initial.
+        clockMonitor.addNode(process, servers);
+        for (ProcessStatus server : servers) {
+          WallClock.checkEffect(server);
+          process.getClock().checkSignalSafety(server, process.listProcesses());
         }
       }
     }
   }
 
-  /** Throws {@link InconclusiveException} if the interception may have failed a call with EINTR. */
+  /**
+   * Throws {@link InconclusiveException} if the interception may have failed a call with EINTR, or
+   * libfaketime can explain a failure.
+   */
   public void checkInterruptions() {
+    clockMonitor.checkFailure(processes);
     processes.forEach(process -> process.getSupervisor().getInterruptions().checkCalls());
+  }
+
+  /** Returns whether later deployments have the signal-safe clock that this one lacks. */
+  public boolean hasUnsafeClock() {
+    return clockMonitor.needsSignalSafeClock() && ClockMonitor.lacksSignalSafety(processes);
   }
 
   /** See {@link Disk#markDurable}. */
@@ -235,7 +250,7 @@ public final class Deployment implements AutoCloseable {
           throw createLostPortFailure(node);
         }
       }
-      if (connection != null || !process.hasLostPort()) {
+      if (connection != null || !(process.hasLostPort() || process.takeBindError())) {
         if (connection == null) {
           checkProcesses();
         }
@@ -244,9 +259,13 @@ public final class Deployment implements AutoCloseable {
       } else if (attempt == MAX_RESTART_ATTEMPTS) {
         throw createLostPortFailure(node);
       }
-      changeNodeState(node, NodeState.KILLED);
-      changeNodeState(node, NodeState.RUNNING);
+      repeatRestart(node);
     }
+  }
+
+  private void repeatRestart(int node) throws InterruptedException {
+    changeNodeState(node, NodeState.KILLED);
+    changeNodeState(node, NodeState.RUNNING);
   }
 
   private InconclusiveException createLostPortFailure(int node) {
@@ -282,6 +301,13 @@ public final class Deployment implements AutoCloseable {
 
   public long countDiskWrites() {
     return processes.stream().mapToLong(process -> process.getDisk().getWriteCount()).sum();
+  }
+
+  /** Steps the clock of {@code node} to the real time plus {@code offsetMillis}. */
+  public void setClockOffset(int node, int offsetMillis) {
+    // The step can end a sleep, or crash the node, before the next sample.
+    clockMonitor.sampleNode(getProcess(node));
+    getClock(node).setOffset(offsetMillis);
   }
 
   public WallClock getClock(int node) {
@@ -383,7 +409,10 @@ public final class Deployment implements AutoCloseable {
       TargetProcess process = getProcess(node);
       if (process.getState() != NodeState.KILLED && !process.isRunning()) {
         if (!process.hasLostPort()) {
-          throw process.diagnoseCrash();
+          if (!process.takeBindError()) {
+            throw process.diagnoseCrash();
+          }
+          repeatRestart(node);
         } else if (getNodeCount() > 1) {
           // Other nodes may wait for this one. A single node's start is repeated by reconnectNode.
           throw createLostPortFailure(node);

@@ -32,6 +32,7 @@ public final class ProcessLauncher implements AutoCloseable {
   private final Path workingDirectory;
   private final ProcessMarker marker = ProcessMarker.createLauncherMarker();
   private final Watchdog watchdog;
+  private final ClockMonitor clockMonitor;
   private final Function<String, String> logMask;
   private final Thread shutdownHook = new Thread(this::stopProcessesAtShutdown, "target-cleanup");
   private final AtomicInteger processCount = new AtomicInteger();
@@ -63,6 +64,8 @@ public final class ProcessLauncher implements AutoCloseable {
     this.spec = Secrets.resolveReferences(spec, System.getenv());
     logMask = Secrets.createLogMask(spec, System.getenv()).compose(commandMask);
     this.keepsData = keepsData;
+    clockMonitor =
+        new ClockMonitor(WallClock.allowsSignalSafety(spec.computeMaxClockOffsetMillis()));
     try {
       directory =
           Files.createTempDirectory(
@@ -173,7 +176,7 @@ public final class ProcessLauncher implements AutoCloseable {
       while (processes.size() < spec.nodes()) {
         processes.add(createProcess(initializer));
       }
-      Deployment deployment = new Deployment(spec, processes);
+      Deployment deployment = new Deployment(spec, processes, clockMonitor);
       try {
         deployment.startCommands(command, environment, alwaysRedirects);
         checkOpen();
@@ -211,7 +214,7 @@ public final class ProcessLauncher implements AutoCloseable {
   }
 
   boolean usesSignalSafeClock() {
-    return usesSignalSafeClock;
+    return usesSignalSafeClock || clockMonitor.needsSignalSafeClock();
   }
 
   String maskSecrets(String text) {

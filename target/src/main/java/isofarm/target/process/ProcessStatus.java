@@ -8,9 +8,12 @@ import java.io.File;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.regex.Matcher;
@@ -92,6 +95,20 @@ record ProcessStatus(long pid, long parentPid, long sessionId, long startTicks) 
   long readHandledSignals() {
     Matcher field = HANDLED_SIGNALS_FIELD.matcher(readProcessFile(pid, "status"));
     return field.find() ? Long.parseUnsignedLong(field.group(1), 16) : 0;
+  }
+
+  /** Returns the path of the program, or an empty text if the process has exited. */
+  String readExecutable() {
+    try {
+      return Files.readSymbolicLink(Path.of("/proc/" + pid + "/exe")).toString();
+    } catch (IOException e) {
+      return "";
+    }
+  }
+
+  /** False during execve(2), which resets the handlers before it sets the command line. */
+  boolean runsAny(Set<String> executables) {
+    return executables.contains(readExecutable()) && !readProcessFile(pid, "cmdline").isEmpty();
   }
 
   boolean isYoungerThanJvm() {

@@ -64,7 +64,7 @@ final class ServerStartup {
             connector.connectToServer(
                 process,
                 Duration.ofNanos(Math.max(MAX_POLL_NANOS, deadlineNanos - System.nanoTime())));
-        process.finishStart();
+        process.markReady();
         return connection;
       } catch (IOException e) {
         latestError = String.valueOf(e.getMessage());

@@ -86,6 +86,9 @@ public final class TargetProcess implements AutoCloseable {
   /** Whether the latest start has neither become ready nor been killed. Guarded by this. */
   private boolean isStarting;
 
+  private final BindErrors bindErrors = new BindErrors();
+  private boolean isRestart;
+  private boolean wasReady;
   private boolean hadTakenPort;
   private @Nullable Process process;
   private volatile @Nullable ProcessTree tree;
@@ -234,6 +237,11 @@ public final class TargetProcess implements AutoCloseable {
   void restartCommand() throws IOException, InterruptedException {
     launcher.checkOpen();
     log.awaitEndOfStream();
+    if (wasReady) {
+      bindErrors.acceptReadyStart(log.readText());
+    }
+    wasReady = false;
+    isRestart = true;
     log.appendNote(RESTART_NOTE);
     portHolder.releasePorts();
     spawnProcess();
@@ -256,10 +264,20 @@ public final class TargetProcess implements AutoCloseable {
   }
 
   private void monitorSharedMemory() {
-    if (!isClosed.get() && Files.exists(directory)) {
-      sharedMemory.pollFiles(() -> getTree().listProcesses());
+    if (!isStopped()) {
+      sharedMemory.pollFiles(this::listCurrentProcesses);
       var unused = MONITOR.schedule(this::monitorSharedMemory, 1, TimeUnit.SECONDS);
     }
+  }
+
+  /** Returns whether this process or its launcher was closed. */
+  boolean isStopped() {
+    return isClosed.get() || !Files.exists(directory);
+  }
+
+  /** Unlike {@link #listProcesses}, leaves the known processes unchanged, for other threads. */
+  List<ProcessStatus> listCurrentProcesses() {
+    return getTree().listProcesses();
   }
 
   /** Returns once no thread of the command runs. */
@@ -291,6 +309,20 @@ public final class TargetProcess implements AutoCloseable {
   /** No later exit of the latest start is attributed to a taken port. */
   synchronized void finishStart() {
     isStarting = false;
+  }
+
+  void markReady() {
+    wasReady = true;
+    finishStart();
+  }
+
+  /** Returns whether the command has exited in a restart that {@link BindErrors} repeats. */
+  boolean takeBindError() {
+    return isRestart
+        && !wasReady
+        && state == NodeState.RUNNING
+        && !isRunning()
+        && bindErrors.acceptFailedRestart(readLog());
   }
 
   /** Returns whether the latest start ended before it was ready, with one of its ports taken. */

@@ -35,11 +35,15 @@ public final class WallClock {
   /** A JVM's handlers of SIGUSR2 and SIGRTMAX-2 do not read the time. */
   private static final long JVM_SIGNALS = getSignalBit(12) | getSignalBit(62);
 
+  static final String UNSAFE_HANDLER_MESSAGE =
+      "faults: clock can crash a server that handles a signal such as SIGALRM or SIGUSR1, unless it steps by whole seconds; set target.statement_timeout and target.start_timeout to at least 2s";
+
   private static final int MAX_START_ERROR_MILLIS = 50;
 
   private final Path offsetFile;
   private int offsetMillis;
   private boolean isSignalSafe;
+  private boolean hasStepped;
   private boolean alignsStarts;
   private boolean hasUnsafeHandler;
   private long startSeconds;
@@ -59,10 +63,23 @@ public final class WallClock {
    */
   void enableSignalSafety(int maxOffsetMillis) {
     maxRoundedSeconds = maxOffsetMillis / 1000;
-    if (maxRoundedSeconds == 0) {
-      throw createUnsafeHandlerError();
+    if (!allowsSignalSafety(maxOffsetMillis)) {
+      throw new InvalidInputException(UNSAFE_HANDLER_MESSAGE);
     }
     isSignalSafe = true;
+  }
+
+  static boolean allowsSignalSafety(int maxOffsetMillis) {
+    return maxOffsetMillis >= 1000;
+  }
+
+  boolean isSignalSafe() {
+    return isSignalSafe;
+  }
+
+  /** Returns whether this clock may ever have differed from the real time. */
+  boolean hasDeviated() {
+    return isSignalSafe || hasStepped;
   }
 
   /** Delays each start until a whole second, so that the signal-safe clocks of nodes agree. */
@@ -113,6 +130,7 @@ public final class WallClock {
       throw new InconclusiveException("cannot write " + offsetFile + ": " + e, e);
     }
     offsetMillis = millis;
+    hasStepped = true;
   }
 
   private void writeOffset(int millis) throws IOException {
@@ -178,13 +196,8 @@ public final class WallClock {
             .filter(member -> member.pid() == server.pid() || member.parentPid() == server.pid())
             .anyMatch(WallClock::handlesAsynchronousSignal)) {
       hasUnsafeHandler = true;
-      throw createUnsafeHandlerError();
+      throw new InvalidInputException(UNSAFE_HANDLER_MESSAGE);
     }
-  }
-
-  private static InvalidInputException createUnsafeHandlerError() {
-    return new InvalidInputException(
-        "faults: clock can crash a server that handles a signal such as SIGALRM or SIGUSR1, unless it steps by whole seconds; set target.statement_timeout and target.start_timeout to at least 2s");
   }
 
   /** Returns whether {@link #checkSignalSafety} has thrown. */
@@ -197,6 +210,15 @@ public final class WallClock {
     return (signals & ~JVM_SIGNALS) != 0
         || (signals != 0
             && !ProcessStatus.readProcessFile(process.pid(), "maps").contains("/libjvm.so"));
+  }
+
+  /**
+   * Returns whether the mask {@code signals} adds an asynchronous signal to {@code initialSignals},
+   * the mask at readiness. A JVM may install its second handler later.
+   */
+  static boolean hasNewUnsafeSignal(long initialSignals, long signals) {
+    long ignoredSignals = initialSignals | ((initialSignals & JVM_SIGNALS) != 0 ? JVM_SIGNALS : 0);
+    return (signals & ASYNCHRONOUS_SIGNALS & ~ignoredSignals) != 0;
   }
 
   private static long getSignalBit(int signal) {
