@@ -127,14 +127,14 @@ public final class Instance implements AutoCloseable {
   }
 
   private boolean hasNewDiskFullLine() {
-    String[] logsByStart = readLog().split(Pattern.quote(TargetProcess.RESTART_NOTE), -1);
-    // A restart repeats the harmless lines, with other times and process identifiers.
-    return hasNewDiskFullLine(logsByStart[0], UnaryOperator.identity())
-        || Arrays.stream(logsByStart)
-            .skip(1)
-            .anyMatch(
-                log ->
-                    hasNewDiskFullLine(log, line -> line.replaceAll("\\s*\\b(?=\\w*\\d)\\w+", "")));
+    // A restart repeats the harmless lines, with other times and process identifiers. Its note may
+    // have left the log's tail.
+    UnaryOperator<String> normalizer =
+        deployment != null && deployment.hasRestarted()
+            ? line -> line.replaceAll("\\s*\\b(?=\\w*\\d)\\w+", "")
+            : UnaryOperator.identity();
+    return Arrays.stream(readLog().split(Pattern.quote(TargetProcess.RESTART_NOTE), -1))
+        .anyMatch(log -> hasNewDiskFullLine(log, normalizer));
   }
 
   private boolean hasNewDiskFullLine(String log, UnaryOperator<String> normalizer) {

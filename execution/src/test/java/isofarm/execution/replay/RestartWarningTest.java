@@ -22,8 +22,15 @@ class RestartWarningTest {
   @TempDir private Path directory;
 
   private Replay replayRestart(String restartMessage) throws Exception {
+    return replayRestart(restartMessage, 0);
+  }
+
+  /** Each start prints {@code lineCount} lines before its warning. */
+  private Replay replayRestart(String restartMessage, int lineCount) throws Exception {
     String script =
-        "echo \"[$$] inotify: No space left on device\"; [ -e \"$4/log\" ] && echo \"$0\"; exec \"$@\"";
+        "seq "
+            + lineCount
+            + "; echo \"[$$] inotify: No space left on device\"; [ -e \"$4/log\" ] && echo \"$0\"; exec \"$@\"";
     List<String> command = new ArrayList<>(List.of("sh", "-c", script, restartMessage));
     command.addAll(
         TestTargets.createMirrorSpec(1, TestTargets.LONG_TIMEOUT, "exit-at-restart").command());
@@ -40,6 +47,12 @@ class RestartWarningTest {
   @Test
   void repeatedWarningDoesNotExplainACrash() throws Exception {
     assertThat(replayRestart("assertion failed").failures())
+        .containsExactly(new TargetFailure.Crash("the target exited with code 7"));
+  }
+
+  @Test
+  void repeatedWarningInATruncatedLogDoesNotExplainACrash() throws Exception {
+    assertThat(replayRestart("assertion failed", 20_000).failures())
         .containsExactly(new TargetFailure.Crash("the target exited with code 7"));
   }
 

@@ -286,6 +286,10 @@ public final class Deployment implements AutoCloseable {
     return processes.get(node - 1);
   }
 
+  public boolean hasRestarted() {
+    return processes.stream().anyMatch(TargetProcess::hasRestarted);
+  }
+
   public NodeState getNodeState(int node) {
     return getProcess(node).getState();
   }

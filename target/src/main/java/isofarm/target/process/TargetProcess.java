@@ -311,6 +311,10 @@ public final class TargetProcess implements AutoCloseable {
     isStarting = false;
   }
 
+  boolean hasRestarted() {
+    return isRestart;
+  }
+
   void markReady() {
     wasReady = true;
     finishStart();
