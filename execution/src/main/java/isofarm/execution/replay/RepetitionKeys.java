@@ -12,7 +12,8 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
@@ -21,7 +22,9 @@ import java.util.stream.Stream;
  * @param rankedKeys the sorted keys, if each is replaced by its rank to fit a declared limit
  */
 record RepetitionKeys(KeyPrefix prefix, List<String> rankedKeys) {
-  private static final int PREFIX_AND_RANK_BYTES = 8;
+  /** A multi-byte character of UTF-8, or else one byte that is not alphanumeric. */
+  private static final Pattern SPECIAL_CHARACTER =
+      Pattern.compile("[\\xc0-\\xf7][\\x80-\\xbf]{1,3}|[^0-9A-Za-z]");
 
   /** {@code number} must be unique among the repetitions on one instance. */
   static RepetitionKeys forSteps(List<Step> steps, int number, Map<Limit, Long> limits) {
@@ -69,18 +72,24 @@ record RepetitionKeys(KeyPrefix prefix, List<String> rankedKeys) {
   private String formatRank(String key) {
     String rank = Integer.toString(Collections.binarySearch(rankedKeys, key), Character.MAX_RADIX);
     int width = Integer.toString(rankedKeys.size(), Character.MAX_RADIX).length();
-    return "0".repeat(width - rank.length()) + rank + selectSpecialBytes(key);
+    int freeBytes = key.length() - prefix.text().length() - width;
+    return "0".repeat(width - rank.length()) + rank + selectSpecialCharacters(key, freeBytes);
   }
 
-  /** Returns the non-alphanumeric bytes, unprintable first, since one may trigger the failure. */
-  private static String selectSpecialBytes(String key) {
-    return key.chars()
-        .filter(code -> code > '~' || !Character.isLetterOrDigit(code))
+  /**
+   * Returns the non-alphanumeric characters that fit into {@code freeBytes}, unprintable first, and
+   * at least one, since it may trigger the failure.
+   */
+  private static String selectSpecialCharacters(String key, int freeBytes) {
+    return SPECIAL_CHARACTER
+        .matcher(key)
+        .results()
+        .map(MatchResult::group)
         .distinct()
-        .boxed()
-        .sorted(Comparator.comparing(code -> code >= '!' && code <= '~'))
-        .limit(Math.max(1, key.length() - PREFIX_AND_RANK_BYTES))
-        .map(Character::toString)
-        .collect(Collectors.joining());
+        .sorted(Comparator.comparing(each -> each.charAt(0) >= '!' && each.charAt(0) <= '~'))
+        .reduce(
+            (selected, next) ->
+                selected.length() + next.length() <= freeBytes ? selected + next : selected)
+        .orElse("");
   }
 }

@@ -28,4 +28,25 @@ class RepetitionKeysTest {
     assertThat(renamed.get(0)).contains("\0");
     assertThat(renamed.get(1)).contains("\u00ff", ":");
   }
+
+  private static String renameKey(String key, int number, long keyBytes) {
+    Request request = new Request(Verb.PUT, key, "1");
+    RepetitionKeys keys =
+        RepetitionKeys.forSteps(
+            List.of(new Step(1, request, Reply.OK, 0)), number, Map.of(Limit.KEY_BYTES, keyBytes));
+    return ((Request) keys.renameKeys(request)).first();
+  }
+
+  @Test
+  void shortenedKeyKeepsWholeUtf8Characters() {
+    assertThat(renameKey("ab:\u00c3\u00a9cd0", 81, 14)).isEqualTo("_r29_1\u00c3\u00a9");
+    assertThat(renameKey("a\u00c3\u00a9\u00c3\u00a8cde0", 81, 14)).isEqualTo("_r29_1\u00c3\u00a9");
+  }
+
+  @Test
+  void shortenedKeyWithALongPrefixIsNoLongerThanTheOriginal() {
+    String key = "a:-./_;=,+!#";
+
+    assertThat(renameKey(key, 2_000_000, 17)).hasSameSizeAs(key);
+  }
 }
