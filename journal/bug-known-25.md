@@ -11,7 +11,8 @@
 - **Errors.** Five errors no longer end a shrink: it is repeated with the same delays, and a drain waits for ten attempts, which costs up to 310 s
   (`FirstCaseTest.errorsDelayAShrinkButDoNotEndIt`). Two failed first starts ended a campaign, so a build's first start now gets three attempts (`InstancePoolTest`).
 - **Unchanged.**
-  - Further variants of a cause with a case can stay pending, because a flood has more than any drain can publish. They are reported and retested,
+  - Further variants of a cause with a case can stay pending, because a flood has more than any drain can publish. To wait for them would make
+    each such drain last until its timeout, which leaves variants pending too. They are reported and retested,
     and `resume` or `isofarm shrink` finishes them (`SchedulingTest.furtherVariantIsStillOfferedAfterAThirdOfTheFuzzingTime`, expected to fail).
   - An archived campaign cannot be resumed, because its findings have left the leader's memory. They can be downloaded and given to `isofarm shrink`.
   - H2's error 90143 was not shrunk again.
