@@ -10,6 +10,11 @@
 up to 10, as far as 8 s allow. A schedule that a step makes reliable is offered as `confirmed/ID.json`, and is not called
 1-minimal. No finite number of replays excludes a rarer failure, so each case still states its floor.
 
-**Tests.** `ClaimsTest.maintenanceStepWhoseRemovalSometimesFailsIsOnlyInTheConfirmedSchedule`, `StabilizationTest`.
+A removal that had failed once, and then passed its 60 replays, ended the attempt, and the next attempt called its parent 1-minimal. So did a
+checkpoint that no longer failed. Either now becomes the `flaky` case, with that hit in its counts, unless it is a hang.
+
+**Tests.** `PublicationProgressTest.removalThatFailedOnlyOnceIsTheCase`, `checkpointThatNeverFailsAgainIsTheCaseIfItIsARemoval`,
+`ClaimsTest.maintenanceStepWhoseRemovalSometimesFailsIsOnlyInTheConfirmedSchedule`, `StabilizationTest`.
 
 **Cost.** A bug that a timer also triggers now has a `flaky` case, whose removals take up to 25 starts each.
+A retest cannot prove the absence of a case with 1 hit in 61, so its group lapses after a fix. A stored checkpoint is trusted, also if the build has changed since.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import isofarm.execution.replay.Replayer;
 import isofarm.history.finding.Counterexample;
 import isofarm.history.finding.Finding;
+import isofarm.history.finding.ReplayCounts;
 import isofarm.history.run.ReplayMode;
 import isofarm.history.step.Action;
 import isofarm.history.step.Reply;
@@ -201,17 +202,25 @@ class FaultShrinkTest {
   }
 
   @Test
-  void removalThatFailedOnlyOnceGetsNoCheckOfItsOwnRemovals() throws Exception {
-    List<List<Step>> schedules = new ArrayList<>();
+  void removalThatFailedOnlyOnceIsTheCaseAfterItsSeries() throws Exception {
+    List<Long> keyCounts = new ArrayList<>();
 
-    assertThat(publishWithRareRemoval(run -> run == 1, schedules::add, ShrinkListener.NONE))
-        .isEmpty();
+    MinimalCase result =
+        publishWithRareRemoval(
+                run -> run == 1,
+                schedule -> {
+                  if (countKeys(schedule, "extra") == 0) {
+                    keyCounts.add(countKeys(schedule, ""));
+                  }
+                },
+                ShrinkListener.NONE)
+            .orElseThrow();
 
-    assertThat(schedules)
-        .filteredOn(schedule -> countKeys(schedule, "extra") == 0)
-        .extracting(schedule -> countKeys(schedule, ""))
-        .contains(4L)
-        .doesNotContain(3L);
+    assertThat(result.schedule().counterexample().countOperations()).isEqualTo(4);
+    assertThat(result.schedule().replays()).isEqualTo(new ReplayCounts(61, 1));
+    assertThat(result.confirmed()).isNotNull();
+    // The series precedes the check of its own removals.
+    assertThat(keyCounts.indexOf(3L)).isGreaterThan(60);
   }
 
   @Test

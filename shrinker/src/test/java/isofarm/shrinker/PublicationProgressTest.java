@@ -15,6 +15,7 @@ import isofarm.history.step.Step;
 import isofarm.history.step.Verb;
 import isofarm.shrinker.cause.CauseClassifier;
 import isofarm.standin.engine.Bug;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
@@ -192,33 +193,90 @@ class PublicationProgressTest {
     assertThat(result.schedule().label()).isEqualTo(Label.FLAKY);
   }
 
+  private static void assertFlakyCaseWithOneHit(MinimalCase result) {
+    assertThat(result.schedule().counterexample().countOperations()).isEqualTo(4);
+    assertThat(result.schedule().label()).isEqualTo(Label.FLAKY);
+    assertThat(result.schedule().replays()).isEqualTo(new ReplayCounts(61, 1));
+    assertThat(result.confirmed()).isNotNull();
+    assertThat(result.confirmed().counterexample().countOperations()).isEqualTo(5);
+  }
+
+  @Test
+  void removalThatFailedOnlyOnceIsTheCase() throws Exception {
+    AtomicInteger removalRunCount = new AtomicInteger();
+    Replayer replayer =
+        buggy.failWhen(
+            (schedule, mode) ->
+                countOperations(schedule) > 4
+                    || (countOperations(schedule) == 4
+                        && mode == ReplayMode.FRESH
+                        && removalRunCount.incrementAndGet() == 1));
+
+    Shrunk result = Shrunk.shrinkFinding(buggy.recordFinding("1 GET a;" + LOST_UPDATE), replayer);
+
+    assertFlakyCaseWithOneHit(result.minimal());
+  }
+
+  @Test
+  void checkpointThatNeverFailsAgainIsTheCaseIfItIsARemoval() throws Exception {
+    Replayer replayer = buggy.failWhen((schedule, mode) -> countOperations(schedule) > 4);
+    Finding finding = buggy.recordFinding("1 GET a;" + LOST_UPDATE);
+    Counterexample reduced = Shrunk.shrinkFinding(finding, replayer).counterexample();
+    List<Step> removal = new ArrayList<>(reduced.steps());
+    removal.remove(1);
+    List<Step> steps = buggy.recordSteps(removal);
+
+    MinimalCase result =
+        Shrunk.createShrinker(finding, replayer, ShrinkListener.NONE)
+            .publishCase(
+                finding.counterexample(),
+                new ReducedFinding(reduced, CauseClassifier.guessCause(reduced)),
+                new Counterexample(steps, buggy.findAnomalies(steps).get(0)),
+                0)
+            .orElseThrow();
+
+    assertFlakyCaseWithOneHit(result);
+  }
+
   @Test
   void secondAttemptOfAShrinkResumesFromTheCheckpointOfTheFirst() throws Exception {
     Finding finding = buggy.recordFinding("1 GET extra1; 1 GET extra2;" + LOST_UPDATE);
     AtomicInteger shortestRunCount = new AtomicInteger();
     AtomicInteger checkpointRunCount = new AtomicInteger();
-    // The first attempt ends at 4 operations, which fail only once. Then 5 operations fail rarely.
-    Replayer replayer =
+    Replayer failing =
         buggy.failWhen(
             (schedule, mode) -> {
-              long extraCount =
-                  schedule.stream()
-                      .filter(
-                          step -> step.isOperation() && step.request().first().startsWith("extra"))
-                      .count();
+              long extraCount = countExtraReads(schedule);
               if (countOperations(schedule) != 4 + extraCount) {
                 return false;
-              } else if (mode != ReplayMode.FRESH || extraCount == 2) {
+              } else if (mode != ReplayMode.FRESH || extraCount != 1) {
                 return extraCount == 2;
               }
-              return extraCount == 0
-                  ? checkpointRunCount.get() > 0 && shortestRunCount.incrementAndGet() == 1
-                  : checkpointRunCount.incrementAndGet() % 55 == 0 || shortestRunCount.get() == 0;
+              return checkpointRunCount.incrementAndGet() % 55 == 0 || shortestRunCount.get() == 0;
             });
+    // The first attempt ends at the undecided removal to 4 operations. Then 5 operations fail
+    // rarely.
+    Replayer replayer =
+        new SynchronousReplayer(
+            (schedule, mode) ->
+                mode == ReplayMode.FRESH
+                        && checkpointRunCount.get() > 0
+                        && countOperations(schedule) == 4
+                        && countExtraReads(schedule) == 0
+                        && shortestRunCount.incrementAndGet() <= 30
+                    ? SynchronousReplayer.createDivergedReplay(schedule, random.nextInt())
+                    : failing.replaySchedule(schedule, mode).join());
 
     Shrunk result = Shrunk.shrinkFinding(finding, replayer);
 
+    assertThat(shortestRunCount).hasValueGreaterThan(30);
     assertThat(result.counterexample().countOperations()).isEqualTo(5);
+  }
+
+  private static long countExtraReads(List<Step> schedule) {
+    return schedule.stream()
+        .filter(step -> step.isOperation() && step.request().first().startsWith("extra"))
+        .count();
   }
 
   /** Aborts 10% of the commits that directly follow a read of their session. */

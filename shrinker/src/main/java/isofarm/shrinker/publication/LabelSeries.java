@@ -48,6 +48,9 @@ public final class LabelSeries {
   private String targetLog = "";
   private int runCount;
 
+  /** Whether the counts include a fresh replay that failed before the series. */
+  private boolean hasEarlierHit;
+
   /**
    * The hits without a retried transaction. A plain client retries none, so only these earn a
    * label.
@@ -154,8 +157,21 @@ public final class LabelSeries {
     }
   }
 
+  /** Counts the fresh replay that gave the recording, after a series without a hit. */
+  void addEarlierHit() {
+    hasEarlierHit = true;
+  }
+
+  boolean hasEarlierHit() {
+    return hasEarlierHit;
+  }
+
+  private ReplayCounts getCounts() {
+    return hasEarlierHit ? new ReplayCounts(runCount + 1, 1) : trial.getCounts();
+  }
+
   boolean hasHit() {
-    return trial.getCounts().hits() > 0;
+    return getCounts().hits() > 0;
   }
 
   boolean isPassed() {
@@ -164,6 +180,9 @@ public final class LabelSeries {
 
   /** Returns the reproduction rate without the misses that chance explains; 1 if it is reliable. */
   double getUndisturbedRate() {
+    if (hasEarlierHit) {
+      return 1.0 / getCounts().runs();
+    }
     double rate =
         (double) trial.getCounts().hits()
             / Math.max(1, trial.getCounts().hits() + trial.getMissCount());
@@ -176,7 +195,7 @@ public final class LabelSeries {
   }
 
   LabeledSchedule toLabeledSchedule() {
-    return toLabeledSchedule(trial.getCounts());
+    return toLabeledSchedule(getCounts());
   }
 
   private LabeledSchedule toLabeledSchedule(ReplayCounts counts) {

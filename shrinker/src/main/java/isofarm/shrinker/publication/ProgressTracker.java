@@ -44,7 +44,7 @@ public final class ProgressTracker {
 
   /**
    * Reports {@code recording} if it is the smallest. It must come from a fresh instance, and its
-   * schedule must have failed before.
+   * schedule must have failed before, unless it is a removal that has had a whole label series.
    */
   void saveCheckpoint(Recording recording) {
     Counterexample checkpoint = recording.toCounterexample();

@@ -45,6 +45,16 @@ public final class Publisher {
   /** Every series so far, by the hash of its schedule, since no schedule gets a second one. */
   private final Map<Long, LabelSeries> seriesByHash = new LinkedHashMap<>();
 
+  /** The stored checkpoint and the later ones. Each has failed on a fresh instance. */
+  private final List<Recording> checkpoints = new ArrayList<>();
+
+  /**
+   * The latest removal that failed on a fresh instance. No schedule that contains it is 1-minimal,
+   * so it becomes the case even if it never fails again. A stalled machine can cause one hang, so
+   * that is no such removal.
+   */
+  private @Nullable Recording failingRemoval;
+
   private final int earlierPublicationCount;
   private boolean isStabilizationTried;
 
@@ -85,6 +95,18 @@ public final class Publisher {
     while (stalledRoundCount < STALLED_ROUND_LIMIT * context.getEffortFactor()) {
       Recording previous = current;
       RemovalCheck check = new RemovalCheck(context, current, rate);
+      Optional<Recording> checkpoint =
+          checkpoints.stream()
+              .filter(each -> !each.isHang() && check.hasRemoval(each.schedule()))
+              .findFirst();
+      if (checkpoint.isPresent()) {
+        current = checkpoint.get();
+        failingRemoval = current;
+        series = null;
+        context.evaluator().clearBudget();
+        candidates.followRemoval(current);
+        continue;
+      }
       if (series != null && passedChecks.stream().anyMatch(passed -> passed.implies(check))) {
         return Optional.of(createCase(series, check.getMinimality(), own));
       }
@@ -103,7 +125,10 @@ public final class Publisher {
         Recording failing =
             VaryingErrorText.maskWords(
                 context.evaluator(), removal.get(), context.getEffortFactor());
-        Optional<Recording> reduced = reduceRemoval(candidates.preserveCycle(current, failing));
+        failingRemoval = failing.isHang() ? null : failing;
+        Optional<Recording> reduced =
+            reduceRemoval(candidates.preserveCycle(current, failing))
+                .or(() -> Optional.ofNullable(failingRemoval));
         if (reduced.isEmpty()) {
           return Optional.empty();
         }
@@ -111,17 +136,29 @@ public final class Publisher {
       } else {
         passedChecks.add(check);
         series = labelAndStabilize(current);
-        if (!series.hasHit()) {
+        if (series.hasHit()) {
+          current = series.getTypicalRecording();
+          // One hit does not justify 25 starts for each of the hundreds of units of a long case.
+          if (!series.hasEarlierHit() || current.schedule().isShort()) {
+            rate = series.getUndisturbedRate();
+          }
+        } else if (failingRemoval != null) {
+          current = failingRemoval;
+          series = null;
+        } else {
           return Optional.empty();
         }
-        current = series.getTypicalRecording();
-        rate = series.getUndisturbedRate();
       }
       if (!ScheduleOrder.isSmaller(current.schedule().getSteps(), previous.schedule().getSteps())) {
         stalledRoundCount++;
       }
     }
     return Optional.empty();
+  }
+
+  private void saveCheckpoint(Recording recording) {
+    checkpoints.add(recording);
+    progress.saveCheckpoint(recording);
   }
 
   private void startBudget(Recording candidate) {
@@ -158,12 +195,12 @@ public final class Publisher {
     if (verified.isPresent()) {
       return verified;
     }
-    // The check of a schedule that never fails again would reject each removal in up to 25 replays.
+    // The series comes first, since its rate and its typical recording decide the next check.
     LabelSeries series = labelRecording(removal);
     if (!series.hasHit()) {
       return Optional.empty();
     }
-    progress.saveCheckpoint(series.getTypicalRecording());
+    saveCheckpoint(series.getTypicalRecording());
     return Optional.of(series.getTypicalRecording());
   }
 
@@ -171,7 +208,7 @@ public final class Publisher {
   public Optional<Recording> findCandidate(Recording start) throws InterruptedException {
     progress.enterStage(ShrinkProgress.Stage.SIMPLIFYING);
     Optional<Recording> candidate = candidates.findCandidate(start);
-    candidate.ifPresent(progress::saveCheckpoint);
+    candidate.ifPresent(this::saveCheckpoint);
     return candidate;
   }
 
@@ -182,6 +219,7 @@ public final class Publisher {
    */
   public Optional<Recording> resumeFromCheckpoint(Recording checkpoint)
       throws InterruptedException {
+    checkpoints.add(checkpoint);
     Optional<Recording> candidate = findCandidate(checkpoint);
     return candidate.isPresent() ? candidate : verifyWithExtraEffort(checkpoint, 4);
   }
@@ -198,7 +236,7 @@ public final class Publisher {
       throws InterruptedException {
     Optional<Recording> verified =
         context.withEffort(context.effort() + extraEffort).verifyRecording(start);
-    verified.ifPresent(progress::saveCheckpoint);
+    verified.ifPresent(this::saveCheckpoint);
     return verified;
   }
 
@@ -242,6 +280,12 @@ public final class Publisher {
     long hash = recording.schedule().hashActions();
     LabelSeries series = seriesByHash.get(hash);
     if (series != null) {
+      if (!series.hasHit()
+          && failingRemoval != null
+          && failingRemoval.schedule().hashActions() == hash) {
+        series.addEarlierHit();
+        saveCheckpoint(failingRemoval);
+      }
       return series;
     }
     progress.enterStage(ShrinkProgress.Stage.CONFIRMING);

@@ -110,6 +110,21 @@ final class RemovalCheck {
         && recording.schedule().hashActions() == other.recording.schedule().hashActions();
   }
 
+  /** Returns whether {@code other} is a single removal, apart from its session numbers. */
+  boolean hasRemoval(Schedule other) {
+    if (other.countSteps() >= recording.schedule().countSteps()) {
+      return false;
+    }
+    long hash = hashRemoval(other);
+    return units.stream()
+        .flatMap(this::streamRemovals)
+        .anyMatch(removal -> hashRemoval(removal) == hash);
+  }
+
+  private static long hashRemoval(Schedule removal) {
+    return Reordering.renumberSessions(removal).hashActions();
+  }
+
   /**
    * Returns the removals as trials for a reused process. They save starts, and support no claim.
    */
@@ -248,9 +263,7 @@ final class RemovalCheck {
                 streamRemovals(unit)
                     .map(removal -> createTrial(unit, removal, matcher, chooseTest.apply(unit))))
         .filter(
-            trial ->
-                mayFail(trial.getSchedule())
-                    && hashes.add(Reordering.renumberSessions(trial.getSchedule()).hashActions()))
+            trial -> mayFail(trial.getSchedule()) && hashes.add(hashRemoval(trial.getSchedule())))
         .iterator();
   }
 
