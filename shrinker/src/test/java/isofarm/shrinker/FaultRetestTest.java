@@ -21,6 +21,7 @@ import isofarm.standin.engine.Bug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -54,6 +55,15 @@ class FaultRetestTest {
   /** In the {@code isAcknowledged} runs, the commit is acknowledged and survives. */
   private static ReplayReport replayBuild(
       Reply storedRead, Reply serialRead, IntPredicate isAcknowledged) throws Exception {
+    return replayBuild(storedRead, serialRead, isAcknowledged, schedule -> {});
+  }
+
+  private static ReplayReport replayBuild(
+      Reply storedRead,
+      Reply serialRead,
+      IntPredicate isAcknowledged,
+      Consumer<List<Step>> listener)
+      throws Exception {
     AtomicInteger runCount = new AtomicInteger();
     Finding finding =
         new Finding(
@@ -66,6 +76,7 @@ class FaultRetestTest {
     Replayer build =
         new SynchronousReplayer(
             (schedule, mode) -> {
+              listener.accept(schedule);
               boolean isUnanswered =
                   schedule.equals(LOST_COMMIT) && !isAcknowledged.test(runCount.getAndIncrement());
               boolean hasKill =
@@ -108,6 +119,25 @@ class FaultRetestTest {
   @Test
   void readThatFailsAfterTheRestartIsNoEvidence() throws Exception {
     assertThat(judgeBuild(Reply.CLOSED, WRITTEN)).isEqualTo(Outcome.DIVERGED);
+  }
+
+  /**
+   * With {@code rejoin: restart}, a recovery closes the sessions that a replay opens in advance.
+   */
+  @Test
+  void serialRunConnectsItsReaderAfterTheRecovery() throws Exception {
+    List<List<Step>> schedules = new ArrayList<>();
+    var unused = replayBuild(Reply.NIL, WRITTEN, runIndex -> true, schedules::add);
+
+    assertThat(schedules)
+        .map(schedule -> schedule.stream().map(Step::action).toList())
+        .filteredOn(actions -> actions.contains(new Request(Verb.PUT, "marker", "1")))
+        .isNotEmpty()
+        .allSatisfy(
+            actions ->
+                assertThat(actions)
+                    .containsSequence(
+                        new Action.AwaitRecovery(1, 0), new Action.Connect(1), BEGIN));
   }
 
   @Test

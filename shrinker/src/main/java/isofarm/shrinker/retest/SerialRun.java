@@ -119,6 +119,10 @@ final class SerialRun {
       for (int index = 0; index < bodies.size(); index++) {
         boolean followsFaults = index == bodies.size() - 1 && serial.addAll(faultSteps);
         int session = followsFaults ? SESSION + 1 : SESSION;
+        if (followsFaults) {
+          // A replay would otherwise connect it first, and a restart for a rejoin would close it.
+          serial.add(new Step(session, new Action.Connect(1), Reply.OK, 0));
+        }
         Stream.of(List.of(begin), bodies.get(index), List.of(Request.COMMIT))
             .flatMap(List::stream)
             .forEach(request -> serial.add(new Step(session, request, Reply.OK, 0)));
