@@ -7,3 +7,4 @@
 - **Fix:** `CandidateSearch.preserveCycle` also replaces the appends by puts. The test was wrong too: its finding depends on timing, and
   1-minimality can give any type. It now checks the type on stored findings, and the label, minimality and export on both kinds.
 - **Test:** `RealAnomaliesIT.storedFindingKeepsItsTypeAndItsCycle`, with `innodb-read-skew-with-append`.
+  The finding on H2 depends on timing too, so its type is checked on `h2-write-skew`. That on PostgreSQL 12.3 had the same steps in 4 of 4 runs on busy cores.

@@ -44,7 +44,15 @@ class AlternativeSettingsIT {
 
     JsonNode report = Json.MAPPER.readTree(directory.resolve("out/report.json").toFile());
     assertThat(report.at("/groups/0/introduced").asText()).isEqualTo("false");
-    Path caseFile = directory.resolve("out").resolve(report.at("/cases/0/file").asText());
+    // Timing decides whether a case without a cycle, which is only witnessed, is published first.
+    JsonNode row =
+        report
+            .get("cases")
+            .valueStream()
+            .filter(each -> each.get("label").asText().equals("confirmed"))
+            .findFirst()
+            .orElseThrow();
+    Path caseFile = directory.resolve("out").resolve(row.get("file").asText());
     JsonNode published = Json.MAPPER.readTree(caseFile.toFile());
     assertThat(published.get("label").asText()).isEqualTo("confirmed");
     assertThat(published.at("/target/settings/options").asText()).isEqualTo("--bug lost-update");

@@ -101,7 +101,8 @@ class RealAnomaliesIT {
     "MARIADB, innodb-lost-update",
     "MARIADB, innodb-read-skew",
     "MARIADB, innodb-read-skew-with-write-conflict",
-    "MARIADB, innodb-read-skew-with-append"
+    "MARIADB, innodb-read-skew-with-append",
+    "H2, h2-write-skew"
   })
   void storedFindingKeepsItsTypeAndItsCycle(SqlExample example, String name) throws Exception {
     checkScriptReproduces(
@@ -165,7 +166,8 @@ class RealAnomaliesIT {
                 found -> found.containsKey("write-skew"))
             .get("write-skew");
     checkScriptReproduces(
-        SqlExample.H2, SqlCases.shrinkFinding(SqlExample.H2, finding, directory.resolve("out")));
+        SqlExample.H2,
+        SqlCases.shrinkToAnyAnomaly(SqlExample.H2, finding, directory.resolve("out")));
   }
 
   /**
