@@ -43,6 +43,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -111,8 +112,34 @@ class SubmitIT {
   }
 
   @Test
-  void followerOutlastsTheDeletionOfAListedFinding() throws Exception {
+  void followerKeepsAFindingThatARestoreRetracts() throws Exception {
     String id = submitCampaign("key");
+    Path backup = root.resolve("backup.zip");
+    client.downloadBackup(backup);
+    uploadCrash(id);
+    Path reportFile = root.resolve("out/report.json");
+    AtomicInteger pollCount = new AtomicInteger();
+
+    int exitCode =
+        followCampaign(
+            client,
+            id,
+            () -> {
+              int pollNumber = Files.exists(reportFile) ? pollCount.incrementAndGet() : 0;
+              if (pollNumber == 1) {
+                stopReplica();
+                startEmptyReplica();
+              } else if (pollNumber == 2) {
+                client.restoreBackup(backup);
+                client.cancelCampaign(id);
+              }
+            });
+
+    assertThat(exitCode).isEqualTo(3);
+    assertThat(reportFile).content().contains("incomplete", "crash").doesNotContain("cancelled");
+  }
+
+  private String uploadCrash(String id) throws IOException, InterruptedException {
     RunOrigin origin =
         RunOrigin.forCampaign(
             CampaignFile.readCampaign(campaignFile), 1, Json.MAPPER.createObjectNode(), "build");
@@ -120,15 +147,20 @@ class SubmitIT {
         new Counterexample(
             List.of(new Step(1, new Request(Verb.BEGIN, "serializable", ""), Reply.OK, 0)),
             new TargetFailure.Crash("exit 1"));
-    String findingId =
-        client.uploadFinding(
-            id,
-            new FindingUpload(
-                new Fingerprint("crash", List.of()),
-                FindingFormat.encodeFinding(new Finding(origin, crash)),
-                "host",
-                "",
-                null));
+    return client.uploadFinding(
+        id,
+        new FindingUpload(
+            new Fingerprint("crash", List.of()),
+            FindingFormat.encodeFinding(new Finding(origin, crash)),
+            "host",
+            "",
+            null));
+  }
+
+  @Test
+  void followerOutlastsTheDeletionOfAListedFinding() throws Exception {
+    String id = submitCampaign("key");
+    String findingId = uploadCrash(id);
     client.cancelCampaign(id);
     HttpServer proxy =
         HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);

@@ -53,6 +53,10 @@ public final class CampaignFollower {
 
   private final CoordinatorClient client;
   private final Supervisor supervisor;
+
+  /** Whether a request for the latest report had to wait for the cluster. */
+  private boolean hadOutage;
+
   private final ProgressDisplay display = new ProgressDisplay();
   private @Nullable CampaignReport lastReport;
 
@@ -152,7 +156,16 @@ public final class CampaignFollower {
               return campaignId;
             });
       }
+      hadOutage = false;
       CampaignReport report = awaitReply(unused -> updateReport(writer, campaignId));
+      // A deletion lowers the count too, but involves no outage.
+      if (hadOutage
+          && lastReport != null
+          && report.summary().findingCount() < lastReport.summary().findingCount()) {
+        throw new ApiException(
+            ErrorCode.CONFLICT,
+            "the cluster has lost findings of this campaign, as after a restore or a forced start");
+      }
       lastReport = report;
       if (report.summary().state().hasEnded()) {
         return report;
@@ -208,6 +221,7 @@ public final class CampaignFollower {
         if (Instant.now().isAfter(deadline)) {
           throw e;
         }
+        hadOutage = true;
         display.showStatus("waiting: " + e.getMessage());
       }
     }
