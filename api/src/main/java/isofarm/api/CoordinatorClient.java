@@ -290,6 +290,13 @@ public final class CoordinatorClient implements WorkerApi, ReportSource {
         Call.withoutBody("POST", formatPath("campaigns", campaignId, "/cancel")), Identifier.class);
   }
 
+  /** Records that the verdict of an ended campaign has reached its user. */
+  public void acknowledgeVerdict(String campaignId) throws InterruptedException {
+    send(
+        Call.withoutBody("POST", formatPath("campaigns", campaignId, "/acknowledge")),
+        Identifier.class);
+  }
+
   /** Cancels a campaign whose verdict no client has received, even if it has finished. */
   public void cancelUnreportedCampaign(String campaignId) throws InterruptedException {
     send(

@@ -214,6 +214,27 @@ class NightlyIT {
   }
 
   @Test
+  void campaignWhoseClientWasKilledIsAReportOnlyAfterAnAttachment() throws Exception {
+    Path file = writeCampaign("nightly", "--bug lost-update", "duration: 0s");
+    IsofarmProcess submitter = startIsofarm(directory, "submit", file, "--wait", "--out", "killed");
+    await().atMost(TIMEOUT).until(() -> !client.listCampaigns().isEmpty());
+    submitter.getHandle().destroyForcibly();
+    submitter.waitForExit();
+    uploadFinding("c1", "lost update", LOST_UPDATE);
+    startWorker();
+    await().atMost(TIMEOUT).until(() -> getSummary("c1").state() == CampaignState.FINISHED);
+
+    runNight(1, "--bug lost-update");
+    assertThat(listStatuses()).containsExactly("g1 new");
+    runNight(1, "--bug lost-update");
+    assertThat(listStatuses()).containsExactly("g1 still-failing");
+    runCommand(1, "submit", "--attach", "c1", "--out", "out");
+    assertThat(client.getReport("c2").groups())
+        .extracting(GroupSummary::status)
+        .containsExactly(GroupStatus.STILL_FAILING);
+  }
+
+  @Test
   void newGroupIsBackdatedAndReplaysWithoutTheSubmittersFiles() throws Exception {
     for (String arguments : List.of("", "--unknown-option", "--bug lost-update")) {
       client.cancelCampaign(runCommand(0, "submit", writeCampaign("nightly", arguments, "")));

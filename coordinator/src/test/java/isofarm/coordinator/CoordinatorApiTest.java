@@ -271,6 +271,7 @@ class CoordinatorApiTest {
     "POST, /v1/leases, READ, 403",
     "POST, /v1/campaigns, WORKER, 403",
     "POST, /v1/campaigns/c1/cancel, WORKER, 403",
+    "POST, /v1/campaigns/c1/acknowledge, READ, 403",
     "POST, /v1/replica/cold-start, WORKER, 403",
     "DELETE, /v1/findings/x, WORKER, 403",
     "GET, /v1/campaigns/unknown/report, READ, 404",

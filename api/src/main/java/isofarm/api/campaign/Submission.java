@@ -1,5 +1,6 @@
 package isofarm.api.campaign;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import isofarm.config.Campaign;
 import java.util.List;
 import java.util.Objects;
@@ -16,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param resume whether an existing campaign with this key revokes its leases and, if it ended with
  *     unfinished work, drains again
  * @param baselineBundleHash like {@code bundleHash}, for the campaign's {@code baseline}
+ * @param awaited whether a client waits for the verdict. The campaign then counts as a report or a
+ *     baseline only once a client has acknowledged that verdict
  */
 public record Submission(
     String idempotencyKey,
@@ -24,12 +27,25 @@ public record Submission(
     @Nullable String bundleHash,
     boolean queued,
     boolean resume,
-    @Nullable String baselineBundleHash) {
+    @Nullable String baselineBundleHash,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean awaited) {
   /**
    * As a campaign's {@code webhook}, this stands for the URL in the leader's environment variable
    * of the same name. That keeps the URL out of the data directory.
    */
   public static final String WEBHOOK_VARIABLE = "ISOFARM_WEBHOOK";
+
+  /** Creates a submission whose verdict needs no acknowledgement. */
+  public Submission(
+      String idempotencyKey,
+      Campaign campaign,
+      long baseSeed,
+      @Nullable String bundleHash,
+      boolean queued,
+      boolean resume,
+      @Nullable String baselineBundleHash) {
+    this(idempotencyKey, campaign, baseSeed, bundleHash, queued, resume, baselineBundleHash, false);
+  }
 
   /** Creates a submission without a baseline bundle. */
   public Submission(

@@ -59,6 +59,7 @@ public final class CampaignFollower {
 
   private final ProgressDisplay display = new ProgressDisplay();
   private @Nullable CampaignReport lastReport;
+  private @Nullable String deliveredId;
 
   public CampaignFollower(CoordinatorClient client, Supervisor supervisor) {
     this.client = client.withRetryTimeout(RETRY_TIMEOUT);
@@ -78,6 +79,7 @@ public final class CampaignFollower {
           CampaignReport report = awaitCampaignEnd(writer, campaignId);
           String cases =
               awaitReply(source -> ReportText.renderCases(source, report, replayCommand));
+          deliveredId = campaignId;
           return printResult(report, cases, outputDirectory, failOn);
         } catch (ApiException e) {
           // A finding was deleted between the report and the download of its files.
@@ -118,7 +120,13 @@ public final class CampaignFollower {
     }
   }
 
-  /** Returns the exit code. */
+  /**
+   * Returns the campaign's qualified id if {@link #followCampaign} has printed its final verdict.
+   */
+  public Optional<String> findDeliveredId() {
+    return Optional.ofNullable(deliveredId);
+  }
+
   /** Returns whether {@link #followCampaign} has received the report of the ended campaign. */
   public boolean hasFinalReport() {
     return lastReport != null && lastReport.summary().state().hasEnded();

@@ -3,7 +3,9 @@ package isofarm.cli.command;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import isofarm.api.ApiException;
 import isofarm.api.CoordinatorClient;
+import isofarm.api.CoordinatorUnavailableException;
 import isofarm.api.campaign.CampaignDefinition;
 import isofarm.api.campaign.Submission;
 import isofarm.api.report.CampaignSummary;
@@ -20,6 +22,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -143,7 +146,8 @@ public final class SubmitCommand implements Callable<Integer> {
             bundleHash,
             isQueued,
             false,
-            baselineHash));
+            baselineHash,
+            isWaiting));
   }
 
   private static boolean hasSameDuration(CampaignSummary running, Campaign campaign) {
@@ -161,11 +165,36 @@ public final class SubmitCommand implements Callable<Integer> {
         outputDirectory != null
             ? outputDirectory
             : OutputDirectory.DEFAULT_PARENT.resolve(campaignId);
-    return new CampaignFollower(client, () -> {})
-        .followCampaign(
+    CampaignFollower follower = new CampaignFollower(client, () -> {});
+    int exitCode =
+        follower.followCampaign(
             campaignId,
             directory,
             new ReplayCommand(Installation.getProgramName(), directory, campaignFile, true),
             failOn.getRules());
+    Optional<String> deliveredId = follower.findDeliveredId();
+    if (deliveredId.isPresent()) {
+      acknowledgeVerdict(deliveredId.get());
+    }
+    return exitCode;
+  }
+
+  /**
+   * A failure keeps the exit code, since it only makes the next campaign report the groups again.
+   */
+  private void acknowledgeVerdict(String campaignId) throws InterruptedException {
+    try {
+      clusterOptions.openClient(Role.ADMIN).acknowledgeVerdict(campaignId);
+    } catch (IOException
+        | InvalidInputException
+        | ApiException
+        | CoordinatorUnavailableException e) {
+      // --attach needs only the read token.
+      if (campaignFile != null) {
+        System.err.println(
+            "isofarm: cannot acknowledge the verdict, so the next campaign may report its groups as new: "
+                + e.getMessage());
+      }
+    }
   }
 }

@@ -51,6 +51,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = Command.AddBundle.class, name = "add-bundle"),
   @JsonSubTypes.Type(value = Command.Submit.class, name = "submit"),
   @JsonSubTypes.Type(value = Command.Cancel.class, name = "cancel"),
+  @JsonSubTypes.Type(value = Command.AcknowledgeVerdict.class, name = "acknowledge-verdict"),
   @JsonSubTypes.Type(value = Command.EditGroup.class, name = "edit-group"),
   @JsonSubTypes.Type(value = Command.RouteCause.class, name = "route-cause"),
   @JsonSubTypes.Type(value = Command.AnnounceGroup.class, name = "announce-group"),
@@ -226,6 +227,9 @@ public sealed interface Command {
       this(campaignId, false);
     }
   }
+
+  /** See {@link Submission#awaited}. It has no effect before the campaign's end. */
+  record AcknowledgeVerdict(String campaignId) implements Command {}
 
   /** Applies an edit by an administrator or by the leader. */
   record EditGroup(String groupId, GroupEdit edit) implements Command {}

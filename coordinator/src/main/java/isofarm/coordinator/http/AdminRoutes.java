@@ -50,6 +50,10 @@ final class AdminRoutes {
         context ->
             admin.cancelCampaign(
                 context.pathParam("id"), "true".equals(context.queryParam("unreported"))));
+    addRoute(
+        POST,
+        "/v1/campaigns/{id}/acknowledge",
+        context -> admin.acknowledgeVerdict(context.pathParam("id")));
     addRoute(GET, "/v1/bundles/{hash}", this::findBundle);
     addRoute(
         PUT,

@@ -97,6 +97,10 @@ public final class Administration {
     return state.submitCommand(new Command.Cancel(campaignId, unreported), Identifier.class).join();
   }
 
+  public Identifier acknowledgeVerdict(String campaignId) {
+    return state.submitCommand(new Command.AcknowledgeVerdict(campaignId), Identifier.class).join();
+  }
+
   public Identifier saveBundle(String expectedHash, InputStream content) throws IOException {
     String hash = state.getReplica().stageBlob(content).hex();
     Inputs.require(

@@ -72,6 +72,10 @@ final class CampaignRecord {
   /** Null unless a late upload or a resumption has reopened the campaign. */
   @Nullable End firstEnd;
 
+  /** See {@link Submission#awaited}. */
+  @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+  boolean verdictAcknowledged;
+
   /** The id of the latest lease, or 0. */
   long lastTaskId;
 
@@ -285,7 +289,12 @@ final class CampaignRecord {
 
   /** Returns the end at which the campaign delivered its verdict. No client awaits a second end. */
   Optional<End> findDelivery() {
-    return findFirstEnd().filter(end -> end.state() == CampaignState.FINISHED);
+    return findFirstEnd()
+        .filter(end -> end.state() == CampaignState.FINISHED && !lacksAcknowledgement());
+  }
+
+  boolean lacksAcknowledgement() {
+    return header.submission().awaited() && !verdictAcknowledged;
   }
 
   /**

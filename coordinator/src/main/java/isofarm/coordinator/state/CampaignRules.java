@@ -55,6 +55,13 @@ final class CampaignRules {
     return campaign.getId();
   }
 
+  static String acknowledgeVerdict(FarmState state, String campaignId) {
+    CampaignRecord campaign = state.getCampaign(campaignId);
+    campaign.verdictAcknowledged |=
+        campaign.lacksAcknowledgement() && campaign.findFirstEnd().isPresent();
+    return campaign.getId();
+  }
+
   static void startCampaign(FarmState state, Command.StartCampaign start) {
     CampaignRecord campaign = state.getCampaign(start.campaignId());
     if (campaign.state == CampaignState.QUEUED) {

@@ -52,6 +52,9 @@ public final class SchedulingPolicy {
   /** A run that has not ended this long after it was told to is no longer expected to end soon. */
   private static final long PREEMPTION_TIMEOUT_MILLIS = 5_000;
 
+  /** A campaign waits this long for the client of the one that may become its baseline. */
+  private static final long ACKNOWLEDGEMENT_TIMEOUT_MILLIS = 15_000;
+
   private final FarmState state;
   private final long heartbeatMillis;
   private final Map<String, CampaignRecord> drainingCampaigns;
@@ -253,7 +256,15 @@ public final class SchedulingPolicy {
   private boolean isStartable(CampaignRecord campaign) {
     return campaign.state == CampaignState.QUEUED
         && (!campaign.header.submission().queued()
-            || campaign.header.index() == state.activeIndexes.first());
+            || campaign.header.index() == state.activeIndexes.first())
+        && state.listCampaigns(campaign.getCampaign().name()).stream()
+            .noneMatch(this::expectsAcknowledgement);
+  }
+
+  private boolean expectsAcknowledgement(CampaignRecord campaign) {
+    return campaign.state == CampaignState.FINISHED
+        && campaign.lacksAcknowledgement()
+        && state.getNow() - campaign.endMillis < ACKNOWLEDGEMENT_TIMEOUT_MILLIS;
   }
 
   private Stream<CampaignRecord> streamStartedCampaigns() {

@@ -165,6 +165,8 @@ public final class StateMachine implements Application {
       return new Identifier(CampaignRules.submitCampaign(state, submit));
     } else if (command instanceof Command.Cancel cancel) {
       return new Identifier(CampaignRules.cancelCampaign(state, cancel));
+    } else if (command instanceof Command.AcknowledgeVerdict acknowledgement) {
+      return new Identifier(CampaignRules.acknowledgeVerdict(state, acknowledgement.campaignId()));
     } else if (command instanceof Command.ArchiveCampaign archive) {
       return ArchiveRules.archiveCampaign(state, archive);
     } else if (command instanceof Command.EditGroup edit) {

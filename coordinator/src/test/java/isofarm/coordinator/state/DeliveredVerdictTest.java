@@ -10,6 +10,7 @@ import isofarm.api.work.ResultStatus;
 import isofarm.api.work.Verdict;
 import isofarm.coordinator.command.Command;
 import isofarm.coordinator.command.Outcome;
+import isofarm.coordinator.command.Timeouts;
 import isofarm.history.finding.Label;
 import isofarm.history.run.RunStatistics;
 import isofarm.report.ci.FailOn;
@@ -106,6 +107,62 @@ class DeliveredVerdictTest {
     nights.finishNight();
     farm.apply(new Command.Cancel("c2", true), Identifier.class);
     assertThirdNightReportsNewGroup();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"never,new,c2", "early,new,c2", "at-end,still-failing,c3"})
+  void awaitedCampaignIsAReportOnlyOnceItsVerdictIsAcknowledged(
+      String acknowledgement, String expectedStatus, String expectedBaselineId) {
+    startAwaitedNight();
+    farm.publishCase("c3", "x", "key");
+    nights.reportAllComparisons(Verdict.ABSENT);
+    if (acknowledgement.equals("early")) {
+      acknowledgeVerdict();
+    }
+    nights.finishNight();
+    if (acknowledgement.equals("at-end")) {
+      acknowledgeVerdict();
+    }
+    farm.advanceSeconds(15);
+    nights.startCampaign(farm.createHash());
+    nights.reportAllRetests(Verdict.REPRODUCED);
+
+    assertThat(nights.listStatuses()).containsExactly("g1 " + expectedStatus);
+    assertThat(getBaselineId("c4")).isEqualTo(expectedBaselineId);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true,c3", "false,c2"})
+  void queuedCampaignWaitsBrieflyForTheAcknowledgementOfItsBaseline(
+      boolean isAcknowledged, String expectedId) {
+    startAwaitedNight();
+    farm.submitCampaign(nights.campaign, farm.createHash(), true);
+    nights.finishNight();
+    assertThat(farm.leaseTask("a")).isNull();
+    if (isAcknowledged) {
+      acknowledgeVerdict();
+    } else {
+      farm.advanceSeconds(15);
+    }
+
+    assertThat(farm.leaseTask("a").campaignId()).isEqualTo("c4");
+    assertThat(getBaselineId("c4")).isEqualTo(expectedId);
+  }
+
+  private void startAwaitedNight() {
+    nights.finishNight();
+    String bundleHash = farm.createHash();
+    farm.apply(new Command.AddBundle(bundleHash), Boolean.class);
+    nights.campaignId =
+        farm.coordinator.submitCampaign(
+            new Submission("awaited", nights.campaign, 1, bundleHash, false, false, null, true));
+    farm.machine
+        .readState(view -> view.getScheduling(Timeouts.DEFAULT).planStarts())
+        .forEach(start -> farm.apply(start, Boolean.class));
+  }
+
+  private void acknowledgeVerdict() {
+    farm.apply(new Command.AcknowledgeVerdict(nights.campaignId), Identifier.class);
   }
 
   @Test
