@@ -18,6 +18,7 @@ import isofarm.shrinker.schedule.Recording;
 import isofarm.shrinker.schedule.Schedule;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -134,18 +135,42 @@ final class SerialRun {
     return Schedule.fromSteps(serial);
   }
 
-  /** Returns each distinct fault of {@code steps}, then their ends, then a wait for each node. */
+  /** Returns for each outage its faults, then their ends, then a wait for each node. */
   private static List<Step> listFaultSteps(List<Step> steps) {
-    List<Action> faults =
-        steps.stream().map(Step::action).filter(Action::startsFault).distinct().toList();
-    List<Action> actions = new ArrayList<>(faults);
-    faults.forEach(fault -> actions.add(((Action.FaultStart) fault).createEnd()));
+    List<Set<Action>> outages = listDistinctOutages(steps);
     int nodeCount =
-        faults.isEmpty() ? 0 : Transactions.splitSteps(steps).getFaults().getHighestNode();
-    for (int node = 1; node <= nodeCount; node++) {
-      actions.add(new Action.AwaitRecovery(node, 0));
+        outages.isEmpty() ? 0 : Transactions.splitSteps(steps).getFaults().getHighestNode();
+    List<Action> actions = new ArrayList<>();
+    for (Set<Action> faults : outages) {
+      actions.addAll(faults);
+      faults.forEach(fault -> actions.add(((Action.FaultStart) fault).createEnd()));
+      for (int node = 1; node <= nodeCount; node++) {
+        actions.add(new Action.AwaitRecovery(node, 0));
+      }
     }
     return actions.stream().map(action -> new Step(0, action, Reply.OK, 0)).toList();
+  }
+
+  /**
+   * Returns the faults between two waits for a recovery, unless an earlier outage has them all. The
+   * faults of several outages together could exceed {@code max_faulty_nodes}.
+   */
+  private static List<Set<Action>> listDistinctOutages(List<Step> steps) {
+    List<Set<Action>> outages = new ArrayList<>();
+    Set<Action> faults = new LinkedHashSet<>();
+    for (int index = 0; index < steps.size(); index++) {
+      Action action = steps.get(index).action();
+      if (action.startsFault()) {
+        faults.add(action);
+      }
+      if (action instanceof Action.AwaitRecovery || index == steps.size() - 1) {
+        if (!faults.isEmpty() && outages.stream().noneMatch(each -> each.containsAll(faults))) {
+          outages.add(new LinkedHashSet<>(faults));
+        }
+        faults.clear();
+      }
+    }
+    return outages;
   }
 
   /** Adds a replay of {@link #getSchedule}. */
