@@ -56,8 +56,9 @@ public final class TimeoutPolicy {
     state.leases.values().forEach(lease -> findRevocation(state, lease).ifPresent(decisions::add));
     Set<String> regroupedIds = new HashSet<>();
     for (CampaignRecord campaign : state.listActiveCampaigns()) {
-      RetestPolicy.planLateRetests(state, campaign).ifPresent(decisions::add);
-      if (decisions.addAll(regrouping.listEdits(state, campaign))) {
+      Optional<Command> lateRetests = RetestPolicy.planLateRetests(state, campaign);
+      lateRetests.ifPresent(decisions::add);
+      if (decisions.addAll(regrouping.listEdits(state, campaign)) || lateRetests.isPresent()) {
         regroupedIds.add(campaign.getId());
       }
       Stream.concat(
@@ -73,7 +74,8 @@ public final class TimeoutPolicy {
     }
     long outageMillis = outages.recordTick(state.getNow(), agreedTime);
     decisions.addAll(PhasePolicy.listPhaseChanges(state, agreedTime, outageMillis));
-    // One edit of groups can call for another, which an ended campaign would not get.
+    // One edit of groups can call for another, which an ended campaign would not get. Nor would it
+    // run its added retests.
     decisions.removeIf(
         decision ->
             decision instanceof Command.ChangePhase change
