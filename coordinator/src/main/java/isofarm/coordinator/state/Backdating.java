@@ -299,7 +299,7 @@ final class Backdating {
             || task.earlierCampaignIds().contains(result.firstBadCampaignId()));
   }
 
-  private static List<String> listRetainedCampaignIds(FarmState state, CampaignRecord campaign) {
+  static List<String> listRetainedCampaignIds(FarmState state, CampaignRecord campaign) {
     return state.listCampaigns(campaign.getCampaign().name()).stream()
         .filter(earlier -> earlier.header.index() < campaign.header.index())
         .filter(

@@ -57,11 +57,15 @@ final class GroupHistory {
 
     /** Returns the campaign's own cases, and the earlier ones that its retests reproduced. */
     List<GroupMember> listFailingCases(FarmState state) {
+      return streamFailingMembers(state).filter(GroupMember::isCase).toList();
+    }
+
+    private Stream<GroupMember> streamFailingMembers(FarmState state) {
       Stream<GroupMember> reproduced =
           retests.stream()
               .filter(retest -> retest.getVerdict() == Verdict.REPRODUCED)
               .map(retest -> GroupMember.fromRetest(state, retest));
-      return Stream.concat(members.stream(), reproduced).filter(GroupMember::isCase).toList();
+      return Stream.concat(members.stream(), reproduced);
     }
 
     /**
@@ -88,6 +92,11 @@ final class GroupHistory {
               || finding.upload.fingerprint().key().contains(Fingerprint.RACE_PREFIX)
               || cases.isEmpty()
               || cases.stream().anyMatch(member -> member.getCase().label() == Label.FLAKY));
+    }
+
+    /** Returns whether a member, or a schedule that a retest reproduced, has been reduced. */
+    private boolean hasCause(FarmState state) {
+      return streamFailingMembers(state).anyMatch(member -> member.findCause().isPresent());
     }
 
     private boolean hasReproduction() {
@@ -202,7 +211,8 @@ final class GroupHistory {
               .filter(
                   column ->
                       (column.wasReportedFailing()
-                              && column.campaign().wasDeliveredBefore(campaign))
+                              && column.campaign().wasDeliveredBefore(campaign)
+                              && !wasHiddenByOlderFindings(column))
                           || isGood(column)
                           || isLapsed(column))
               .findFirst()
@@ -216,6 +226,42 @@ final class GroupHistory {
       case UNDECIDABLE -> hasLapsed(campaign) ? GroupStatus.LAPSED : GroupStatus.INCONCLUSIVE;
       case OTHER_FAILURE, UNUSABLE -> GroupStatus.INCONCLUSIVE;
     };
+  }
+
+  /**
+   * Returns whether the report of {@code column} may have shown this group's unreduced findings as
+   * those of an older bug, because another build had already filled their provisional group.
+   */
+  private boolean wasHiddenByOlderFindings(Column column) {
+    FarmState state = matrix.getState();
+    Column first = columns.firstEntry().getValue();
+    if (GroupRules.isProvisional(id)
+        || listColumnsBackFrom(column.campaign()).stream().anyMatch(each -> each.hasCause(state))) {
+      return false;
+    }
+    CampaignRecord campaign = first.campaign();
+    Set<String> provisionalIds =
+        first.members().stream()
+            .map(member -> GroupRules.computeProvisionalId(campaign, member.getAnomaly()))
+            .collect(Collectors.toSet());
+    int firstBadIndex =
+        listMembers(Integer.MAX_VALUE).stream()
+            .filter(member -> !member.masked())
+            .flatMap(member -> Stream.ofNullable(member.finding().backdating))
+            .mapToInt(range -> CampaignRecord.parseIndex(range.firstBadCampaignId()))
+            .reduce(campaign.header.index(), Math::min);
+    return state.listCampaigns(campaign.getCampaign().name()).stream()
+        .filter(earlier -> earlier.header.index() < firstBadIndex)
+        .filter(
+            earlier ->
+                earlier.wasDeliveredBefore(campaign) && !campaign.seemsUnchangedSince(earlier))
+        .flatMap(earlier -> state.listFindings(earlier.findingIds).stream())
+        .map(
+            finding ->
+                state
+                    .getMembers(state.getCampaign(finding))
+                    .getGroupId(new GroupMember(finding, false)))
+        .anyMatch(provisionalIds::contains);
   }
 
   RegressionRange computeRange(CampaignRecord campaign) {

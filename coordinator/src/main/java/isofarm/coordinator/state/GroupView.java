@@ -88,6 +88,9 @@ final class GroupView {
         example.findCause().orElseGet(() -> describeUnclassifiedFinding(example.finding()));
     boolean isProvisional = GroupRules.isProvisional(group.id) && example.findCause().isEmpty();
     GroupStatus status = group.computeStatus(campaign);
+    if (isProvisional && status == GroupStatus.STILL_FAILING && hasOnlyLaterFindings(column)) {
+      status = GroupStatus.NEW;
+    }
     if (isProvisional
         && status == GroupStatus.NEW
         && wasReportedOnSameBuild(example.getAnomaly())) {
@@ -147,6 +150,14 @@ final class GroupView {
         caseRetests,
         listPendingIds(group),
         pendingRetests);
+  }
+
+  /** Returns whether a changed build has fixed every earlier finding of a provisional group. */
+  private boolean hasOnlyLaterFindings(GroupHistory.Column column) {
+    return campaign.hasUnreportedBuild(state)
+        && !column.retests().isEmpty()
+        && column.retests().stream()
+            .allMatch(retest -> matrix.evaluateRetest(retest) == Verdict.ABSENT);
   }
 
   /** Whether a night leaves some finding of a known type unreduced is a matter of chance. */

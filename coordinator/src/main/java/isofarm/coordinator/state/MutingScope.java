@@ -46,11 +46,12 @@ final class MutingScope {
 
   /**
    * Returns whether {@code causeKey} may be that of a muted bug under some values of a setting, and
-   * of the remainder of an introduced bug under others.
+   * of the remainder of an introduced bug under others. Only a retained build can tell them apart.
    */
   static boolean needsCaseForEachValue(FarmState state, CampaignRecord campaign, String causeKey) {
     return !campaign.getCampaign().target().alternatives().isEmpty()
         && hasEarlierMuting(state, campaign)
+        && !Backdating.listRetainedCampaignIds(state, campaign).isEmpty()
         && !listIntroducedGroups(state, campaign, Cause.formatIntroducedKey(causeKey), 0).isEmpty();
   }
 
@@ -311,6 +312,7 @@ final class MutingScope {
       if (cause != null
           && !values.isEmpty()
           && campaign.state.hasEnded()
+          && needsCaseForEachValue(state, campaign, cause.key())
           && listIntroducedGroups(state, campaign, cause.asIntroduced().key(), mutedIndex + 1L)
               .stream()
               .anyMatch(later -> !Boolean.TRUE.equals(later.muted))

@@ -56,6 +56,10 @@ final class VerdictMatrix {
     }
   }
 
+  FarmState getState() {
+    return state;
+  }
+
   Collection<GroupHistory> listGroups() {
     return groups.values();
   }

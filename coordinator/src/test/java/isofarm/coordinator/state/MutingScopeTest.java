@@ -110,6 +110,61 @@ class MutingScopeTest {
     assertThat(nights.listStatuses()).containsExactly("g1 " + expected);
   }
 
+  @ParameterizedTest
+  @CsvSource({"second,c2,new", "second,c1,still-failing", "first,c2,still-failing"})
+  void firstCaseIsNewIfItsFindingsWereReportedWithThoseOfAnOlderBuild(
+      String buildName, String firstBadId, String expected) {
+    String firstHash = farm.createHash();
+    String bundleHash = buildName.equals("first") ? firstHash : farm.createHash();
+    nights.startNight(firstHash);
+    farm.addFinding("c1", "fingerprint");
+    for (int night = 2; night <= 3; night++) {
+      nights.startNight(bundleHash);
+      farm.addFinding("c" + night, "fingerprint");
+      nights.finishNight();
+      assertThat(nights.getFirstGroup().status()).isEqualTo(GroupStatus.STILL_FAILING);
+    }
+    nights.startNight(bundleHash);
+    String caseId = farm.publishCase("c4", "x", "key");
+    for (Task.Retest task : nights.listRetests()) {
+      boolean isOld = task.findingId().startsWith("c1-");
+      nights.reportVerdict(
+          task, isOld ? Verdict.ABSENT : Verdict.REPRODUCED, isOld ? null : caseId);
+    }
+    Task.Backdate task = nights.listBackdateTasks().get(0);
+    boolean isOld = firstBadId.equals("c1");
+    BaselineResult baseline =
+        task.baselineId() == null
+            ? null
+            : new BaselineResult("", isOld ? Verdict.REPRODUCED : Verdict.ABSENT, "", null);
+    farm.runTask(
+        task,
+        new Outcome.Plain(new TaskResult.Backdated(isOld ? null : "c1", firstBadId, baseline)));
+    farm.advanceSeconds(3);
+    nights.finishNight();
+    assertThat(nights.listStatuses()).contains("g1 " + expected);
+
+    nights.startNight(bundleHash);
+    for (Task.Retest retest : nights.listRetests()) {
+      nights.reportVerdict(
+          retest, retest.findingId().startsWith("c1-") ? Verdict.ABSENT : Verdict.REPRODUCED, null);
+    }
+    assertThat(nights.listStatuses()).contains("g1 still-failing");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"second,ABSENT,1", "second,UNDECIDABLE,0", "first,ABSENT,0"})
+  void unreducedFindingOfAChangedBuildIsNewIfAllEarlierOnesAreAbsent(
+      String buildName, Verdict verdict, int expected) {
+    nights.startBuild("first", false);
+    farm.addFinding("c1", "fingerprint");
+    nights.startBuild(buildName, false);
+    nights.reportAllRetests(verdict);
+    farm.addFinding("c2", "fingerprint");
+
+    assertThat(nights.computeExitCode(FailOn.NEW, FailOn.REGRESSED)).isEqualTo(expected);
+  }
+
   @Test
   void nightThatIsNoBaselinePassesOnItsMutingIfTheCaseFailsOnItsBuild() {
     nights.startBuild("good", true);
@@ -720,6 +775,28 @@ class MutingScopeTest {
           new Outcome.Plain(new TaskResult.Backdated(lastGoodId, firstBadId, baseline)));
     }
     assertThat(nights.computeExitCode(FailOn.ANY)).isEqualTo(expected);
+  }
+
+  @Test
+  void fixOfAnIntroducedBugRestoresTheMutingWithoutARetainedBuild(@TempDir Path directory)
+      throws IOException {
+    TargetSpec otherTarget = setTwoValues(directory);
+    setNamedBaseline();
+    muteFirstCase(false);
+    nights.reportAllComparisons(Verdict.REPRODUCED);
+    nights.startBuild("second", false);
+    nights.reportAllRetests(Verdict.REPRODUCED);
+    nights.reportAllComparisons(Verdict.REPRODUCED);
+    farm.publishCase("c2", "get", "key");
+    nights.reportAllComparisons(Verdict.ABSENT);
+    nights.startBuild("third", false);
+    nights.reportVerdict(nights.listRetests().get(0), Verdict.REPRODUCED, null);
+    nights.reportAllRetests(Verdict.ABSENT);
+    farm.findingTarget = otherTarget;
+    farm.publishCase("c3", "get", "key");
+    nights.reportAllComparisons(Verdict.REPRODUCED);
+
+    assertThat(nights.computeExitCode(FailOn.ANY)).isZero();
   }
 
   @Test
