@@ -26,16 +26,14 @@ final class SecretEncodings {
   static String createEscapeRegex(String text) {
     List<String> characters =
         text.codePoints().mapToObj(SecretEncodings::createCharacterRegex).toList();
-    if (characters.size() <= MAX_ESCAPED_LENGTH) {
-      return String.join("", characters);
-    }
-    // An atomic group returns from its recursion. It cannot backtrack, so the literal comes first.
-    StringBuilder regex = new StringBuilder("(?:" + Pattern.quote(text) + "|");
+    // An atomic group returns from its recursion. It cannot backtrack, so it can take two plain
+    // backslashes for an escaped one; the literal covers that.
+    StringBuilder regex = new StringBuilder("(?:");
     for (int start = 0; start < characters.size(); start += MAX_ESCAPED_LENGTH) {
       int end = Math.min(start + MAX_ESCAPED_LENGTH, characters.size());
       regex.append("(?>").append(String.join("", characters.subList(start, end))).append(')');
     }
-    return regex.append(')').toString();
+    return regex.append('|').append(Pattern.quote(text)).append(')').toString();
   }
 
   private static String createCharacterRegex(int codePoint) {
@@ -48,7 +46,12 @@ final class SecretEncodings {
             .chars()
             .mapToObj(unit -> "\\\\u" + HexFormat.of().toHexDigits((char) unit))
             .collect(Collectors.joining());
-    return "(?:(?i:%s|%s)|%s|\\\\?%s%s)"
+    if (codePoint == '%') {
+      // A plain % can precede 25, so this character needs to backtrack.
+      return "(?:\\\\u0025|%25|\\\\?%)";
+    }
+    // The alternatives overlap, so backtracking into them would take exponential time.
+    return "(?>(?i:%s|%s)|%s|\\\\?%s%s)"
         .formatted(
             unicodeEscape,
             HexFormat.of().withPrefix("%").formatHex(character.getBytes(UTF_8)),

@@ -11,8 +11,10 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -162,6 +164,21 @@ class SecretsTest {
   @CsvSource({"k%2B%22", "k+\\\"", "k\\u002b\\u0022", "k%2b%22"})
   void logMaskReplacesLongEncodedSecret(String encodedPart) {
     logMaskReplacesEncodedSecret("k+\"".repeat(400), encodedPart.repeat(400), "{secret:KEY}");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"-Da.b=1 ", "\\", "\\-", "%25", "%"})
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void logMaskDoesNotBacktrackOnAPrefixOfASecret(String part) {
+    TargetSpec target = TargetSpec.forCommand(List.of("server", "{secret:KEY}"));
+    for (int count : List.of(50, 1000)) {
+      UnaryOperator<String> mask =
+          Secrets.createLogMask(target, Map.of("KEY", "start" + part.repeat(count) + "end"));
+      String plain = "start" + part.repeat(count);
+      for (String log : List.of(plain, plain.replace("\\", "\\\\"), plain.replace("%", "%25"))) {
+        assertThat(mask.apply(log + "other")).endsWith("other");
+      }
+    }
   }
 
   @Test
