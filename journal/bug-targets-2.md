@@ -8,7 +8,8 @@
   A port that is held for under 10 ms, or without listening, and is free again at the exit, is not noticed; only intercepting `bind` would show that.
 - **Test:** `FaultReplayTest.crashBesideHarmlessPortWarningIsCrash`, `restartIsRepeatedIfItsPortWasTakenOnlyBeforeItsExit` and
   `restartOnTakenPortIsInconclusiveWithoutLogMessage`.
-- **Second fix:** A restart that exits with the message of `EADDRINUSE` is repeated once, unless a successful start has logged that too (`BindErrors`).
+- **Second fix:** A restart that exits with the message of `EADDRINUSE`, on a line that names one of its ports, is repeated once, unless a successful start has logged that too (`BindErrors`).
   A crash that recurs is reported. Test: `RestartPortTest.failedRestartIsRepeatedOnceIfOnlyItReportsATakenPort`.
-- **Open:** A server that exits without that message: `FaultReplayTest.restartIsRepeatedIfItsPortWasBrieflyBoundWithoutListening` is expected to fail. To keep the port bound during a restart
+  An independent model tester showed that the message alone also excused a stale Unix socket (`restartThatFailsOnItsOwnSocketFileIsCrash`).
+- **Open:** A server that exits without such a line: `FaultReplayTest.restartIsRepeatedIfItsPortWasBrieflyBoundWithoutListening` is expected to fail. To keep the port bound during a restart
   would fail a server without `SO_REUSEADDR`, and to repeat every failed restart would hide an intermittent crash in recovery.

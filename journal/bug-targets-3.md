@@ -10,6 +10,7 @@
 - **Second fix:** A target that relies on such a timer, as in a commit wait, could be accused. `ClockMonitor` now looks for these timers in `/proc`. Once it has
   seen one, a failure on a shifted clock is unattributed (exit code 3, with the cause). A refusal at the start would also stop harmless uses.
   Test: `ClockSideEffectTest.failureAfterAStepBesideAnAbsoluteWallClockTimerIsUnattributed`, with two controls.
+  Only servers count: an independent model tester showed that the timer of `timeout` hid real bugs (`timerOfAWrapperHidesNoCrash`).
 - **Cost:** Such a target's real bugs are inconclusive under `clock`, also if its `timer_create` timer is relative, which `/proc` does not show.
 - **Open:** The timer is still wrong (`WallClockTest.absoluteWallClockTimerFollowsTheOffset`, expected to fail), and a rare, brief one can escape the samples.
   Renaming cannot select by clock. Interception would see every call, but `clock` would then need its kernel and privileges. No conversion at the call

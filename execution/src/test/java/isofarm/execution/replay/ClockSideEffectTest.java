@@ -14,6 +14,7 @@ import isofarm.target.Target;
 import isofarm.target.Targets;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -107,6 +108,29 @@ class ClockSideEffectTest {
     assertThat(listFailures("1 BEGIN; 1 GET " + function + "_of_1" + CLOCK_STEP + "; 1 GET exit"))
         .singleElement()
         .isInstanceOf(TargetFailure.Crash.class);
+  }
+
+  @Test
+  void timerOfAWrapperHidesNoCrash() throws Exception {
+    List<String> command = new ArrayList<>(List.of("timeout", "1h"));
+    command.addAll(
+        TestTargets.createMirrorSpec(1, TestTargets.LONG_TIMEOUT, "clock-actions").command());
+    try (Target target =
+            Targets.openTarget(
+                TestTargets.createSpec(command, TestTargets.LONG_TIMEOUT)
+                    .withNodesAndFaults(1, List.of(FaultType.CLOCK)),
+                directory);
+        Instance instance = target.startInstance()) {
+      String steps = "1 BEGIN" + CLOCK_STEP + "; 1 GET exit";
+
+      assertThat(
+              ScheduleReplay.replaySchedule(
+                      instance,
+                      TestTargets.parseSteps(steps.replace(';', '\n')),
+                      ReplayObserver.NONE)
+                  .failure())
+          .isInstanceOf(TargetFailure.Crash.class);
+    }
   }
 
   @Test

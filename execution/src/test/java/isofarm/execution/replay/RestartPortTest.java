@@ -87,7 +87,7 @@ class RestartPortTest {
             starts.write('.')
             count = starts.tell()
         if %s:
-            print('bind: Address already in use', flush=True)
+            print(f'bind 127.0.0.1:{sys.argv[1]}: Address already in use', flush=True)
         if %s:
             sys.exit(1)
         """
@@ -100,6 +100,28 @@ class RestartPortTest {
               instance, TestTargets.parseSteps(steps.replace(';', '\n')), ReplayObserver.NONE);
 
       assertThat(replay.failures()).hasSize(failureCount);
+    }
+  }
+
+  @Test
+  void restartThatFailsOnItsOwnSocketFileIsCrash() throws Exception {
+    String setup =
+        """
+        %s
+        import atexit, os
+        os.chdir(sys.argv[2])
+        print('port ' + sys.argv[1], flush=True)
+        atexit.register(os.unlink, 'admin.sock')
+        socket.socket(socket.AF_UNIX).bind('admin.sock')
+        """
+            .formatted(REUSE_ADDRESS);
+    try (Target target = openTarget(setup);
+        Instance instance = target.startInstance()) {
+      Replay replay =
+          ScheduleReplay.replaySchedule(
+              instance, TestTargets.parseSteps("0 kill 1\n0 start 1"), ReplayObserver.NONE);
+
+      assertThat(replay.failures()).hasSize(1);
     }
   }
 

@@ -86,7 +86,8 @@ final class ClockMonitor {
     }
     for (ProcessStatus member : members) {
       String function = WallClockTimers.findTimerFunction(member.pid());
-      if (function != null) {
+      // A wrapper such as timeout(1) has a timer too.
+      if (function != null && member.runsAny(servers.executables())) {
         timerFunction = function;
       }
     }

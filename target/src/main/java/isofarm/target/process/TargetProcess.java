@@ -238,19 +238,19 @@ public final class TargetProcess implements AutoCloseable {
     launcher.checkOpen();
     log.awaitEndOfStream();
     if (wasReady) {
-      bindErrors.acceptReadyStart(log.readText());
+      bindErrors.acceptReadyStart(log.readText(), listPorts());
     }
     wasReady = false;
     isRestart = true;
     log.appendNote(RESTART_NOTE);
     portHolder.releasePorts();
     spawnProcess();
-    monitorPorts(
-        getProcess(),
-        new PortMonitor(
-            placeholders.getReservations().stream().map(PortReservation::port).toList(),
-            this::ownsSocket));
+    monitorPorts(getProcess(), new PortMonitor(listPorts(), this::ownsSocket));
     launcher.checkOpen();
+  }
+
+  private List<Integer> listPorts() {
+    return placeholders.getReservations().stream().map(PortReservation::port).toList();
   }
 
   /** Notices a port that is taken at the bind of {@code started}, and free again at its exit. */
@@ -326,7 +326,7 @@ public final class TargetProcess implements AutoCloseable {
         && !wasReady
         && state == NodeState.RUNNING
         && !isRunning()
-        && bindErrors.acceptFailedRestart(readLog());
+        && bindErrors.acceptFailedRestart(readLog(), listPorts());
   }
 
   /** Returns whether the latest start ended before it was ready, with one of its ports taken. */
