@@ -7,6 +7,9 @@
   reread, a read skew or a lost update on it.
 - **Fix:** Under the snapshot models, `ExecutionSearch` now checks that key at the declared level. It excuses the write conflict only if the key is absent
   at the snapshot and at the commit. `repeatable-read` skips no key, and takes the transaction's nil reads as predicate reads. All 7 exit with 3.
-- **Test:** `SearchBoundTest.anomalyOnAReinsertedKeyDoesNotPassSnapshotIsolation`, `repeatableReadExcusesOnlyTheNilReadOfAReinsertedKey`.
-- **Cost:** One more search for a file with such a key. Of 3,636 histories of a correct engine, 2 of 5,000 transactions with unknown commits
-  reach its step limit, and exit with 3. A campaign needs proofs, so it still treats the transaction as read committed.
+- **Regression:** A model reviewer showed that this search reached its step limit on long, valid histories with lagging snapshots, since its graph lacks
+  the reinserted keys. It now runs only if `RowExecution` rejects the order of the replies, and the history fails without the excuse.
+- **Test:** `SearchBoundTest.anomalyOnAReinsertedKeyDoesNotPassSnapshotIsolation`, `repeatableReadExcusesOnlyTheNilReadOfAReinsertedKey`,
+  `longHistoryWithReinsertionsAndLaggingSnapshotsPasses`.
+- **Cost:** Further searches for a file with such a key. A long history with unknown commits can reach their step limit,
+  and exit with 3. A campaign needs proofs, so it still treats the transaction as read committed.

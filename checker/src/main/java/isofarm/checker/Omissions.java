@@ -3,6 +3,7 @@ package isofarm.checker;
 import static isofarm.history.table.History.NONE;
 
 import isofarm.checker.derivation.Saturation;
+import isofarm.checker.exact.RowExecution;
 import isofarm.checker.exact.UndecidedKeys;
 import isofarm.checker.graph.EventGraph;
 import isofarm.checker.graph.EventOrder;
@@ -100,7 +101,11 @@ record Omissions(
                 result.omissions().stream()
                     .filter(omission -> !history.listOmissions().contains(omission)))
             .findFirst();
-    if (firstCause.isEmpty() && skipsKeys && history.listOmissions().isEmpty()) {
+    if (firstCause.isEmpty()
+        && skipsKeys
+        && history.listOmissions().isEmpty()
+        && !history.assumeDeclaredModels(
+            false, () -> hasKnownExecution(observedUnknownTransactions))) {
       firstCause =
           new CaseAnalysis(
                   history,
@@ -117,6 +122,18 @@ record Omissions(
                 cause
                     + ", unless a transaction that inserts a key after a concurrent insert and delete is only read committed")
         .toList();
+  }
+
+  /**
+   * The graph of the case analysis lacks the reinserted keys, so it decides fewer long histories.
+   */
+  private boolean hasKnownExecution(BitSet observedUnknownTransactions) {
+    if (new RowExecution(history, model, inference.getMixingRule())
+        .explainsHistory(observedUnknownTransactions)) {
+      return true;
+    }
+    CheckResult withoutExcuse = Checker.checkHistory(history, model, 1);
+    return withoutExcuse.anomalies().isEmpty() && withoutExcuse.omissions().isEmpty();
   }
 
   private static String describeAnomaly(Anomaly anomaly) {

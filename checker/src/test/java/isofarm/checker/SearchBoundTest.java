@@ -11,7 +11,10 @@ import isofarm.history.table.StepTabulator;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -133,6 +136,86 @@ class SearchBoundTest {
     ConsistencyModel model = ConsistencyModel.REPEATABLE_READ;
     assertThat(isPassed("1:r:z " + others, model)).isTrue();
     assertThat(isPassed("3:w:z:0 3:c 1:r:z:0 3:r:z:0 3:d1:z 3:c " + others, model)).isFalse();
+  }
+
+  /**
+   * Returns a history of 16 sessions on 3 keys, whose snapshots lag by up to 3 commits. With {@code
+   * excusesReinsertion}, a row that others insert and delete during a transaction is no conflict.
+   */
+  private static String simulateLaggingEngine(int stepCount, boolean excusesReinsertion) {
+    Random random = new Random(1);
+    List<Map<Integer, Integer>> states = new ArrayList<>(List.of(Map.of()));
+    Map<Integer, Integer> versionsByKey = new HashMap<>();
+    Map<Integer, Integer> snapshotsBySession = new HashMap<>();
+    Map<Integer, Map<Integer, Integer>> writesBySession = new HashMap<>();
+    Map<Integer, Integer> startsBySession = new HashMap<>();
+    StringBuilder text = new StringBuilder();
+    for (int value = 1; value <= stepCount; value++) {
+      int session = 1 + random.nextInt(16);
+      int snapshot =
+          snapshotsBySession.computeIfAbsent(
+              session, unused -> Math.max(0, states.size() - 1 - random.nextInt(4)));
+      startsBySession.putIfAbsent(session, states.size() - 1);
+      // The value 0 stands for an absent key.
+      Map<Integer, Integer> writes =
+          writesBySession.computeIfAbsent(session, unused -> new HashMap<>());
+      int key = random.nextInt(3);
+      int visible = writes.getOrDefault(key, states.get(snapshot).getOrDefault(key, 0));
+      text.append(' ').append(session);
+      switch (random.nextInt(4)) {
+        case 0 -> text.append(":r:k" + key + (visible == 0 ? "" : ":" + visible));
+        case 1 -> {
+          text.append(":w:k" + key + ":" + value);
+          writes.put(key, value);
+        }
+        case 2 -> {
+          text.append((visible == 0 ? ":d0:k" : ":d1:k") + key);
+          if (visible != 0) {
+            writes.put(key, 0);
+          }
+        }
+        default -> {
+          Map<Integer, Integer> state = new HashMap<>(states.get(states.size() - 1));
+          boolean hasConflict =
+              writes.keySet().stream()
+                  .filter(each -> versionsByKey.getOrDefault(each, 0) > snapshot)
+                  .anyMatch(
+                      each ->
+                          !excusesReinsertion
+                              || state.get(each) != 0
+                              || !hasConcurrentInsert(states, startsBySession.get(session), each)
+                              || states.get(snapshot).getOrDefault(each, 0) != 0);
+          text.append(hasConflict ? ":x" : ":c");
+          if (!hasConflict) {
+            writes.keySet().forEach(each -> versionsByKey.put(each, states.size()));
+            state.putAll(writes);
+            states.add(state);
+          }
+          snapshotsBySession.remove(session);
+          startsBySession.remove(session);
+          writesBySession.remove(session);
+        }
+      }
+    }
+    return text.toString();
+  }
+
+  private static boolean hasConcurrentInsert(
+      List<Map<Integer, Integer>> states, int start, int key) {
+    return states.get(start).getOrDefault(key, 0) == 0
+        && states.subList(start, states.size()).stream()
+            .anyMatch(state -> state.getOrDefault(key, 0) != 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void longHistoryWithReinsertionsAndLaggingSnapshotsPasses(boolean excusesReinsertion) {
+    CheckResult result =
+        checkAndVerify(
+            simulateLaggingEngine(80_000, excusesReinsertion), ConsistencyModel.SNAPSHOT_ISOLATION);
+
+    assertThat(result.anomalies()).isEmpty();
+    assertThat(result.omissions()).isEmpty();
   }
 
   @Test
