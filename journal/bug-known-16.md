@@ -17,4 +17,6 @@ checkpoint that no longer failed. Either now becomes the `flaky` case, with that
 `ClaimsTest.maintenanceStepWhoseRemovalSometimesFailsIsOnlyInTheConfirmedSchedule`, `StabilizationTest`.
 
 **Cost.** A bug that a timer also triggers now has a `flaky` case, whose removals take up to 25 starts each.
-A retest cannot prove the absence of a case with 1 hit in 61, so its group lapses after a fix. A stored checkpoint is trusted, also if the build has changed since.
+A retest cannot prove the absence of a case with 1 hit in 61, so after a fix `retest` exits with 3, and the group lapses. A model reviewer proposed to let the
+confirmed schedule decide. That would call a build fixed that has lost only the reliable trigger, so it was not done.
+A stored checkpoint is trusted, also if the build has changed since.
