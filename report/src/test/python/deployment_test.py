@@ -69,8 +69,17 @@ class DeploymentTest(unittest.TestCase):
     def test_split_nodes_are_the_common_ends_of_the_stalled_links(self) -> None:
         self.deployment.apply_action("stall", 1, 2)
         self.deployment.apply_action("pause", 2)
-        self.assertEqual(self.deployment.take_split_nodes(), [2])
-        self.assertEqual(self.deployment.take_split_nodes(), [])
+        self.assertEqual(self.deployment.list_split_nodes(), [2])
+        self.deployment.forget_faults()
+        self.assertEqual(self.deployment.list_split_nodes(), [])
+
+    def test_split_node_of_a_tie_is_the_one_that_was_killed(self) -> None:
+        for node in 2, 1:
+            self.deployment.apply_action("kill", node)
+            self.deployment.apply_action("stall", 1, 2)
+            self.deployment.apply_action("stall", 2, 1)
+            self.assertEqual(self.deployment.list_split_nodes(), [node])
+            self.deployment.forget_faults()
 
     def test_stall_holds_one_direction_until_heal(self) -> None:
         for source, destination in (1, 2), (2, 1):

@@ -107,8 +107,9 @@ class Deployment:
         self.paused_nodes: set[int] = set()
         self.killed_nodes: set[int] = set()  # includes those that have been started again
         self.killed_processes: set[subprocess.Popen[bytes]] = set()
-        # The paused nodes and the ends of the stalled links since the last take_split_nodes.
-        self.splits: set[tuple[int, ...]] = set()
+        # The paused nodes and the ends of the stalled links since the last recovery.
+        self.splits: dict[tuple[int, ...], None] = {}
+        self.faulty_nodes: set[int] = set()  # killed or paused since the last recovery
         self.had_foreign_listener = False
         self.names_real_ports = False
         self.commands = {node: self.expand_command(command, node) for node in self.nodes}
@@ -199,21 +200,29 @@ class Deployment:
             if process not in self.killed_processes and self.has_foreign_listener():
                 self.had_foreign_listener = True
 
-    def take_split_nodes(self) -> list[int]:
-        """Returns few nodes that together take part in every split, and forgets the splits."""
-        all_ends = [end for split in self.splits for end in split]
+    def list_split_nodes(self) -> list[int]:
+        """Returns few nodes that together take part in every split, preferring faulty ones."""
+        splits = list(self.splits)
+        all_ends = [end for split in splits for end in split]
         nodes = []
-        while self.splits:
-            nodes.append(max((end for split in self.splits for end in split), key=all_ends.count))
-            self.splits = {split for split in self.splits if nodes[-1] not in split}
+        while splits:
+            ends = (end for split in splits for end in split)
+            nodes.append(max(ends, key=lambda end: (all_ends.count(end), end in self.faulty_nodes)))
+            splits = [split for split in splits if nodes[-1] not in split]
         return nodes
+
+    def forget_faults(self) -> None:
+        self.splits.clear()
+        self.faulty_nodes.clear()
 
     def apply_action(self, name: str, node: int, to: int = 0, message_count: int = 0) -> None:
         has_proxies = bool(self.proxy_ports) and not self.names_real_ports
         if name not in PROCESS_ACTIONS and not (name in LINK_ACTIONS and has_proxies):
             raise ValueError(f"this script cannot run the step {name}; use `isofarm replay`")
         if name in ("pause", "stall"):
-            self.splits.add((node, to) if name == "stall" else (node,))
+            self.splits[(node, to) if name == "stall" else (node,)] = None
+        if name in ("pause", "kill"):
+            self.faulty_nodes.add(node)
         if name == "start" and node not in self.processes:
             self.processes[node] = subprocess.Popen(
                 self.commands[node],

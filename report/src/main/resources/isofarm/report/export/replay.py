@@ -245,9 +245,10 @@ class Replay:
     def restart_split_nodes(self) -> None:
         """With `rejoin: restart`, a node that was paused or cut off serves only after a restart."""
         if RESTARTS_SPLIT_NODES and not self.deployment.has_fault():
-            for node in self.deployment.take_split_nodes():
+            for node in self.deployment.list_split_nodes():
                 for action in "kill", "start":
                     self.apply_action(Step(0, [], "+OK", action=action, arguments=(node,)))
+            self.deployment.forget_faults()
 
     def check_node_stopped(self, node: int, action: str) -> None:
         """Raises ValueError if the signal of action has missed the server, as in a container."""
