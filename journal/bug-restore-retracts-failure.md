@@ -3,5 +3,6 @@
 - **Found by:** an independent model tester of the operator's tools.
 - **Symptom:** The client had downloaded a confirmed case. The running campaign was restored from an earlier backup, missed the bug, and exited 0.
 - **Cause:** The client accepted every report of the same campaign.
-- **Fix:** If the first report after an outage has fewer findings, the client ends with its previous report, as `incomplete`.
-- **Test:** `SubmitIT.followerKeepsAFindingThatARestoreRetracts`.
+- **Fix:** If a failing report loses findings and the final one does not fail, that one is `incomplete` and the exit code is 3. This holds for a
+  deletion too. A first fix required an outage between the two reports; another model tester showed that a client can miss it (restore-still-retracts).
+- **Test:** `SubmitIT.reportIsIncompleteIfARestoreRetractsItsFailure`.

@@ -29,6 +29,7 @@ import isofarm.history.step.Request;
 import isofarm.history.step.Step;
 import isofarm.history.step.Verb;
 import isofarm.replication.ReplicaTuning;
+import isofarm.report.ci.FailOn;
 import isofarm.report.table.ReplayCommand;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -43,7 +44,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -112,31 +112,37 @@ class SubmitIT {
   }
 
   @Test
-  void followerKeepsAFindingThatARestoreRetracts() throws Exception {
+  void reportIsIncompleteIfARestoreRetractsItsFailure() throws Exception {
     String id = submitCampaign("key");
     Path backup = root.resolve("backup.zip");
     client.downloadBackup(backup);
     uploadCrash(id);
     Path reportFile = root.resolve("out/report.json");
-    AtomicInteger pollCount = new AtomicInteger();
-
-    int exitCode =
-        followCampaign(
+    Path output = reportFile.getParent();
+    AtomicBoolean isRestored = new AtomicBoolean();
+    // The follower sends no request during the restore, so it sees no outage.
+    CampaignFollower follower =
+        new CampaignFollower(
             client,
-            id,
             () -> {
-              int pollNumber = Files.exists(reportFile) ? pollCount.incrementAndGet() : 0;
-              if (pollNumber == 1) {
+              if (Files.exists(reportFile) && !isRestored.getAndSet(true)) {
                 stopReplica();
                 startEmptyReplica();
-              } else if (pollNumber == 2) {
                 client.restoreBackup(backup);
                 client.cancelCampaign(id);
               }
             });
 
+    int exitCode =
+        follower.followCampaign(
+            id,
+            output,
+            new ReplayCommand("isofarm", output, campaignFile, true),
+            List.of(FailOn.ANY));
+
     assertThat(exitCode).isEqualTo(3);
-    assertThat(reportFile).content().contains("incomplete", "crash").doesNotContain("cancelled");
+    assertThat(reportFile).content().contains("incomplete").doesNotContain("cancelled");
+    assertThat(follower.findDeliveredId()).isEmpty();
   }
 
   private String uploadCrash(String id) throws IOException, InterruptedException {

@@ -7,6 +7,7 @@ import isofarm.api.ErrorCode;
 import isofarm.api.campaign.QualifiedIds;
 import isofarm.api.report.CampaignReport;
 import isofarm.api.report.CampaignSummary;
+import isofarm.cli.ExitCodes;
 import isofarm.report.ReportWriter;
 import isofarm.report.ci.FailOn;
 import isofarm.report.ci.ReportVerdict;
@@ -54,8 +55,8 @@ public final class CampaignFollower {
   private final CoordinatorClient client;
   private final Supervisor supervisor;
 
-  /** Whether a request for the latest report had to wait for the cluster. */
-  private boolean hadOutage;
+  /** Whether a failing report has lost findings, as by a restore or a deletion. */
+  private boolean hasLostFailure;
 
   private final ProgressDisplay display = new ProgressDisplay();
   private @Nullable CampaignReport lastReport;
@@ -76,7 +77,12 @@ public final class CampaignFollower {
       for (int attemptCount = 1; ; attemptCount++) {
         CampaignReport previous = lastReport;
         try {
-          CampaignReport report = awaitCampaignEnd(writer, campaignId);
+          CampaignReport report = awaitCampaignEnd(writer, campaignId, failOn);
+          if (hasLostFailure && !isFailing(report, failOn)) {
+            throw new ApiException(
+                ErrorCode.CONFLICT,
+                "this campaign had failed, but a restore, a forced start or a deletion removed findings");
+          }
           String cases =
               awaitReply(source -> ReportText.renderCases(source, report, replayCommand));
           deliveredId = campaignId;
@@ -146,6 +152,10 @@ public final class CampaignFollower {
     return verdict.getExitCode();
   }
 
+  private static boolean isFailing(CampaignReport report, List<FailOn> failOn) {
+    return ReportVerdict.judgeReport(report, failOn).getExitCode() == ExitCodes.ANOMALY;
+  }
+
   /** A replica that was cut off before the outage can hold less than the leader last reported. */
   private boolean coversLastReport(CampaignReport report) {
     return lastReport == null
@@ -154,7 +164,8 @@ public final class CampaignFollower {
             && report.summary().totals().seedCount() >= lastReport.summary().totals().seedCount());
   }
 
-  private CampaignReport awaitCampaignEnd(ReportWriter writer, String campaignId)
+  private CampaignReport awaitCampaignEnd(
+      ReportWriter writer, String campaignId, List<FailOn> failOn)
       throws IOException, InterruptedException {
     while (true) {
       if (supervisor.pollCancellation()) {
@@ -164,16 +175,11 @@ public final class CampaignFollower {
               return campaignId;
             });
       }
-      hadOutage = false;
       CampaignReport report = awaitReply(unused -> updateReport(writer, campaignId));
-      // A deletion lowers the count too, but involves no outage.
-      if (hadOutage
-          && lastReport != null
-          && report.summary().findingCount() < lastReport.summary().findingCount()) {
-        throw new ApiException(
-            ErrorCode.CONFLICT,
-            "the cluster has lost findings of this campaign, as after a restore or a forced start");
-      }
+      hasLostFailure |=
+          lastReport != null
+              && report.summary().findingCount() < lastReport.summary().findingCount()
+              && isFailing(lastReport, failOn);
       lastReport = report;
       if (report.summary().state().hasEnded()) {
         return report;
@@ -229,7 +235,6 @@ public final class CampaignFollower {
         if (Instant.now().isAfter(deadline)) {
           throw e;
         }
-        hadOutage = true;
         display.showStatus("waiting: " + e.getMessage());
       }
     }

@@ -51,7 +51,8 @@ public record ReportVerdict(Outcome outcome, String reason) {
     if (report.summary().state() == CampaignState.INCOMPLETE) {
       return new ReportVerdict(
           verdict.outcome(),
-          verdict.reason() + " The coordinator had no quorum, so results may be missing.");
+          verdict.reason()
+              + " The coordinator had no quorum or has lost findings, so results may be missing.");
     }
     return report.summary().failure() != null
         ? verdict
