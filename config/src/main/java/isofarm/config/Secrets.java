@@ -37,7 +37,7 @@ public final class Secrets {
   private static final Pattern ONLY_PLACEHOLDERS = Pattern.compile("(?:" + PLACEHOLDER + ")*");
   private static final String NUMBERED_PREFIX = "ISOFARM_CREDENTIAL_";
   private static final String CREDENTIAL_WORD =
-      "(?:password|passwd|passphrase|pwd|secret|token|credentials?|(?:access|api|crypt|encryption|license|private|secret)[-_]?key)";
+      "(?:password|passwd|passphrase|pwd|secret|token|credentials?|(?:access|api|crypt|encryption|license|master|private|secret)[-_]?key)";
   private static final Pattern CREDENTIAL_NAME = Pattern.compile("(?i)[\\w.-]*" + CREDENTIAL_WORD);
 
   /** Each alternative has the value in its only group. */

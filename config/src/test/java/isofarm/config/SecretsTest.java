@@ -206,6 +206,7 @@ class SecretsTest {
         "exec server --password hidden-one",
         "exec server --crypt_key=hidden-one",
         "exec server --encryptionKey=hidden-one",
+        "exec server --master-key=hidden-one",
         "exec server -password hidden-one",
         "exec server --password \\\n  hidden-one",
         "exec server '--password=hidden-one --verbose'",
