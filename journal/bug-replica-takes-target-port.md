@@ -6,3 +6,5 @@
 - **Cause:** A target's port is unbound until its server has started, and only a `MachineLock` marks it. `LoopbackPorts` and the proxy ignored that lock.
 - **Fix:** Both skip a locked port. `MachineLock` is in the `base` module for that. No cost.
 - **Test:** `LoopbackPortsTest`
+- **Regression:** An independent model reviewer showed that the first version failed with `java.net.preferIPv6Addresses`, and listened before it had
+  the lock. It now binds 127.0.0.1, and listens afterwards.

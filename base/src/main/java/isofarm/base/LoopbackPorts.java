@@ -6,12 +6,17 @@ import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.StandardProtocolFamily;
+import java.net.StandardSocketOptions;
 import java.nio.channels.ServerSocketChannel;
+import java.nio.channels.SocketChannel;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 
 /** Ports that the system assigns, except those that a starting target is about to bind. */
 public final class LoopbackPorts {
+  @SuppressWarnings("AddressSelection") // getLoopbackAddress() can be ::1.
+  public static final InetAddress LOOPBACK = new InetSocketAddress("127.0.0.1", 0).getAddress();
+
   private static final int MAX_ATTEMPTS = 1000;
   private static final Queue<Socket> OPEN_SOCKETS = new ConcurrentLinkedQueue<>();
 
@@ -20,16 +25,17 @@ public final class LoopbackPorts {
   /** Returns a socket that listens on a port whose {@link MachineLock} no target holds. */
   public static ServerSocketChannel openListener(int backlog) throws IOException {
     for (int attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
-      ServerSocketChannel channel =
-          ServerSocketChannel.open(StandardProtocolFamily.INET)
-              .bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), backlog);
-      try (MachineLock lock =
-          MachineLock.tryLock(MachineLock.Resource.PORT, channel.socket().getLocalPort())) {
-        if (lock != null) {
-          return channel;
+      // This socket does not listen, so a target that has the lock can still bind the port.
+      try (SocketChannel socket = SocketChannel.open(StandardProtocolFamily.INET)) {
+        socket.setOption(StandardSocketOptions.SO_REUSEADDR, true);
+        int port = socket.bind(new InetSocketAddress(LOOPBACK, 0)).socket().getLocalPort();
+        try (MachineLock lock = MachineLock.tryLock(MachineLock.Resource.PORT, port)) {
+          if (lock != null) {
+            return ServerSocketChannel.open(StandardProtocolFamily.INET)
+                .bind(socket.getLocalAddress(), backlog);
+          }
         }
       }
-      channel.close();
     }
     throw new IOException("no free port in " + MAX_ATTEMPTS + " attempts");
   }

@@ -4,7 +4,6 @@ import isofarm.base.InvalidInputException;
 import isofarm.base.LoopbackPorts;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.StandardProtocolFamily;
 import java.nio.ByteBuffer;
@@ -32,8 +31,7 @@ final class ClientListener implements AutoCloseable {
   private static ServerSocketChannel openListener(int port) throws IOException {
     ServerSocketChannel channel = ServerSocketChannel.open(StandardProtocolFamily.INET);
     try {
-      return channel.bind(
-          new InetSocketAddress(InetAddress.getLoopbackAddress(), port), ACCEPT_BACKLOG);
+      return channel.bind(new InetSocketAddress(LoopbackPorts.LOOPBACK, port), ACCEPT_BACKLOG);
     } catch (IOException e) {
       channel.close();
       throw new InvalidInputException(
