@@ -20,20 +20,30 @@ final class SecretEncodings {
   /** The matcher recurses once for each character with alternatives. */
   private static final int MAX_ESCAPED_LENGTH = 512;
 
+  /** A run of backslashes, or any other character. */
+  private static final Pattern UNIT = Pattern.compile("\\\\+|.", Pattern.DOTALL);
+
   private SecretEncodings() {}
 
   /** Returns a regex for {@code text} with any of its punctuation escaped as in JSON or a URL. */
   static String createEscapeRegex(String text) {
     List<String> characters =
-        text.codePoints().mapToObj(SecretEncodings::createCharacterRegex).toList();
-    // An atomic group returns from its recursion. It cannot backtrack, so it can take two plain
-    // backslashes for an escaped one; the literal covers that.
+        UNIT.matcher(text).results().map(unit -> createUnitRegex(unit.group())).toList();
+    // An atomic group returns from its recursion. It cannot backtrack, so the literal follows.
     StringBuilder regex = new StringBuilder("(?:");
     for (int start = 0; start < characters.size(); start += MAX_ESCAPED_LENGTH) {
       int end = Math.min(start + MAX_ESCAPED_LENGTH, characters.size());
       regex.append("(?>").append(String.join("", characters.subList(start, end))).append(')');
     }
     return regex.append('|').append(Pattern.quote(text)).append(')').toString();
+  }
+
+  /** Two plain backslashes look like an escaped one, so a run of them has one form as a whole. */
+  private static String createUnitRegex(String unit) {
+    return unit.startsWith("\\")
+        ? "(?>(?i:\\\\u005c){%1$s}|(?i:%%5c){%1$s}|\\\\{%2$s}|\\\\{%1$s})"
+            .formatted(unit.length(), 2 * unit.length())
+        : createCharacterRegex(unit.codePointAt(0));
   }
 
   private static String createCharacterRegex(int codePoint) {

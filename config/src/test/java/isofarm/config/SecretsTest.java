@@ -182,6 +182,11 @@ class SecretsTest {
   }
 
   @Test
+  void logMaskReplacesPlainBackslashesBesideEscapedPunctuation() {
+    logMaskReplacesEncodedSecret("one\\\\two three", "one\\\\two%20three", "{secret:KEY}");
+  }
+
+  @Test
   void logMaskReplacesVeryLongSecretWithBackslashes() {
     String secret = "a\\\\/".repeat(5001) + "\\".repeat(600);
 
