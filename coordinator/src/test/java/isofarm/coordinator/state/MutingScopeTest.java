@@ -10,6 +10,7 @@ import isofarm.api.work.Task;
 import isofarm.api.work.TaskResult;
 import isofarm.api.work.Verdict;
 import isofarm.config.Campaign;
+import isofarm.config.CampaignFile;
 import isofarm.config.TargetSpec;
 import isofarm.coordinator.command.Command;
 import isofarm.coordinator.command.Outcome;
@@ -18,7 +19,9 @@ import isofarm.history.finding.Fingerprint;
 import isofarm.history.finding.Label;
 import isofarm.report.ci.FailOn;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -797,6 +800,36 @@ class MutingScopeTest {
     nights.reportAllComparisons(Verdict.REPRODUCED);
 
     assertThat(nights.computeExitCode(FailOn.ANY)).isZero();
+  }
+
+  /** Each value has a case that fails on the muted build, but the last combination has none. */
+  @Test
+  @ExpectedToFail(value = "partial-fix-of-settings", withExceptions = AssertionError.class)
+  void findingWithAnotherCombinationIsNotMutedWithoutAReplayOnTheMutedBuild(@TempDir Path directory)
+      throws IOException {
+    List<TargetSpec> targets = new ArrayList<>();
+    for (String settings :
+        List.of("x: [b, a], y: [b, a]", "x: [a, b], y: [b, a]", "x: [a, b], y: [a, b]")) {
+      String text =
+          "{isolation: serializable, target: {command: [server, '{port}', '{setting:x}', '{setting:y}'], settings: {"
+              + settings
+              + "}}}";
+      targets.add(
+          CampaignFile.readCampaign(Files.writeString(directory.resolve("c.yaml"), text)).target());
+    }
+    farm.findingTarget = targets.get(2);
+    nights.campaign = nights.campaign.withTarget(farm.findingTarget);
+    runNightsWithAPartialFix(null, false);
+    farm.findingTarget = targets.get(0);
+    farm.publishCase("c3", "get", "key");
+    BaselineResult baseline = new BaselineResult("", Verdict.REPRODUCED, "", null);
+    farm.runTask(
+        nights.listBackdateTasks().get(0),
+        new Outcome.Plain(new TaskResult.Backdated(null, "c1", baseline)));
+    farm.findingTarget = targets.get(1);
+    farm.addReducedFinding("c3", "get", "key");
+
+    assertThat(nights.computeExitCode(FailOn.ANY)).as("exit code").isNotZero();
   }
 
   @Test
