@@ -19,4 +19,6 @@
   - Clients that disconnect before `statement_timeout` never caused a cancellation (`clientWithAShortTimeoutGetsTheLocksOfADisconnectedWaiter`).
   - The inconclusive run wrote no recording (`cancelledStatementThatWaitsForNoLockInItsRepetitionIsInconclusive`).
   - A campaign repeated such a seed like a failed start. It now ends as failed.
+- **Third review:** The first of these fixes gave exit code 3 on a correct server with page locks. The repetition now releases the statements that
+  were still blocked after those that had replied (`repetitionGrantsPageLocksInTheOrderOfTheRun`).
 - **Open:** `intermittentHangOnTheKeyOfAnOpenTransactionDoesNotPass` is expected to fail: every reply equals that of a correct, locking server.

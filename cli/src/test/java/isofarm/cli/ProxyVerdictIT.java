@@ -286,6 +286,35 @@ class ProxyVerdictIT {
   }
 
   @Test
+  void repetitionGrantsPageLocksInTheOrderOfTheRun() throws Exception {
+    try (IsofarmProcess proxy = startProxy("locking=1", "page_locks=1");
+        Connection idle = new Connection(proxy);
+        Connection holder = new Connection(proxy);
+        Connection overtaken = new Connection(proxy)) {
+      commitUpdates(idle);
+      assertThat(idle.callCommands(BEGIN, "PUT b0 1")).isEqualTo("+OK");
+      assertThat(holder.callCommands(BEGIN, "PUT a0 1")).isEqualTo("+OK");
+      try (Connection waiter = new Connection(proxy)) {
+        assertThat(overtaken.callCommands(BEGIN)).isEqualTo("+OK");
+        assertThat(waiter.callCommands(BEGIN)).isEqualTo("+OK");
+        overtaken.sendRequest("PUT a1 1");
+        releaseHeldStatements(holder);
+        waiter.sendRequest("PUT a2 1");
+        releaseHeldStatements(holder);
+        assertThat(holder.callCommands("COMMIT")).isEqualTo("+OK");
+        assertThat(waiter.reader.readLine()).isEqualTo("+OK");
+        waiter.sendRequest("PUT b2 1");
+      }
+      assertThat(overtaken.reader.readLine()).isEqualTo("+OK");
+      assertThat(overtaken.callCommands("COMMIT")).isEqualTo("+OK");
+      assertThat(idle.callCommands("COMMIT")).isEqualTo("+OK");
+      proxy.getHandle().destroy();
+
+      assertExit(proxy, 0, " 0 sightings");
+    }
+  }
+
+  @Test
   void waitForAKeyOfAnOpenTransactionNeedNotRecur() throws Exception {
     try (IsofarmProcess proxy = startProxy("locking=1", "wait_once=x")) {
       abandonStatement(proxy, "PUT x 2");

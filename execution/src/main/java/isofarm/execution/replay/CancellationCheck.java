@@ -13,6 +13,7 @@ import isofarm.shim.Feature;
 import isofarm.target.Instance;
 import isofarm.target.SessionState;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -184,9 +185,13 @@ public final class CancellationCheck {
         index ->
             runSteps.get(index).hasVerb(Verb.YIELDS)
                 && sessions.contains(runSteps.get(index).session());
+    // A statement that was still blocked must not take a lock that a later one was granted.
     return IntStream.range(0, disconnectIndex)
         .filter(isOverlapping.or(isSetup))
-        .mapToObj(runSteps::get)
+        .boxed()
+        .sorted(
+            Comparator.comparing(index -> index + runSteps.get(index).delay() >= statementIndex))
+        .map(runSteps::get)
         .toList();
   }
 }
