@@ -38,13 +38,18 @@ final class JdbcSession implements Transaction {
   private final Connection connection;
   private final JdbcOptions options;
 
+  /** Derby also waits for locks while it prepares a statement, which cannot be cancelled yet. */
+  private final boolean needsInterrupt;
+
   private final Map<String, NamedStatement> statements = new HashMap<>();
   private String level = "";
   private volatile boolean isCommitting;
   private volatile boolean isVictim;
   private volatile @Nullable PreparedStatement latestStatement;
 
-  JdbcSession(Connection connection, JdbcOptions options) throws SQLException {
+  JdbcSession(Connection connection, JdbcOptions options, boolean needsInterrupt)
+      throws SQLException {
+    this.needsInterrupt = needsInterrupt;
     this.connection = connection;
     this.options = options;
 
@@ -149,11 +154,13 @@ final class JdbcSession implements Transaction {
   public void cancelStatement(Thread thread) {
     PreparedStatement statement = latestStatement;
     try {
-      if (statement != null && !isCommitting) {
+      if (needsInterrupt && !isCommitting) {
+        thread.interrupt();
+      } else if (statement != null && !isCommitting) {
         statement.cancel();
       }
     } catch (SQLFeatureNotSupportedException e) {
-      thread.interrupt(); // Derby has no other way to end a lock wait.
+      thread.interrupt(); // The driver has no other way to end a lock wait.
     } catch (SQLException e) {
       System.err.println("cannot cancel a statement: " + e.getMessage());
     }

@@ -11,6 +11,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.Semaphore;
 
 /** One table of a JDBC database. A session keeps its connection between transactions. */
 final class JdbcStore implements Store {
@@ -34,6 +35,9 @@ final class JdbcStore implements Store {
   private final String build;
   private final Set<String> levels = new HashSet<>();
 
+  /** Derby does not detect a deadlock between tasks, and isofarm turns its lock timeout off. */
+  private final Semaphore taskPermits;
+
   /** Each session has its own thread. */
   private static final ThreadLocal<JdbcSession> SESSION = new ThreadLocal<>();
 
@@ -42,6 +46,7 @@ final class JdbcStore implements Store {
     control = options.openConnection();
     DatabaseMetaData metadata = control.getMetaData();
     build = metadata.getDatabaseProductName() + " " + metadata.getDatabaseProductVersion();
+    taskPermits = new Semaphore(isDerby() ? 1 : Integer.MAX_VALUE);
     for (Map.Entry<String, Integer> level : JdbcSession.LEVELS.entrySet()) {
       if (metadata.supportsTransactionIsolationLevel(level.getValue())) {
         levels.add(level.getKey());
@@ -140,7 +145,7 @@ final class JdbcStore implements Store {
       Connection connection = options.openConnection();
       try {
         options.executeScript(connection, "connect");
-        session = new JdbcSession(connection, options);
+        session = new JdbcSession(connection, options, isDerby() && options.isEmbedded());
       } catch (SQLException e) {
         connection.close();
         throw e;
@@ -174,15 +179,38 @@ final class JdbcStore implements Store {
     return options.getStatement("maintain").isEmpty() ? List.of() : List.of("maintain");
   }
 
-  /** A task that conflicts with an open transaction is skipped. */
+  /** A task that conflicts with an open transaction or another task is skipped. */
   @Override
   public void runTask(String taskName) throws SQLException {
+    if (!taskPermits.tryAcquire()) {
+      return;
+    }
     try {
       findOrOpenSession().executeScript(taskName);
     } catch (SQLException e) {
-      if (options.findAbortReason(e) == null) {
+      if (!isCausedByConflict(e)) {
         throw e;
       }
+    } finally {
+      taskPermits.release();
     }
+  }
+
+  /** An interrupt can close the database of another embedded engine. */
+  @Override
+  public void cancelTask(Thread thread) {
+    if (isDerby() && options.isEmbedded()) {
+      thread.interrupt();
+    }
+  }
+
+  private boolean isDerby() {
+    return build.startsWith("Apache Derby");
+  }
+
+  /** A stored procedure wraps the error of its statement. */
+  private boolean isCausedByConflict(Throwable error) {
+    return (error instanceof SQLException sqlError && options.findAbortReason(sqlError) != null)
+        || (error.getCause() != null && isCausedByConflict(error.getCause()));
   }
 }

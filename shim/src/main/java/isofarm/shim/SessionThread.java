@@ -206,8 +206,20 @@ final class SessionThread extends Thread implements RequestHandler {
     cancelStatement();
   }
 
+  /** A store can ignore a cancellation in one wait, and then wait for a lock. */
+  void repeatCancellation() {
+    if (isClosed && isBlocked()) {
+      cancelStatement();
+    }
+  }
+
   private void cancelStatement() {
     callExecutingTransaction(Transaction::cancelStatement);
+    synchronized (callLock) {
+      if (callee instanceof StatementExecutor.TaskWaiter) {
+        service.store.cancelTask(this);
+      }
+    }
   }
 
   private void callExecutingTransaction(BiConsumer<Transaction, Thread> method) {

@@ -23,6 +23,15 @@ final class StatementExecutor {
    */
   private static final long TASK_WAIT_DELAY_NANOS = 100_000_000;
 
+  /** A task of {@code store} that has run since {@code startNanos}. */
+  record TaskWaiter(Store store, long startNanos) implements LockWaiter {
+    @Override
+    public boolean isWaitingForLock(Thread thread) {
+      return System.nanoTime() - startNanos > TASK_WAIT_DELAY_NANOS
+          && store.isWaitingForLock(thread);
+    }
+  }
+
   private final Store store;
   private final int sessionId;
 
@@ -90,15 +99,7 @@ final class StatementExecutor {
   }
 
   private void runTask(String taskName) throws Exception {
-    long startNanos = System.nanoTime();
-    callListener.accept(
-        new LockWaiter() {
-          @Override
-          public boolean isWaitingForLock(Thread thread) {
-            return System.nanoTime() - startNanos > TASK_WAIT_DELAY_NANOS
-                && store.isWaitingForLock(thread);
-          }
-        });
+    callListener.accept(new TaskWaiter(store, System.nanoTime()));
     try {
       store.runTask(taskName);
     } finally {

@@ -64,6 +64,12 @@ public interface Store extends LockWaiter {
   }
 
   /**
+   * Ends the lock wait of the task that {@code thread} is running, because its client has
+   * disconnected. Another thread calls this. Override it if a task can be part of a deadlock.
+   */
+  default void cancelTask(Thread thread) {}
+
+  /**
    * Returns whether, as in SQL, a write after a delete inserts a row that is unrelated to the old.
    */
   default boolean hasRows() {

@@ -87,6 +87,7 @@ final class StoreService implements Service {
 
   @Override
   public List<Integer> listWaits() {
+    sessions.forEach(SessionThread::repeatCancellation);
     List<SessionThread> waiters = new ArrayList<>(sessions);
     waiters.removeIf(session -> !session.isBlocked());
     if (waiters.size() > 1) {

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.ReentrantLock;
 
 /**
@@ -22,6 +23,7 @@ final class LockingStore implements Store {
   private final Map<String, byte[]> values = new ConcurrentHashMap<>();
   private final Map<String, ReentrantLock> locks = new ConcurrentHashMap<>();
   final Semaphore beginLock = new Semaphore(1);
+  final AtomicInteger ignoredInterruptCount = new AtomicInteger();
   private final Object commitLatch = new Object();
 
   @Override
@@ -83,9 +85,25 @@ final class LockingStore implements Store {
         throw new AssertionError("broken\r\npage");
       }
       ReentrantLock lock = locks.computeIfAbsent(name, absent -> new ReentrantLock(true));
-      lock.lockInterruptibly();
+      try {
+        lock.lockInterruptibly();
+      } catch (InterruptedException e) {
+        lockDespiteInterrupts(lock, e);
+      }
       heldLocks.add(lock);
       writes.put(name, value);
+    }
+
+    private void lockDespiteInterrupts(ReentrantLock lock, InterruptedException interruption)
+        throws InterruptedException {
+      if (ignoredInterruptCount.getAndDecrement() <= 0) {
+        throw interruption;
+      }
+      try {
+        lock.lockInterruptibly();
+      } catch (InterruptedException e) {
+        lockDespiteInterrupts(lock, e);
+      }
     }
 
     @Override

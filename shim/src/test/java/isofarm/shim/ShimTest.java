@@ -137,6 +137,18 @@ class ShimTest {
   }
 
   @Test
+  @Timeout(30)
+  void ignoredCancellationIsRepeated() throws IOException {
+    store.ignoredInterruptCount.set(3);
+    blockSecondOnFirst();
+    second.socket.close();
+    while (!control.callCommand("WAITS").equals("[]") || store.ignoredInterruptCount.get() >= 0) {
+      assertThat(Thread.interrupted()).isFalse();
+    }
+    assertThat(first.callAll("PUT y 3", "COMMIT")).containsOnly("OK");
+  }
+
+  @Test
   void listsWaiterForMonitorOfPausedStatement() throws IOException {
     assertThat(first.callAll("YIELDS ON", BEGIN, "PUT x 1", "COMMIT", "GET x"))
         .endsWith("YIELD before-install", "-ERR only RESUME is valid while a statement is paused");

@@ -28,6 +28,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs embedded engines through {@code protocol: jdbc}. */
 class JdbcTargetIT {
+  private static final String COMPRESS_TABLE =
+      "CALL SYSCS_UTIL.SYSCS_COMPRESS_TABLE('APP', 'ISOFARM_KV', 0)";
+
   @TempDir Path directory;
 
   @ParameterizedTest
@@ -205,6 +208,58 @@ class JdbcTargetIT {
     String writer = "1 BEGIN snapshot-isolation\n1 PUT x 1\n";
 
     assertThat(runSchedule(campaign, writer + "1 COMMIT\n" + writer + "2 MAINTAIN maintain"))
+        .extracting(Step::reply)
+        .containsOnly(Reply.OK);
+  }
+
+  /** Derby does not detect the deadlock of two such tasks, and has no lock timeout here. */
+  @Test
+  void taskOfDerbyBesideAnotherIsSkipped() throws IOException, InterruptedException {
+    List<Step> steps =
+        runSchedule(
+            readWithKeys(SqlExample.DERBY, "statements: {maintain: \"" + COMPRESS_TABLE + "\"}"),
+            "1 BEGIN serializable\n1 PUT x 1\n2 MAINTAIN maintain\n3 MAINTAIN maintain\n1 COMMIT");
+
+    assertThat(steps).extracting(Step::reply).containsOnly(Reply.OK);
+    assertThat(steps.subList(2, 4)).filteredOn(Step::isBlocked).hasSizeLessThan(2);
+  }
+
+  /** Derby queues the write behind the task's request for the table's lock. */
+  @Test
+  void disconnectCancelsTheLockWaitOfATask() throws IOException, InterruptedException {
+    Campaign campaign =
+        readWithKeys(SqlExample.DERBY, "statements: {maintain: \"" + COMPRESS_TABLE + "\"}");
+    List<Step> schedule =
+        new ArrayList<>(
+            Schedules.parseSteps(
+                """
+        1 BEGIN read-committed
+        1 PUT x 1
+        2 MAINTAIN maintain
+        3 BEGIN read-committed
+        3 PUT y 3
+        """));
+    schedule.set(2, new Step(2, schedule.get(2).action(), Reply.CLOSED, 1));
+    schedule.add(3, new Step(2, new Action.Disconnect(), Reply.OK, 0));
+    schedule.add(4, new Step(0, new Action.Sleep(1000), Reply.OK, 0));
+    try (Target target = Targets.openTarget(campaign.target(), directory);
+        Instance instance = target.startInstance()) {
+      // A replay adds a ROLLBACK of session 1 if session 3 is left waiting.
+      assertThat(ScheduleReplay.replaySchedule(instance, schedule, ReplayObserver.NONE).steps())
+          .isEqualTo(schedule);
+    }
+  }
+
+  @Test
+  void lockTimeoutInsideAProcedureSkipsTheTask() throws IOException, InterruptedException {
+    String task =
+        "CALL SYSCS_UTIL.SYSCS_SET_DATABASE_PROPERTY('derby.locks.waitTimeout', '0'); "
+            + COMPRESS_TABLE;
+
+    assertThat(
+            runSchedule(
+                readWithKeys(SqlExample.DERBY, "statements: {maintain: \"" + task + "\"}"),
+                "1 BEGIN serializable\n1 PUT x 1\n2 MAINTAIN maintain"))
         .extracting(Step::reply)
         .containsOnly(Reply.OK);
   }
