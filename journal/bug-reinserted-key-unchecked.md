@@ -11,5 +11,6 @@
   the reinserted keys. It now runs only if `RowExecution` rejects the order of the replies, and the history fails without the excuse.
 - **Test:** `SearchBoundTest.anomalyOnAReinsertedKeyDoesNotPassSnapshotIsolation`, `repeatableReadExcusesOnlyTheNilReadOfAReinsertedKey`,
   `longHistoryWithReinsertionsAndLaggingSnapshotsPasses`.
-- **Cost:** Further searches for a file with such a key. A long history with unknown commits can reach their step limit,
+- **Cost:** Further searches for a file with such a key. With 3% unknown commits, 3,000 to 6,000 transactions took a model reviewer 20 to 56 s
+  instead of 2 s. Such a history can also reach the step limit,
   and exit with 3. A campaign needs proofs, so it still treats the transaction as read committed.
