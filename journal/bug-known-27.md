@@ -7,3 +7,4 @@
 - **Test:** `TargetLaunchTest.crashRemovesOnlyTheSharedFileThatTheTargetHadMappedForSeconds`.
 - **Open:** A file that is created under 2 s before the crash stays: `crashLeavesNoSharedFileThatWasCreatedAfterTheStart` is expected to fail. To remove
   each new unused file would remove other programs' files. fanotify and a private mount need privileges, and interception would restrict every target.
+  A prototype that read the process's mappings at each inotify event saw 0 of 50 files that were mapped just before an exit.

@@ -11,6 +11,7 @@
 - **Second fix:** `ClockMonitor` samples the servers' handlers after readiness too. A new one switches later starts to the safe mode, and a run or replay that
   fails without it is repeated, so a real crash recurs. Test: `ClockSideEffectTest`. The former expected failure asked the running process to change
   its mode, which the library fixes at the start.
+  `fuzz` does not repeat a run that has written a finding (`LateHandlerIT`), and `replay --step` repeats none.
 - **Cost:** One sample every 50 ms for each target. A rare failure of an instance that was started before the switch is not reported.
 - **Open:** A crash before the first sample that shows the handler: `crashImmediatelyAfterALateHandlerMustRecurToo` is expected to fail.
   An exited process shows no handlers, and whole seconds for every target would remove all smaller steps.

@@ -42,6 +42,10 @@ final class FindingWriter implements RunListener {
     }
   }
 
+  boolean hasFindings() {
+    return !signatures.isEmpty();
+  }
+
   private void writeFinding(Counterexample counterexample) {
     Failure failure = counterexample.failure();
     Optional<String> rejection =

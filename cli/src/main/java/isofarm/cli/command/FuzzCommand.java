@@ -3,6 +3,7 @@ package isofarm.cli.command;
 import isofarm.base.InputFiles;
 import isofarm.base.InvalidInputException;
 import isofarm.base.Json;
+import isofarm.cli.ExitCodes;
 import isofarm.config.Campaign;
 import isofarm.execution.doctor.Preflight;
 import isofarm.history.run.RunParameters;
@@ -76,14 +77,19 @@ public final class FuzzCommand implements Callable<Integer> {
     try (Instance instance = target.startInstance()) {
       RunOutput output =
           new RunOutput(outputDirectory, campaign, seed, parameters, instance.getInfo().build());
-      return output.reportRun(
-          SeedRunner.runSeed(
-              instance,
-              target.getStartTime(),
-              campaign,
-              seed,
-              parameters,
-              output.createFindingWriter()));
+      FindingWriter findings = output.createFindingWriter();
+      try {
+        return output.reportRun(
+            SeedRunner.runSeed(
+                instance, target.getStartTime(), campaign, seed, parameters, findings));
+      } catch (UnsafeClockException e) {
+        if (!findings.hasFindings()) {
+          throw e;
+        }
+        // A repetition could pass, although these findings precede the handler.
+        System.err.println("isofarm: " + e.getMessage());
+        return ExitCodes.ANOMALY;
+      }
     }
   }
 
