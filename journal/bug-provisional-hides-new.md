@@ -3,6 +3,6 @@
 - Found by: an independent model tester of the operator's tools.
 - Symptom: two nights ended with unreduced findings of one type, of an old and of an added bug. No night exited 1 with `--fail-on new,regressed`.
 - Cause: the provisional group was `still-failing` in the second night. That night then counted as the report of the group to which its findings moved.
-- Fix: such a night is no report of that group, unless its case fails on the older build. A changed build's provisional group is also `new` if all its earlier findings are absent. Making it `new` on every changed build was rejected: an old bug that does not replay would fail every night.
+- Fix: such a night is no report of that group, even if its case fails on the older build, which the old bug can cause. A changed build's provisional group is also `new` if all its earlier findings are absent. Making it `new` on every changed build was rejected: an old bug that does not replay would fail every night.
 - Cost: a bug can be `new` twice, as a provisional group and with its first reduction.
 - Test: `MutingScopeTest.firstCaseIsNewIfItsFindingsWereReportedWithThoseOfAnOlderBuild` and the test after it.

@@ -214,7 +214,7 @@ class NightlyIT {
   }
 
   @Test
-  void campaignWhoseClientWasKilledIsAReportOnlyAfterAnAttachment() throws Exception {
+  void campaignWhoseClientWasKilledIsNoReport() throws Exception {
     Path file = writeCampaign("nightly", "--bug lost-update", "duration: 0s");
     IsofarmProcess submitter = startIsofarm(directory, "submit", file, "--wait", "--out", "killed");
     await().atMost(TIMEOUT).until(() -> !client.listCampaigns().isEmpty());
@@ -231,7 +231,7 @@ class NightlyIT {
     runCommand(1, "submit", "--attach", "c1", "--out", "out");
     assertThat(client.getReport("c2").groups())
         .extracting(GroupSummary::status)
-        .containsExactly(GroupStatus.STILL_FAILING);
+        .containsExactly(GroupStatus.NEW);
   }
 
   @Test

@@ -76,6 +76,9 @@ final class CampaignRecord {
   @JsonInclude(JsonInclude.Include.NON_DEFAULT)
   boolean verdictAcknowledged;
 
+  @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+  long acknowledgedMillis;
+
   /** The id of the latest lease, or 0. */
   long lastTaskId;
 
@@ -302,7 +305,9 @@ final class CampaignRecord {
    */
   boolean wasDeliveredBefore(CampaignRecord later) {
     long limitMillis = later.findFirstEnd().map(End::millis).orElse(Long.MAX_VALUE);
-    return findDelivery().filter(end -> end.millis() <= limitMillis).isPresent();
+    return findDelivery()
+        .filter(end -> Math.max(end.millis(), acknowledgedMillis) <= limitMillis)
+        .isPresent();
   }
 
   /** Returns whether the delivered verdict covered {@code finding}, which is of this campaign. */

@@ -57,8 +57,10 @@ final class CampaignRules {
 
   static String acknowledgeVerdict(FarmState state, String campaignId) {
     CampaignRecord campaign = state.getCampaign(campaignId);
-    campaign.verdictAcknowledged |=
-        campaign.lacksAcknowledgement() && campaign.findFirstEnd().isPresent();
+    if (campaign.lacksAcknowledgement() && campaign.findFirstEnd().isPresent()) {
+      campaign.verdictAcknowledged = true;
+      campaign.acknowledgedMillis = state.getNow();
+    }
     return campaign.getId();
   }
 

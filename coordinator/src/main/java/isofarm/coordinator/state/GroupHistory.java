@@ -244,14 +244,8 @@ final class GroupHistory {
         first.members().stream()
             .map(member -> GroupRules.computeProvisionalId(campaign, member.getAnomaly()))
             .collect(Collectors.toSet());
-    int firstBadIndex =
-        listMembers(Integer.MAX_VALUE).stream()
-            .filter(member -> !member.masked())
-            .flatMap(member -> Stream.ofNullable(member.finding().backdating))
-            .mapToInt(range -> CampaignRecord.parseIndex(range.firstBadCampaignId()))
-            .reduce(campaign.header.index(), Math::min);
     return state.listCampaigns(campaign.getCampaign().name()).stream()
-        .filter(earlier -> earlier.header.index() < firstBadIndex)
+        .filter(earlier -> earlier.header.index() < campaign.header.index())
         .filter(
             earlier ->
                 earlier.wasDeliveredBefore(campaign) && !campaign.seemsUnchangedSince(earlier))

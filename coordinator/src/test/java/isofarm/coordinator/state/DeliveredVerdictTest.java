@@ -129,6 +129,10 @@ class DeliveredVerdictTest {
 
     assertThat(nights.listStatuses()).containsExactly("g1 " + expectedStatus);
     assertThat(getBaselineId("c4")).isEqualTo(expectedBaselineId);
+    nights.finishNight();
+    farm.advanceSeconds(1);
+    farm.apply(new Command.AcknowledgeVerdict("c3"), Identifier.class);
+    assertThat(nights.listStatuses()).containsExactly("g1 " + expectedStatus);
   }
 
   @ParameterizedTest

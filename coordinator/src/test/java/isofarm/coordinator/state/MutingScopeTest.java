@@ -114,7 +114,7 @@ class MutingScopeTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"second,c2,new", "second,c1,still-failing", "first,c2,still-failing"})
+  @CsvSource({"second,c2,new", "second,c1,new", "first,c2,still-failing"})
   void firstCaseIsNewIfItsFindingsWereReportedWithThoseOfAnOlderBuild(
       String buildName, String firstBadId, String expected) {
     String firstHash = farm.createHash();
