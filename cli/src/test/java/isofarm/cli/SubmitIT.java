@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import isofarm.api.CoordinatorClient;
+import isofarm.api.campaign.GroupEdit;
 import isofarm.api.campaign.Submission;
 import isofarm.api.finding.FindingUpload;
 import isofarm.api.status.Member;
@@ -44,11 +45,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which campaign {@code submit} joins and follows. The clusters have no workers. */
 @Timeout(300)
@@ -113,10 +116,20 @@ class SubmitIT {
 
   @Test
   void reportIsIncompleteIfARestoreRetractsItsFailure() throws Exception {
+    assertIncompleteAfterRestore(false);
+  }
+
+  @Test
+  @ExpectedToFail(value = "restore-retracts-failure", withExceptions = AssertionError.class)
+  void reportIsIncompleteIfAMutedFindingOffsetsTheRetractedOne() throws Exception {
+    assertIncompleteAfterRestore(true);
+  }
+
+  private void assertIncompleteAfterRestore(boolean addsMutedFinding) throws Exception {
     String id = submitCampaign("key");
     Path backup = root.resolve("backup.zip");
     client.downloadBackup(backup);
-    uploadCrash(id);
+    uploadCrash(id, 1);
     Path reportFile = root.resolve("out/report.json");
     Path output = reportFile.getParent();
     AtomicBoolean isRestored = new AtomicBoolean();
@@ -129,6 +142,11 @@ class SubmitIT {
                 stopReplica();
                 startEmptyReplica();
                 client.restoreBackup(backup);
+                if (addsMutedFinding) {
+                  uploadCrash(id, 2);
+                  client.editGroup(
+                      client.getReport(id).groups().get(0).id(), new GroupEdit.Mute(true));
+                }
                 client.cancelCampaign(id);
               }
             });
@@ -145,10 +163,42 @@ class SubmitIT {
     assertThat(follower.findDeliveredId()).isEmpty();
   }
 
-  private String uploadCrash(String id) throws IOException, InterruptedException {
+  @Test
+  void deletionThatLeavesTheFailureDoesNotMakeTheReportIncomplete() throws Exception {
+    String id = submitCampaign("key");
+    uploadCrash(id, 1);
+    String findingId = uploadCrash(id, 2);
+    Path output = root.resolve("out");
+    AtomicInteger pollCount = new AtomicInteger();
+    CampaignFollower.Supervisor operator =
+        () -> {
+          int pollNumber =
+              Files.exists(output.resolve("report.json")) ? pollCount.incrementAndGet() : 0;
+          if (pollNumber == 1) {
+            client.deleteFinding(findingId);
+          } else if (pollNumber == 2) {
+            client.editGroup(client.getReport(id).groups().get(0).id(), new GroupEdit.Mute(true));
+            client.cancelCampaign(id);
+          }
+        };
+
+    new CampaignFollower(client, operator)
+        .followCampaign(
+            id,
+            output,
+            new ReplayCommand("isofarm", output, campaignFile, true),
+            List.of(FailOn.ANY));
+
+    assertThat(output.resolve("report.json"))
+        .content()
+        .contains("cancelled")
+        .doesNotContain("incomplete");
+  }
+
+  private String uploadCrash(String id, long seed) throws IOException, InterruptedException {
     RunOrigin origin =
         RunOrigin.forCampaign(
-            CampaignFile.readCampaign(campaignFile), 1, Json.MAPPER.createObjectNode(), "build");
+            CampaignFile.readCampaign(campaignFile), seed, Json.MAPPER.createObjectNode(), "build");
     Counterexample crash =
         new Counterexample(
             List.of(new Step(1, new Request(Verb.BEGIN, "serializable", ""), Reply.OK, 0)),
@@ -166,7 +216,7 @@ class SubmitIT {
   @Test
   void followerOutlastsTheDeletionOfAListedFinding() throws Exception {
     String id = submitCampaign("key");
-    String findingId = uploadCrash(id);
+    String findingId = uploadCrash(id, 1);
     client.cancelCampaign(id);
     HttpServer proxy =
         HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);

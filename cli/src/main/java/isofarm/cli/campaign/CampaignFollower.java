@@ -7,6 +7,7 @@ import isofarm.api.ErrorCode;
 import isofarm.api.campaign.QualifiedIds;
 import isofarm.api.report.CampaignReport;
 import isofarm.api.report.CampaignSummary;
+import isofarm.api.report.GroupSummary;
 import isofarm.cli.ExitCodes;
 import isofarm.report.ReportWriter;
 import isofarm.report.ci.FailOn;
@@ -152,6 +153,19 @@ public final class CampaignFollower {
     return verdict.getExitCode();
   }
 
+  /** Returns whether {@code report} has lost findings that can have made {@code previous} fail. */
+  private static boolean mayLackFailure(
+      CampaignReport report, CampaignReport previous, List<FailOn> failOn) {
+    if (report.summary().findingCount() >= previous.summary().findingCount()
+        || !isFailing(previous, failOn)) {
+      return false;
+    }
+    List<String> groupIds = report.groups().stream().map(GroupSummary::id).toList();
+    return !isFailing(report, failOn)
+        || report.summary().caseCount() < previous.summary().caseCount()
+        || !previous.groups().stream().map(GroupSummary::id).allMatch(groupIds::contains);
+  }
+
   private static boolean isFailing(CampaignReport report, List<FailOn> failOn) {
     return ReportVerdict.judgeReport(report, failOn).getExitCode() == ExitCodes.ANOMALY;
   }
@@ -176,10 +190,7 @@ public final class CampaignFollower {
             });
       }
       CampaignReport report = awaitReply(unused -> updateReport(writer, campaignId));
-      hasLostFailure |=
-          lastReport != null
-              && report.summary().findingCount() < lastReport.summary().findingCount()
-              && isFailing(lastReport, failOn);
+      hasLostFailure |= lastReport != null && mayLackFailure(report, lastReport, failOn);
       lastReport = report;
       if (report.summary().state().hasEnded()) {
         return report;
