@@ -117,6 +117,17 @@ class MutingScopeTest {
   @CsvSource({"second,c2,new", "second,c1,new", "first,c2,still-failing"})
   void firstCaseIsNewIfItsFindingsWereReportedWithThoseOfAnOlderBuild(
       String buildName, String firstBadId, String expected) {
+    assertStatusOfFirstCase(buildName, firstBadId, false, expected);
+  }
+
+  @Test
+  @ExpectedToFail(value = "provisional-hides-new", withExceptions = AssertionError.class)
+  void firstCaseIsNewIfAnOlderFindingAlsoFailsThroughTheAddedBug() {
+    assertStatusOfFirstCase("second", "c1", true, "new");
+  }
+
+  private void assertStatusOfFirstCase(
+      String buildName, String firstBadId, boolean reproducesOldFinding, String expected) {
     String firstHash = farm.createHash();
     String bundleHash = buildName.equals("first") ? firstHash : farm.createHash();
     nights.startNight(firstHash);
@@ -130,7 +141,7 @@ class MutingScopeTest {
     nights.startNight(bundleHash);
     String caseId = farm.publishCase("c4", "x", "key");
     for (Task.Retest task : nights.listRetests()) {
-      boolean isOld = task.findingId().startsWith("c1-");
+      boolean isOld = task.findingId().startsWith("c1-") && !reproducesOldFinding;
       nights.reportVerdict(
           task, isOld ? Verdict.ABSENT : Verdict.REPRODUCED, isOld ? null : caseId);
     }
