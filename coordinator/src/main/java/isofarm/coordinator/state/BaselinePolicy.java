@@ -127,6 +127,7 @@ final class BaselinePolicy {
     return campaign.baselineId == null
         && state.listCampaigns(campaign.getCampaign().name()).stream()
             .filter(earlier -> earlier.counters.seedCount > 0)
+            .filter(earlier -> earlier.acknowledgedMillis <= campaign.startMillis)
             .filter(
                 earlier ->
                     earlier

@@ -135,6 +135,26 @@ class DeliveredVerdictTest {
     assertThat(nights.listStatuses()).containsExactly("g1 " + expectedStatus);
   }
 
+  @Test
+  void lateAcknowledgementDoesNotMakeAMissingBaselineAnExpiredOne() {
+    nights.startNight(null);
+    nights.recordSeed(0, Map.of());
+    startAwaitedNight();
+    nights.finishNight();
+    farm.advanceSeconds(15);
+    nights.startCampaign(farm.createHash());
+    nights.finishNight();
+    farm.advanceSeconds(1);
+    assertThat(getBaselineId("c5")).isNull();
+
+    farm.apply(new Command.AcknowledgeVerdict("c4"), Identifier.class);
+
+    boolean hasExpiredBaseline =
+        farm.machine.readState(
+            view -> BaselinePolicy.hasExpiredBaseline(view.state, view.state.getCampaign("c5")));
+    assertThat(hasExpiredBaseline).isFalse();
+  }
+
   @ParameterizedTest
   @CsvSource({"true,c3", "false,c2"})
   void queuedCampaignWaitsBrieflyForTheAcknowledgementOfItsBaseline(
