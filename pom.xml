@@ -354,6 +354,7 @@
         <module>cli</module>
         <module>benchmarks</module>
         <module>yardstick</module>
+        <module>system-tests</module>
       </modules>
     </profile>
     <!-- Spotless, Error Prone and NullAway. The launcher's build passes -Dquick to omit them. -->

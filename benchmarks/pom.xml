@@ -15,25 +15,4 @@
       <artifactId>isofarm-cli</artifactId>
     </dependency>
   </dependencies>
-
-  <profiles>
-    <!-- A build that compiles no tests has no test jar. -->
-    <profile>
-      <id>test-dependencies</id>
-      <activation>
-        <property>
-          <name>!maven.test.skip</name>
-        </property>
-      </activation>
-      <dependencies>
-        <dependency>
-          <groupId>isofarm</groupId>
-          <artifactId>isofarm-replication</artifactId>
-          <version>${project.version}</version>
-          <type>test-jar</type>
-          <scope>test</scope>
-        </dependency>
-      </dependencies>
-    </profile>
-  </profiles>
 </project>

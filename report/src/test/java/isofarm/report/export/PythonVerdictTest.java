@@ -36,7 +36,7 @@ import org.junit.jupiter.params.provider.CsvSource;
  * An exported script exits 1 only for a reproduction, and 0 only if it ran and judged the trigger.
  */
 class PythonVerdictTest {
-  private static final String SERVER = "../cli/src/test/resources/overlap_server.py";
+  private static final String SERVER = "../system-tests/src/test/resources/overlap_server.py";
   private static final String OVERLAP =
       "1 BEGIN serializable\n2 BEGIN serializable\n1 PUT x 1\n2 PUT x 2 -> ";
 

@@ -17,7 +17,7 @@ final class Builds {
   /** Replaces the build in {@code directory}, as a nightly compilation does. */
   static void writeBuild(Path directory, List<Behavior> behaviors) throws IOException {
     Files.copy(
-        IsofarmProcess.ROOT.resolve("cli/src/test/resources").resolve(SERVER),
+        IsofarmProcess.ROOT.resolve("system-tests/src/test/resources").resolve(SERVER),
         Files.createDirectories(directory).resolve(SERVER),
         REPLACE_EXISTING);
     Files.write(
