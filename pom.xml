@@ -26,6 +26,8 @@
   <properties>
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
+    <!-- scripts/test lints in another directory, while the tests run. -->
+    <isofarm.buildDirectory>build</isofarm.buildDirectory>
     <jte.version>3.2.5</jte.version>
     <ratis.version>3.3.0</ratis.version>
     <!-- Enum ordinals index primitive arrays and bit masks; records carry those arrays. -->
@@ -257,6 +259,11 @@
       <scope>test</scope>
     </dependency>
     <dependency>
+      <groupId>org.junit.platform</groupId>
+      <artifactId>junit-platform-console</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
       <groupId>org.assertj</groupId>
       <artifactId>assertj-core</artifactId>
       <scope>test</scope>
@@ -275,7 +282,7 @@
 
   <build>
     <!-- Maven's default, target, is the name of a module. -->
-    <directory>${project.basedir}/build</directory>
+    <directory>${project.basedir}/${isofarm.buildDirectory}</directory>
     <plugins>
       <plugin>
         <artifactId>maven-resources-plugin</artifactId>
