@@ -17,7 +17,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** A race between the threads of a server, from its sighting to its fix. */
 class RaceIT {
-  private static final Path SERVER = ROOT.resolve("system-tests/src/test/resources/verdict_server.py");
+  private static final Path SERVER =
+      ROOT.resolve("system-tests/src/test/resources/verdict_server.py");
 
   @TempDir Path directory;
 

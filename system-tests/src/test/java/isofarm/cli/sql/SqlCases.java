@@ -130,7 +130,8 @@ final class SqlCases {
   /** Returns a finding of {@link #fuzzUntil} from the test resources. */
   static Finding readStoredFinding(String name) throws IOException {
     return FindingFormat.readFinding(
-        IsofarmProcess.ROOT.resolve("system-tests/src/test/resources/findings/" + name + ".finding"));
+        IsofarmProcess.ROOT.resolve(
+            "system-tests/src/test/resources/findings/" + name + ".finding"));
   }
 
   /**
