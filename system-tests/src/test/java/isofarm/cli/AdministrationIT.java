@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -31,6 +32,7 @@ class AdministrationIT {
   @TempDir Path directory;
 
   @Test
+  @Tag("smoke")
   void backupWithALostBlobKeepsThePreviousFileAndCanBeRestored() throws Exception {
     runIsofarm(directory, "init", "--replicas", 1);
     Path backup = directory.resolve("farm.zip");

@@ -8,6 +8,7 @@ import isofarm.cli.IsofarmProcess.Result;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -17,6 +18,7 @@ class CheckIT {
   private static final Path EXAMPLE = IsofarmProcess.ROOT.resolve("examples/jepsen-history.edn");
 
   @Test
+  @Tag("smoke")
   void printsJsonAndWritesEachProof(@TempDir Path directory) throws Exception {
     Result result =
         runIsofarm(

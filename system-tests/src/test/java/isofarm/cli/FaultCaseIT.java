@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -28,6 +29,7 @@ class FaultCaseIT {
   @TempDir Path directory;
 
   @Test
+  @Tag("smoke")
   void recoveryBugBecomesAMinimalCaseWithOneKill() throws Exception {
     Path campaign = writeKillCampaign();
     // The seed does not fix a run with faults, and one in eight has no sighting. At that rate,

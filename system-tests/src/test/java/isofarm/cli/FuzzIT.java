@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -51,6 +52,7 @@ class FuzzIT {
     "snapshot, read-skew, snapshot-isolation",
     "serializable, write-skew, serializable"
   })
+  @Tag("smoke")
   void bugGivesAFinding(String engine, String bug, String isolation) throws Exception {
     Path campaign =
         writeStandinCampaign(directory, "--engine " + engine + " --bug " + bug, isolation);

@@ -49,6 +49,7 @@ import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -259,6 +260,7 @@ class NightlyIT {
   }
 
   @Test
+  @Tag("smoke")
   void baselineSeparatesAnAddedBugFromAnOldOneWithoutEarlierCampaign() throws Exception {
     hasBundle = false;
     Path baseline = writeCampaign("main", "--bug lost-update", "");

@@ -20,6 +20,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -165,6 +166,7 @@ class ProxyIT {
   }
 
   @Test
+  @Tag("smoke")
   void repeatedValuesAreChecked() throws Exception {
     String client =
         createShellClient(

@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -131,6 +132,7 @@ class ReplayIT {
   }
 
   @Test
+  @Tag("smoke")
   void replayReproducesACaseAndAFinding() throws Exception {
     Result result =
         runIsofarm(

@@ -21,6 +21,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -31,6 +32,7 @@ class TargetFailureIT {
   @TempDir Path directory;
 
   @Test
+  @Tag("smoke")
   void crashIsReportedAndKeepsTheHistoryAndItsAnomaly() throws Exception {
     Path campaign =
         writeStandinCampaign(

@@ -29,6 +29,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -129,6 +130,7 @@ class SqlCommandsIT {
   }
 
   @Test
+  @Tag("smoke")
   void doctorAcceptsPostgresql() throws IOException, InterruptedException {
     IsofarmProcess.Result result =
         IsofarmProcess.runIsofarm(directory, "doctor", SqlExample.POSTGRESQL.requireFile());
