@@ -112,6 +112,11 @@
       </dependency>
       <dependency>
         <groupId>isofarm</groupId>
+        <artifactId>isofarm-verdict</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>isofarm</groupId>
         <artifactId>isofarm-api</artifactId>
         <version>${project.version}</version>
       </dependency>
@@ -353,6 +358,7 @@
         <module>execution</module>
         <module>search</module>
         <module>shrinker</module>
+        <module>verdict</module>
         <module>api</module>
         <module>replication</module>
         <module>report</module>

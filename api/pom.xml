@@ -15,6 +15,10 @@
       <artifactId>isofarm-history</artifactId>
     </dependency>
     <dependency>
+      <groupId>isofarm</groupId>
+      <artifactId>isofarm-verdict</artifactId>
+    </dependency>
+    <dependency>
       <groupId>commons-codec</groupId>
       <artifactId>commons-codec</artifactId>
     </dependency>

@@ -18,6 +18,7 @@ class ArchitectureTest {
   private static final String[] PURE_PACKAGES = {
     "isofarm.checker..",
     "isofarm.shrinker..",
+    "isofarm.verdict..",
     "isofarm.search.dispatch..",
     "isofarm.search.feedback..",
     "isofarm.search.plan..",
@@ -85,6 +86,17 @@ class ArchitectureTest {
         .should()
         .onlyDependOnClassesThat()
         .resideInAnyPackage("isofarm.standin..", "isofarm.shim..", "java..", "org.jspecify..", "")
+        .check(PRODUCT);
+  }
+
+  @Test
+  void verdictNeedsOnlyJdk() {
+    classes()
+        .that()
+        .resideInAPackage("isofarm.verdict..")
+        .should()
+        .onlyDependOnClassesThat()
+        .resideInAnyPackage("isofarm.verdict..", "java..", "org.jspecify..", "")
         .check(PRODUCT);
   }
 

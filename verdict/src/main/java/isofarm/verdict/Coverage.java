@@ -1,0 +1,49 @@
+package isofarm.verdict;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Whether a waiver covers a failure, or would cover a finding if it failed.
+ *
+ * @param waiver the waiver that {@code reason} is about, if there is one
+ */
+public record Coverage(Reason reason, @Nullable Waiver waiver) {
+  /** Of several waivers, the one with the first constant holds. */
+  public enum Reason {
+    SAME_FAILURE("the waived build fails in the same way"),
+    SAME_FINGERPRINT("it does not replay, and the waived build has its fingerprint"),
+    NEEDS_REPLAY("its replay on the waived build is missing"),
+    NEEDS_REDUCTION("it is not reduced, so its cause is unknown"),
+    NEEDS_ACCEPTANCE("no build has been accepted"),
+    ENDED("a build tested since the waiver has passed it"),
+    LOWER_RATE("the waived build fails far less often"),
+    NOT_ON_BUILD("the waived build does not have it"),
+    NOT_SIGHTED("it does not replay, and the waived build had no such sighting"),
+    NOT_LISTED("no waiver lists its key");
+
+    private final String description;
+
+    Reason(String description) {
+      this.description = description;
+    }
+
+    public String getDescription() {
+      return description;
+    }
+  }
+
+  static final Coverage NONE = new Coverage(Reason.NOT_LISTED, null);
+
+  public boolean isCovered() {
+    return reason.compareTo(Reason.NEEDS_REPLAY) < 0;
+  }
+
+  /** Returns whether no further evidence that the gate asks for can cover the failure. */
+  public boolean isRefuted() {
+    return reason.compareTo(Reason.ENDED) >= 0;
+  }
+
+  Coverage chooseBetter(Coverage other) {
+    return other.reason.compareTo(reason) < 0 ? other : this;
+  }
+}

@@ -1,0 +1,30 @@
+package isofarm.verdict;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A stored failure. A masked case is a finding of its own.
+ *
+ * @param scheduleId identifies the finding's present schedule with its drawn settings; findings
+ *     with equal ids share their replays
+ * @param campaignIndex the campaign that found it
+ * @param anomaly the type of failure
+ * @param fingerprint the key under which fuzzing sights it
+ * @param cause the key of its cause, or null until it is reduced
+ * @param variant distinguishes the forms of one cause, each of which is retested
+ * @param dependsOnTiming whether the schedule has a race, a fault or a sleep
+ * @param successorId the finding that holds a later campaign's reproduction of this unreduced one,
+ *     and is retested in its place
+ * @param isDeleted whether only its key and replays remain; it is then no failure
+ */
+public record FindingFacts(
+    String id,
+    String scheduleId,
+    int campaignIndex,
+    String anomaly,
+    String fingerprint,
+    @Nullable String cause,
+    String variant,
+    boolean dependsOnTiming,
+    @Nullable String successorId,
+    boolean isDeleted) {}

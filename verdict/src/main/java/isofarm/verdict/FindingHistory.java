@@ -1,0 +1,146 @@
+package isofarm.verdict;
+
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/** One finding's part of the evidence table, under the guarantee of the evaluated campaign. */
+final class FindingHistory {
+  /** The share of hits above which a schedule is reliable, as for the label "confirmed". */
+  private static final double RELIABLE_HIT_RATE = 0.9;
+
+  final FindingFacts finding;
+  final CampaignFacts origin;
+  final int originPosition;
+
+  /** The positions of the campaigns whose build has the failure. */
+  final BitSet failingPositions = new BitSet();
+
+  /** The positions of the campaigns whose build has evidence of absence. */
+  final BitSet absentPositions = new BitSet();
+
+  /** The positions of the campaigns on whose build replay cannot decide the finding. */
+  final BitSet undecidablePositions = new BitSet();
+
+  private final CampaignSequence campaigns;
+  private final List<Replay> replays;
+  private final Map<BuildId, Evidence> evidenceByBuild = new HashMap<>();
+
+  /** Whether a sighting or a series under any guarantee is known to reproduce the failure. */
+  private final BitSet sightedPositions = new BitSet();
+
+  FindingHistory(FindingFacts finding, List<Replay> replays, CampaignSequence campaigns) {
+    this.finding = finding;
+    this.replays = replays;
+    this.campaigns = campaigns;
+    originPosition = campaigns.getPosition(finding.campaignIndex());
+    origin = campaigns.getCampaign(originPosition);
+    sightedPositions.set(originPosition);
+    Guarantee guarantee = campaigns.getTestedCampaign().guarantee();
+    if (origin.guarantee().equals(guarantee)) {
+      evidenceByBuild.put(origin.build(), Evidence.SIGHTING);
+    }
+    for (Replay replay : replays) {
+      if (replay.guarantee().equals(guarantee)) {
+        evidenceByBuild.merge(replay.build(), Evidence.fromReplay(replay), Evidence::addEvidence);
+      }
+      if (replay.outcome() == ReplayOutcome.REPRODUCED) {
+        sightedPositions.or(campaigns.getPositions(replay.build()));
+      }
+    }
+    evidenceByBuild.forEach(
+        (build, evidence) -> {
+          if (evidence.outcome() == ReplayOutcome.REPRODUCED) {
+            failingPositions.or(campaigns.getPositions(build));
+          } else if (evidence.outcome() == ReplayOutcome.ABSENT) {
+            absentPositions.or(campaigns.getPositions(build));
+          } else if (evidence.outcome() == ReplayOutcome.UNDECIDABLE
+              || evidence.outcome() == ReplayOutcome.UNSUPPORTED) {
+            undecidablePositions.or(campaigns.getPositions(build));
+          }
+        });
+    sightedPositions.or(failingPositions);
+  }
+
+  Evidence getEvidence(BuildId build) {
+    return evidenceByBuild.getOrDefault(build, Evidence.NONE);
+  }
+
+  Evidence getTestedEvidence() {
+    return getEvidence(campaigns.getTestedCampaign().build());
+  }
+
+  boolean isFailing() {
+    return failingPositions.get(campaigns.getTestedPosition());
+  }
+
+  /** Returns the latest position up to {@code position} with a failure, or else the origin. */
+  int findLastFailure(int position) {
+    int failurePosition = sightedPositions.previousSetBit(position);
+    return failurePosition < 0 ? originPosition : failurePosition;
+  }
+
+  /** Returns what the builds after the last failure showed together, up to {@code lastPosition}. */
+  Evidence poolEvidenceSinceFailure(int lastPosition) {
+    int startPosition = findLastFailure(lastPosition) + 1;
+    Evidence pooled = Evidence.NONE;
+    for (Map.Entry<BuildId, Evidence> entry : evidenceByBuild.entrySet()) {
+      int position = campaigns.getPositions(entry.getKey()).nextSetBit(startPosition);
+      if (0 <= position && position <= lastPosition) {
+        pooled = pooled.addEvidence(entry.getValue());
+      }
+    }
+    return pooled;
+  }
+
+  /** Returns whether the next retest is the first that can pass since the last failure. */
+  boolean isOpen() {
+    ReplayOutcome outcome = poolEvidenceSinceFailure(campaigns.getTestedPosition() - 1).outcome();
+    return originPosition == campaigns.getTestedPosition()
+        || outcome == ReplayOutcome.UNUSABLE
+        || outcome == ReplayOutcome.OTHER_FAILURE;
+  }
+
+  boolean hasReplayed() {
+    return replays.stream().anyMatch(replay -> replay.outcome() == ReplayOutcome.REPRODUCED);
+  }
+
+  /** Returns whether replays failed nearly always on the builds that have the failure. */
+  boolean isReliable() {
+    return !finding.dependsOnTiming()
+        && evidenceByBuild.values().stream()
+                .filter(evidence -> evidence.outcome() == ReplayOutcome.REPRODUCED)
+                .reduce(Evidence.NONE, Evidence::addEvidence)
+                .getHitRate()
+            >= RELIABLE_HIT_RATE;
+  }
+
+  /** Returns the index of the latest campaign that replayed the schedule, or else of the origin. */
+  int findLastReplayIndex() {
+    return replays.stream().mapToInt(Replay::campaignIndex).max().orElse(origin.index());
+  }
+
+  /** Returns the series on {@code build} that campaigns of the tested build have run. */
+  Stream<Replay> streamOwnReplays(BuildId build) {
+    CampaignFacts tested = campaigns.getTestedCampaign();
+    BitSet positions = campaigns.getPositions(tested.build());
+    return replays.stream()
+        .filter(replay -> replay.build().equals(build))
+        .filter(replay -> replay.guarantee().equals(tested.guarantee()))
+        .filter(replay -> positions.get(campaigns.getPosition(replay.campaignIndex())));
+  }
+
+  MissingReplay requestReplay(MissingReplay.Purpose purpose, BuildId build, int campaignIndex) {
+    int testedIndex = campaigns.getTestedCampaign().index();
+    return new MissingReplay(
+        purpose,
+        finding.id(),
+        finding.scheduleId(),
+        build,
+        campaignIndex,
+        campaigns.getCampaign(findLastFailure(campaigns.getTestedPosition())).index(),
+        (int) streamOwnReplays(build).filter(each -> each.campaignIndex() == testedIndex).count());
+  }
+}

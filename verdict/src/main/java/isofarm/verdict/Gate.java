@@ -1,0 +1,225 @@
+package isofarm.verdict;
+
+import isofarm.verdict.Coverage.Reason;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/** The gate's result for one campaign. Its cost is about linear in the size of the input. */
+public final class Gate {
+  private final CampaignSequence campaigns;
+  private final FindingIndex findings;
+  private final LapseRule lapses;
+  private final WaiverSet waivers;
+  private final Map<String, FindingVerdict> verdicts = new LinkedHashMap<>();
+  private final Map<List<String>, BitSet> passingPositionsByKey = new HashMap<>();
+
+  private Gate(GateInput input, int campaignIndex) {
+    campaigns = new CampaignSequence(input.campaigns(), campaignIndex);
+    findings = new FindingIndex(input, campaigns);
+    lapses = new LapseRule(campaigns, input.searchComparison());
+    waivers = new WaiverSet(input.waivers(), campaigns, findings, lapses);
+  }
+
+  public static Gate evaluateCampaign(GateInput input, int campaignIndex) {
+    Gate gate = new Gate(input, campaignIndex);
+    gate.judgeFindings();
+    return gate;
+  }
+
+  /**
+   * Returns the gate's answer. The caller turns {@code PASSED} into exit code 3 if the campaign did
+   * too little work.
+   */
+  public ExitStatus decideExit(Collection<FailOn> failOn) {
+    return verdicts.values().stream()
+        .flatMap(verdict -> failOn.stream().map(verdict::decideExit))
+        .reduce(ExitStatus.PASSED, ExitStatus::chooseWorse);
+  }
+
+  /** Returns the verdicts of the findings of this build and of earlier campaigns. */
+  public Collection<FindingVerdict> listVerdicts() {
+    return Collections.unmodifiableCollection(verdicts.values());
+  }
+
+  public Optional<FindingVerdict> findVerdict(String findingId) {
+    return Optional.ofNullable(verdicts.get(findingId));
+  }
+
+  /** Returns the replays that are needed now, one per schedule and build. Results can add more. */
+  public List<MissingReplay> listMissingReplays() {
+    CampaignFacts tested = campaigns.getTestedCampaign();
+    Map<List<Object>, MissingReplay> missing = new LinkedHashMap<>();
+    Consumer<MissingReplay> collector =
+        replay -> missing.putIfAbsent(List.of(replay.scheduleId(), replay.build()), replay);
+    for (FindingVerdict verdict : verdicts.values()) {
+      FindingHistory history = findings.findHistory(verdict.finding().id()).orElseThrow();
+      if (verdict.status() == FindingStatus.NEEDS_RETEST) {
+        collector.accept(
+            history.requestReplay(MissingReplay.Purpose.RETEST, tested.build(), tested.index()));
+      } else if (verdict.status().isFailing() || verdict.status() == FindingStatus.AWAITING_LAPSE) {
+        for (Coverage coverage : List.of(verdict.muted(), verdict.accepted(), verdict.reported())) {
+          if (coverage.reason() == Reason.NEEDS_REPLAY && coverage.waiver() != null) {
+            for (Waiver waiver : waivers.listUncompared(coverage.waiver().kind(), history)) {
+              collector.accept(
+                  history.requestReplay(
+                      MissingReplay.Purpose.COMPARISON, waiver.build(), waiver.campaignIndex()));
+            }
+          }
+        }
+      }
+    }
+    return List.copyOf(missing.values());
+  }
+
+  /**
+   * Returns the waivers that can still cover a failure, oldest first. Their builds must stay
+   * stored. Without an accepted waiver, they include one for the first build of the name.
+   */
+  public List<Waiver> listLiveWaivers() {
+    return waivers.listLiveWaivers();
+  }
+
+  /** Returns the waiver that a printed final verdict writes, if it shows an unreported failure. */
+  public Optional<Waiver> createReportedWaiver() {
+    return createWaiver(
+        Waiver.Kind.REPORTED,
+        verdicts.values().stream()
+            .filter(verdict -> verdict.reported().isRefuted())
+            // The printed exit code may have been 3 for want of a replay on a muted build.
+            .filter(verdict -> verdict.muted().isCovered() || verdict.muted().isRefuted()));
+  }
+
+  /** Returns the waiver that mutes those of {@code findingIds} that fail on the tested build. */
+  public Optional<Waiver> createMutedWaiver(Collection<String> findingIds) {
+    return createWaiver(
+        Waiver.Kind.MUTED, findingIds.stream().flatMap(id -> findVerdict(id).stream()));
+  }
+
+  /** Returns the range of a group of findings, unless none failed up to the tested campaign. */
+  public Optional<RegressionRange> findRegressionRange(Collection<String> findingIds) {
+    List<FindingHistory> histories =
+        findingIds.stream().flatMap(id -> findings.findHistory(id).stream()).toList();
+    BitSet failing = new BitSet();
+    BitSet good = new BitSet();
+    for (FindingHistory history : histories) {
+      failing.or(history.failingPositions);
+      failing.set(history.originPosition);
+      good.or(history.absentPositions);
+    }
+    good.andNot(failing);
+    int lastBad = failing.previousSetBit(campaigns.getTestedPosition());
+    if (lastBad < 0) {
+      return Optional.empty();
+    }
+    int lastGood = good.previousSetBit(lastBad);
+    int fixed = lapses.listPassingPositions(histories).nextSetBit(lastBad);
+    return Optional.of(
+        new RegressionRange(
+            lastGood < 0 ? null : campaigns.getCampaign(lastGood).index(),
+            campaigns.getCampaign(failing.nextSetBit(lastGood + 1)).index(),
+            fixed < 0 ? null : campaigns.getCampaign(fixed).index()));
+  }
+
+  private Optional<Waiver> createWaiver(Waiver.Kind kind, Stream<FindingVerdict> candidates) {
+    CampaignFacts tested = campaigns.getTestedCampaign();
+    List<String> findingIds =
+        candidates
+            .filter(verdict -> verdict.status().isFailing())
+            .map(verdict -> verdict.finding().id())
+            .toList();
+    return findingIds.isEmpty()
+        ? Optional.empty()
+        : Optional.of(new Waiver(kind, tested.build(), tested.index(), findingIds));
+  }
+
+  private void judgeFindings() {
+    RetestSelection selection = new RetestSelection();
+    CampaignFacts tested = campaigns.getTestedCampaign();
+    for (FindingHistory history : findings.listHistories()) {
+      boolean isLater = history.originPosition > campaigns.getTestedPosition();
+      if (history.finding.isDeleted()
+          || (isLater && !history.origin.build().equals(tested.build()))) {
+        continue;
+      }
+      FindingVerdict verdict = judgeFinding(history);
+      verdicts.put(history.finding.id(), verdict);
+      if (!isLater && findings.findSuccessor(history).isEmpty()) {
+        selection.addFinding(
+            history,
+            history.isOpen(),
+            List.of(
+                verdict.hasPassedBefore(),
+                verdict.muted().reason(),
+                verdict.accepted().reason(),
+                verdict.reported().reason()));
+      }
+    }
+    for (FindingHistory history : selection.selectMissing()) {
+      verdicts.computeIfPresent(
+          history.finding.id(), (id, verdict) -> verdict.withStatus(FindingStatus.NEEDS_RETEST));
+    }
+  }
+
+  private FindingVerdict judgeFinding(FindingHistory history) {
+    Coverage reported = waivers.decideCoverage(Waiver.Kind.REPORTED, history);
+    boolean hasPassedBefore = hasPassedBefore(history);
+    FindingStatus status;
+    if (!history.isFailing()) {
+      status = decidePassingStatus(history);
+    } else if (reported.isRefuted()) {
+      status = hasPassedBefore ? FindingStatus.REGRESSED : FindingStatus.NEW;
+    } else {
+      status = FindingStatus.STILL_FAILING;
+    }
+    return new FindingVerdict(
+        history.finding,
+        status,
+        hasPassedBefore,
+        waivers.decideCoverage(Waiver.Kind.MUTED, history),
+        waivers.decideCoverage(Waiver.Kind.ACCEPTED, history),
+        reported);
+  }
+
+  /** A finding outside the sample of retests keeps what the builds since its failure showed. */
+  private FindingStatus decidePassingStatus(FindingHistory history) {
+    if (findings.findSuccessor(history).isPresent()) {
+      return FindingStatus.REPRESENTED;
+    }
+    if (history.getTestedEvidence().outcome() == ReplayOutcome.OTHER_FAILURE) {
+      return FindingStatus.OTHER_FAILURE;
+    }
+    if (history.getTestedEvidence().outcome() == ReplayOutcome.ALLOWED) {
+      return FindingStatus.ALLOWED;
+    }
+    Evidence evidence = history.poolEvidenceSinceFailure(campaigns.getTestedPosition());
+    return switch (evidence.outcome()) {
+      case ABSENT -> evidence.isControlled() ? FindingStatus.FIXED : FindingStatus.ABSENT;
+      case ALLOWED -> FindingStatus.ALLOWED;
+      case UNSUPPORTED, UNDECIDABLE ->
+          lapses.hasLapsed(history) ? FindingStatus.LAPSED : FindingStatus.AWAITING_LAPSE;
+      case REPRODUCED, OTHER_FAILURE, UNUSABLE -> FindingStatus.REPRESENTED;
+    };
+  }
+
+  /**
+   * Returns whether the schedule, or all findings with its key, passed after an earlier failure.
+   */
+  private boolean hasPassedBefore(FindingHistory history) {
+    FindingFacts finding = history.finding;
+    int previousPosition = campaigns.getTestedPosition() - 1;
+    BitSet passing =
+        passingPositionsByKey.computeIfAbsent(
+            List.of(FindingIndex.formatKey(finding), finding.fingerprint()),
+            unused -> lapses.listPassingPositions(findings.listPeers(finding)));
+    return passing.previousSetBit(previousPosition) >= 0
+        || history.absentPositions.previousSetBit(previousPosition) > history.originPosition;
+  }
+}

@@ -1,0 +1,128 @@
+package isofarm.verdict;
+
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Decides when fuzzing has replaced the retest of a finding that replay cannot decide. */
+final class LapseRule {
+  /** The rule of three: with this many sightings expected, none occurs with probability 5%. */
+  private static final int EXPECTED_SIGHTING_COUNT = 3;
+
+  /** A target or model that this many consecutive campaigns do not cover counts as retired. */
+  private static final int RETIREMENT_CAMPAIGN_COUNT = 3;
+
+  private final CampaignSequence campaigns;
+  private final SearchComparison comparison;
+  private final Map<Integer, long[]> commitCountsByOrigin = new HashMap<>();
+  private final Map<FindingHistory, BitSet> closedPositions = new HashMap<>();
+
+  LapseRule(CampaignSequence campaigns, SearchComparison comparison) {
+    this.campaigns = campaigns;
+    this.comparison = comparison;
+  }
+
+  boolean hasLapsed(FindingHistory history) {
+    return listLapsedPositions(history).get(campaigns.getTestedPosition());
+  }
+
+  /**
+   * Returns the positions at which {@code histories} had failed, and each of those found so far was
+   * absent or had lapsed.
+   */
+  BitSet listPassingPositions(List<FindingHistory> histories) {
+    BitSet passing = new BitSet();
+    BitSet open = new BitSet();
+    for (FindingHistory history : histories) {
+      BitSet closed = closedPositions.computeIfAbsent(history, this::listClosedPositions);
+      passing.or(closed);
+      open.or(history.failingPositions);
+      int endPosition = campaigns.getTestedPosition() + 1;
+      if (!history.finding.isDeleted()
+          && history.finding.successorId() == null
+          && history.originPosition < endPosition) {
+        BitSet ownOpen = new BitSet();
+        ownOpen.set(history.originPosition, endPosition);
+        ownOpen.andNot(closed);
+        open.or(ownOpen);
+      }
+    }
+    passing.andNot(open);
+    return passing;
+  }
+
+  /** Returns the positions from each absence or lapse of a finding to its next failure. */
+  private BitSet listClosedPositions(FindingHistory history) {
+    BitSet lapsed =
+        history.undecidablePositions.isEmpty() ? new BitSet() : listLapsedPositions(history);
+    BitSet closed = new BitSet();
+    boolean isAbsent = false;
+    boolean isUndecidable = false;
+    for (int position = history.originPosition + 1;
+        position <= campaigns.getTestedPosition();
+        position++) {
+      boolean hasFailed = history.failingPositions.get(position);
+      isAbsent = !hasFailed && (isAbsent || history.absentPositions.get(position));
+      isUndecidable = !hasFailed && (isUndecidable || history.undecidablePositions.get(position));
+      closed.set(position, isAbsent || (isUndecidable && lapsed.get(position)));
+    }
+    return closed;
+  }
+
+  /**
+   * Returns the positions at which the fuzzing since the last failure would have shown the finding
+   * again, at the rate of runs with a sighting in its own campaign.
+   */
+  BitSet listLapsedPositions(FindingHistory history) {
+    long[] commitCounts =
+        commitCountsByOrigin.computeIfAbsent(history.originPosition, this::listCommitCounts);
+    String fingerprint = history.finding.fingerprint();
+    double neededCount =
+        (double) EXPECTED_SIGHTING_COUNT
+            * Math.max(1, history.origin.commitCount())
+            / Math.max(1, history.origin.sightingRunCounts().getOrDefault(fingerprint, 1L));
+    BitSet positions = new BitSet();
+    long commitCount = 0;
+    for (int position = history.originPosition + 1; position < commitCounts.length; position++) {
+      boolean hasFailed =
+          history.failingPositions.get(position)
+              || campaigns.getCampaign(position).sightingRunCounts().containsKey(fingerprint);
+      commitCount = hasFailed ? 0 : commitCount + commitCounts[position];
+      positions.set(position, commitCount >= neededCount);
+    }
+    return positions;
+  }
+
+  /** Returns, by position, the commits that could have shown a bug of the campaign's search. */
+  private long[] listCommitCounts(int originPosition) {
+    int originIndex = campaigns.getCampaign(originPosition).index();
+    int referenceIndex =
+        isRetired(originPosition) ? campaigns.getTestedCampaign().index() : originIndex;
+    long[] commitCounts = new long[campaigns.getTestedPosition() + 1];
+    for (int position = originPosition + 1; position < commitCounts.length; position++) {
+      CampaignFacts later = campaigns.getCampaign(position);
+      if (comparison.coversGuarantees(later.index(), referenceIndex)
+          && comparison.coversSearch(later.index(), originIndex)) {
+        commitCounts[position] = later.commitCount();
+      }
+    }
+    return commitCounts;
+  }
+
+  private boolean isRetired(int originPosition) {
+    int originIndex = campaigns.getCampaign(originPosition).index();
+    int campaignCount = 0;
+    for (int position = campaigns.getTestedPosition(); position > originPosition; position--) {
+      CampaignFacts later = campaigns.getCampaign(position);
+      if (comparison.coversGuarantees(later.index(), originIndex)) {
+        return false;
+      }
+      if ((later.isComplete() || position == campaigns.getTestedPosition())
+          && ++campaignCount == RETIREMENT_CAMPAIGN_COUNT) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

@@ -1,0 +1,88 @@
+package isofarm.verdict;
+
+import isofarm.verdict.Coverage.Reason;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/** The waivers that apply to the evaluated campaign. */
+final class WaiverSet {
+  private final Map<Waiver.Kind, List<WaiverRule>> rulesByKind = new EnumMap<>(Waiver.Kind.class);
+
+  /** Whether the accepted waiver only names the first build, which nobody has accepted. */
+  private final boolean lacksAcceptance;
+
+  private final boolean isFirstCampaign;
+
+  WaiverSet(
+      List<Waiver> waivers, CampaignSequence campaigns, FindingIndex findings, LapseRule lapses) {
+    int testedIndex = campaigns.getTestedCampaign().index();
+    List<Waiver> applicable = new ArrayList<>();
+    Waiver accepted = null;
+    for (Waiver waiver : waivers) {
+      boolean isOwn = waiver.campaignIndex() == testedIndex;
+      if (waiver.campaignIndex() > testedIndex
+          || (isOwn && waiver.kind() == Waiver.Kind.REPORTED)) {
+        continue;
+      }
+      if (waiver.kind() != Waiver.Kind.ACCEPTED) {
+        applicable.add(waiver);
+      } else if (isOwn || accepted == null || accepted.campaignIndex() != testedIndex) {
+        accepted = waiver;
+      }
+    }
+    BitSet failedPositions = new BitSet();
+    findings.listHistories().forEach(history -> failedPositions.set(history.originPosition));
+    int firstPosition =
+        IntStream.range(0, campaigns.getTestedPosition())
+            .filter(each -> failedPositions.get(each) || campaigns.getCampaign(each).isComplete())
+            .findFirst()
+            .orElse(campaigns.getTestedPosition());
+    lacksAcceptance = accepted == null && failedPositions.get(firstPosition);
+    CampaignFacts first = campaigns.getCampaign(firstPosition);
+    applicable.add(
+        accepted == null
+            ? new Waiver(Waiver.Kind.ACCEPTED, first.build(), first.index(), List.of())
+            : accepted);
+    for (Waiver waiver : applicable) {
+      rulesByKind
+          .computeIfAbsent(waiver.kind(), unused -> new ArrayList<>())
+          .add(new WaiverRule(waiver, campaigns, findings, lapses));
+    }
+    isFirstCampaign = accepted == null && firstPosition == campaigns.getTestedPosition();
+  }
+
+  /** Returns the best coverage by a waiver of {@code kind}, and of equal ones the newest. */
+  Coverage decideCoverage(Waiver.Kind kind, FindingHistory history) {
+    Coverage best = Coverage.NONE;
+    List<WaiverRule> rules = rulesByKind.getOrDefault(kind, List.of());
+    for (int index = rules.size() - 1; index >= 0 && !best.isCovered(); index--) {
+      best = best.chooseBetter(rules.get(index).decideCoverage(history));
+    }
+    if (kind == Waiver.Kind.ACCEPTED && lacksAcceptance && best.isCovered()) {
+      return new Coverage(Reason.NEEDS_ACCEPTANCE, isFirstCampaign ? null : best.waiver());
+    }
+    return best;
+  }
+
+  /** Returns the waivers that need a replay of {@code history}, unless another one covers it. */
+  List<Waiver> listUncompared(Waiver.Kind kind, FindingHistory history) {
+    return rulesByKind.getOrDefault(kind, List.of()).stream()
+        .filter(rule -> rule.decideCoverage(history).reason() == Reason.NEEDS_REPLAY)
+        .map(rule -> rule.waiver)
+        .toList();
+  }
+
+  List<Waiver> listLiveWaivers() {
+    return rulesByKind.values().stream()
+        .flatMap(List::stream)
+        .filter(WaiverRule::isLive)
+        .map(rule -> rule.waiver)
+        .sorted(Comparator.comparingInt(Waiver::campaignIndex))
+        .toList();
+  }
+}
