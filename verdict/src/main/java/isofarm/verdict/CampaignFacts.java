@@ -1,6 +1,8 @@
 package isofarm.verdict;
 
 import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One campaign of the name.
@@ -9,6 +11,8 @@ import java.util.Map;
  * @param commitCount the transactions that its fuzzing committed
  * @param isComplete whether it finished with enough work for exit code 0
  * @param sightingRunCounts the number of runs with a sighting, by fingerprint
+ * @param openRetestIds null while it runs, and then {@link Gate#listOpenRetestIds} as of its end,
+ *     so that later waivers and campaigns do not change which retests it needed
  */
 public record CampaignFacts(
     int index,
@@ -16,4 +20,5 @@ public record CampaignFacts(
     Guarantee guarantee,
     long commitCount,
     boolean isComplete,
-    Map<String, Long> sightingRunCounts) {}
+    Map<String, Long> sightingRunCounts,
+    @Nullable Set<String> openRetestIds) {}

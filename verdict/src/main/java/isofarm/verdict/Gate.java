@@ -9,7 +9,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The gate's result for one campaign. Its cost is about linear in the size of the input. */
@@ -51,6 +54,14 @@ public final class Gate {
 
   public Optional<FindingVerdict> findVerdict(String findingId) {
     return Optional.ofNullable(verdicts.get(findingId));
+  }
+
+  /** Returns the findings whose retest is needed and has no result. */
+  public Set<String> listOpenRetestIds() {
+    return verdicts.values().stream()
+        .filter(verdict -> verdict.status() == FindingStatus.NEEDS_RETEST)
+        .map(verdict -> verdict.finding().id())
+        .collect(Collectors.toCollection(TreeSet::new));
   }
 
   /** Returns the replays that are needed now, one per schedule and build. Results can add more. */
@@ -162,7 +173,15 @@ public final class Gate {
                 verdict.reported().reason()));
       }
     }
-    for (FindingHistory history : selection.selectMissing()) {
+    Set<String> openRetestIds = tested.openRetestIds();
+    Collection<FindingHistory> selected =
+        openRetestIds == null
+            ? selection.selectMissing()
+            : openRetestIds.stream()
+                .flatMap(id -> findings.findHistory(id).stream())
+                .filter(history -> history.getTestedEvidence().outcome() == ReplayOutcome.UNUSABLE)
+                .toList();
+    for (FindingHistory history : selected) {
       verdicts.computeIfPresent(
           history.finding.id(), (id, verdict) -> verdict.withStatus(FindingStatus.NEEDS_RETEST));
     }
