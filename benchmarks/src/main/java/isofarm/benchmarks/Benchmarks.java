@@ -11,12 +11,10 @@ import isofarm.benchmarks.fault.CheckRecordCommand;
 import isofarm.benchmarks.fault.ObserveCommand;
 import isofarm.benchmarks.fault.UploadCommand;
 import isofarm.benchmarks.grouping.GroupingBenchmark;
-import isofarm.benchmarks.replication.ReplicationBenchmark;
 import isofarm.benchmarks.search.SearchBenchmark;
 import isofarm.benchmarks.shrinker.CaseBenchmark;
 import isofarm.benchmarks.shrinker.KillBenchmark;
 import isofarm.benchmarks.shrinker.LargeHistoryBenchmark;
-import isofarm.benchmarks.standin.StandinBenchmark;
 import isofarm.cli.CommandRunner;
 import java.nio.file.Path;
 import picocli.CommandLine;
@@ -35,8 +33,6 @@ public final class Benchmarks {
 
   public static void main(String[] arguments) {
     CommandLine commandLine = new CommandLine(new Benchmarks());
-    // Stand-in.
-    commandLine.addSubcommand(new StandinBenchmark());
     // Campaigns.
     commandLine.addSubcommand(new CampaignBenchmark());
     // Checker.
@@ -55,8 +51,6 @@ public final class Benchmarks {
     // Real databases.
     commandLine.addSubcommand(new AnomalyTableBenchmark());
     commandLine.addSubcommand(new SqlSpeedBenchmark());
-    // Replication.
-    commandLine.addSubcommand(new ReplicationBenchmark());
     // Coordinator.
     commandLine.addSubcommand(new CoordinatorBenchmark());
     // Fault check.

@@ -4,7 +4,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import isofarm.base.InconclusiveException;
 import isofarm.base.Json;
 import isofarm.benchmarks.Benchmarks;
-import isofarm.benchmarks.standin.PingPongProbe;
 import isofarm.target.CpuAffinity;
 import java.io.IOException;
 import java.nio.file.Files;

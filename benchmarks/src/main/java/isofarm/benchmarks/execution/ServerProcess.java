@@ -1,4 +1,4 @@
-package isofarm.benchmarks.standin;
+package isofarm.benchmarks.execution;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
@@ -8,8 +8,6 @@ import java.net.InetSocketAddress;
 import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
 import java.nio.channels.SocketChannel;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.List;
 
 /** A server that prints its port, with one connection whose client costs as little as possible. */
@@ -39,14 +37,6 @@ final class ServerProcess implements AutoCloseable {
     if (channel.read(reply.clear()) <= 0 || reply.get(0) == '-') {
       throw new IOException("the server failed a request: " + US_ASCII.decode(reply.flip()));
     }
-  }
-
-  /** Returns the peak resident set size; Linux only. */
-  double readPeakResidentMebibytes() throws IOException {
-    List<String> status = Files.readAllLines(Path.of("/proc/" + process.pid() + "/status"));
-    String line =
-        status.stream().filter(field -> field.startsWith("VmHWM:")).findAny().orElseThrow();
-    return Long.parseLong(line.replaceAll("\\D", "")) / 1024.0;
   }
 
   @Override

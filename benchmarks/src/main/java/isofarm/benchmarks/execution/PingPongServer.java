@@ -1,4 +1,4 @@
-package isofarm.benchmarks.standin;
+package isofarm.benchmarks.execution;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 

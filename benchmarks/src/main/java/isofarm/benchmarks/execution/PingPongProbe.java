@@ -1,6 +1,6 @@
-package isofarm.benchmarks.standin;
+package isofarm.benchmarks.execution;
 
-import static isofarm.benchmarks.standin.ServerProcess.encodeRequest;
+import static isofarm.benchmarks.execution.ServerProcess.encodeRequest;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -10,14 +10,14 @@ import java.util.List;
 /**
  * Measures the roofline of a slot: serial requests and replies between two JVMs that do no work.
  */
-public final class PingPongProbe {
+final class PingPongProbe {
   private static final int WARM_UP_REQUEST_COUNT = 30_000;
   private static final int REQUEST_COUNT = 100_000;
 
   private PingPongProbe() {}
 
   /** Returns round trips per second. The server inherits the calling thread's cores. */
-  public static double measureRoundTripRate() throws IOException {
+  static double measureRoundTripRate() throws IOException {
     String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
     List<String> command =
         List.of(
