@@ -6,6 +6,8 @@ from pathlib import Path
 DURATIONS_PATH = Path(__file__).with_name("durations.tsv")
 # A method that takes less stays in its class's job, since a further JVM costs a few seconds.
 MINIMUM_SECONDS = 15
+# Stands for all methods of a class that have no entry.
+OTHER_METHODS = "*"
 
 
 def read_durations() -> dict[str, dict[str, int]]:
@@ -18,7 +20,11 @@ def read_durations() -> dict[str, dict[str, int]]:
 
 
 def write_durations(milliseconds_by_method: Counter[tuple[str, str]]) -> None:
+    milliseconds_by_job: Counter[tuple[str, str]] = Counter()
+    for (class_name, method_name), milliseconds in milliseconds_by_method.items():
+        is_slow = milliseconds >= MINIMUM_SECONDS * 1000
+        milliseconds_by_job[class_name, method_name if is_slow else OTHER_METHODS] += milliseconds
     DURATIONS_PATH.write_text("".join(
         f"{class_name}\t{method_name}\t{milliseconds // 1000}\n"
-        for (class_name, method_name), milliseconds in sorted(milliseconds_by_method.items())
+        for (class_name, method_name), milliseconds in sorted(milliseconds_by_job.items())
         if milliseconds >= MINIMUM_SECONDS * 1000), encoding="utf-8")

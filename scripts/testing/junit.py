@@ -11,6 +11,8 @@ from xml.etree import ElementTree
 
 ROOT = Path(__file__).resolve().parents[2]
 CLASS_PATH_FILE = "build/test-class-path.txt"
+# These halve the CPU time of a test's JVM, most of which is compilation; see journal/test-tiers.md.
+JVM_OPTIONS = ("-XX:+UseSerialGC", "-XX:FreqInlineSize=50", "-XX:InlineSmallCode=500", "-XX:MaxInlineLevel=6")
 
 
 @dataclass(frozen=True)
@@ -55,7 +57,8 @@ def build_command(test_class: TestClass, java_options: Sequence[str], filters: S
     class_path = [str(module_directory / "build/test-classes"), str(module_directory / "build/classes"),
                   (module_directory / CLASS_PATH_FILE).read_text(encoding="utf-8")]
     java = os.path.join(os.environ["JAVA_HOME"], "bin/java") if "JAVA_HOME" in os.environ else "java"
-    return (java, "-enableassertions", f"-Disofarm.root={ROOT}", *java_options, "-cp", ":".join(class_path),
+    return (java, *JVM_OPTIONS, "-enableassertions", f"-Disofarm.root={ROOT}", *java_options,
+            "-cp", ":".join(class_path),
             "org.junit.platform.console.ConsoleLauncher", "execute", "--disable-banner", "--disable-ansi-colors",
             f"--select-class={test_class.qualified_name}", "--include-classname=.*", *filters,
             f"--reports-dir={report_directory}")

@@ -10,7 +10,7 @@ import time
 from collections import Counter
 from collections.abc import Iterator, Sequence
 
-from durations import read_durations, write_durations
+from durations import OTHER_METHODS, read_durations, write_durations
 from junit import CLASS_PATH_FILE, ROOT, TestClass, build_command, list_test_classes, read_results
 from scheduler import Job, JobResult, run_jobs
 
@@ -83,13 +83,14 @@ def create_test_jobs(test_class: TestClass, method_names: Sequence[str], method_
     if is_smoke_run:
         yield create_job("", ["--include-tag=smoke", "--fail-if-no-tests"], 60)
         return
-    for method_name in method_names or method_seconds:
+    slow_method_names = [each for each in method_seconds if each != OTHER_METHODS]
+    for method_name in method_names or slow_method_names:
         yield create_job(f"#{method_name}", [f"--include-methodname={test_class.format_method_pattern(method_name)}",
                                              *(["--fail-if-no-tests"] if method_names else [])],
                          method_seconds.get(method_name, 0))
     if not method_names:
-        yield create_job("", [f"--exclude-methodname={test_class.format_method_pattern(each)}" for each in method_seconds],
-                         60 if is_integration_test else 10)
+        yield create_job("", [f"--exclude-methodname={test_class.format_method_pattern(each)}" for each in slow_method_names],
+                         method_seconds.get(OTHER_METHODS, 0))
 
 
 def describe_failures(result: JobResult) -> list[str]:
