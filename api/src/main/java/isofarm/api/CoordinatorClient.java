@@ -290,6 +290,19 @@ public final class CoordinatorClient implements WorkerApi, ReportSource {
         Call.withoutBody("POST", formatPath("campaigns", campaignId, "/cancel")), Identifier.class);
   }
 
+  /**
+   * Accepts the build and the failures of a campaign as the baseline of its name.
+   *
+   * @param reference a campaign's id, or a name for its latest campaign
+   * @return the campaign's id
+   */
+  public String acceptBuild(String reference) throws InterruptedException {
+    return send(
+            Call.withoutBody("POST", formatPath("campaigns", reference, "/accept")),
+            Identifier.class)
+        .id();
+  }
+
   /** Records that the verdict of an ended campaign has reached its user. */
   public void acknowledgeVerdict(String campaignId) throws InterruptedException {
     send(

@@ -1,8 +1,8 @@
 package isofarm.report;
 
-import isofarm.report.ci.FailOn;
 import isofarm.report.html.Pages;
 import isofarm.report.table.ReplayCommand;
+import isofarm.verdict.FailOn;
 import java.util.List;
 
 /** What stays the same between two renderings of a report. */

@@ -11,6 +11,7 @@ import isofarm.api.report.CaseSummary;
 import isofarm.api.report.FindingState;
 import isofarm.api.report.FindingSummary;
 import isofarm.api.report.FindingTimes;
+import isofarm.api.report.GateDecision;
 import isofarm.api.report.GroupStatus;
 import isofarm.api.report.GroupSummary;
 import isofarm.api.report.ProgressSample;
@@ -36,6 +37,8 @@ import isofarm.history.format.StepCodec;
 import isofarm.history.run.RunEvidence;
 import isofarm.history.run.RunStatistics;
 import isofarm.history.step.Verb;
+import isofarm.verdict.ExitStatus;
+import isofarm.verdict.FailOn;
 import java.net.URI;
 import java.time.Duration;
 import java.time.Instant;
@@ -124,6 +127,8 @@ public final class FakeSource implements ReportSource {
             .allMatch(result -> result != null && result.verdict() != CaseVerdict.INCONCLUSIVE);
     Verdict verdict =
         status.isFailing() ? Verdict.REPRODUCED : isAbsent ? Verdict.ABSENT : Verdict.UNUSABLE;
+    Boolean isIntroduced =
+        (status.isFailing() && baseline != null) ? baseline.verdict() == Verdict.ABSENT : null;
     groups.add(
         new GroupSummary(
             member.group(),
@@ -135,8 +140,8 @@ public final class FakeSource implements ReportSource {
             "",
             status,
             verdict,
-            (status.isFailing() && baseline != null) ? baseline.verdict() == Verdict.ABSENT : null,
-            false,
+            isIntroduced,
+            muted ? List.of() : listDecisions(status, verdict, isIntroduced),
             muted,
             "",
             CAMPAIGN_ID,
@@ -151,6 +156,25 @@ public final class FakeSource implements ReportSource {
             pending.stream().map(FindingSummary::id).filter(member.id()::equals).toList(),
             Map.of()));
     return this;
+  }
+
+  private static List<GateDecision> listDecisions(
+      GroupStatus status, Verdict verdict, Boolean isIntroduced) {
+    List<GateDecision> decisions = new ArrayList<>();
+    for (FailOn failOn : FailOn.values()) {
+      if (verdict == Verdict.UNUSABLE) {
+        decisions.add(
+            new GateDecision(failOn, ExitStatus.INCONCLUSIVE, "its retest gave no evidence"));
+      } else if (status.isFailing() && failOn == FailOn.INTRODUCED && isIntroduced == null) {
+        decisions.add(
+            new GateDecision(failOn, ExitStatus.INCONCLUSIVE, "it has no replay on a baseline"));
+      } else if (failOn == FailOn.INTRODUCED
+          ? Boolean.TRUE.equals(isIntroduced)
+          : (status.isFailing() && (failOn == FailOn.ANY || failOn.name().equals(status.name())))) {
+        decisions.add(new GateDecision(failOn, ExitStatus.FAILED, "no waiver covers it"));
+      }
+    }
+    return decisions;
   }
 
   private CaseSummary storeCase(Case stored) {

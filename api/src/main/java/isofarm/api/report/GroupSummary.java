@@ -1,9 +1,12 @@
 package isofarm.api.report;
 
-import com.fasterxml.jackson.annotation.JsonInclude;
 import isofarm.api.work.Verdict;
+import isofarm.verdict.FailOn;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,8 +22,8 @@ import org.jspecify.annotations.Nullable;
  *     is {@code ABSENT} only if every retest is; an unfinished retest counts as {@code UNUSABLE}
  * @param introduced true if a case fails on this build and is absent on the baseline, false if its
  *     cases fail on both, and null if that is unknown or the group does not fail
- * @param hasUnverifiedVariant whether a changed build without a usable baseline fails with a
- *     variant that the earlier builds may lack
+ * @param decisions one for each value of {@code --fail-on} that the group does not pass
+ * @param muted whether a muting covers the group, or may once its replay exists; only for display
  * @param lastGoodBuild the latest build before {@code firstBadBuild} on which the group was absent
  * @param firstBadBuild the first of the latest consecutive builds that showed the group
  * @param fixedBuild the first build without the group, if its status is {@code FIXED}
@@ -43,7 +46,7 @@ public record GroupSummary(
     GroupStatus status,
     Verdict verdict,
     @Nullable Boolean introduced,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean hasUnverifiedVariant,
+    List<GateDecision> decisions,
     boolean muted,
     String note,
     String firstCampaignId,
@@ -56,4 +59,12 @@ public record GroupSummary(
     List<String> maskedCaseIds,
     List<RetestSummary> retests,
     List<String> pendingIds,
-    Map<String, RetestSummary.Result> pendingRetests) {}
+    Map<String, RetestSummary.Result> pendingRetests) {
+
+  /** Returns the worst decision for the values {@code failOn}; empty if the group passes all. */
+  public Optional<GateDecision> findDecision(Collection<FailOn> failOn) {
+    return decisions.stream()
+        .filter(decision -> failOn.contains(decision.failOn()))
+        .min(Comparator.comparing(GateDecision::status));
+  }
+}

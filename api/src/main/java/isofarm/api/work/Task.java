@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = Task.Replay.class, name = "replay"),
   @JsonSubTypes.Type(value = Task.Confirm.class, name = "confirm"),
   @JsonSubTypes.Type(value = Task.Retest.class, name = "retest"),
+  @JsonSubTypes.Type(value = Task.Compare.class, name = "compare"),
   @JsonSubTypes.Type(value = Task.Backdate.class, name = "backdate")
 })
 public sealed interface Task {
@@ -153,6 +154,36 @@ public sealed interface Task {
   }
 
   /**
+   * Replay a finding's best schedule on another build, with the isolation and model of {@code
+   * campaignId}.
+   *
+   * @param retained whether to replay the finding's masked case instead of its 1-minimal one
+   * @param scheduleId opaque to the worker
+   * @param definitionId the other build
+   * @param expectedBuild the reply to BUILD that the other build's campaign has recorded, if any
+   */
+  record Compare(
+      long taskId,
+      String campaignId,
+      String findingId,
+      boolean retained,
+      String scheduleId,
+      String definitionId,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String expectedBuild)
+      implements FindingTask {
+    @Override
+    public String getJobId() {
+      return "compare/" + definitionId + "/" + scheduleId;
+    }
+
+    @Override
+    public Compare withTaskId(long newTaskId) {
+      return new Compare(
+          newTaskId, campaignId, findingId, retained, scheduleId, definitionId, expectedBuild);
+    }
+  }
+
+  /**
    * Replay a case on the baseline, and then on earlier builds until it is absent from one.
    *
    * @param earlierCampaignIds the campaigns of those builds, newest first
@@ -188,6 +219,7 @@ public sealed interface Task {
    * @param causeKey the cause that a failing neighbor must have to count, if it is known
    * @param measuredReplays the hit rate of a pending finding, if an earlier control has measured it
    * @param controlBuild the reply to BUILD that the control's campaign has recorded, if any
+   * @param scheduleId opaque to the worker; null in formats before 5
    */
   record Retest(
       long taskId,
@@ -198,7 +230,8 @@ public sealed interface Task {
       boolean uploadsReproduction,
       @Nullable String causeKey,
       @Nullable ReplayCounts measuredReplays,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String controlBuild)
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String controlBuild,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String scheduleId)
       implements FindingTask {
     @Override
     public String getJobId() {
@@ -216,7 +249,8 @@ public sealed interface Task {
           uploadsReproduction,
           causeKey,
           measuredReplays,
-          controlBuild);
+          controlBuild,
+          scheduleId);
     }
   }
 }

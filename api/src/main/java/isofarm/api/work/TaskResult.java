@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = TaskResult.NotMinimal.class, name = "not-minimal"),
   @JsonSubTypes.Type(value = TaskResult.Replayed.class, name = "replayed"),
   @JsonSubTypes.Type(value = TaskResult.Retested.class, name = "retested"),
+  @JsonSubTypes.Type(value = TaskResult.Compared.class, name = "compared"),
   @JsonSubTypes.Type(value = TaskResult.Backdated.class, name = "backdated"),
   @JsonSubTypes.Type(value = TaskResult.Released.class, name = "released"),
   @JsonSubTypes.Type(value = TaskResult.Failed.class, name = "failed")
@@ -126,6 +127,16 @@ public sealed interface TaskResult {
       ReplayCounts replays,
       @Nullable ReplayCounts controlReplays,
       @Nullable String findingId)
+      implements TaskResult {}
+
+  /**
+   * The result of a compare task. The verdict {@code UNDECIDABLE} without runs means that the other
+   * build does not support the schedule.
+   *
+   * @param replays the replays on the other build
+   * @param testedReplays the replays on the build of the task's campaign
+   */
+  record Compared(BaselineResult result, ReplayCounts replays, ReplayCounts testedReplays)
       implements TaskResult {}
 
   /**

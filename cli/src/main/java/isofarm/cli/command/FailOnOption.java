@@ -1,6 +1,6 @@
 package isofarm.cli.command;
 
-import isofarm.report.ci.FailOn;
+import isofarm.verdict.FailOn;
 import java.util.ArrayList;
 import java.util.List;
 import picocli.CommandLine.Option;

@@ -153,7 +153,8 @@ final class WorkerRoutes {
         definition.uid(),
         campaign,
         definition.bundleHash(),
-        definition.baselineId());
+        definition.baselineId(),
+        definition.waivedIds());
   }
 
   private Object downloadBundle(Context context) throws Exception {

@@ -32,13 +32,15 @@ final class Definitions {
             campaign.computeUid(),
             submission.campaign().withTarget(baseline).withBaseline(null),
             submission.baselineBundleHash(),
-            null)
+            null,
+            List.of())
         : new CampaignDefinition(
             campaign.getId(),
             campaign.computeUid(),
             submission.campaign(),
             submission.bundleHash(),
-            campaign.baselineId);
+            campaign.baselineId,
+            Stream.ofNullable(campaign.baselineId).toList());
   }
 
   /**

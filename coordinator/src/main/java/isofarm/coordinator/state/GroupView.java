@@ -1,6 +1,7 @@
 package isofarm.coordinator.state;
 
 import isofarm.api.report.CaseSummary;
+import isofarm.api.report.GateDecision;
 import isofarm.api.report.GroupStatus;
 import isofarm.api.report.GroupSummary;
 import isofarm.api.report.RetestSummary;
@@ -10,6 +11,8 @@ import isofarm.api.work.Verdict;
 import isofarm.history.finding.CaseVerdict;
 import isofarm.history.finding.Cause;
 import isofarm.history.finding.Label;
+import isofarm.verdict.ExitStatus;
+import isofarm.verdict.FailOn;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -131,7 +134,7 @@ final class GroupView {
         status,
         group.computeVerdict(campaign),
         isIntroduced,
-        status.isFailing() && VariantEvidence.hasUnverifiedVariant(state, group, campaign),
+        listDecisions(group, status, isIntroduced),
         succession.isMuted(group),
         succession.getNote(group),
         group.getFirstCampaign().getId(),
@@ -150,6 +153,41 @@ final class GroupView {
         caseRetests,
         listPendingIds(group),
         pendingRetests);
+  }
+
+  private List<GateDecision> listDecisions(
+      GroupHistory group, GroupStatus status, @Nullable Boolean isIntroduced) {
+    List<GateDecision> decisions = new ArrayList<>();
+    if (succession.isMuted(group)) {
+      return decisions;
+    }
+    Verdict verdict = group.computeVerdict(campaign);
+    for (FailOn failOn : FailOn.values()) {
+      boolean isSelected =
+          switch (failOn) {
+            case NEW -> status == GroupStatus.NEW;
+            case REGRESSED -> status == GroupStatus.REGRESSED;
+            case INTRODUCED -> Boolean.TRUE.equals(isIntroduced);
+            case ANY -> status.isFailing();
+          };
+      if (isSelected) {
+        decisions.add(new GateDecision(failOn, ExitStatus.FAILED, "no waiver covers it"));
+      } else if (status == GroupStatus.INCONCLUSIVE && verdict != Verdict.ABSENT) {
+        String reason =
+            verdict == Verdict.UNDECIDABLE
+                ? "replay cannot decide it, and a lapse needs more fuzzing"
+                : "its retest gave no evidence or did not finish";
+        decisions.add(new GateDecision(failOn, ExitStatus.INCONCLUSIVE, reason));
+      } else if (status.isFailing()
+          && isIntroduced == null
+          && (failOn == FailOn.INTRODUCED
+              || (failOn == FailOn.NEW
+                  && VariantEvidence.hasUnverifiedVariant(state, group, campaign)))) {
+        String reason = "no replay on a baseline shows whether this build introduced it";
+        decisions.add(new GateDecision(failOn, ExitStatus.INCONCLUSIVE, reason));
+      }
+    }
+    return decisions;
   }
 
   /** Returns whether a changed build has fixed every earlier finding of a provisional group. */

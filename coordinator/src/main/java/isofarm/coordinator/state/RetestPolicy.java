@@ -203,7 +203,8 @@ final class RetestPolicy {
             .filter(key -> !key.isEmpty())
             .orElse(null),
         row.isCase() ? null : row.findControlReplays().orElse(null),
-        hasControl ? findControlReply(control.counters, row).orElse(null) : null);
+        hasControl ? findControlReply(control.counters, row).orElse(null) : null,
+        null);
   }
 
   /**

@@ -8,7 +8,7 @@ import isofarm.api.work.Task;
 import isofarm.api.work.TaskResult;
 import isofarm.api.work.Verdict;
 import isofarm.coordinator.command.Outcome;
-import isofarm.report.ci.FailOn;
+import isofarm.verdict.FailOn;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;

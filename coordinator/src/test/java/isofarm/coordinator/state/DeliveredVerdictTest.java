@@ -13,7 +13,7 @@ import isofarm.coordinator.command.Outcome;
 import isofarm.coordinator.command.Timeouts;
 import isofarm.history.finding.Label;
 import isofarm.history.run.RunStatistics;
-import isofarm.report.ci.FailOn;
+import isofarm.verdict.FailOn;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -17,7 +17,7 @@ import isofarm.coordinator.command.Outcome;
 import isofarm.history.finding.Cause;
 import isofarm.history.finding.Fingerprint;
 import isofarm.history.finding.Label;
-import isofarm.report.ci.FailOn;
+import isofarm.verdict.FailOn;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -5,17 +5,21 @@ import static isofarm.report.table.ControlCharacters.escapeLog;
 
 import isofarm.api.report.CampaignReport;
 import isofarm.api.report.FindingSummary;
+import isofarm.api.report.GateDecision;
 import isofarm.api.report.GroupSummary;
 import isofarm.report.table.CaseFacts;
 import isofarm.report.table.Formats;
 import isofarm.report.table.GroupRow;
 import isofarm.report.text.ReportText;
+import isofarm.verdict.ExitStatus;
+import isofarm.verdict.FailOn;
 import java.io.StringWriter;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import javax.xml.stream.XMLOutputFactory;
 import javax.xml.stream.XMLStreamException;
 import javax.xml.stream.XMLStreamWriter;
@@ -81,10 +85,9 @@ public final class JunitReport {
   private static TestCase judgeGroup(GroupRow row, Collection<FailOn> failOn, String caseText) {
     GroupSummary group = row.group();
     Result result = Result.PASSED;
-    if (ReportVerdict.failsBuild(group, failOn)) {
-      result = Result.FAILURE;
-    } else if (ReportVerdict.isUndecided(group) || ReportVerdict.lacksComparison(group, failOn)) {
-      result = Result.ERROR;
+    Optional<GateDecision> decision = group.findDecision(failOn);
+    if (decision.isPresent()) {
+      result = decision.get().status() == ExitStatus.FAILED ? Result.FAILURE : Result.ERROR;
     } else if (group.status().isFailing()) {
       result = Result.SKIPPED;
     }
@@ -92,7 +95,8 @@ public final class JunitReport {
         group.status()
             + (row.isIntroduced() ? ", introduced" : "")
             + (group.muted() ? ", muted" : "")
-            + row.findBestCase().map(best -> ": " + CaseFacts.summarizeCase(best)).orElse("");
+            + row.findBestCase().map(best -> ": " + CaseFacts.summarizeCase(best)).orElse("")
+            + decision.map(each -> "; " + each.reason()).orElse("");
     return new TestCase("group " + group.id(), result, group.title() + "; " + message, caseText);
   }
 

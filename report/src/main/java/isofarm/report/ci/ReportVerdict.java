@@ -17,10 +17,14 @@ import isofarm.api.work.FailureKind;
 import isofarm.api.work.Verdict;
 import isofarm.history.run.EvidenceRules;
 import isofarm.report.table.GroupRow;
+import isofarm.verdict.ExitStatus;
+import isofarm.verdict.FailOn;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.StringJoiner;
 import java.util.stream.Stream;
 
 /**
@@ -71,7 +75,8 @@ public record ReportVerdict(Outcome outcome, String reason) {
     long absentCount =
         report.groups().stream()
             .filter(group -> group.status() == GroupStatus.INCONCLUSIVE)
-            .filter(group -> !group.muted() && !group.provisional() && !isUndecided(group))
+            .filter(group -> !group.muted() && !group.provisional())
+            .filter(group -> group.verdict() == Verdict.ABSENT)
             .count();
     long lapsedCount =
         report.groups().stream()
@@ -112,14 +117,17 @@ public record ReportVerdict(Outcome outcome, String reason) {
           "The campaign failed: " + summary.failure().cause());
     }
     return findIncompleteRun(summary)
-        .or(() -> findUndecidedFailure(report))
-        .or(() -> findMissingComparison(report, failOn))
+        .or(() -> findUndecidedGroups(report, failOn))
+        .or(() -> findLostSightings(report))
         .map(cause -> new ReportVerdict(Outcome.INCONCLUSIVE, "Inconclusive: " + cause + "."))
         .orElseGet(() -> new ReportVerdict(Outcome.NO_ANOMALY, describePass(report)));
   }
 
   static boolean failsBuild(GroupSummary group, Collection<FailOn> failOn) {
-    return !group.muted() && failOn.stream().anyMatch(rule -> rule.matchesGroup(group));
+    return group
+        .findDecision(failOn)
+        .filter(each -> each.status() == ExitStatus.FAILED)
+        .isPresent();
   }
 
   /** Returns why the campaign did not check enough for the absence of anomalies to count. */
@@ -160,52 +168,29 @@ public record ReportVerdict(Outcome outcome, String reason) {
     return EvidenceRules.findCampaignDeficit(totals.statistics());
   }
 
-  private static Optional<String> findUndecidedFailure(CampaignReport report) {
-    List<GroupSummary> undecided =
-        report.groups().stream().filter(ReportVerdict::isUndecided).toList();
-    if (!undecided.isEmpty()) {
-      String groups = formatCount(undecided.size(), "group");
-      return Optional.of(
-          undecided.stream().allMatch(group -> group.verdict() == Verdict.UNDECIDABLE)
-              ? "replay cannot decide " + groups + ", and a lapse needs more fuzzing"
-              : "the retest of " + groups + " gave no evidence or did not finish");
-    }
-    long sightingCount = report.summary().totals().lostSightingCount();
-    if (sightingCount > 0) {
-      return Optional.of(formatCount(sightingCount, "sighting") + " led to no saved finding");
-    }
-    return Optional.empty();
-  }
-
-  private static Optional<String> findMissingComparison(
+  /** Returns each reason for exit code 3 that groups have, with their ids. */
+  private static Optional<String> findUndecidedGroups(
       CampaignReport report, Collection<FailOn> failOn) {
-    List<GroupSummary> groups =
-        report.groups().stream().filter(group -> lacksComparison(group, failOn)).toList();
-    return groups.isEmpty()
-        ? Optional.empty()
-        : Optional.of(
-            "no replay on a baseline shows whether this build introduced "
-                + (failOn.contains(FailOn.INTRODUCED) ? "" : "a new variant of ")
-                + groups.stream().map(GroupSummary::id).collect(joining(", ")));
+    Map<String, StringJoiner> idsByReason = new LinkedHashMap<>();
+    for (GroupSummary group : report.groups()) {
+      group
+          .findDecision(failOn)
+          .ifPresent(
+              decision ->
+                  idsByReason
+                      .computeIfAbsent(decision.reason(), unused -> new StringJoiner(", "))
+                      .add(group.id()));
+    }
+    return idsByReason.entrySet().stream()
+        .map(entry -> "for " + entry.getValue() + ", " + entry.getKey())
+        .reduce((first, second) -> first + "; " + second);
   }
 
-  /**
-   * Returns whether {@code group} fails, and {@code failOn} may select it once it is known to be
-   * introduced. An introduced variant would be a new group.
-   */
-  static boolean lacksComparison(GroupSummary group, Collection<FailOn> failOn) {
-    return (failOn.contains(FailOn.INTRODUCED)
-            || (failOn.contains(FailOn.NEW) && group.hasUnverifiedVariant()))
-        && !group.muted()
-        && group.status().isFailing()
-        && group.introduced() == null;
-  }
-
-  /** A group that is inconclusive only for lack of a control shows no anomaly on this build. */
-  static boolean isUndecided(GroupSummary group) {
-    return !group.muted()
-        && group.status() == GroupStatus.INCONCLUSIVE
-        && group.verdict() != Verdict.ABSENT;
+  private static Optional<String> findLostSightings(CampaignReport report) {
+    long sightingCount = report.summary().totals().lostSightingCount();
+    return sightingCount > 0
+        ? Optional.of(formatCount(sightingCount, "sighting") + " led to no saved finding")
+        : Optional.empty();
   }
 
   private static String describePass(CampaignReport report) {

@@ -15,6 +15,7 @@ import isofarm.history.finding.CaseVerdict;
 import isofarm.history.finding.ReplayCounts;
 import isofarm.report.Cases;
 import isofarm.report.FakeSource;
+import isofarm.verdict.FailOn;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;

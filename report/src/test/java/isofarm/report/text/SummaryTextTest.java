@@ -10,9 +10,9 @@ import isofarm.history.finding.CaseVerdict;
 import isofarm.history.finding.ReplayCounts;
 import isofarm.report.Cases;
 import isofarm.report.FakeSource;
-import isofarm.report.ci.FailOn;
 import isofarm.report.ci.ReportVerdict;
 import isofarm.report.table.ReplayCommand;
+import isofarm.verdict.FailOn;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

@@ -53,7 +53,7 @@ public final class InMemoryBuilds {
             },
             () -> {});
     return new SlotInstances(
-        new Build(new CampaignDefinition("c1", "uid", campaign, null, null), target),
+        new Build(new CampaignDefinition("c1", "uid", campaign, null, null, List.of()), target),
         StartConcurrency.createSerial(),
         SlotCores.createUnpinned(),
         new AtomicReference<>());

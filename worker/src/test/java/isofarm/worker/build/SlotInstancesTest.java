@@ -95,7 +95,7 @@ class SlotInstancesTest {
                     .formatted(maxInstances)));
     Build build =
         new Build(
-            new CampaignDefinition("c1", "uid", campaign, null, null),
+            new CampaignDefinition("c1", "uid", campaign, null, null, List.of()),
             new Target(campaign.target(), this::startInstance, () -> {}));
     return new SlotInstances(
         build,
