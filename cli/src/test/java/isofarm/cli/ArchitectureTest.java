@@ -1,5 +1,7 @@
 package isofarm.cli;
 
+import static com.tngtech.archunit.core.domain.JavaAccess.Predicates.target;
+import static com.tngtech.archunit.core.domain.properties.HasName.AndFullName.Predicates.fullNameMatching;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
@@ -28,6 +30,21 @@ class ArchitectureTest {
     "isofarm.coordinator.queue..",
     "isofarm.coordinator.state.."
   };
+
+  private static final String IMPLICIT_SOURCES =
+      String.join(
+          "|",
+          "java.lang.System.(nanoTime|currentTimeMillis).*",
+          "java.time.\\w+.now.*",
+          "java.lang.Thread.sleep.*",
+          "java.util.concurrent.TimeUnit.sleep.*",
+          "java.util.concurrent.locks.LockSupport.*",
+          "java.util.concurrent.ThreadLocalRandom.*",
+          "java.lang.Math.random.*",
+          "java.util.UUID.randomUUID.*",
+          "java.security.SecureRandom.*",
+          "java.util.(Splittable)?Random.<init>\\(\\)",
+          "java.util.Collections.shuffle\\(java.util.List\\)");
 
   @Test
   void modulesHaveNoCycle() {
@@ -119,6 +136,44 @@ class ArchitectureTest {
         .should()
         .dependOnClassesThat()
         .resideInAnyPackage("java.nio.file..", "java.nio.channels..", "java.net.http..")
+        .check(PRODUCT);
+  }
+
+  /** An instance's {@code TargetClock} or the host's {@code TimeSource} must be named instead. */
+  @Test
+  void executorsAndDriversUseNoImplicitClockOrRandomSource() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(
+            "isofarm.execution..",
+            "isofarm.search..",
+            "isofarm.target.resp..",
+            "isofarm.target.routing..",
+            "isofarm.target.sandbox..",
+            "isofarm.target.sql",
+            "isofarm.target.sql.channel..",
+            "isofarm.target.sql.dialect..")
+        .and()
+        .resideOutsideOfPackage("isofarm.search.proxy..")
+        // Its names are for attached servers, on which those of earlier runs remain.
+        .and()
+        .doNotHaveSimpleName("StepIndexes")
+        .should()
+        .accessTargetWhere(target(fullNameMatching(IMPLICIT_SOURCES)))
+        .check(PRODUCT);
+  }
+
+  @Test
+  void executorsAndDriversKnowNoNativeClass() {
+    noClasses()
+        .that()
+        .resideInAnyPackage("isofarm.execution..", "isofarm.search..", "isofarm.target.routing..")
+        .and()
+        .resideOutsideOfPackage("isofarm.search.proxy..")
+        .should()
+        .dependOnClassesThat()
+        .haveNameMatching(
+            "isofarm\\.(sandbox\\..*|target\\.(CpuAffinity|(disk|host|network|process|sandbox|syscall|thread)\\..*))")
         .check(PRODUCT);
   }
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import isofarm.base.InconclusiveException;
 import isofarm.base.InvalidInputException;
+import isofarm.base.TimeSource;
 import isofarm.history.proof.TargetFailure;
 import isofarm.history.step.Action;
 import isofarm.history.step.Reply;
@@ -13,7 +14,9 @@ import isofarm.shim.Feature;
 import isofarm.target.BatchStep;
 import isofarm.target.Driver;
 import isofarm.target.Instance;
+import isofarm.target.TargetClock;
 import isofarm.target.TargetFailureException;
+import isofarm.target.ThreadScheduler;
 import isofarm.target.routing.RoutingDriver;
 import java.time.Duration;
 import java.util.Collection;
@@ -21,7 +24,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,7 +59,7 @@ public final class Executor {
 
   private final ReplyInterner interner = new ReplyInterner();
 
-  private final SuspensionMonitor suspensions = SuspensionMonitor.INSTANCE;
+  private final TargetClock clock;
   private final ReplySizeCheck replySizes = new ReplySizeCheck();
   private final StepLog steps = new StepLog();
   private final ErrorReplyLog errorReplies;
@@ -80,6 +82,7 @@ public final class Executor {
   public Executor(Instance instance, StatementSource source, AdaptiveTimeout timeout) {
     this.instance = instance;
     driver = instance.getDriver();
+    clock = driver.getClock();
     this.source = source;
     this.timeout = timeout;
     sessions = new Sessions(driver);
@@ -117,7 +120,7 @@ public final class Executor {
       if (raceTimer != null && raceTimer.hasSuspendedThread()) {
         throw new IllegalStateException(
             "the driver waited for a target with a suspended thread", exception);
-      } else if (suspensions.explainsTimeout(
+      } else if (clock.explainsTimeout(
           driver.getStatementTimeout(),
           sessions.computeTimeout().multipliedBy(MAX_TIMEOUTS_PER_HANG))) {
         throw new InconclusiveException("statement_timeout expired while isofarm was suspended");
@@ -132,8 +135,8 @@ public final class Executor {
   }
 
   /** Times later races with the returned timer. Without it, their requests are sent at once. */
-  public RaceTimer enableRaceTimer() {
-    raceTimer = new RaceTimer(instance, sessions);
+  public RaceTimer enableRaceTimer(ThreadScheduler scheduler) {
+    raceTimer = new RaceTimer(instance, scheduler, sessions);
     return raceTimer;
   }
 
@@ -178,20 +181,20 @@ public final class Executor {
 
   /**
    * Continues the run, and pauses it at the first quiescence at which the run has {@code
-   * totalStepCount} steps or this call has taken {@code timeLimit}.
+   * totalStepCount} steps or this call has taken {@code timeLimit} of host time.
    *
    * @return false if the run has ended, because the source is exhausted or the target failed
    * @throws InvalidInputException if the target does not support an action
    */
   public boolean executeSteps(int totalStepCount, Duration timeLimit) throws InterruptedException {
-    long startNanos = System.nanoTime();
+    long startNanos = TimeSource.SYSTEM.getNanos();
     long limitNanos = timeLimit.toNanos();
     boolean wasFinished = isFinished;
     try {
       while (!isFinished
           && (racing != null
               || (steps.getSize() < totalStepCount
-                  && System.nanoTime() - startNanos < limitNanos))) {
+                  && TimeSource.SYSTEM.getNanos() - startNanos < limitNanos))) {
         if (Thread.interrupted()) {
           throw new InterruptedException();
         }
@@ -387,7 +390,7 @@ public final class Executor {
     } else if (release.raced()) {
       racing = released;
       if (release.request().verb() == Verb.MAINTAIN) {
-        LockSupport.parkNanos(TASK_START_NANOS);
+        clock.sleepNanos(TASK_START_NANOS);
       }
     } else if (batches.hasReplies()
         || (batchedReply != null && sessions.getOutstanding().isEmpty())) {
@@ -419,7 +422,7 @@ public final class Executor {
     if (action instanceof Action.Batch) {
       return; // The source plans the batches.
     } else if (action instanceof Action.Delay delay) {
-      suspensions.sleepMillis(release.raced() ? 0 : delay.millis());
+      clock.sleepRunningMillis(release.raced() ? 0 : delay.millis());
     } else if (action instanceof Action.Clear) {
       if (driver.getInfo().features().contains(Feature.RESET) && !sessions.hasActiveSession()) {
         var unused = instance.resetData();

@@ -53,7 +53,7 @@ final class FaultDetector implements QuiescenceDetector {
     lockDetector.awaitQuiescence(released);
     if (released != null && released.reply != null && !(released.reply instanceof Reply.Failure)) {
       int verbIndex = released.request.verb().ordinal();
-      long latencyNanos = System.nanoTime() - released.releaseNanos;
+      long latencyNanos = sessions.getNanos() - released.releaseNanos;
       long averageNanos = averageNanosByVerb[verbIndex];
       averageNanosByVerb[verbIndex] =
           averageNanos == 0
@@ -100,11 +100,11 @@ final class FaultDetector implements QuiescenceDetector {
   private void awaitRepliesOrIdleTarget(Predicate<Session> filter, long minTimeoutNanos)
       throws InterruptedException {
     long timeoutNanos = Math.min(Math.max(minTimeoutNanos, MIN_TIMEOUT_NANOS), replyTimeoutNanos);
-    long deadlineNanos = System.nanoTime() + timeoutNanos + MAX_BUSY_NANOS;
+    long deadlineNanos = sessions.getNanos() + timeoutNanos + MAX_BUSY_NANOS;
     // A check for idleness reads the state of every thread, so the checks become rarer.
     long intervalNanos = MIN_TIMEOUT_NANOS;
     while (!awaitReplies(filter, timeoutNanos)
-        && System.nanoTime() - deadlineNanos < 0
+        && sessions.getNanos() - deadlineNanos < 0
         && !driver.getDeployment().isIdle()) {
       intervalNanos *= 2;
       timeoutNanos = intervalNanos;
@@ -117,9 +117,9 @@ final class FaultDetector implements QuiescenceDetector {
    */
   private boolean awaitReplies(Predicate<Session> filter, long timeoutNanos)
       throws InterruptedException {
-    long deadlineNanos = System.nanoTime() + timeoutNanos;
+    long deadlineNanos = sessions.getNanos() + timeoutNanos;
     while (hasOutstanding(filter.and(this::canReply))) {
-      if (!sessions.pollReplies(Math.max(0, deadlineNanos - System.nanoTime()))) {
+      if (!sessions.pollReplies(Math.max(0, deadlineNanos - sessions.getNanos()))) {
         return false;
       }
     }

@@ -9,11 +9,11 @@ import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
 import isofarm.history.step.Step;
 import isofarm.history.step.Verb;
+import isofarm.target.Deployment;
+import isofarm.target.Links;
+import isofarm.target.NodeDisk;
 import isofarm.target.NodeState;
 import isofarm.target.TargetFailureException;
-import isofarm.target.disk.Disk;
-import isofarm.target.network.Network;
-import isofarm.target.process.Deployment;
 import isofarm.target.routing.LeaderProbe;
 import isofarm.target.routing.RoutingDriver;
 import java.time.Duration;
@@ -137,12 +137,14 @@ final class FaultInjector implements FaultState {
 
   private void holdDisk(Action.DiskHold hold) {
     recordDisruption();
-    deployment
-        .getDisk(hold.node())
-        .beginHold(
-            hold instanceof Action.HoldWrite ? Disk.WRITE_CALLS : Disk.SYNC_CALLS,
-            hold.afterCallCount(),
-            hold.callCount() == Action.DiskHold.ALL_CALLS ? Integer.MAX_VALUE : hold.callCount());
+    NodeDisk disk = deployment.getDisk(hold.node());
+    int holdCount =
+        hold.callCount() == Action.DiskHold.ALL_CALLS ? Integer.MAX_VALUE : hold.callCount();
+    if (hold instanceof Action.HoldWrite) {
+      disk.holdWrites(hold.afterCallCount(), holdCount);
+    } else {
+      disk.holdSyncs(hold.afterCallCount(), holdCount);
+    }
   }
 
   private void releaseDisk(int node) {
@@ -153,14 +155,14 @@ final class FaultInjector implements FaultState {
   }
 
   private void setClockOffset(int node, int offsetMillis) {
-    if (offsetMillis != 0 || deployment.getClock(node).hasOffset()) {
+    if (offsetMillis != 0 || deployment.hasClockOffset(node)) {
       recordDisruption();
       deployment.setClockOffset(node, offsetMillis);
     }
   }
 
   private void executeLinkAction(Action.LinkAction action) {
-    Network network = deployment.getNetwork();
+    Links network = deployment.getNetwork();
     int from = action.from();
     int to = action.to();
     if (network == null) {
@@ -186,7 +188,7 @@ final class FaultInjector implements FaultState {
   }
 
   private void awaitRecovery(int node, Duration timeout) throws InterruptedException {
-    long waitStartNanos = System.nanoTime();
+    long waitStartNanos = sessions.getNanos();
     boolean hasActiveFault = deployment.hasActiveFault();
     if (!hasActiveFault) {
       restartSplitNodes();
@@ -196,7 +198,7 @@ final class FaultInjector implements FaultState {
         && driver.awaitService(
             node,
             hasActiveFault
-                ? timeout.minusNanos(System.nanoTime() - waitStartNanos)
+                ? timeout.minusNanos(sessions.getNanos() - waitStartNanos)
                 : getRecoveryTimeout())) {
       unrecoveredNodes.clear(node);
     } else if (!hasActiveFault) {
@@ -288,7 +290,7 @@ final class FaultInjector implements FaultState {
   /** Throws {@link InconclusiveException} if suspensions explain a missing restart or recovery. */
   void checkSuspensions() {
     for (Duration timeout : List.of(deployment.getSpec().startTimeout(), getRecoveryTimeout())) {
-      if (SuspensionMonitor.INSTANCE.explainsTimeout(timeout, timeout)) {
+      if (driver.getClock().explainsTimeout(timeout, timeout)) {
         throw new InconclusiveException(
             "the timeout of a recovery expired while isofarm was suspended");
       }
@@ -368,7 +370,7 @@ final class FaultInjector implements FaultState {
 
   @Override
   public long getClockMillis() {
-    return TimeUnit.NANOSECONDS.toMillis(SuspensionMonitor.INSTANCE.getRunningNanos());
+    return TimeUnit.NANOSECONDS.toMillis(driver.getClock().getRunningNanos());
   }
 
   @Override
@@ -391,7 +393,7 @@ final class FaultInjector implements FaultState {
 
   @Override
   public long getMessageCount(int from, int to) {
-    Network network = deployment.getNetwork();
+    Links network = deployment.getNetwork();
     return network == null ? 0 : network.getMessageCount(from, to);
   }
 }

@@ -16,7 +16,7 @@ public interface FaultState {
    */
   int findLeader(int timeoutMillis);
 
-  /** Reads a monotonic clock. */
+  /** Reads the target time. */
   long getClockMillis();
 
   /**

@@ -17,7 +17,8 @@ import java.util.stream.Stream;
 
 /**
  * Decides whether an error is a correct target's refusal of work beyond its limits
- * (journal/target-limits.md). It depends only on the run so far, so fuzzing and replays agree.
+ * (journal/target-limits.md). It depends only on the run so far and its target time, so fuzzing and
+ * replays agree.
  */
 final class LimitCheck {
   /**
@@ -67,7 +68,7 @@ final class LimitCheck {
             .filter(Step::isOperation)
             .map(Step::request)
             .toList();
-    long ageMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - session.beginNanos);
+    long ageMillis = TimeUnit.NANOSECONDS.toMillis(sessions.getNanos() - session.beginNanos);
     Map<Limit, Long> limits = selectLimits(errorText);
     return ageMillis >= limits.getOrDefault(Limit.TRANSACTION_TIME, Long.MAX_VALUE)
         || exceedsAnySize(statement, operations, limits);

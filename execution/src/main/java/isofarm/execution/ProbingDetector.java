@@ -72,7 +72,7 @@ final class ProbingDetector implements QuiescenceDetector {
         return true;
       }
     }
-    probeDelay.recordReply(verb, System.nanoTime() - released.releaseNanos);
+    probeDelay.recordReply(verb, sessions.getNanos() - released.releaseNanos);
     return false;
   }
 
@@ -89,11 +89,11 @@ final class ProbingDetector implements QuiescenceDetector {
 
   /** Returns true at quiescence, or false as soon as a statement has replied. */
   private boolean probeUntilReply() throws InterruptedException {
-    long startNanos = System.nanoTime();
+    long startNanos = sessions.getNanos();
     for (int probeCount = 1; ; probeCount++) {
-      long elapsedNanos = System.nanoTime() - startNanos;
+      long elapsedNanos = sessions.getNanos() - startNanos;
       WaitGraph graph = driver.probeWaits();
-      probeDelay.recordProbe(System.nanoTime() - startNanos - elapsedNanos);
+      probeDelay.recordProbe(sessions.getNanos() - startNanos - elapsedNanos);
       Session running = findRunningSession(graph);
       Session victim = running == null ? findDeadlockVictim(graph) : null;
       if (running == null && victim == null && !awaitsStaleHolder(graph, elapsedNanos)) {

@@ -3,19 +3,17 @@ package isofarm.execution;
 import isofarm.execution.OffsetSearch.State;
 import isofarm.history.step.Request;
 import isofarm.history.step.Verb;
-import isofarm.target.CpuAffinity;
 import isofarm.target.Instance;
-import isofarm.target.thread.SuspendedThread;
-import isofarm.target.thread.ThreadActivity;
-import isofarm.target.thread.ThreadPriorities;
+import isofarm.target.TargetClock;
+import isofarm.target.ThreadScheduler;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,14 +47,16 @@ public final class RaceTimer {
 
   private final Instance instance;
   private final Sessions sessions;
-  private final boolean hasSeveralCores = CpuAffinity.listThreadCores().size() > 1;
+  private final TargetClock clock;
+  private final ThreadScheduler scheduler;
+  private final RandomGenerator random;
+  private final boolean hasSeveralCores;
   private final Map<Verb, RecentSamples<Long>> latenciesByVerb = new EnumMap<>(Verb.class);
   private final Map<Executable, RecentSamples<List<Integer>>> activeThreads = new HashMap<>();
 
-  private final ThreadPriorities priorities = new ThreadPriorities();
   private RecentSamples<Long> outerLatencies = new RecentSamples<>();
 
-  private OffsetSearch offsets = new OffsetSearch(ThreadLocalRandom.current());
+  private OffsetSearch offsets;
 
   private long offsetNanos;
 
@@ -64,8 +64,8 @@ public final class RaceTimer {
   private @Nullable State suspensionState;
 
   private @Nullable Session outer;
-  private @Nullable ThreadActivity activity;
-  private @Nullable SuspendedThread suspended;
+  private @Nullable Supplier<List<Integer>> activity;
+  private ThreadScheduler.@Nullable Suspension suspended;
 
   /** Whether a statement of the current block has waited for a lock. */
   private boolean hasLockWaits;
@@ -85,7 +85,12 @@ public final class RaceTimer {
   /** Statements that the same threads execute: those of one session, or one maintenance task. */
   private record Executable(int session, String task) {}
 
-  RaceTimer(Instance instance, Sessions sessions) {
+  RaceTimer(Instance instance, ThreadScheduler scheduler, Sessions sessions) {
+    this.scheduler = scheduler;
+    clock = instance.getClock();
+    random = scheduler.getRandom();
+    hasSeveralCores = scheduler.getCoreCount() > 1;
+    offsets = new OffsetSearch(random);
     this.instance = instance;
     this.sessions = sessions;
   }
@@ -93,7 +98,7 @@ public final class RaceTimer {
   /** Forgets the latency of the outer statement, because later races have another. */
   public void startBlock() {
     outerLatencies = new RecentSamples<>();
-    offsets = new OffsetSearch(ThreadLocalRandom.current());
+    offsets = new OffsetSearch(random);
     hasLockWaits = false;
   }
 
@@ -110,7 +115,7 @@ public final class RaceTimer {
   }
 
   /** Must precede the sending of each request. */
-  void prepareRelease(Release release) {
+  void prepareRelease(Release release) throws InterruptedException {
     hasLockWaits |= outer == null && !sessions.getOutstanding().isEmpty();
     if (outer != null || !release.raced()) {
       return;
@@ -119,19 +124,18 @@ public final class RaceTimer {
     boolean findsThreads =
         isMeasurementDue(threads, INITIAL_THREAD_MEASUREMENT_COUNT, THREAD_MEASUREMENT_PERIOD);
     isMeasuring = findsThreads || isMeasurementDue(outerLatencies, 1, LATENCY_MEASUREMENT_PERIOD);
-    ThreadLocalRandom random = ThreadLocalRandom.current();
+
     threadId = isMeasuring || (hasSeveralCores && random.nextBoolean()) ? 0 : drawThreadId(threads);
     if (threadId != 0 && random.nextInt(NORMAL_PRIORITY_PERIOD) > 0) {
-      priorities.lowerPriority(threadId);
+      scheduler.lowerPriority(threadId);
     }
     // The threads of earlier statements may not have returned to their waits yet.
-    LockSupport.parkNanos(getLatencyNanos(Verb.BEGIN));
-    activity = findsThreads ? new ThreadActivity(instance.listProcessIds()) : null;
+    clock.sleepNanos(getLatencyNanos(Verb.BEGIN));
+    activity = findsThreads ? scheduler.observeThreads() : null;
   }
 
-  private static boolean isMeasurementDue(RecentSamples<?> samples, int initialCount, int period) {
-    return samples.countSamples() < initialCount
-        || ThreadLocalRandom.current().nextInt(period) == 0;
+  private boolean isMeasurementDue(RecentSamples<?> samples, int initialCount, int period) {
+    return samples.countSamples() < initialCount || random.nextInt(period) == 0;
   }
 
   private RecentSamples<List<Integer>> getActiveThreads(int session, Request request) {
@@ -150,7 +154,7 @@ public final class RaceTimer {
         measureStatement(released);
       } else {
         startRace(released);
-        priorities.restoreGroups();
+        scheduler.restorePriorities();
       }
     } else if (!hasLockWaits) {
       // This saves the probes that other blocks' lock waits have made eager.
@@ -166,31 +170,31 @@ public final class RaceTimer {
     outerLatencies.addSample(
         released.isOutstanding
             ? getLatencyNanos(released.request.verb())
-            : System.nanoTime() - released.releaseNanos);
+            : clock.getNanos() - released.releaseNanos);
     if (activity != null) {
-      getActiveThreads(released.number, released.request).addSample(activity.listActiveThreads());
+      getActiveThreads(released.number, released.request).addSample(activity.get());
       activity = null;
     }
   }
 
   private void startRace(Session released) throws InterruptedException {
     raceCount++;
-    ThreadLocalRandom random = ThreadLocalRandom.current();
+
     long latencyNanos = outerLatencies.findMedian().orElseThrow();
     if (threadId != 0) {
       suspendStatement(released, latencyNanos);
     } else if (hasSeveralCores) {
       // Both statements need about the same time to reach the engine, so small offsets matter most.
-      spinFor(random.nextLong(latencyNanos + 1) >> random.nextInt(OFFSET_SCALE_COUNT));
+      scheduler.spinNanos(random.nextLong(latencyNanos + 1) >> random.nextInt(OFFSET_SCALE_COUNT));
     } else {
-      LockSupport.parkNanos(random.nextLong(latencyNanos + 1));
+      clock.sleepNanos(random.nextLong(latencyNanos + 1));
     }
   }
 
   private void suspendStatement(Session released, long latencyNanos) throws InterruptedException {
     offsetNanos = offsets.drawOffsetNanos(latencyNanos);
-    LockSupport.parkNanos(offsetNanos);
-    SuspendedThread thread = SuspendedThread.suspendThread(threadId);
+    clock.sleepNanos(offsetNanos);
+    ThreadScheduler.Suspension thread = scheduler.suspendThread(threadId);
     suspended = thread;
     if (thread == null) {
       refusalCount++;
@@ -206,22 +210,13 @@ public final class RaceTimer {
   }
 
   /** A background thread is seldom active in two measurements. A pool may have no such thread. */
-  private static int drawThreadId(RecentSamples<List<Integer>> samples) {
-    List<Integer> first = samples.drawSample();
+  private int drawThreadId(RecentSamples<List<Integer>> samples) {
+    List<Integer> first = samples.drawSample(random);
     List<Integer> common = new ArrayList<>(first);
-    common.retainAll(samples.drawSample());
-    common.retainAll(samples.drawSample());
+    common.retainAll(samples.drawSample(random));
+    common.retainAll(samples.drawSample(random));
     List<Integer> candidates = common.isEmpty() ? first : common;
-    return candidates.isEmpty()
-        ? 0
-        : candidates.get(ThreadLocalRandom.current().nextInt(candidates.size()));
-  }
-
-  private static void spinFor(long nanos) {
-    long startNanos = System.nanoTime();
-    while (System.nanoTime() - startNanos < nanos) {
-      Thread.onSpinWait();
-    }
+    return candidates.isEmpty() ? 0 : candidates.get(random.nextInt(candidates.size()));
   }
 
   private void awaitInnerStatements(Session outerSession, Session released)
@@ -262,15 +257,15 @@ public final class RaceTimer {
 
     long resolutionNanos = instance.getDriver().getPollResolution().toNanos();
     long remainingNanos = (hasLockWaits ? LOCK_WAIT_TIMEOUT_FACTOR : TIMEOUT_FACTOR) * latencyNanos;
-    long deadlineNanos = System.nanoTime() + remainingNanos;
+    long deadlineNanos = clock.getNanos() + remainingNanos;
     while (session.isOutstanding && remainingNanos > 0) {
       if (remainingNanos >= resolutionNanos) {
         sessions.pollReplies(remainingNanos);
       } else if (!sessions.pollReplies(0)) {
-        LockSupport.parkNanos(latencyNanos);
+        clock.sleepNanos(latencyNanos);
         sessions.pollReplies(0);
       }
-      remainingNanos = deadlineNanos - System.nanoTime();
+      remainingNanos = deadlineNanos - clock.getNanos();
     }
   }
 
@@ -279,7 +274,7 @@ public final class RaceTimer {
 
     latenciesByVerb
         .computeIfAbsent(released.request.verb(), unused -> new RecentSamples<>())
-        .addSample(System.nanoTime() - released.releaseNanos);
+        .addSample(clock.getNanos() - released.releaseNanos);
   }
 
   /** The median of a verb can be that of another kind of statement, such as a read-only commit. */

@@ -3,7 +3,7 @@ package isofarm.execution;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.ThreadLocalRandom;
+import java.util.random.RandomGenerator;
 
 /** The last few samples of a measurement that drifts, as a latency does during warm-up. */
 final class RecentSamples<T> {
@@ -23,8 +23,8 @@ final class RecentSamples<T> {
   }
 
   /** Requires a sample. */
-  T drawSample() {
-    return samples.get(ThreadLocalRandom.current().nextInt(samples.size()));
+  T drawSample(RandomGenerator random) {
+    return samples.get(random.nextInt(samples.size()));
   }
 
   Optional<T> findMedian() {

@@ -5,6 +5,7 @@ import isofarm.history.step.Verb;
 import isofarm.target.Driver;
 import isofarm.target.ReplyConsumer;
 import isofarm.target.SessionState;
+import isofarm.target.TargetClock;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,6 +13,7 @@ import java.util.List;
 /** The sessions of a run: sends their requests and collects their replies. */
 final class Sessions implements ReplyConsumer {
   private final Driver driver;
+  private final TargetClock clock;
   private final StatementValidator validator;
 
   /** Indexed by session number. */
@@ -27,7 +29,13 @@ final class Sessions implements ReplyConsumer {
 
   Sessions(Driver driver) {
     this.driver = driver;
+    clock = driver.getClock();
     validator = new StatementValidator(driver.getInfo());
+  }
+
+  /** Reads the target time. */
+  long getNanos() {
+    return clock.getNanos();
   }
 
   Session getSession(int number) {
@@ -87,7 +95,7 @@ final class Sessions implements ReplyConsumer {
       session.statement = session.request;
     }
     session.isRaced = release.raced();
-    session.releaseNanos = System.nanoTime();
+    session.releaseNanos = clock.getNanos();
     if (!session.state.isInTransaction()) {
       session.beginNanos = session.releaseNanos;
     }
@@ -139,7 +147,7 @@ final class Sessions implements ReplyConsumer {
     Verb verb = session.state.getStatementVerb();
     // A driver may answer BEGIN without its server.
     if (!session.state.isClosed() && (verb != Verb.BEGIN || session.idleStartNanos == 0)) {
-      session.idleStartNanos = System.nanoTime();
+      session.idleStartNanos = clock.getNanos();
     }
     session.needsRollback =
         reply instanceof Reply.Failure error

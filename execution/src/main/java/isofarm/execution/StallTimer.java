@@ -26,8 +26,8 @@ final class StallTimer {
     }
     if (!isRunning) {
       isRunning = true;
-      startNanos = System.nanoTime();
+      startNanos = sessions.getNanos();
     }
-    return System.nanoTime() - startNanos >= sessions.computeTimeout().toNanos();
+    return sessions.getNanos() - startNanos >= sessions.computeTimeout().toNanos();
   }
 }

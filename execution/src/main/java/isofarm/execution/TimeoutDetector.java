@@ -84,7 +84,7 @@ final class TimeoutDetector implements QuiescenceDetector {
     }
     // A reply that followed another session's may include a lock wait, such as a deadlock's.
     if (sessions.getAnswered().size() == 1 && !(released.reply instanceof Reply.Failure)) {
-      timeout.recordLatency(verb, System.nanoTime() - released.releaseNanos);
+      timeout.recordLatency(verb, sessions.getNanos() - released.releaseNanos);
     }
   }
 
@@ -130,10 +130,10 @@ final class TimeoutDetector implements QuiescenceDetector {
   }
 
   private boolean awaitReply(Session session, long timeoutNanos) throws InterruptedException {
-    long deadlineNanos = System.nanoTime() + timeoutNanos;
+    long deadlineNanos = sessions.getNanos() + timeoutNanos;
     long remainingNanos = timeoutNanos;
     while (session.isOutstanding && awaitAnyReply(remainingNanos)) {
-      remainingNanos = deadlineNanos - System.nanoTime();
+      remainingNanos = deadlineNanos - sessions.getNanos();
     }
     return !session.isOutstanding;
   }
@@ -143,9 +143,9 @@ final class TimeoutDetector implements QuiescenceDetector {
     if (timeoutNanos >= resolutionNanos) {
       return sessions.pollReplies(timeoutNanos);
     }
-    long deadlineNanos = System.nanoTime() + timeoutNanos;
+    long deadlineNanos = sessions.getNanos() + timeoutNanos;
     for (int pingCount = 0; !sessions.pollReplies(0); pingCount++) {
-      if (pingCount >= MIN_PING_COUNT && System.nanoTime() - deadlineNanos >= 0) {
+      if (pingCount >= MIN_PING_COUNT && sessions.getNanos() - deadlineNanos >= 0) {
         return false;
       }
       driver.checkHealth();

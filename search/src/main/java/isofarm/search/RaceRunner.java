@@ -1,5 +1,6 @@
 package isofarm.search;
 
+import isofarm.base.TimeSource;
 import isofarm.checker.Checker;
 import isofarm.config.Campaign;
 import isofarm.config.ConsistencyModel;
@@ -25,7 +26,6 @@ import isofarm.search.feedback.PatternCoverage;
 import isofarm.search.feedback.RoundLog;
 import isofarm.search.race.RaceGenerator;
 import isofarm.search.strategy.StrategyName;
-import isofarm.target.CpuAffinity;
 import isofarm.target.Instance;
 import isofarm.target.TargetInfo;
 import java.time.Duration;
@@ -65,7 +65,7 @@ final class RaceRunner {
   private final RunTally tally;
   private final Set<String> serialSignatures = new HashSet<>();
   private long fastestRepetitionNanos = Long.MAX_VALUE;
-  private final long runStartNanos = System.nanoTime();
+  private final long runStartNanos = TimeSource.SYSTEM.getNanos();
   private long progressNanos = runStartNanos;
   private boolean isEnded;
   private int sightingCount;
@@ -107,8 +107,7 @@ final class RaceRunner {
     RaceGenerator generator = new RaceGenerator(campaign, target, seed);
     boolean isRequested = campaign.search().raceShare() != null;
     int coreCount =
-        Math.min(
-            parameters.races().countCores(campaign.target()), CpuAffinity.listThreadCores().size());
+        Math.min(parameters.races().countCores(campaign.target()), blocks.getCoreCount());
     while (continuesRun() && (isRequested || !blocks.getRaceCounts().showsSerialTarget())) {
       int suspendedPercent = blocks.getRaceCounts().computeSuspendedPercent();
       executeRound(
@@ -121,7 +120,7 @@ final class RaceRunner {
   /** Reports progress if that is due, and returns whether the run is within its limits. */
   private boolean continuesRun() {
     RunStatistics statistics = tally.summarizeCounts(RunEvidence.NONE);
-    long nowNanos = System.nanoTime();
+    long nowNanos = TimeSource.SYSTEM.getNanos();
     if (nowNanos - progressNanos > PROGRESS_INTERVAL.toNanos()) {
       progressNanos = nowNanos;
       isEnded |= !listener.acceptProgress(statistics);
@@ -137,7 +136,7 @@ final class RaceRunner {
    * changes its result.
    */
   private void executeRound(RaceBlock block) throws InterruptedException {
-    long startNanos = System.nanoTime();
+    long startNanos = TimeSource.SYSTEM.getNanos();
     Replay serial = runRepetition(block.listSerialOrders().get(0));
     if (reportSerialFailures(serial)) {
       return;
@@ -150,7 +149,8 @@ final class RaceRunner {
         index
                 < BASE_REPETITION_COUNT
                     + BONUS_REPETITION_COUNT * Math.max(abortCount, results.size() / 2)
-            && (System.nanoTime() - startNanos) / ROUND_TIME_FACTOR < fastestRepetitionNanos
+            && (TimeSource.SYSTEM.getNanos() - startNanos) / ROUND_TIME_FACTOR
+                < fastestRepetitionNanos
             && continuesRun();
         index++) {
       Replay replay = runRepetition(block.steps());
@@ -167,9 +167,10 @@ final class RaceRunner {
   }
 
   private Replay runRepetition(List<Step> steps) throws InterruptedException {
-    long startNanos = System.nanoTime();
+    long startNanos = TimeSource.SYSTEM.getNanos();
     Replay replay = blocks.runRepetition(steps, ReplayObserver.NONE);
-    fastestRepetitionNanos = Math.min(fastestRepetitionNanos, System.nanoTime() - startNanos);
+    fastestRepetitionNanos =
+        Math.min(fastestRepetitionNanos, TimeSource.SYSTEM.getNanos() - startNanos);
     return replay;
   }
 

@@ -1,6 +1,7 @@
 package isofarm.search;
 
 import isofarm.base.InconclusiveException;
+import isofarm.base.TimeSource;
 import isofarm.checker.Checker;
 import isofarm.checker.recovery.LostWrites;
 import isofarm.checker.recovery.MissingWrite;
@@ -8,7 +9,6 @@ import isofarm.checker.recovery.SuspectedWrite;
 import isofarm.config.Campaign;
 import isofarm.config.ConsistencyModel;
 import isofarm.execution.Executor;
-import isofarm.execution.SuspensionMonitor;
 import isofarm.execution.replay.CancellationCheck;
 import isofarm.execution.replay.UnknownOutcomeCheck;
 import isofarm.history.proof.Anomaly;
@@ -22,6 +22,7 @@ import isofarm.search.audit.WriteAudit;
 import isofarm.search.feedback.Fingerprinter;
 import isofarm.search.proxy.ProxySource;
 import isofarm.target.Instance;
+import isofarm.target.TargetClock;
 import java.time.Duration;
 import java.util.EnumSet;
 import java.util.HashSet;
@@ -30,7 +31,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -102,12 +102,15 @@ public final class SeedRunner {
 
   /** Returns early if the thread is interrupted, for which the executor's next step throws. */
   private void pauseRun(long millis) {
-    SuspensionMonitor clock = SuspensionMonitor.INSTANCE;
+    TargetClock clock = instance.getClock();
     long endNanos = clock.getRunningNanos() + Duration.ofMillis(millis).toNanos();
-    while (endNanos - clock.getRunningNanos() > 0 && !Thread.currentThread().isInterrupted()) {
-      LockSupport.parkNanos(
-          Math.min(PROGRESS_INTERVAL.toNanos(), endNanos - clock.getRunningNanos()));
-      var unused = listener.acceptProgress(generator.summarizeCounts());
+    try {
+      while (endNanos - clock.getRunningNanos() > 0) {
+        clock.sleepNanos(Math.min(PROGRESS_INTERVAL.toNanos(), endNanos - clock.getRunningNanos()));
+        var unused = listener.acceptProgress(generator.summarizeCounts());
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
     }
   }
 
@@ -153,7 +156,7 @@ public final class SeedRunner {
 
   private RunResult completeRun(Duration startTime, Duration timeLimit, int plannedOperationCount)
       throws InterruptedException {
-    long startNanos = System.nanoTime();
+    long startNanos = TimeSource.SYSTEM.getNanos();
     CheckedPrefix checked = null;
     Duration runTime = null;
     String unexplainedWait = null;
@@ -162,7 +165,7 @@ public final class SeedRunner {
       executor.finishBatch();
       checked = checkPrefix(executor.getSteps());
       // An audit's waits do not grow with the run, so they must not shorten later runs.
-      runTime = Duration.ofNanos(System.nanoTime() - startNanos);
+      runTime = Duration.ofNanos(TimeSource.SYSTEM.getNanos() - startNanos);
       auditWrites(checked);
       executor.checkRefusedCommits();
       Runnable progressListener =
@@ -197,7 +200,9 @@ public final class SeedRunner {
             .withErrorCounts(executor.getErrorCounts()),
         generator.createFeedback(
             startTime,
-            runTime != null ? runTime : Duration.ofNanos(System.nanoTime() - startNanos)),
+            runTime != null
+                ? runTime
+                : Duration.ofNanos(TimeSource.SYSTEM.getNanos() - startNanos)),
         executor.getFailure(),
         instance.readLog(),
         reportedSightings.isEmpty() ? unexplainedWait : null);
@@ -205,7 +210,7 @@ public final class SeedRunner {
 
   private void executeRun(Duration timeLimit, int plannedOperationCount)
       throws InterruptedException {
-    long startNanos = System.nanoTime();
+    long startNanos = TimeSource.SYSTEM.getNanos();
     int checkStepCount = FIRST_CHECK_STEP_COUNT;
     while (executor.executeSteps(checkStepCount, PROGRESS_INTERVAL)) {
       int stepCount = executor.getStepCount();
@@ -221,7 +226,8 @@ public final class SeedRunner {
                 : computeNextCheckStepCount(stepCount);
       }
       if (!listener.acceptProgress(generator.summarizeCounts())
-          || Duration.ofNanos(System.nanoTime() - startNanos).compareTo(timeLimit) >= 0) {
+          || Duration.ofNanos(TimeSource.SYSTEM.getNanos() - startNanos).compareTo(timeLimit)
+              >= 0) {
         if (proxy == null) {
           return;
         }

@@ -4,6 +4,7 @@ import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
 import isofarm.history.step.Step;
 import isofarm.shim.Feature;
+import isofarm.target.host.NativeClock;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,10 @@ import org.jspecify.annotations.Nullable;
  */
 public interface Driver extends AutoCloseable {
   TargetInfo getInfo();
+
+  default TargetClock getClock() {
+    return NativeClock.INSTANCE;
+  }
 
   /** Returns how long a statement may take while it is not waiting for a lock. */
   Duration getStatementTimeout();

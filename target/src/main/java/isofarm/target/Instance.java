@@ -5,10 +5,8 @@ import static java.util.Objects.requireNonNull;
 import isofarm.base.InconclusiveException;
 import isofarm.base.InvalidInputException;
 import isofarm.config.Limit;
-import isofarm.target.process.Deployment;
-import isofarm.target.process.ServerConnector;
-import isofarm.target.process.TargetProcess;
 import isofarm.target.routing.RoutingDriver;
+import isofarm.target.thread.NativeThreadScheduler;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -62,6 +60,19 @@ public final class Instance implements AutoCloseable {
 
   public Driver getDriver() {
     return driver;
+  }
+
+  public TargetClock getClock() {
+    return driver.getClock();
+  }
+
+  /**
+   * Returns the means to race statements. Only the calling thread may use and close it.
+   *
+   * @param sharesOneCore whether that thread and this instance run on one core until then
+   */
+  public ThreadScheduler openThreadScheduler(boolean sharesOneCore) {
+    return new NativeThreadScheduler(this, sharesOneCore);
   }
 
   public TargetInfo getInfo() {
@@ -133,7 +144,7 @@ public final class Instance implements AutoCloseable {
         deployment != null && deployment.hasRestarted()
             ? line -> line.replaceAll("\\s*\\b(?=\\w*\\d)\\w+", "")
             : UnaryOperator.identity();
-    return Arrays.stream(readLog().split(Pattern.quote(TargetProcess.RESTART_NOTE), -1))
+    return Arrays.stream(readLog().split(Pattern.quote(Deployment.RESTART_NOTE), -1))
         .anyMatch(log -> hasNewDiskFullLine(log, normalizer));
   }
 

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import isofarm.history.step.Reply;
-import isofarm.target.process.TargetProcess;
 import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -19,7 +18,7 @@ public record ReplyMask(UnaryOperator<String> textMask) {
   private static final Pattern PROTOCOL_PREFIX =
       Pattern.compile("ERR|ABORTED|UNKNOWN|YIELD.*|OK( \\d rows?)?|PONG|SKIPPED|PENDING");
 
-  public static ReplyMask forProcess(@Nullable TargetProcess process) {
+  public static ReplyMask forProcess(@Nullable Server process) {
     return process == null ? NONE : new ReplyMask(process::maskSecrets);
   }
 

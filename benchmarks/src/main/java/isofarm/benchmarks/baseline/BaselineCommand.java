@@ -6,7 +6,7 @@ import isofarm.config.CampaignFile;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Step;
 import isofarm.history.step.Verb;
-import isofarm.target.process.Deployment;
+import isofarm.target.Deployment;
 import isofarm.target.process.DirectoryInitializer;
 import isofarm.target.process.ProcessLauncher;
 import java.io.IOException;

@@ -4,8 +4,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import isofarm.base.InconclusiveException;
 import isofarm.benchmarks.PlainRespClient;
 import isofarm.config.Campaign;
-import isofarm.target.process.Deployment;
-import isofarm.target.process.TargetProcess;
+import isofarm.target.Deployment;
+import isofarm.target.Server;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -109,7 +109,7 @@ final class BaselineRun {
   }
 
   /** Returns the port of {@code process} if it is ready. */
-  private static int pingNode(TargetProcess process) throws IOException {
+  private static int pingNode(Server process) throws IOException {
     int port = process.getAddress().getPort();
     try (PlainRespClient client = new PlainRespClient(port)) {
       String reply = client.callCommand("PING").asText();

@@ -7,6 +7,7 @@ import isofarm.base.Durations;
 import isofarm.base.EnumNames;
 import isofarm.base.InconclusiveException;
 import isofarm.base.InvalidInputException;
+import isofarm.base.TimeSource;
 import isofarm.config.Campaign;
 import isofarm.config.ConsistencyModel;
 import isofarm.config.FaultType;
@@ -157,10 +158,10 @@ public final class Doctor {
   }
 
   private void checkTermination() throws RuleViolation {
-    long startNanos = System.nanoTime();
+    long startNanos = TimeSource.SYSTEM.getNanos();
     stopInstance();
     Duration timeout = campaign.target().stopTimeout();
-    if (System.nanoTime() - startNanos >= timeout.toNanos()) {
+    if (TimeSource.SYSTEM.getNanos() - startNanos >= timeout.toNanos()) {
       throw new RuleViolation(
           "it needed SIGKILL after " + Durations.formatDuration(timeout) + " (stop_timeout)",
           false);

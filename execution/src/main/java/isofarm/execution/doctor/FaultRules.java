@@ -14,9 +14,9 @@ import isofarm.history.step.Action;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
 import isofarm.history.step.Step;
+import isofarm.target.Links;
 import isofarm.target.TargetFailureException;
 import isofarm.target.Targets;
-import isofarm.target.network.Network;
 import isofarm.target.routing.RoutingDriver;
 import java.util.ArrayList;
 import java.util.List;
@@ -107,7 +107,7 @@ record FaultRules(TargetSpec spec) {
 
   private void checkProxies(ScriptClient client) throws RuleViolation, InterruptedException {
     RoutingDriver driver = (RoutingDriver) client.getInstance().getDriver();
-    Network network = requireNonNull(driver.getDeployment().getNetwork());
+    Links network = requireNonNull(driver.getDeployment().getNetwork());
     for (int node : listNodes().toArray()) {
       if (listNodes()
           .noneMatch(
@@ -188,7 +188,8 @@ record FaultRules(TargetSpec spec) {
   /** Only some models forbid a stale read, so a node has {@code statement_timeout} to catch up. */
   private void expectValueOnAllNodes(ScriptClient client, String key)
       throws RuleViolation, InterruptedException {
-    long deadlineNanos = System.nanoTime() + spec.statementTimeout().toNanos();
+    long deadlineNanos =
+        client.getInstance().getClock().getNanos() + spec.statementTimeout().toNanos();
     int node = 1;
     while (node <= spec.nodes()) {
       try {
@@ -196,11 +197,11 @@ record FaultRules(TargetSpec spec) {
         client.expectRead(createGet(key), new Reply.Value("1"));
         node++;
       } catch (RuleViolation e) {
-        if (spec.nodes() == 1 || System.nanoTime() - deadlineNanos >= 0) {
+        if (spec.nodes() == 1 || client.getInstance().getClock().getNanos() - deadlineNanos >= 0) {
           throw new RuleViolation("on node " + node + ", " + e.getMessage(), e.isTransient());
         }
         client.finishCheck();
-        Thread.sleep(READ_INTERVAL_MILLIS);
+        client.getInstance().getClock().sleepMillis(READ_INTERVAL_MILLIS);
       }
     }
   }

@@ -146,8 +146,11 @@ final class FeatureRules {
   }
 
   private static void checkWaits(ScriptClient client) throws RuleViolation, InterruptedException {
-    long deadlineNanos = System.nanoTime() + WAIT_ROUNDS_TIME_LIMIT.toNanos();
-    for (int round = 0; round < MAX_WAIT_ROUNDS && System.nanoTime() - deadlineNanos < 0; round++) {
+    long deadlineNanos =
+        client.getInstance().getClock().getNanos() + WAIT_ROUNDS_TIME_LIMIT.toNanos();
+    for (int round = 0;
+        round < MAX_WAIT_ROUNDS && client.getInstance().getClock().getNanos() - deadlineNanos < 0;
+        round++) {
       Request firstWrite = createPut(client.createKey("k"), "1");
       Request secondWrite = createPut(client.createKey("k"), "2");
       int holder = client.beginTransaction();
@@ -176,8 +179,10 @@ final class FeatureRules {
       throws RuleViolation, InterruptedException {
     Instance instance = client.getInstance();
     instance.getDriver().sendRequest(session, request);
-    long deadlineNanos = System.nanoTime() + instance.getDriver().getStatementTimeout().toNanos();
-    while (System.nanoTime() - deadlineNanos < 0) {
+    long deadlineNanos =
+        client.getInstance().getClock().getNanos()
+            + instance.getDriver().getStatementTimeout().toNanos();
+    while (client.getInstance().getClock().getNanos() - deadlineNanos < 0) {
       if (client.pollReply(session, PROBE_INTERVAL) != null) {
         return false;
       } else if (instance.getDriver().probeWaits().isWaiting(session)) {

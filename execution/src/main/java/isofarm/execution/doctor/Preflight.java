@@ -123,13 +123,13 @@ public final class Preflight {
     if (commitStatement(client, ScriptClient.createPut(client.createKey("disk"), "1")) == null) {
       return;
     }
-    long deadlineNanos = System.nanoTime() + target.statementTimeout().toNanos();
+    long deadlineNanos = driver.getClock().getNanos() + target.statementTimeout().toNanos();
     while (driver.getDeployment().countDiskWrites() == writeCount) {
-      if (System.nanoTime() - deadlineNanos >= 0) {
+      if (driver.getClock().getNanos() - deadlineNanos >= 0) {
         throw new InvalidInputException(
             "faults: slow-disk and power-loss need a target that calls write(2) on files in {data_dir}, but a commit caused no such call within statement_timeout; isofarm cannot follow writes through mmap(2) or asynchronous I/O");
       }
-      Thread.sleep(1);
+      driver.getClock().sleepMillis(1);
     }
   }
 

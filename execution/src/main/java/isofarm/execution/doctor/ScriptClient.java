@@ -78,7 +78,7 @@ final class ScriptClient {
 
   /** Returns the time since the latest commit of a write. */
   Duration measureCommitAge() {
-    return Duration.ofNanos(System.nanoTime() - commitNanos);
+    return Duration.ofNanos(instance.getClock().getNanos() - commitNanos);
   }
 
   /** Returns the failed read, if it returned the state before the check's only commit. */
@@ -246,8 +246,8 @@ final class ScriptClient {
     if (hasUncommittedWrite && statementVerb == Verb.COMMIT && reply.equals(Reply.OK)) {
       hasUncommittedWrite = false;
       writeCommitCount++;
-      commitNanos = System.nanoTime();
-      Thread.sleep(commitDelay.toMillis());
+      commitNanos = instance.getClock().getNanos();
+      instance.getClock().sleepMillis(commitDelay.toMillis());
     }
   }
 

@@ -99,10 +99,10 @@ final class SessionLimitProbe {
 
   /** Each reads a key too, because a target may allocate resources at the first statement. */
   private int openTransactions(int requiredCount) throws InterruptedException {
-    long startNanos = System.nanoTime();
+    long startNanos = client.getInstance().getClock().getNanos();
     int openCount = 0;
     while (openCount < requiredCount
-        && System.nanoTime() - startNanos < TOTAL_TIMEOUT.toNanos()
+        && client.getInstance().getClock().getNanos() - startNanos < TOTAL_TIMEOUT.toNanos()
         && tryStatements(
             List.of(
                 client.createBegin(),

@@ -60,7 +60,7 @@ final class SnapshotLag {
           return false;
         }
       }
-      Thread.sleep(POLL_MILLIS);
+      client.getInstance().getClock().sleepMillis(POLL_MILLIS);
     }
   }
 }

@@ -1,5 +1,6 @@
 package isofarm.execution.doctor;
 
+import isofarm.base.TimeSource;
 import isofarm.config.Campaign;
 import isofarm.execution.ContentionGuard;
 import isofarm.execution.Executor;
@@ -46,9 +47,9 @@ final class TargetMeter {
 
   /** Starts an instance and records how long that took. */
   Instance startInstance() throws InterruptedException {
-    long startNanos = System.nanoTime();
+    long startNanos = TimeSource.SYSTEM.getNanos();
     Instance instance = target.startInstance();
-    startNanosSamples.add(System.nanoTime() - startNanos);
+    startNanosSamples.add(TimeSource.SYSTEM.getNanos() - startNanos);
     return instance;
   }
 
@@ -94,15 +95,15 @@ final class TargetMeter {
 
   private static TimedRun timeRun(Instance instance, StatementSource source, Duration timeLimit)
       throws RuleViolation, InterruptedException {
-    long startNanos = System.nanoTime();
+    long startNanos = TimeSource.SYSTEM.getNanos();
     List<Step> steps = recordSchedule(instance, source, timeLimit);
-    return new TimedRun(steps, steps.size() * 1e9 / (System.nanoTime() - startNanos));
+    return new TimedRun(steps, steps.size() * 1e9 / (TimeSource.SYSTEM.getNanos() - startNanos));
   }
 
   private void measureDrift() throws RuleViolation, InterruptedException {
-    long deadlineNanos = System.nanoTime() + DRIFT_TIME_LIMIT.toNanos();
+    long deadlineNanos = TimeSource.SYSTEM.getNanos() + DRIFT_TIME_LIMIT.toNanos();
     for (int seed = 1;
-        seed <= DRIFT_SCHEDULE_COUNT && System.nanoTime() - deadlineNanos < 0;
+        seed <= DRIFT_SCHEDULE_COUNT && TimeSource.SYSTEM.getNanos() - deadlineNanos < 0;
         seed++) {
       List<Step> schedule;
       try (Instance instance = startInstance()) {
@@ -126,7 +127,8 @@ final class TargetMeter {
             divergedReplayCount++;
           }
         }
-      } while (replayCount % REPLAYS_PER_SCHEDULE != 0 && System.nanoTime() - deadlineNanos < 0);
+      } while (replayCount % REPLAYS_PER_SCHEDULE != 0
+          && TimeSource.SYSTEM.getNanos() - deadlineNanos < 0);
     }
   }
 

@@ -1,5 +1,6 @@
 package isofarm.execution.doctor;
 
+import isofarm.base.TimeSource;
 import isofarm.execution.Release;
 import isofarm.execution.StatementSource;
 import isofarm.history.step.Reply;
@@ -73,7 +74,7 @@ final class TimeProfile implements StatementSource {
   }
 
   private void finishInterval() {
-    long nowNanos = System.nanoTime();
+    long nowNanos = TimeSource.SYSTEM.getNanos();
     if (activity != null) {
       nanosByActivity
           .computeIfAbsent(activity, name -> new LongSummaryStatistics())

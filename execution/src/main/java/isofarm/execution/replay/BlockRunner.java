@@ -8,8 +8,7 @@ import isofarm.history.proof.TargetFailure;
 import isofarm.history.step.RaceBlock;
 import isofarm.history.step.Step;
 import isofarm.target.Instance;
-import isofarm.target.thread.PreciseSleep;
-import isofarm.target.thread.SharedCore;
+import isofarm.target.ThreadScheduler;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -22,7 +21,7 @@ public final class BlockRunner implements AutoCloseable {
   private static final int MAXIMUM_TRACE_COUNT = 200;
 
   private final RepetitionSource source;
-  private final PreciseSleep preciseSleep = new PreciseSleep();
+  private final ThreadScheduler scheduler;
   private final Executor executor;
   private final RaceTimer timer;
   private List<Step> previousSteps = List.of();
@@ -30,9 +29,18 @@ public final class BlockRunner implements AutoCloseable {
 
   /** {@code observedSource} is {@code source}, or a wrapper that changes no release or reply. */
   public BlockRunner(Instance instance, RepetitionSource source, StatementSource observedSource) {
+    this(instance, source, observedSource, /* sharesOneCore= */ false);
+  }
+
+  private BlockRunner(
+      Instance instance,
+      RepetitionSource source,
+      StatementSource observedSource,
+      boolean sharesOneCore) {
     this.source = source;
     executor = new Executor(instance, observedSource);
-    timer = executor.enableRaceTimer();
+    scheduler = instance.openThreadScheduler(sharesOneCore);
+    timer = executor.enableRaceTimer(scheduler);
   }
 
   /** Runs all repetitions of {@code block}, or those up to a crash, a hang or its error reply. */
@@ -40,8 +48,7 @@ public final class BlockRunner implements AutoCloseable {
       throws InterruptedException {
     Map<Long, Repetitions.Trace> traces = new LinkedHashMap<>();
     RepetitionSource source = new RepetitionSource();
-    try (SharedCore unused = block.coreCount() == 1 ? new SharedCore(instance) : null;
-        BlockRunner runner = new BlockRunner(instance, source, source)) {
+    try (BlockRunner runner = new BlockRunner(instance, source, source, block.coreCount() == 1)) {
       Executor executor = runner.executor;
       boolean endsAtError = Traces.hasErrorReply(block.steps());
       // The first repetition alone meets a new store. A race in it would make Clear look needless.
@@ -126,12 +133,16 @@ public final class BlockRunner implements AutoCloseable {
     return latestStartIndex;
   }
 
+  public int getCoreCount() {
+    return scheduler.getCoreCount();
+  }
+
   public RaceCounts getRaceCounts() {
     return timer.getCounts();
   }
 
   @Override
   public void close() {
-    preciseSleep.close();
+    scheduler.close();
   }
 }

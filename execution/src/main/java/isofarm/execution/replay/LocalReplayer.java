@@ -1,5 +1,6 @@
 package isofarm.execution.replay;
 
+import isofarm.base.TimeSource;
 import isofarm.execution.AdaptiveTimeout;
 import isofarm.history.run.ReplayMode;
 import isofarm.history.step.RaceBlock;
@@ -151,7 +152,7 @@ public final class LocalReplayer implements Replayer, AutoCloseable {
 
   @Override
   public long getNanos() {
-    return System.nanoTime();
+    return TimeSource.SYSTEM.getNanos();
   }
 
   @Override

@@ -2,6 +2,7 @@ package isofarm.target.disk;
 
 import isofarm.base.InconclusiveException;
 import isofarm.base.InvalidInputException;
+import isofarm.target.NodeDisk;
 import isofarm.target.syscall.CallHandler;
 import isofarm.target.syscall.Notification;
 import isofarm.target.syscall.SystemCall;
@@ -17,7 +18,7 @@ import java.util.Queue;
 import java.util.Set;
 
 /** Follows the writes and syncs of one node in its data directory. Thread-safe. */
-public final class Disk implements CallHandler {
+public final class Disk implements CallHandler, NodeDisk {
   public static final Set<SystemCall> WRITE_CALLS =
       Set.of(
           SystemCall.WRITE,
@@ -204,6 +205,7 @@ public final class Disk implements CallHandler {
   }
 
   /** Lets the held calls continue, in the order of their arrival. */
+  @Override
   public synchronized void endHold() {
     callsToHold = Set.of();
     for (Notification call = heldCalls.poll(); call != null; call = heldCalls.poll()) {
@@ -224,8 +226,19 @@ public final class Disk implements CallHandler {
   }
 
   /** Returns whether a hold has begun, which may still be waiting for its first call. */
+  @Override
   public synchronized boolean hasHold() {
     return !callsToHold.isEmpty();
+  }
+
+  @Override
+  public void holdWrites(int passCount, int holdCount) {
+    beginHold(WRITE_CALLS, passCount, holdCount);
+  }
+
+  @Override
+  public void holdSyncs(int passCount, int holdCount) {
+    beginHold(SYNC_CALLS, passCount, holdCount);
   }
 
   public synchronized boolean holdsThread(long threadId) {

@@ -2,6 +2,7 @@ package isofarm.target.network;
 
 import isofarm.base.InconclusiveException;
 import isofarm.target.DaemonThreadFactory;
+import isofarm.target.Links;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
@@ -23,11 +24,10 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The directed links between the nodes of one instance. The link from A to B carries every byte
- * that A sends to B, whichever opened the connection. One thread forwards all traffic; a method
- * that changes a link returns once the change has taken effect.
+ * The links of a native instance, as proxies. One thread forwards all traffic; a method that
+ * changes a link returns once the change has taken effect.
  */
-public final class Network implements AutoCloseable {
+public final class Network implements Links, AutoCloseable {
   /** The source of a proxy that all nodes share, and of a connection that belongs to no node. */
   public static final int UNKNOWN_NODE = 0;
 
@@ -79,12 +79,12 @@ public final class Network implements AutoCloseable {
     selector.wakeup();
   }
 
-  /** Holds the link's traffic back once {@code afterMessageCount} further messages have passed. */
+  @Override
   public void stallLink(int from, int to, int afterMessageCount) {
     runTask(() -> links[from][to].beginStall(afterMessageCount));
   }
 
-  /** Ends a stall and delivers what it held. */
+  @Override
   public void healLink(int from, int to) {
     runTask(
         () -> {
@@ -93,7 +93,7 @@ public final class Network implements AutoCloseable {
         });
   }
 
-  /** Ends a stall, discards what it held, and resets the link's connections. */
+  @Override
   public void resetLink(int from, int to) {
     runTask(
         () -> {
@@ -119,13 +119,12 @@ public final class Network implements AutoCloseable {
     return Arrays.stream(links).flatMap(Arrays::stream).mapToLong(Link::getMessageCount).sum();
   }
 
-  /**
-   * Returns how many bytes {@code from} has sent to {@code to}, including those that a stall holds.
-   */
+  @Override
   public long getByteCount(int from, int to) {
     return links[from][to].getByteCount();
   }
 
+  @Override
   public long getMessageCount(int from, int to) {
     return links[from][to].getMessageCount();
   }
@@ -135,7 +134,7 @@ public final class Network implements AutoCloseable {
     return links[from][to].holdsMessage(getMessageCount(from, to));
   }
 
-  /** Returns whether the link has a stall, which may still be waiting for its message count. */
+  @Override
   public boolean hasStall(int from, int to) {
     return links[from][to].hasStall();
   }

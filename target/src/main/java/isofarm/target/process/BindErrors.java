@@ -1,5 +1,6 @@
 package isofarm.target.process;
 
+import isofarm.target.Deployment;
 import java.util.List;
 import java.util.regex.Pattern;
 
@@ -33,7 +34,7 @@ final class BindErrors {
 
   /** Without one of {@code ports}, the message may be about the target's own stale socket file. */
   private static boolean hasMessage(String log, List<Integer> ports) {
-    return log.substring(Math.max(0, log.lastIndexOf(TargetProcess.RESTART_NOTE)))
+    return log.substring(Math.max(0, log.lastIndexOf(Deployment.RESTART_NOTE)))
         .lines()
         .filter(MESSAGE.asPredicate())
         .flatMap(line -> PORT.matcher(line).results())

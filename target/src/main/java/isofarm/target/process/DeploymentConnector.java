@@ -1,5 +1,7 @@
 package isofarm.target.process;
 
+import isofarm.target.Deployment;
+
 /** Connects to nodes that have all begun to listen. The result takes over the deployment. */
 @FunctionalInterface
 public interface DeploymentConnector<T> {

@@ -176,7 +176,7 @@ public final class ProcessLauncher implements AutoCloseable {
       while (processes.size() < spec.nodes()) {
         processes.add(createProcess(initializer));
       }
-      Deployment deployment = new Deployment(spec, processes, clockMonitor);
+      NativeDeployment deployment = new NativeDeployment(spec, processes, clockMonitor);
       try {
         deployment.startCommands(command, environment, alwaysRedirects);
         checkOpen();

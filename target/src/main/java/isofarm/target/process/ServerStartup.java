@@ -1,6 +1,7 @@
 package isofarm.target.process;
 
 import isofarm.base.Durations;
+import isofarm.target.ServerConnector;
 import java.io.IOException;
 import java.net.Socket;
 import java.time.Duration;

@@ -6,9 +6,13 @@ import isofarm.config.FaultType;
 import isofarm.config.Protocol;
 import isofarm.history.proof.TargetFailure;
 import isofarm.target.DaemonThreadFactory;
+import isofarm.target.Deployment;
 import isofarm.target.NodeState;
+import isofarm.target.Server;
 import isofarm.target.TargetFailureException;
+import isofarm.target.Transport;
 import isofarm.target.disk.Disk;
+import isofarm.target.host.NativeTransport;
 import isofarm.target.syscall.Supervisor;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -35,7 +39,7 @@ import org.slf4j.LoggerFactory;
  * One command with its descendants, directory, ports and log, which all stay the same across
  * restarts.
  */
-public final class TargetProcess implements AutoCloseable {
+public final class TargetProcess implements Server, AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(TargetProcess.class);
 
   /** Resolved here, because {@code target.env} may replace the PATH on which it would be found. */
@@ -53,9 +57,6 @@ public final class TargetProcess implements AutoCloseable {
   private static final Set<Integer> STOP_EXIT_CODES = Set.of(0, 129, 130, 143);
 
   private static final int MESSAGE_LOG_LINES = 15;
-
-  /** Precedes the output of each restart in the log. */
-  public static final String RESTART_NOTE = "[restarted by isofarm]";
 
   /** A dying process closes its sockets shortly before its exit code is available. */
   private static final Duration EXIT_DELAY = Duration.ofSeconds(1);
@@ -242,7 +243,7 @@ public final class TargetProcess implements AutoCloseable {
     }
     wasReady = false;
     isRestart = true;
-    log.appendNote(RESTART_NOTE);
+    log.appendNote(Deployment.RESTART_NOTE);
     portHolder.releasePorts();
     spawnProcess();
     monitorPorts(getProcess(), new PortMonitor(listPorts(), this::ownsSocket));
@@ -344,7 +345,12 @@ public final class TargetProcess implements AutoCloseable {
         .anyMatch(each -> !each.isBindable() && !ownsListener(each.port()) && !each.isBindable());
   }
 
-  /** Returns the loopback address for which {@code {port}} stands. */
+  @Override
+  public Transport openTransport() {
+    return new NativeTransport();
+  }
+
+  @Override
   public InetSocketAddress getAddress() {
     return new InetSocketAddress(PortReservation.LOOPBACK, port);
   }
@@ -372,7 +378,7 @@ public final class TargetProcess implements AutoCloseable {
     extraEnvironment = environment;
   }
 
-  /** Returns {@code text} with references instead of the target's secrets. */
+  @Override
   public String maskSecrets(String text) {
     return launcher.maskSecrets(text);
   }
@@ -406,7 +412,7 @@ public final class TargetProcess implements AutoCloseable {
     return hasExited ? OptionalInt.of(getProcess().exitValue()) : OptionalInt.empty();
   }
 
-  /** Returns the failure of a server that no longer accepts connections. */
+  @Override
   public TargetFailureException diagnoseCrash() throws InterruptedException {
     OptionalInt exitCode = awaitExit(EXIT_DELAY);
     if (exitCode.isPresent() && STOP_EXIT_CODES.contains(exitCode.getAsInt())) {

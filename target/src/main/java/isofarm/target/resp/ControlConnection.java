@@ -7,9 +7,9 @@ import isofarm.base.EnumNames;
 import isofarm.history.proof.TargetFailure;
 import isofarm.history.step.Reply;
 import isofarm.shim.Feature;
+import isofarm.target.Server;
 import isofarm.target.TargetFailureException;
 import isofarm.target.TargetInfo;
-import isofarm.target.process.TargetProcess;
 import java.io.IOException;
 import java.net.SocketTimeoutException;
 import java.time.Duration;
@@ -30,11 +30,11 @@ final class ControlConnection {
   private static final List<String> WAITS = List.of("WAITS");
 
   private final RespClient client;
-  private final @Nullable TargetProcess process;
+  private final @Nullable Server process;
   private final Duration timeout;
   private RespConnection connection;
 
-  ControlConnection(RespClient client, @Nullable TargetProcess process, Duration timeout)
+  ControlConnection(RespClient client, @Nullable Server process, Duration timeout)
       throws IOException {
     this.client = client;
     this.process = process;

@@ -1,37 +1,36 @@
 package isofarm.target.resp;
 
 import isofarm.history.step.Reply;
+import isofarm.target.ClientChannel;
 import isofarm.target.ReplyMask;
-import isofarm.target.ReplyPoller;
 import isofarm.target.TargetFailureException;
+import isofarm.target.Transport;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
-import java.net.StandardProtocolFamily;
-import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
-import java.nio.channels.SelectionKey;
-import java.nio.channels.Selector;
-import java.nio.channels.SocketChannel;
 import java.time.Duration;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 
-/** The connections to one server, which share a selector and buffers. */
+/** The connections to one server, which share buffers. */
 final class RespClient implements AutoCloseable {
   private final InetSocketAddress address;
   private final ReplyMask mask;
-  private final Selector selector;
+  private final Transport transport;
   private final RespEncoder encoder = new RespEncoder();
   private final ByteBuffer readBuffer = ByteBuffer.allocateDirect(16 << 10);
-  private final Consumer<SelectionKey> reader = this::readSelectedConnection;
+
   private UnaryOperator<Duration> timeoutScaling = UnaryOperator.identity();
 
-  RespClient(InetSocketAddress address, ReplyMask mask) throws IOException {
+  /** Takes over {@code transport}. */
+  RespClient(Transport transport, InetSocketAddress address, ReplyMask mask) {
     this.mask = mask;
     this.address = address;
-    selector = Selector.open();
+    this.transport = transport;
+  }
+
+  Transport getTransport() {
+    return transport;
   }
 
   /** Extends the timeout of each later {@link #callCommand} by the server's present work. */
@@ -40,23 +39,10 @@ final class RespClient implements AutoCloseable {
   }
 
   RespConnection openConnection(Duration timeout) throws IOException {
-    SocketChannel channel =
-        SocketChannel.open(
-            address.getAddress() instanceof java.net.Inet4Address
-                ? StandardProtocolFamily.INET
-                : StandardProtocolFamily.INET6);
-    try {
-      channel.setOption(StandardSocketOptions.TCP_NODELAY, true);
-      channel
-          .socket()
-          .connect(address, (int) Math.min(Math.max(1, timeout.toMillis()), Integer.MAX_VALUE));
-      RespConnection connection = new RespConnection(channel, mask);
-      channel.configureBlocking(false).register(selector, SelectionKey.OP_READ, connection);
-      return connection;
-    } catch (IOException e) {
-      channel.close();
-      throw e;
-    }
+    ClientChannel channel = transport.openChannel(address, timeout);
+    RespConnection connection = new RespConnection(channel, transport.getClock(), mask);
+    channel.setHandler(() -> readConnection(connection));
+    return connection;
   }
 
   void sendRequest(RespConnection connection, List<String> words, Duration timeout)
@@ -80,9 +66,9 @@ final class RespClient implements AutoCloseable {
 
   private boolean awaitReply(RespConnection connection, Duration timeout)
       throws InterruptedException {
-    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    long deadlineNanos = transport.getClock().getNanos() + timeout.toNanos();
     for (long remainingNanos = 1; remainingNanos > 0 && !connection.hasReply(); ) {
-      remainingNanos = deadlineNanos - System.nanoTime();
+      remainingNanos = deadlineNanos - transport.getClock().getNanos();
       readInput(remainingNanos);
     }
     return connection.hasReply();
@@ -90,7 +76,7 @@ final class RespClient implements AutoCloseable {
 
   /** Reads from every connection that has input, or waits for one. */
   void readInput(long timeoutNanos) throws InterruptedException {
-    ReplyPoller.selectKeys(selector, reader, timeoutNanos);
+    transport.serveChannels(timeoutNanos);
   }
 
   /** Reads from {@code connection} alone, without a system call for the selector. */
@@ -106,35 +92,14 @@ final class RespClient implements AutoCloseable {
     return connection.isOpen();
   }
 
-  private void readSelectedConnection(SelectionKey key) {
-    readConnection((RespConnection) key.attachment());
-  }
-
   /** Closes {@code connection} at once; the JDK defers that until the next selection otherwise. */
   void closeConnection(RespConnection connection) throws InterruptedException {
     connection.closeChannel();
     readInput(0);
   }
 
-  /** Closes every connection with RST. Use it when the server is about to be stopped. */
-  void abortConnections() {
-    for (SelectionKey key : selector.keys()) {
-      ((RespConnection) key.attachment()).abortChannel();
-    }
-  }
-
   @Override
   public void close() {
-    if (!selector.isOpen()) {
-      return;
-    }
-    for (SelectionKey key : selector.keys()) {
-      ((RespConnection) key.attachment()).closeChannel();
-    }
-    try {
-      selector.close();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    transport.close();
   }
 }

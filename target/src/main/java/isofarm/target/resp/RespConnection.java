@@ -4,14 +4,14 @@ import static java.util.Objects.requireNonNull;
 
 import isofarm.history.proof.TargetFailure;
 import isofarm.history.step.Reply;
+import isofarm.target.ClientChannel;
 import isofarm.target.ReplyMask;
+import isofarm.target.TargetClock;
 import isofarm.target.TargetFailureException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.ProtocolException;
-import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
-import java.nio.channels.SocketChannel;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -27,23 +27,26 @@ final class RespConnection {
    */
   private static final long IDLE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
-  private final SocketChannel channel;
+  private final ClientChannel channel;
+  private final TargetClock clock;
   private final ReplyMask mask;
   private final RespDecoder decoder = new RespDecoder();
   private boolean isAwaitingReply;
-  private long requestNanos = System.nanoTime();
+  private long requestNanos;
   private @Nullable Reply reply;
   private @Nullable List<Reply> arrayElements;
   private String sessionIdentifier = "";
 
-  RespConnection(SocketChannel channel, ReplyMask mask) {
+  RespConnection(ClientChannel channel, TargetClock clock, ReplyMask mask) {
+    this.clock = clock;
+    requestNanos = clock.getNanos();
     this.mask = mask;
     this.channel = channel;
   }
 
   /** Returns false if the server does not read {@code request} within {@code timeout}. */
   boolean writeRequest(ByteBuffer request, Duration timeout) throws InterruptedException {
-    requestNanos = System.nanoTime();
+    requestNanos = clock.getNanos();
     isAwaitingReply = true;
     try {
       channel.write(request);
@@ -51,7 +54,7 @@ final class RespConnection {
         if (waitedMillis > timeout.toMillis()) {
           return false;
         }
-        Thread.sleep(1);
+        clock.sleepMillis(1);
         channel.write(request);
       }
     } catch (IOException e) {
@@ -68,7 +71,7 @@ final class RespConnection {
   }
 
   private boolean isIdle() {
-    return !isAwaitingReply && System.nanoTime() - requestNanos > IDLE_NANOS;
+    return !isAwaitingReply && clock.getNanos() - requestNanos > IDLE_NANOS;
   }
 
   /** Reads the bytes that have arrived, through the scratch buffer {@code readBuffer}. */
@@ -156,16 +159,6 @@ final class RespConnection {
     Reply result = requireNonNull(reply);
     reply = null;
     return result;
-  }
-
-  /** Closes with RST, which leaves no TIME_WAIT socket to occupy a port for a minute. */
-  void abortChannel() {
-    try {
-      channel.setOption(StandardSocketOptions.SO_LINGER, 0);
-    } catch (IOException e) {
-      // The channel is closed already.
-    }
-    closeChannel();
   }
 
   void closeChannel() {

@@ -10,10 +10,11 @@ import isofarm.target.Driver;
 import isofarm.target.RawCommandSupport;
 import isofarm.target.ReplyConsumer;
 import isofarm.target.ReplyPoller;
+import isofarm.target.Server;
 import isofarm.target.SessionState;
+import isofarm.target.TargetClock;
 import isofarm.target.TargetInfo;
 import isofarm.target.WaitGraph;
-import isofarm.target.process.TargetProcess;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -30,7 +31,7 @@ final class RespDriver implements Driver, RawCommandSupport {
   private final RespClient client;
   private final ControlConnection control;
   private final TargetInfo info;
-  private final @Nullable TargetProcess process;
+  private final @Nullable Server process;
   private final Duration statementTimeout;
 
   /** Indexed by session number. */
@@ -39,8 +40,7 @@ final class RespDriver implements Driver, RawCommandSupport {
   private final List<Session> outstandingSessions = new ArrayList<>();
   private final Map<String, Integer> sessionNumbersByIdentifier = new HashMap<>();
 
-  private final ReplyPoller poller =
-      new ReplyPoller(SLOW_YIELD, this::readInput, this::deliverReplies);
+  private final ReplyPoller poller;
   private final RespEncoder batchEncoder = new RespEncoder();
 
   /** Set once a commit may take effect at any later time, even after RESET. */
@@ -60,9 +60,11 @@ final class RespDriver implements Driver, RawCommandSupport {
       RespClient client,
       ControlConnection control,
       TargetInfo info,
-      @Nullable TargetProcess process,
+      @Nullable Server process,
       Duration statementTimeout) {
     this.client = client;
+    poller =
+        new ReplyPoller(client.getTransport(), SLOW_YIELD, this::readInput, this::deliverReplies);
     this.control = control;
     this.info = info;
     this.process = process;
@@ -188,7 +190,12 @@ final class RespDriver implements Driver, RawCommandSupport {
 
   @Override
   public Duration getPollResolution() {
-    return ReplyPoller.RESOLUTION;
+    return client.getTransport().getResolution();
+  }
+
+  @Override
+  public TargetClock getClock() {
+    return client.getTransport().getClock();
   }
 
   private boolean deliverReplies(ReplyConsumer consumer) {
@@ -303,7 +310,7 @@ final class RespDriver implements Driver, RawCommandSupport {
   @Override
   public void close() {
     if (process != null) {
-      client.abortConnections();
+      client.getTransport().disableLinger();
     }
     client.close();
   }

@@ -6,10 +6,11 @@ import isofarm.target.Driver;
 import isofarm.target.Instance;
 import isofarm.target.InstanceFactory;
 import isofarm.target.ReplyMask;
+import isofarm.target.Server;
+import isofarm.target.host.NativeTransport;
 import isofarm.target.jdbc.JdbcCommand;
 import isofarm.target.process.DirectoryInitializer;
 import isofarm.target.process.ProcessLauncher;
-import isofarm.target.process.TargetProcess;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -65,11 +66,15 @@ public final class RespInstanceFactory implements InstanceFactory {
 
   private static Driver connectDriver(
       InetSocketAddress address,
-      @Nullable TargetProcess process,
+      @Nullable Server process,
       Duration readinessTimeout,
       Duration statementTimeout)
       throws IOException, InterruptedException {
-    RespClient client = new RespClient(address, ReplyMask.forProcess(process));
+    RespClient client =
+        new RespClient(
+            process == null ? new NativeTransport() : process.openTransport(),
+            address,
+            ReplyMask.forProcess(process));
     try {
       ControlConnection control = new ControlConnection(client, process, statementTimeout);
       control.checkReadiness(readinessTimeout);

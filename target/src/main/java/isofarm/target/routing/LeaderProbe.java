@@ -3,9 +3,9 @@ package isofarm.target.routing;
 import isofarm.config.Limit;
 import isofarm.history.step.Request;
 import isofarm.history.step.Verb;
+import isofarm.target.Deployment;
+import isofarm.target.Links;
 import isofarm.target.NodeState;
-import isofarm.target.network.Network;
-import isofarm.target.process.Deployment;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
@@ -44,11 +44,14 @@ public final class LeaderProbe {
 
   private final RoutingDriver driver;
   private final Deployment deployment;
-  private final SplittableRandom random = new SplittableRandom();
+
+  /** Each probe has its own values, since a target may not replicate an unchanged one. */
+  private final SplittableRandom random;
 
   public LeaderProbe(RoutingDriver driver) {
     this.driver = driver;
     deployment = driver.getDeployment();
+    random = new SplittableRandom(driver.getClock().getNanos());
   }
 
   /**
@@ -56,26 +59,29 @@ public final class LeaderProbe {
    * commits nothing within {@code timeout}.
    */
   public int findLeader(Duration timeout) throws InterruptedException {
-    Network network = deployment.getNetwork();
+    Links network = deployment.getNetwork();
     if (network == null || exceedsLimits(deployment.getSpec().limits())) {
       return NO_LEADER;
     }
-    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    long deadlineNanos = driver.getClock().getNanos() + timeout.toNanos();
     List<Integer> nodes = listMajorityNodes(network);
     for (int attempt = 0; attempt < ATTEMPT_COUNT && nodes.size() > 1; attempt++) {
       Set<Integer> candidates = new HashSet<>(nodes);
       for (int node : nodes) {
         Traffic traffic = new Traffic(network, nodes);
-        if (!driver.awaitReadiness(node, Duration.ofNanos(deadlineNanos - System.nanoTime()))
+        if (!driver.awaitReadiness(
+                node, Duration.ofNanos(deadlineNanos - driver.getClock().getNanos()))
             || !driver.awaitService(
-                node, createWrites(node), Duration.ofNanos(deadlineNanos - System.nanoTime()))) {
+                node,
+                createWrites(node),
+                Duration.ofNanos(deadlineNanos - driver.getClock().getNanos()))) {
           return NO_LEADER;
         }
         for (int millis = 0;
             millis < REPLICATION_TIMEOUT_MILLIS
                 && !nodes.stream().allMatch(peer -> peer == node || traffic.hasReceivedData(peer));
             millis++) {
-          Thread.sleep(1);
+          driver.getClock().sleepMillis(1);
         }
         candidates.removeIf(
             candidate ->
@@ -108,7 +114,7 @@ public final class LeaderProbe {
   }
 
   /** Returns the running nodes that have working links to a majority, in both directions. */
-  private List<Integer> listMajorityNodes(Network network) {
+  private List<Integer> listMajorityNodes(Links network) {
     List<Integer> running =
         IntStream.rangeClosed(1, deployment.getNodeCount())
             .filter(node -> deployment.getNodeState(node) == NodeState.RUNNING)
@@ -143,11 +149,11 @@ public final class LeaderProbe {
 
   /** The bytes on the links among {@code nodes} since this object was created. */
   private static final class Traffic {
-    private final Network network;
+    private final Links network;
     private final List<Integer> nodes;
     private final Map<List<Integer>, Long> initialByteCounts = new HashMap<>();
 
-    Traffic(Network network, List<Integer> nodes) {
+    Traffic(Links network, List<Integer> nodes) {
       this.network = network;
       this.nodes = nodes;
       for (int from : nodes) {

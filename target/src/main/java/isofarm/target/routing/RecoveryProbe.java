@@ -28,6 +28,8 @@ final class RecoveryProbe {
   /** A request whose message a fault dropped waits for the target's timeout; a new one need not. */
   private static final long FIRST_STATEMENT_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
+  private static final long MIN_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
   private static final List<IsolationLevel> LEVELS =
       List.of(
           IsolationLevel.SERIALIZABLE,
@@ -45,7 +47,7 @@ final class RecoveryProbe {
   boolean awaitCommit(
       RoutingDriver driver, int node, List<Request> operations, Request end, long deadlineNanos)
       throws InterruptedException {
-    long startNanos = System.nanoTime();
+    long startNanos = driver.getClock().getNanos();
     long timeoutNanos = FIRST_STATEMENT_TIMEOUT_NANOS;
     int keyNumber = -session;
     while (true) {
@@ -62,7 +64,7 @@ final class RecoveryProbe {
         return true;
       }
       driver.getDeployment().checkProcesses();
-      if (System.nanoTime() - deadlineNanos >= 0) {
+      if (driver.getClock().getNanos() - deadlineNanos >= 0) {
         return false;
       }
       if (reply == null) {
@@ -73,8 +75,9 @@ final class RecoveryProbe {
         // shard.
         keyNumber = -session;
       }
-      TimeUnit.NANOSECONDS.sleep(
-          Math.min((System.nanoTime() - startNanos) / 8, FIRST_STATEMENT_TIMEOUT_NANOS));
+      long delayNanos =
+          Math.max((driver.getClock().getNanos() - startNanos) / 8, MIN_RETRY_DELAY_NANOS);
+      driver.getClock().sleepNanos(Math.min(delayNanos, FIRST_STATEMENT_TIMEOUT_NANOS));
     }
   }
 
@@ -124,7 +127,9 @@ final class RecoveryProbe {
     for (Request request : requests) {
       Reply reply =
           driver.callStatement(
-              session, request, Math.min(timeoutNanos, deadlineNanos - System.nanoTime()));
+              session,
+              request,
+              Math.min(timeoutNanos, deadlineNanos - driver.getClock().getNanos()));
       if (reply == null) {
         latestError = request.verb() + " had no reply";
         return null;

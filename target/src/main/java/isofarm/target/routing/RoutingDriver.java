@@ -12,15 +12,16 @@ import isofarm.history.step.Request;
 import isofarm.history.step.Step;
 import isofarm.history.step.Verb;
 import isofarm.shim.Feature;
+import isofarm.target.Deployment;
 import isofarm.target.Driver;
 import isofarm.target.NodeState;
 import isofarm.target.ReplyConsumer;
+import isofarm.target.ServerConnector;
 import isofarm.target.SessionState;
+import isofarm.target.TargetClock;
 import isofarm.target.TargetFailureException;
 import isofarm.target.TargetInfo;
 import isofarm.target.WaitGraph;
-import isofarm.target.process.Deployment;
-import isofarm.target.process.ServerConnector;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -29,8 +30,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -40,14 +39,11 @@ import org.jspecify.annotations.Nullable;
  * when the session connected, answers {@link Reply#CLOSED}.
  */
 public final class RoutingDriver implements Driver {
-  /** Drivers share no selector, so replies from several nodes are awaited by polling. */
-  private static final long MIN_POLL_NANOS = TimeUnit.MICROSECONDS.toNanos(20);
-
-  private static final long MAX_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
   private record Route(NodeClient client, SessionState state) {}
 
   private final Deployment deployment;
+  private final TargetClock clock;
   private final ServerConnector<Driver> connector;
   private final List<NodeClient> clients = new ArrayList<>();
   private final Driver firstDriver;
@@ -72,6 +68,7 @@ public final class RoutingDriver implements Driver {
   private RoutingDriver(
       Deployment deployment, ServerConnector<Driver> connector, List<Driver> drivers) {
     this.deployment = deployment;
+    clock = deployment.getClock();
     this.connector = connector;
     for (Driver driver : drivers) {
       NodeClient client = createClient(clients.size() + 1);
@@ -149,6 +146,11 @@ public final class RoutingDriver implements Driver {
     return hasFoundLeader;
   }
 
+  @Override
+  public TargetClock getClock() {
+    return clock;
+  }
+
   public Deployment getDeployment() {
     return deployment;
   }
@@ -219,7 +221,7 @@ public final class RoutingDriver implements Driver {
                         each.verb().isWrite() && !each.first().startsWith(RecoveryProbe.KEY_PREFIX))
             ? Request.ROLLBACK
             : Request.COMMIT;
-    return probe.awaitCommit(this, node, operations, end, System.nanoTime() + timeout.toNanos());
+    return probe.awaitCommit(this, node, operations, end, clock.getNanos() + timeout.toNanos());
   }
 
   /** Returns whether {@code write}, which no step records, commits within {@code timeout}. */
@@ -235,7 +237,7 @@ public final class RoutingDriver implements Driver {
         node,
         operations.subList(allowsRead ? 0 : 1, 2),
         Request.COMMIT,
-        System.nanoTime() + timeout.toNanos());
+        clock.getNanos() + timeout.toNanos());
   }
 
   public String getLatestProbeError() {
@@ -301,10 +303,10 @@ public final class RoutingDriver implements Driver {
   @Nullable Reply callStatement(int session, Request request, long timeoutNanos)
       throws InterruptedException {
     sendRequest(session, request);
-    long deadlineNanos = System.nanoTime() + timeoutNanos;
+    long deadlineNanos = clock.getNanos() + timeoutNanos;
     do {
-      receiveReplies(Math.max(0, deadlineNanos - System.nanoTime()));
-    } while (!undeliveredReplies.containsKey(session) && System.nanoTime() - deadlineNanos < 0);
+      receiveReplies(Math.max(0, deadlineNanos - clock.getNanos()));
+    } while (!undeliveredReplies.containsKey(session) && clock.getNanos() - deadlineNanos < 0);
     return undeliveredReplies.remove(session);
   }
 
@@ -315,19 +317,19 @@ public final class RoutingDriver implements Driver {
       polled.get(0).pollReplies(timeoutNanos, this::storeReply);
       return;
     }
-    long startNanos = System.nanoTime();
+    long startNanos = clock.getNanos();
     while (true) {
       boolean hasReply = false;
       for (NodeClient client : polled) {
         hasReply |= client.pollReplies(0, this::storeReply);
       }
-      long elapsedNanos = System.nanoTime() - startNanos;
+      long elapsedNanos = clock.getNanos() - startNanos;
       if (Thread.interrupted()) {
         throw new InterruptedException();
       } else if (hasReply || elapsedNanos >= timeoutNanos) {
         return;
       }
-      LockSupport.parkNanos(Math.min(Math.max(elapsedNanos / 8, MIN_POLL_NANOS), MAX_POLL_NANOS));
+      deployment.awaitClientInput(elapsedNanos, timeoutNanos - elapsedNanos);
     }
   }
 

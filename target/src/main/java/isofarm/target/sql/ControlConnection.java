@@ -4,8 +4,10 @@ import isofarm.config.sql.SqlSchema;
 import isofarm.history.proof.TargetFailure;
 import isofarm.target.ErrorTexts;
 import isofarm.target.ReplyMask;
+import isofarm.target.Server;
 import isofarm.target.TargetFailureException;
-import isofarm.target.process.TargetProcess;
+import isofarm.target.Transport;
+import isofarm.target.sql.channel.ChannelSocketFactory;
 import isofarm.target.sql.channel.JdbcChannel;
 import isofarm.target.sql.dialect.Dialect;
 import isofarm.target.sql.dialect.Endpoint;
@@ -26,7 +28,8 @@ import org.jspecify.annotations.Nullable;
 final class ControlConnection implements AutoCloseable {
   private final Dialect dialect;
   private final Endpoint endpoint;
-  private final @Nullable TargetProcess process;
+  private final Transport transport;
+  private final @Nullable Server process;
   private final Duration timeout;
   private Connection connection;
 
@@ -36,14 +39,24 @@ final class ControlConnection implements AutoCloseable {
   }
 
   ControlConnection(
-      Dialect dialect, Endpoint endpoint, @Nullable TargetProcess process, Duration timeout)
+      Dialect dialect,
+      Endpoint endpoint,
+      Transport transport,
+      @Nullable Server process,
+      Duration timeout)
       throws SQLException {
 
     this.dialect = dialect;
     this.endpoint = endpoint;
+    this.transport = transport;
     this.process = process;
     this.timeout = timeout;
-    connection = dialect.openConnection(endpoint, timeout);
+    connection = openConnection();
+  }
+
+  private Connection openConnection() throws SQLException {
+    return ChannelSocketFactory.connectThrough(
+        transport::createSocket, () -> dialect.openConnection(endpoint, timeout));
   }
 
   boolean supportsWaitProbe() throws SQLException {
@@ -141,7 +154,7 @@ final class ControlConnection implements AutoCloseable {
 
   /** Repeats {@code call} once on a new connection, which tells a crash from a lost connection. */
   private <T> T callWithRetry(String purpose, Call<T> call) throws InterruptedException {
-    long startNanos = System.nanoTime();
+    long startNanos = transport.getClock().getNanos();
     try {
       return call.callServer();
     } catch (SQLException firstError) {
@@ -149,7 +162,7 @@ final class ControlConnection implements AutoCloseable {
     }
     try {
       close();
-      connection = dialect.openConnection(endpoint, timeout);
+      connection = openConnection();
     } catch (SQLException e) {
       checkTimeout(purpose, startNanos);
       throw process != null
@@ -165,7 +178,7 @@ final class ControlConnection implements AutoCloseable {
   }
 
   private void checkTimeout(String purpose, long startNanos) {
-    if (System.nanoTime() - startNanos >= timeout.toNanos()) {
+    if (transport.getClock().getNanos() - startNanos >= timeout.toNanos()) {
       throw TargetFailureException.forTimeout(purpose, timeout);
     }
   }

@@ -7,21 +7,20 @@ import isofarm.history.step.Request;
 import isofarm.history.step.Step;
 import isofarm.history.step.Verb;
 import isofarm.shim.Feature;
-import isofarm.target.DaemonThreadFactory;
 import isofarm.target.Driver;
 import isofarm.target.ReplyConsumer;
 import isofarm.target.ReplyMask;
 import isofarm.target.ReplyPoller;
+import isofarm.target.Server;
+import isofarm.target.TargetClock;
 import isofarm.target.TargetFailureException;
 import isofarm.target.TargetInfo;
+import isofarm.target.Transport;
 import isofarm.target.WaitGraph;
-import isofarm.target.process.TargetProcess;
-import isofarm.target.sql.channel.WireChannel;
+import isofarm.target.host.NativeTransport;
+import isofarm.target.sql.channel.ChannelSocketFactory;
 import isofarm.target.sql.dialect.Endpoint;
 import isofarm.target.sql.dialect.LockWait;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.channels.Selector;
 import java.sql.DatabaseMetaData;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -34,10 +33,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -48,10 +43,6 @@ import org.slf4j.LoggerFactory;
 final class SqlDriver implements Driver {
   private static final Logger LOGGER = LoggerFactory.getLogger(SqlDriver.class);
 
-  /** A session's connection has no timeouts, so it is opened on another thread. */
-  private static final ExecutorService CONNECTOR =
-      Executors.newCachedThreadPool(new DaemonThreadFactory("sql-connect"));
-
   /** How long a disconnect waits for the server's rollback, which would race with the next step. */
   private static final Duration DISCONNECT_TIMEOUT = Duration.ofMillis(100);
 
@@ -61,7 +52,7 @@ final class SqlDriver implements Driver {
   private final SqlDatabase database;
   private final Endpoint endpoint;
   private final ControlConnection control;
-  private final @Nullable TargetProcess process;
+  private final @Nullable Server process;
   private final Duration statementTimeout;
   private final StatementFormatter formatter;
   private final TargetInfo info;
@@ -69,10 +60,9 @@ final class SqlDriver implements Driver {
   private final Map<Integer, SqlSession> sessions = new HashMap<>();
   private final List<SqlSession> outstandingSessions = new ArrayList<>();
   private final WaitCache waitCache;
-  private final VictimFilter victimFilter = new VictimFilter();
-  private final Selector selector;
-  private final ReplyPoller poller =
-      new ReplyPoller(SLOW_YIELD, this::transferBytes, this::deliverReplies);
+  private final VictimFilter victimFilter;
+  private final Transport transport;
+  private final ReplyPoller poller;
   private boolean hasCreatedIndex;
   private boolean defersBegin;
 
@@ -83,18 +73,20 @@ final class SqlDriver implements Driver {
 
   /** Creates the table. {@code process} is null for an attached server. */
   static SqlDriver openDriver(
-      SqlDatabase database,
-      Endpoint endpoint,
-      @Nullable TargetProcess process,
-      Duration statementTimeout)
+      SqlDatabase database, Endpoint endpoint, @Nullable Server process, Duration statementTimeout)
       throws SQLException, InterruptedException {
-    ControlConnection control =
-        new ControlConnection(database.dialect(), endpoint, process, statementTimeout);
+    Transport transport = process == null ? new NativeTransport() : process.openTransport();
+    ControlConnection control = null;
     try {
+      control =
+          new ControlConnection(database.dialect(), endpoint, transport, process, statementTimeout);
       control.executeSql("CREATE TABLE", database.getSchema().createTable());
-      return new SqlDriver(database, endpoint, control, process, statementTimeout);
+      return new SqlDriver(database, endpoint, transport, control, process, statementTimeout);
     } catch (SQLException | InterruptedException | RuntimeException e) {
-      control.close();
+      if (control != null) {
+        control.close();
+      }
+      transport.close();
       throw e;
     }
   }
@@ -102,13 +94,17 @@ final class SqlDriver implements Driver {
   private SqlDriver(
       SqlDatabase database,
       Endpoint endpoint,
+      Transport transport,
       ControlConnection control,
-      @Nullable TargetProcess process,
+      @Nullable Server process,
       Duration statementTimeout)
       throws SQLException, InterruptedException {
     this.database = database;
     this.endpoint = endpoint;
     this.control = control;
+    this.transport = transport;
+    victimFilter = new VictimFilter(transport.getClock());
+    poller = new ReplyPoller(transport, SLOW_YIELD, transport::serveChannels, this::deliverReplies);
     this.process = process;
     this.statementTimeout = statementTimeout;
     waitCache = new WaitCache(database.dialect().formatCancel(0) == null);
@@ -140,11 +136,6 @@ final class SqlDriver implements Driver {
       // Prepared transactions survive a kill of the server, and of an attached client.
       control.rollBackPrepared(name -> true);
     }
-    try {
-      selector = Selector.open();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 
   /** Sends each later BEGIN together with its session's next statement. */
@@ -167,24 +158,29 @@ final class SqlDriver implements Driver {
     if (sessions.containsKey(number)) {
       return;
     }
-    Future<SqlSession> session =
-        CONNECTOR.submit(
-            () ->
-                new SqlSession(
-                    number,
-                    database.dialect().openSessionConnection(endpoint),
-                    database,
-                    formatter,
-                    info.features().contains(Feature.YIELD),
-                    selector,
-                    ReplyMask.forProcess(process)));
     try {
-      sessions.put(number, session.get(statementTimeout.toNanos(), TimeUnit.NANOSECONDS));
+      // The connection itself has no timeouts.
+      sessions.put(
+          number, transport.callWithTimeout(() -> connectSession(number), statementTimeout));
     } catch (TimeoutException e) {
       throw TargetFailureException.forTimeout("a connection request", statementTimeout);
     } catch (ExecutionException e) {
       throw diagnoseFailure(Objects.requireNonNull(e.getCause()));
     }
+  }
+
+  private SqlSession connectSession(int number) throws SQLException {
+    return ChannelSocketFactory.connectThrough(
+        transport::createAdoptableSocket,
+        () ->
+            new SqlSession(
+                number,
+                database.dialect().openConnection(endpoint, Duration.ZERO),
+                database,
+                formatter,
+                info.features().contains(Feature.YIELD),
+                transport,
+                ReplyMask.forProcess(process)));
   }
 
   private RuntimeException diagnoseFailure(Throwable failure) throws InterruptedException {
@@ -221,13 +217,12 @@ final class SqlDriver implements Driver {
 
   @Override
   public Duration getPollResolution() {
-    return ReplyPoller.RESOLUTION;
+    return transport.getResolution();
   }
 
-  /** Serves every ready socket, or waits for one. */
-  private void transferBytes(long timeoutNanos) throws InterruptedException {
-    ReplyPoller.selectKeys(
-        selector, key -> ((WireChannel) key.attachment()).transferBytes(), timeoutNanos);
+  @Override
+  public TargetClock getClock() {
+    return transport.getClock();
   }
 
   private boolean deliverReplies(ReplyConsumer consumer) {
@@ -400,11 +395,7 @@ final class SqlDriver implements Driver {
     }
     sessions.values().forEach(session -> session.channel.close());
     control.close();
-    try {
-      selector.close();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    transport.close();
   }
 
   /**

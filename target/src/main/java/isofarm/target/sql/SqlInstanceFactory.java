@@ -7,9 +7,9 @@ import isofarm.target.Driver;
 import isofarm.target.Instance;
 import isofarm.target.InstanceFactory;
 import isofarm.target.ReplyMask;
+import isofarm.target.Server;
+import isofarm.target.ServerConnector;
 import isofarm.target.process.ProcessLauncher;
-import isofarm.target.process.ServerConnector;
-import isofarm.target.process.TargetProcess;
 import isofarm.target.sql.dialect.InnodbDialect;
 import isofarm.target.sql.server.SqlServerLauncher;
 import java.io.IOException;
@@ -37,7 +37,7 @@ public final class SqlInstanceFactory implements InstanceFactory {
 
   @FunctionalInterface
   private interface SqlConnector<T> {
-    T connectToServer(TargetProcess process) throws SQLException, InterruptedException;
+    T connectToServer(Server process) throws SQLException, InterruptedException;
   }
 
   public SqlInstanceFactory(TargetSpec spec, ProcessLauncher launcher) {
@@ -56,7 +56,7 @@ public final class SqlInstanceFactory implements InstanceFactory {
         deployment -> Instance.connectInstance(deployment, adaptConnector(this::openDriver)));
   }
 
-  private Driver openDriver(TargetProcess process) throws SQLException, InterruptedException {
+  private Driver openDriver(Server process) throws SQLException, InterruptedException {
     SqlDriver driver =
         SqlDriver.openDriver(database, servers.getEndpoint(process), process, statementTimeout);
     if (defersBegin) {
@@ -70,21 +70,18 @@ public final class SqlInstanceFactory implements InstanceFactory {
    */
   public boolean querySetting(String name) throws InterruptedException {
     return servers.startServer(
-        deployment ->
-            deployment.connectNode(
-                1,
-                adaptConnector(
-                    process -> {
-                      boolean isEnabled;
-                      try (Connection connection =
-                          database
-                              .dialect()
-                              .openConnection(servers.getEndpoint(process), statementTimeout)) {
-                        isEnabled = InnodbDialect.isSettingEnabled(connection, name);
-                      }
-                      process.close();
-                      return isEnabled;
-                    })));
+        deployment -> {
+          try (deployment) {
+            return deployment.connectNode(1, adaptConnector(server -> querySetting(server, name)));
+          }
+        });
+  }
+
+  private boolean querySetting(Server server, String name) throws SQLException {
+    try (Connection connection =
+        database.dialect().openConnection(servers.getEndpoint(server), statementTimeout)) {
+      return InnodbDialect.isSettingEnabled(connection, name);
+    }
   }
 
   private <T> ServerConnector<T> adaptConnector(SqlConnector<T> connector) {

@@ -8,10 +8,10 @@ import isofarm.history.step.Request;
 import isofarm.history.step.Verb;
 import isofarm.target.ReplyMask;
 import isofarm.target.SessionState;
+import isofarm.target.Transport;
 import isofarm.target.sql.channel.SqlChannel;
 import isofarm.target.sql.channel.SqlResult;
 import isofarm.target.sql.dialect.Dialect;
-import java.nio.channels.Selector;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -72,7 +72,7 @@ final class SqlSession {
       SqlDatabase database,
       StatementFormatter formatter,
       boolean supportsPrepare,
-      Selector selector,
+      Transport transport,
       ReplyMask mask)
       throws SQLException {
     this.number = number;
@@ -82,7 +82,7 @@ final class SqlSession {
     dialect = database.dialect();
     try {
       sessionId = setUpConnection(connection, database);
-      channel = dialect.openChannel(connection, selector);
+      channel = dialect.openChannel(connection, transport);
     } catch (SQLException e) {
       SqlErrors.closeQuietly(connection);
       throw e;

@@ -1,6 +1,7 @@
 package isofarm.target.sql;
 
 import isofarm.history.step.Reply;
+import isofarm.target.TargetClock;
 import isofarm.target.sql.dialect.LockWait;
 import java.util.HashMap;
 import java.util.List;
@@ -17,10 +18,15 @@ final class VictimFilter {
 
   private final Map<Long, Long> holderIdsByWaiter = new HashMap<>();
   private final Map<Long, Long> deadlinesByVictim = new HashMap<>();
+  private final TargetClock clock;
+
+  VictimFilter(TargetClock clock) {
+    this.clock = clock;
+  }
 
   List<LockWait> filterWaits(List<LockWait> waits) {
     waits.forEach(wait -> holderIdsByWaiter.put(wait.waiterId(), wait.holderId()));
-    long nowNanos = System.nanoTime();
+    long nowNanos = clock.getNanos();
     deadlinesByVictim.values().removeIf(deadlineNanos -> nowNanos - deadlineNanos > 0);
     return waits.stream().filter(wait -> !deadlinesByVictim.containsKey(wait.waiterId())).toList();
   }
@@ -31,7 +37,7 @@ final class VictimFilter {
     if (holderId != null
         && !(reply instanceof Reply.Failure)
         && outstandingSessions.stream().anyMatch(session -> session.sessionId == holderId)) {
-      deadlinesByVictim.put(holderId, System.nanoTime() + REPLY_TIMEOUT_NANOS);
+      deadlinesByVictim.put(holderId, clock.getNanos() + REPLY_TIMEOUT_NANOS);
     }
   }
 }

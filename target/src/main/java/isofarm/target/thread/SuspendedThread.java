@@ -2,13 +2,14 @@ package isofarm.target.thread;
 
 import com.sun.jna.Native;
 import com.sun.jna.Platform;
+import isofarm.target.ThreadScheduler;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A thread of a target that ptrace(2) has stopped at whichever instruction it had reached, as a
  * preemption could. The thread that suspended it must resume it; if that one dies, the kernel does.
  */
-public final class SuspendedThread {
+public final class SuspendedThread implements ThreadScheduler.Suspension {
   private static final int PTRACE_PEEKUSER = 3;
   private static final int PTRACE_POKEUSER = 6;
   private static final int PTRACE_DETACH = 17;
@@ -76,11 +77,12 @@ public final class SuspendedThread {
     return status[0];
   }
 
-  /** Returns whether the thread was computing, and not in a system call, when it stopped. */
+  @Override
   public boolean isInUserCode() {
     return Libc.ptrace(PTRACE_PEEKUSER, threadId, ORIG_RAX_OFFSET, 0) < 0;
   }
 
+  @Override
   public void resumeThread() {
     if (Libc.ptrace(PTRACE_DETACH, threadId, 0, pendingSignal) != 0) {
       // The thread was killed, and its process cannot exit until the tracer has reaped it.

@@ -1,7 +1,7 @@
 package isofarm.target.sql.channel;
 
 import isofarm.target.DaemonThreadFactory;
-import java.nio.channels.Selector;
+import isofarm.target.Transport;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -19,15 +19,15 @@ import org.jspecify.annotations.Nullable;
 public final class JdbcChannel implements SqlChannel {
   private final Connection connection;
   private final Statement statement;
-  private final Selector selector;
+  private final Transport transport;
   private final ExecutorService thread =
       Executors.newSingleThreadExecutor(new DaemonThreadFactory("sql-session"));
   private final AtomicReference<@Nullable SqlResult> result = new AtomicReference<>();
 
-  /** Takes over {@code connection}. Each result wakes {@code selector}. */
-  public JdbcChannel(Connection connection, Selector selector) throws SQLException {
+  /** Takes over {@code connection}. Each result wakes {@code transport}. */
+  public JdbcChannel(Connection connection, Transport transport) throws SQLException {
     this.connection = connection;
-    this.selector = selector;
+    this.transport = transport;
     statement = connection.createStatement();
     statement.setEscapeProcessing(false);
   }
@@ -37,7 +37,7 @@ public final class JdbcChannel implements SqlChannel {
     thread.execute(
         () -> {
           result.set(executeSql(sql));
-          selector.wakeup();
+          transport.wakeUp();
         });
   }
 

@@ -2,12 +2,11 @@ package isofarm.target.sql.channel;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import isofarm.target.ClientChannel;
+import isofarm.target.TargetClock;
+import isofarm.target.Transport;
 import java.io.IOException;
-import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
-import java.nio.channels.SelectionKey;
-import java.nio.channels.Selector;
-import java.nio.channels.SocketChannel;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -19,27 +18,27 @@ public final class WireChannel implements SqlChannel {
 
   private final Connection connection;
   private final WireCodec codec;
-  private final SocketChannel socket;
-  private final SelectionKey key;
+  private final ClientChannel socket;
+  private final TargetClock clock;
   private ByteBuffer output = ByteBuffer.allocate(0);
   private ByteBuffer input = ByteBuffer.allocate(INITIAL_BUFFER_SIZE);
   private @Nullable SqlResult result;
 
   /**
    * Takes over {@code connection}, which the calling thread has just opened through {@link
-   * ChannelSocketFactory}. Its key in {@code selector} has this channel attached.
+   * ChannelSocketFactory}.
    */
-  public WireChannel(Connection connection, WireCodec codec, Selector selector)
+  public WireChannel(Connection connection, WireCodec codec, Transport transport)
       throws SQLException {
     this.connection = connection;
     this.codec = codec;
-    socket = ChannelSocketFactory.getLatestChannel();
+    clock = transport.getClock();
     try {
-      socket.setOption(StandardSocketOptions.TCP_NODELAY, true).configureBlocking(false);
-      key = socket.register(selector, SelectionKey.OP_READ, this);
+      socket = transport.adoptSocket(ChannelSocketFactory.getLatestSocket());
     } catch (IOException e) {
       throw new SQLException(e);
     }
+    socket.setHandler(this::transferBytes);
   }
 
   @Override
@@ -51,14 +50,14 @@ public final class WireChannel implements SqlChannel {
   private void writeOutput() {
     try {
       socket.write(output);
-      key.interestOps(SelectionKey.OP_READ | (output.hasRemaining() ? SelectionKey.OP_WRITE : 0));
+      socket.setWriteInterest(output.hasRemaining());
     } catch (IOException e) {
       close();
     }
   }
 
-  /** Writes and reads what the socket accepts and holds. Call it when the key is selected. */
-  public void transferBytes() {
+  /** Writes and reads what the socket accepts and holds. */
+  private void transferBytes() {
     if (output.hasRemaining()) {
       writeOutput();
     }
@@ -88,11 +87,11 @@ public final class WireChannel implements SqlChannel {
 
   @Override
   public void disconnect(Duration timeout) throws InterruptedException {
-    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    long deadlineNanos = clock.getNanos() + timeout.toNanos();
     try {
       socket.shutdownOutput();
-      while (socket.read(input.clear()) >= 0 && System.nanoTime() - deadlineNanos < 0) {
-        Thread.sleep(1);
+      while (socket.read(input.clear()) >= 0 && clock.getNanos() - deadlineNanos < 0) {
+        clock.sleepMillis(1);
       }
     } catch (IOException e) {
       // The server has closed its end.

@@ -1,8 +1,8 @@
 package isofarm.target.sql.dialect;
 
 import isofarm.config.IsolationLevel;
+import isofarm.target.Transport;
 import isofarm.target.sql.channel.SqlChannel;
-import java.nio.channels.Selector;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -40,13 +40,8 @@ public interface Dialect {
   /** Returns a literal for a byte string that has one byte in each character. */
   String formatLiteral(String bytes);
 
-  /** Opens a connection without timeouts, for {@link #openChannel}. */
-  default Connection openSessionConnection(Endpoint endpoint) throws SQLException {
-    return openConnection(endpoint, Duration.ZERO);
-  }
-
   /** Returns a channel on the session connection that the calling thread has just opened. */
-  SqlChannel openChannel(Connection connection, Selector selector) throws SQLException;
+  SqlChannel openChannel(Connection connection, Transport transport) throws SQLException;
 
   /** Returns the equivalent statements that start a transaction; as many for all arguments. */
   List<String> listBeginVariants(IsolationLevel level, boolean isReadOnly);

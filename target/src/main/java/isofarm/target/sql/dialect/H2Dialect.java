@@ -2,9 +2,9 @@ package isofarm.target.sql.dialect;
 
 import isofarm.config.IsolationLevel;
 import isofarm.history.step.Verb;
+import isofarm.target.Transport;
 import isofarm.target.sql.channel.JdbcChannel;
 import isofarm.target.sql.channel.SqlChannel;
-import java.nio.channels.Selector;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -49,8 +49,8 @@ public final class H2Dialect implements Dialect {
   }
 
   @Override
-  public SqlChannel openChannel(Connection connection, Selector selector) throws SQLException {
-    return new JdbcChannel(connection, selector);
+  public SqlChannel openChannel(Connection connection, Transport transport) throws SQLException {
+    return new JdbcChannel(connection, transport);
   }
 
   @Override

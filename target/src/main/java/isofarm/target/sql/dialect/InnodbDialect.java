@@ -4,11 +4,11 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import isofarm.config.IsolationLevel;
 import isofarm.config.sql.SqlSchema;
+import isofarm.target.Transport;
 import isofarm.target.sql.channel.ChannelSocketFactory;
 import isofarm.target.sql.channel.MysqlCodec;
 import isofarm.target.sql.channel.SqlChannel;
 import isofarm.target.sql.channel.WireChannel;
-import java.nio.channels.Selector;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
@@ -31,19 +31,7 @@ public abstract class InnodbDialect implements Dialect {
 
   @Override
   public Connection openConnection(Endpoint endpoint, Duration timeout) throws SQLException {
-    return connectToServer(endpoint, timeout, endpoint.createLoginProperties());
-  }
-
-  @Override
-  public Connection openSessionConnection(Endpoint endpoint) throws SQLException {
-    return connectToServer(
-        endpoint,
-        Duration.ZERO,
-        ChannelSocketFactory.addToProperties(endpoint.createLoginProperties()));
-  }
-
-  private static Connection connectToServer(
-      Endpoint endpoint, Duration timeout, Properties properties) throws SQLException {
+    Properties properties = ChannelSocketFactory.addToProperties(endpoint.createLoginProperties());
 
     // Row counts then omit a row that an update left unchanged, as in the command-line client.
     properties.setProperty("useAffectedRows", "true");
@@ -70,8 +58,8 @@ public abstract class InnodbDialect implements Dialect {
   }
 
   @Override
-  public SqlChannel openChannel(Connection connection, Selector selector) throws SQLException {
-    return new WireChannel(connection, new MysqlCodec(), selector);
+  public SqlChannel openChannel(Connection connection, Transport transport) throws SQLException {
+    return new WireChannel(connection, new MysqlCodec(), transport);
   }
 
   @Override

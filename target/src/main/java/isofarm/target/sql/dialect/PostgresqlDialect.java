@@ -1,11 +1,11 @@
 package isofarm.target.sql.dialect;
 
 import isofarm.config.IsolationLevel;
+import isofarm.target.Transport;
 import isofarm.target.sql.channel.ChannelSocketFactory;
 import isofarm.target.sql.channel.PostgresqlCodec;
 import isofarm.target.sql.channel.SqlChannel;
 import isofarm.target.sql.channel.WireChannel;
-import java.nio.channels.Selector;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
@@ -46,19 +46,7 @@ public final class PostgresqlDialect implements Dialect {
 
   @Override
   public Connection openConnection(Endpoint endpoint, Duration timeout) throws SQLException {
-    return connectToServer(endpoint, timeout, endpoint.createLoginProperties());
-  }
-
-  @Override
-  public Connection openSessionConnection(Endpoint endpoint) throws SQLException {
-    return connectToServer(
-        endpoint,
-        Duration.ZERO,
-        ChannelSocketFactory.addToProperties(endpoint.createLoginProperties()));
-  }
-
-  private static Connection connectToServer(
-      Endpoint endpoint, Duration timeout, Properties properties) throws SQLException {
+    Properties properties = ChannelSocketFactory.addToProperties(endpoint.createLoginProperties());
     properties.setProperty("preferQueryMode", "extendedForPrepared");
     properties.setProperty("assumeMinServerVersion", "11");
 
@@ -84,8 +72,8 @@ public final class PostgresqlDialect implements Dialect {
   }
 
   @Override
-  public SqlChannel openChannel(Connection connection, Selector selector) throws SQLException {
-    return new WireChannel(connection, new PostgresqlCodec(), selector);
+  public SqlChannel openChannel(Connection connection, Transport transport) throws SQLException {
+    return new WireChannel(connection, new PostgresqlCodec(), transport);
   }
 
   /**

@@ -8,6 +8,7 @@ import isofarm.base.Durations;
 import isofarm.base.InconclusiveException;
 import isofarm.config.FaultType;
 import isofarm.config.TargetSpec;
+import isofarm.target.Server;
 import isofarm.target.process.DeploymentConnector;
 import isofarm.target.process.DirectoryInitializer;
 import isofarm.target.process.ProcessLauncher;
@@ -55,7 +56,7 @@ public final class SqlServerLauncher {
   }
 
   /** Returns the address and the superuser of a server that this launcher started. */
-  public Endpoint getEndpoint(TargetProcess process) {
+  public Endpoint getEndpoint(Server process) {
     return new Endpoint(
         process.getAddress(), commands.getDatabaseName(), ServerCommands.USER, password, settings);
   }

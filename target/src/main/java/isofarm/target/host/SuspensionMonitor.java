@@ -1,4 +1,4 @@
-package isofarm.execution;
+package isofarm.target.host;
 
 import isofarm.target.DaemonThreadFactory;
 import java.time.Duration;
@@ -12,14 +12,14 @@ import java.util.function.LongSupplier;
  * Detects intervals in which this process did not run, as in a paused virtual machine or container.
  * The target was then most likely suspended too, so a timeout that includes one proves no hang.
  */
-public final class SuspensionMonitor {
+final class SuspensionMonitor {
   private static final long TICK_MILLIS = 100;
   private static final long MINIMUM_SUSPENSION_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   /** This many suspensions take over eight minutes. */
   private static final int MAX_SUSPENSION_COUNT = 1000;
 
-  public static final SuspensionMonitor INSTANCE = new SuspensionMonitor(System::nanoTime);
+  static final SuspensionMonitor INSTANCE = new SuspensionMonitor(System::nanoTime);
 
   static {
     var unused =
@@ -52,19 +52,9 @@ public final class SuspensionMonitor {
   }
 
   /** Returns a monotonic time that does not advance during suspensions. */
-  public synchronized long getRunningNanos() {
+  synchronized long getRunningNanos() {
     recordTick();
     return tickNanos - suspendedNanos;
-  }
-
-  /** Sleeps for {@code millis} of {@link #getRunningNanos}. */
-  void sleepMillis(long millis) throws InterruptedException {
-    long remainingNanos = TimeUnit.MILLISECONDS.toNanos(millis);
-    long endNanos = getRunningNanos() + remainingNanos;
-    while (remainingNanos > 0) {
-      TimeUnit.NANOSECONDS.sleep(remainingNanos);
-      remainingNanos = endNanos - getRunningNanos();
-    }
   }
 
   /**

@@ -5,8 +5,12 @@ import isofarm.base.InconclusiveException;
 import isofarm.config.FaultType;
 import isofarm.config.TargetSpec;
 import isofarm.target.DaemonThreadFactory;
+import isofarm.target.Deployment;
 import isofarm.target.NodeState;
+import isofarm.target.ServerConnector;
+import isofarm.target.TargetClock;
 import isofarm.target.disk.Disk;
+import isofarm.target.host.NativeClock;
 import isofarm.target.network.ConnectionRedirector;
 import isofarm.target.network.Network;
 import java.io.IOException;
@@ -21,14 +25,17 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.IntUnaryOperator;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The nodes of one instance, numbered from 1, and the state that each is expected to be in. */
-public final class Deployment implements AutoCloseable {
+/** The nodes of one instance as ordinary processes of the host. */
+public final class NativeDeployment implements Deployment {
+  /** Transports share no selector, so input from several nodes is awaited by polling. */
+  private static final long MIN_POLL_NANOS = TimeUnit.MICROSECONDS.toNanos(20);
+
+  private static final long MAX_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
   private static final int MAX_RESTART_ATTEMPTS = 5;
 
   /** While it waits for one node, a start looks this often for another node's exit. */
@@ -43,7 +50,7 @@ public final class Deployment implements AutoCloseable {
   private @Nullable PeerAddresses proxies;
   private boolean namesOnlyProxies;
 
-  Deployment(TargetSpec spec, List<TargetProcess> processes, ClockMonitor clockMonitor) {
+  NativeDeployment(TargetSpec spec, List<TargetProcess> processes, ClockMonitor clockMonitor) {
     this.clockMonitor = clockMonitor;
     this.spec = spec;
     this.processes = processes;
@@ -117,11 +124,7 @@ public final class Deployment implements AutoCloseable {
     return processes.stream().allMatch(TargetProcess::ownsListener);
   }
 
-  /**
-   * Returns the result of {@code connector} once {@code node} is ready after its first start.
-   *
-   * @throws InconclusiveException if a node exits or {@code start_timeout} passes
-   */
+  @Override
   public <T> T connectNode(int node, ServerConnector<T> connector) throws InterruptedException {
     ServerStartup startup = startups.get(node - 1);
     while (true) {
@@ -142,11 +145,7 @@ public final class Deployment implements AutoCloseable {
             : Math.min(remainingNanos, EXIT_CHECK_INTERVAL.toNanos()));
   }
 
-  /**
-   * Called once all nodes are ready for the first time.
-   *
-   * @throws isofarm.base.InvalidInputException if a fault does not apply to this target
-   */
+  @Override
   public void finishStart() {
     checkInterception();
     // A script that installs a data directory does not sync it.
@@ -173,17 +172,18 @@ public final class Deployment implements AutoCloseable {
    * Throws {@link InconclusiveException} if the interception may have failed a call with EINTR, or
    * libfaketime can explain a failure.
    */
+  @Override
   public void checkInterruptions() {
     clockMonitor.checkFailure(processes);
     processes.forEach(process -> process.getSupervisor().getInterruptions().checkCalls());
   }
 
-  /** Returns whether later deployments have the signal-safe clock that this one lacks. */
+  @Override
   public boolean hasUnsafeClock() {
     return clockMonitor.needsSignalSafeClock() && ClockMonitor.lacksSignalSafety(processes);
   }
 
-  /** See {@link Disk#markDurable}. */
+  @Override
   public void markDisksDurable() {
     processes.forEach(process -> process.getDisk().markDurable());
   }
@@ -208,14 +208,9 @@ public final class Deployment implements AutoCloseable {
             + describeCommandsAndLogs());
   }
 
-  /** Returns lines that follow an error message. The cause is often in another node's log. */
-  public String describeCommandsAndLogs() {
-    return IntStream.rangeClosed(1, getNodeCount())
-        .mapToObj(
-            node ->
-                (getNodeCount() == 1 ? "" : "\nnode " + node + ":")
-                    + getProcess(node).describeCommandAndLog())
-        .collect(Collectors.joining());
+  @Override
+  public String describeCommandAndLog(int node) {
+    return getProcess(node).describeCommandAndLog();
   }
 
   boolean namesOnlyProxies() {
@@ -230,12 +225,7 @@ public final class Deployment implements AutoCloseable {
     return processes.stream().anyMatch(TargetProcess::hasLostPort);
   }
 
-  /**
-   * Returns the result of {@code connector} once {@code node} is ready after a restart, or null
-   * after {@code timeout}.
-   *
-   * @throws TargetFailureException if the node exits
-   */
+  @Override
   public <T> @Nullable T reconnectNode(int node, ServerConnector<T> connector, Duration timeout)
       throws InterruptedException {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
@@ -274,10 +264,12 @@ public final class Deployment implements AutoCloseable {
             .formatted(node, getProcess(node).describeCommandAndLog()));
   }
 
+  @Override
   public TargetSpec getSpec() {
     return spec;
   }
 
+  @Override
   public int getNodeCount() {
     return processes.size();
   }
@@ -286,42 +278,54 @@ public final class Deployment implements AutoCloseable {
     return processes.get(node - 1);
   }
 
+  @Override
   public boolean hasRestarted() {
     return processes.stream().anyMatch(TargetProcess::hasRestarted);
   }
 
+  @Override
   public NodeState getNodeState(int node) {
     return getProcess(node).getState();
   }
 
-  /** Returns the time since the latest start of {@code node}. */
+  @Override
   public Duration getUptime(int node) {
     return Duration.ofNanos(System.nanoTime() - startups.get(node - 1).getStartNanos());
   }
 
+  @Override
   public Disk getDisk(int node) {
     return getProcess(node).getDisk();
   }
 
+  @Override
   public long countDiskWrites() {
     return processes.stream().mapToLong(process -> process.getDisk().getWriteCount()).sum();
   }
 
-  /** Steps the clock of {@code node} to the real time plus {@code offsetMillis}. */
+  @Override
   public void setClockOffset(int node, int offsetMillis) {
     // The step can end a sleep, or crash the node, before the next sample.
     clockMonitor.sampleNode(getProcess(node));
-    getClock(node).setOffset(offsetMillis);
+    getProcess(node).getClock().setOffset(offsetMillis);
   }
 
-  public WallClock getClock(int node) {
-    return getProcess(node).getClock();
+  @Override
+  public boolean hasClockOffset(int node) {
+    return getProcess(node).getClock().hasOffset();
   }
 
-  /**
-   * Describes the observed channels between nodes that a campaign's partitions do not hold.
-   * Requires the fault {@code partition}.
-   */
+  @Override
+  public TargetClock getClock() {
+    return NativeClock.INSTANCE;
+  }
+
+  @Override
+  public void awaitClientInput(long elapsedNanos, long timeoutNanos) throws InterruptedException {
+    getClock().sleepNanos(Math.min(Math.max(elapsedNanos / 8, MIN_POLL_NANOS), MAX_POLL_NANOS));
+  }
+
+  @Override
   public List<String> listBypasses() {
     ConnectionRedirector redirector = Objects.requireNonNull(proxies).getRedirector();
     List<String> bypasses = new ArrayList<>(redirector.listBypasses());
@@ -334,14 +338,12 @@ public final class Deployment implements AutoCloseable {
   }
 
   /** Returns null without both the fault {@code partition} and a proxy placeholder. */
+  @Override
   public @Nullable Network getNetwork() {
     return proxies == null ? null : proxies.getNetwork();
   }
 
-  /**
-   * Kills, pauses, resumes or restarts {@code node}. Waits until a signal has taken effect, but not
-   * for a restart.
-   */
+  @Override
   public void changeNodeState(int node, NodeState state) throws InterruptedException {
     TargetProcess process = getProcess(node);
     try {
@@ -367,7 +369,7 @@ public final class Deployment implements AutoCloseable {
     }
   }
 
-  /** Completes the power loss of {@code node}, which was killed. */
+  @Override
   public void dropUnsyncedData(int node) {
     // A call that was not followed may have synced data that the undo log would drop.
     checkInterception();
@@ -378,7 +380,7 @@ public final class Deployment implements AutoCloseable {
     }
   }
 
-  /** Ends every fault. A stalled link is reset, not healed. */
+  @Override
   public void endFaults() throws InterruptedException {
     Network network = getNetwork();
     for (int node = 1; node <= getNodeCount(); node++) {
@@ -388,13 +390,14 @@ public final class Deployment implements AutoCloseable {
         }
       }
       getDisk(node).endHold();
-      getClock(node).setOffset(0);
+      getProcess(node).getClock().setOffset(0);
       if (getNodeState(node) != NodeState.RUNNING) {
         changeNodeState(node, NodeState.RUNNING);
       }
     }
   }
 
+  @Override
   public boolean hasActiveFault() {
     Network network = getNetwork();
     return processes.stream()
@@ -406,7 +409,7 @@ public final class Deployment implements AutoCloseable {
         || (network != null && network.hasAnyStall());
   }
 
-  /** Throws {@link TargetFailureException} if a node has exited although it was not killed. */
+  @Override
   public void checkProcesses() throws InterruptedException {
     checkInterception();
     for (int node = 1; node <= getNodeCount(); node++) {
@@ -425,7 +428,7 @@ public final class Deployment implements AutoCloseable {
     }
   }
 
-  /** Like {@link #checkProcesses}, but first gives a node that is crashing the time to exit. */
+  @Override
   public void awaitPendingExits() throws InterruptedException {
     // One sample can miss the moment at which an exiting child wakes its parent.
     for (int pollCount = 0, idleCount = 0;
@@ -442,10 +445,7 @@ public final class Deployment implements AutoCloseable {
     checkProcesses();
   }
 
-  /**
-   * Returns whether no thread of a node can run and no message is in flight, so that only a timer
-   * or a client can cause progress.
-   */
+  @Override
   public boolean isIdle() {
     Network network = getNetwork();
     long messageCount = network == null ? 0 : network.flushMessages();
@@ -455,10 +455,7 @@ public final class Deployment implements AutoCloseable {
         && (network == null || network.flushMessages() == messageCount);
   }
 
-  /**
-   * Lists the live processes of all nodes. {@link #isIdle} and a kill start from the latest
-   * listing.
-   */
+  @Override
   public List<Long> listProcessIds() {
     return processes.stream()
         .flatMap(process -> process.listProcesses().stream())
@@ -466,6 +463,7 @@ public final class Deployment implements AutoCloseable {
         .toList();
   }
 
+  @Override
   public long measureMemoryBytes() {
     return processes.stream()
         .flatMap(process -> process.getKnownProcesses().stream())
@@ -473,38 +471,17 @@ public final class Deployment implements AutoCloseable {
         .sum();
   }
 
-  /**
-   * Returns the end of each node's standard output and standard error, under its number in steps
-   * that {@code nodeMapping} maps to this deployment.
-   */
-  public String readLog(IntUnaryOperator nodeMapping) {
-    if (getNodeCount() == 1) {
-      return getProcess(1).readLog();
-    }
-    StringBuilder text = new StringBuilder();
-    for (int node = 1; node <= getNodeCount(); node++) {
-      int actualNode = nodeMapping.applyAsInt(node);
-      String log = getProcess(actualNode).readLog();
-      text.append("[node ")
-          .append(node)
-          .append(actualNode == node ? "" : ", started with {node} = " + actualNode)
-          .append("]\n")
-          .append(log)
-          .append('\n');
-    }
-    return text.toString();
+  @Override
+  public String readNodeLog(int node) {
+    return getProcess(node).readLog();
   }
 
-  /** Makes {@code note} precede what each node logs from now on, until the next call. */
+  @Override
   public void markLogs(String note) {
     processes.forEach(process -> process.markLog(note));
   }
 
-  public String readLog() {
-    return readLog(IntUnaryOperator.identity());
-  }
-
-  /** Throws if a supervisor or the proxies have failed, so that the target is not blamed. */
+  @Override
   public void checkInterception() {
     processes.forEach(process -> process.getSupervisor().checkFailure());
     if (proxies != null) {
@@ -512,6 +489,7 @@ public final class Deployment implements AutoCloseable {
     }
   }
 
+  @Override
   public Path getDataDirectory(int node) {
     return getProcess(node).getDataDirectory();
   }

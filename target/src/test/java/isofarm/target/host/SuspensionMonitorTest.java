@@ -1,4 +1,4 @@
-package isofarm.execution;
+package isofarm.target.host;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,4 +1,4 @@
-package isofarm.target.process;
+package isofarm.target;
 
 import java.io.IOException;
 import java.time.Duration;
@@ -11,6 +11,5 @@ public interface ServerConnector<T> {
    *
    * @throws IOException if the server is not ready yet; the attempt is then repeated
    */
-  T connectToServer(TargetProcess process, Duration timeout)
-      throws IOException, InterruptedException;
+  T connectToServer(Server server, Duration timeout) throws IOException, InterruptedException;
 }

@@ -1,0 +1,136 @@
+package isofarm.target;
+
+import isofarm.base.InconclusiveException;
+import isofarm.config.TargetSpec;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The nodes of one instance, native or sandboxed, and the state that each is expected to be in. */
+public interface Deployment extends FaultController, AutoCloseable {
+  /** Precedes the output of each restart in the log. */
+  String RESTART_NOTE = "[restarted by isofarm]";
+
+  TargetSpec getSpec();
+
+  TargetClock getClock();
+
+  /**
+   * Returns the result of {@code connector} once {@code node} is ready after its first start.
+   *
+   * @throws InconclusiveException if a node exits or {@code start_timeout} passes
+   */
+  <T> T connectNode(int node, ServerConnector<T> connector) throws InterruptedException;
+
+  /**
+   * Called once all nodes are ready for the first time.
+   *
+   * @throws isofarm.base.InvalidInputException if a fault does not apply to this target
+   */
+  void finishStart();
+
+  /**
+   * Returns the result of {@code connector} once {@code node} is ready after a restart, or null
+   * after {@code timeout}.
+   *
+   * @throws TargetFailureException if the node exits
+   */
+  <T> @Nullable T reconnectNode(int node, ServerConnector<T> connector, Duration timeout)
+      throws InterruptedException;
+
+  boolean hasRestarted();
+
+  /** Returns the time since the latest start of {@code node}. */
+  Duration getUptime(int node);
+
+  /**
+   * Returns whether no thread of a node can run and no message is in flight, so that only a timer
+   * or a client can cause progress.
+   */
+  boolean isIdle();
+
+  /**
+   * Waits up to {@code timeoutNanos} for input on any transport, and may return without it.
+   *
+   * @param elapsedNanos how long the caller has waited already
+   */
+  void awaitClientInput(long elapsedNanos, long timeoutNanos) throws InterruptedException;
+
+  /** Throws {@link TargetFailureException} if a node has exited although it was not killed. */
+  void checkProcesses() throws InterruptedException;
+
+  /** Like {@link #checkProcesses}, but first gives a node that is crashing the time to exit. */
+  void awaitPendingExits() throws InterruptedException;
+
+  /** Throws if isofarm's own interception has failed, so that the target is not blamed. */
+  void checkInterception();
+
+  /**
+   * Throws {@link InconclusiveException} if the interception can explain a failure of the target.
+   */
+  void checkInterruptions();
+
+  /** Returns whether later deployments have the signal-safe clock that this one lacks. */
+  boolean hasUnsafeClock();
+
+  /** Lists the host's identifiers of the live processes. A kill starts from the latest listing. */
+  List<Long> listProcessIds();
+
+  long measureMemoryBytes();
+
+  /** Returns the host's path of {@code {data_dir}}. */
+  Path getDataDirectory(int node);
+
+  /** Makes {@code note} precede what each node logs from now on, until the next call. */
+  void markLogs(String note);
+
+  /** Returns the end of the standard output and standard error of {@code node}. */
+  String readNodeLog(int node);
+
+  /**
+   * Returns indented lines for an error message: the command line and the last lines of the log.
+   */
+  String describeCommandAndLog(int node);
+
+  /**
+   * Returns each node's log, under its number in steps that {@code nodeMapping} maps to this
+   * deployment.
+   */
+  default String readLog(IntUnaryOperator nodeMapping) {
+    if (getNodeCount() == 1) {
+      return readNodeLog(1);
+    }
+    StringBuilder text = new StringBuilder();
+    for (int node = 1; node <= getNodeCount(); node++) {
+      int actualNode = nodeMapping.applyAsInt(node);
+      text.append("[node ")
+          .append(node)
+          .append(actualNode == node ? "" : ", started with {node} = " + actualNode)
+          .append("]\n")
+          .append(readNodeLog(actualNode))
+          .append('\n');
+    }
+    return text.toString();
+  }
+
+  default String readLog() {
+    return readLog(IntUnaryOperator.identity());
+  }
+
+  /** Returns lines that follow an error message. The cause is often in another node's log. */
+  default String describeCommandsAndLogs() {
+    return IntStream.rangeClosed(1, getNodeCount())
+        .mapToObj(
+            node ->
+                (getNodeCount() == 1 ? "" : "\nnode " + node + ":") + describeCommandAndLog(node))
+        .collect(Collectors.joining());
+  }
+
+  /** Stops all nodes and removes their directories. */
+  @Override
+  void close();
+}
