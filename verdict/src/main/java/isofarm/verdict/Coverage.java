@@ -19,6 +19,7 @@ public record Coverage(Reason reason, @Nullable Waiver waiver) {
     LOWER_RATE("the waived build fails far less often"),
     NOT_ON_BUILD("the waived build does not have it"),
     NOT_SIGHTED("it does not replay, and the waived build had no such sighting"),
+    BUILD_UNUSABLE("the build on which it was reported cannot run it"),
     NOT_LISTED("no waiver lists its key");
 
     private final String description;

@@ -25,13 +25,32 @@ record Evidence(ReplayOutcome outcome, int runCount, int hitCount, boolean isCon
     return runCount == 0 ? 0 : (double) hitCount / runCount;
   }
 
-  /** Returns the two-proportion z-score by which this hit rate exceeds that of {@code other}. */
-  double computeExcessScore(Evidence other) {
-    if (other.runCount == 0 || getHitRate() <= other.getHitRate()) {
-      return 0;
+  /**
+   * Returns the probability that equal hit rates give this evidence so many of the hits of both, or
+   * more (Fisher's exact test). A retest often has one run, for which a z-score is far too high.
+   */
+  double computeExcessProbability(Evidence other) {
+    Evidence pooled = addEvidence(other);
+    int missCount = pooled.runCount - pooled.hitCount;
+    double term =
+        Math.exp(
+            computeLogBinomial(pooled.hitCount, hitCount)
+                + computeLogBinomial(missCount, runCount - hitCount)
+                - computeLogBinomial(pooled.runCount, runCount));
+    double sum = 0;
+    for (int hits = hitCount; hits <= Math.min(runCount, pooled.hitCount); hits++) {
+      sum += term;
+      term *= (pooled.hitCount - hits) / (hits + 1.0);
+      term *= (runCount - hits) / (missCount - runCount + hits + 1.0);
     }
-    double pooledRate = addEvidence(other).getHitRate();
-    return (getHitRate() - other.getHitRate())
-        / Math.sqrt(pooledRate * (1 - pooledRate) * (1.0 / runCount + 1.0 / other.runCount));
+    return sum;
+  }
+
+  private static double computeLogBinomial(int total, int chosen) {
+    double sum = 0;
+    for (int index = 1; index <= chosen; index++) {
+      sum += Math.log((double) (total - chosen + index) / index);
+    }
+    return sum;
   }
 }

@@ -107,14 +107,12 @@ final class FindingHistory {
     return replays.stream().anyMatch(replay -> replay.outcome() == ReplayOutcome.REPRODUCED);
   }
 
-  /** Returns whether replays failed nearly always on the builds that have the failure. */
-  boolean isReliable() {
-    return !finding.dependsOnTiming()
-        && evidenceByBuild.values().stream()
-                .filter(evidence -> evidence.outcome() == ReplayOutcome.REPRODUCED)
-                .reduce(Evidence.NONE, Evidence::addEvidence)
-                .getHitRate()
-            >= RELIABLE_HIT_RATE;
+  /**
+   * Returns whether replays fail nearly always on {@code build}, or if it has none on the origin.
+   */
+  boolean isReliable(BuildId build) {
+    Evidence evidence = getEvidence(getEvidence(build).hitCount() > 0 ? build : origin.build());
+    return !finding.dependsOnTiming() && evidence.getHitRate() >= RELIABLE_HIT_RATE;
   }
 
   /** Returns the index of the latest campaign that replayed the schedule, or else of the origin. */
@@ -122,18 +120,27 @@ final class FindingHistory {
     return replays.stream().mapToInt(Replay::campaignIndex).max().orElse(origin.index());
   }
 
-  /** Returns the series on {@code build} that campaigns of the tested build have run. */
-  Stream<Replay> streamOwnReplays(BuildId build) {
-    CampaignFacts tested = campaigns.getTestedCampaign();
-    BitSet positions = campaigns.getPositions(tested.build());
+  /** Returns whether a campaign of the tested build has a result on {@code build}. */
+  boolean wasComparedWith(BuildId build) {
+    BitSet positions = campaigns.getPositions(campaigns.getTestedCampaign().build());
+    return streamResults(build)
+        .anyMatch(replay -> positions.get(campaigns.getPosition(replay.campaignIndex())));
+  }
+
+  /** Returns whether a later campaign than the finding's own has a result on the tested build. */
+  boolean wasRetested() {
+    return streamResults(campaigns.getTestedCampaign().build())
+        .anyMatch(replay -> replay.campaignIndex() > origin.index());
+  }
+
+  private Stream<Replay> streamResults(BuildId build) {
+    Guarantee guarantee = campaigns.getTestedCampaign().guarantee();
     return replays.stream()
-        .filter(replay -> replay.build().equals(build))
-        .filter(replay -> replay.guarantee().equals(tested.guarantee()))
-        .filter(replay -> positions.get(campaigns.getPosition(replay.campaignIndex())));
+        .filter(replay -> replay.build().equals(build) && replay.guarantee().equals(guarantee))
+        .filter(replay -> replay.outcome() != ReplayOutcome.UNUSABLE);
   }
 
   MissingReplay requestReplay(MissingReplay.Purpose purpose, BuildId build, int campaignIndex) {
-    int testedIndex = campaigns.getTestedCampaign().index();
     return new MissingReplay(
         purpose,
         finding.id(),
@@ -141,6 +148,15 @@ final class FindingHistory {
         build,
         campaignIndex,
         campaigns.getCampaign(findLastFailure(campaigns.getTestedPosition())).index(),
-        (int) streamOwnReplays(build).filter(each -> each.campaignIndex() == testedIndex).count());
+        countAttempts(build));
+  }
+
+  /** Returns the number of series on {@code build} that the evaluated campaign has run. */
+  int countAttempts(BuildId build) {
+    int testedIndex = campaigns.getTestedCampaign().index();
+    return (int)
+        replays.stream()
+            .filter(replay -> replay.campaignIndex() == testedIndex && replay.build().equals(build))
+            .count();
   }
 }

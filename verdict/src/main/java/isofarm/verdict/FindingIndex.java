@@ -49,8 +49,11 @@ final class FindingIndex {
     return Optional.ofNullable(historiesById.get(findingId));
   }
 
+  /** Returns the last finding in the chain of successors. */
   Optional<FindingHistory> findSuccessor(FindingHistory history) {
-    return findHistory(history.finding.successorId()).filter(each -> !each.finding.isDeleted());
+    return findHistory(history.finding.successorId())
+        .filter(each -> !each.finding.isDeleted())
+        .map(successor -> findSuccessor(successor).orElse(successor));
   }
 
   List<FindingHistory> listByFingerprint(String fingerprint) {

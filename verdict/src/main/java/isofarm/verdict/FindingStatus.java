@@ -6,7 +6,7 @@ public enum FindingStatus {
   NEW,
   /** It fails after it had passed, and no printed verdict covers that return. */
   REGRESSED,
-  /** It fails, and a printed verdict covers it or may do so. */
+  /** It fails, and an earlier verdict or muting covers it or may do so. */
   STILL_FAILING,
   /** Its retest is missing, or decided nothing. */
   NEEDS_RETEST,

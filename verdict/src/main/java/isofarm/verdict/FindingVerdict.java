@@ -37,7 +37,7 @@ public record FindingVerdict(
   /** Returns whether a reduction of this finding can change the exit code. */
   public boolean needsReduction() {
     return status.isFailing()
-        && Stream.of(muted, reported)
+        && Stream.of(muted, accepted, reported)
             .anyMatch(each -> each.reason() == Coverage.Reason.NEEDS_REDUCTION);
   }
 

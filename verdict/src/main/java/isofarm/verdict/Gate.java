@@ -72,10 +72,11 @@ public final class Gate {
         replay -> missing.putIfAbsent(List.of(replay.scheduleId(), replay.build()), replay);
     for (FindingVerdict verdict : verdicts.values()) {
       FindingHistory history = findings.findHistory(verdict.finding().id()).orElseThrow();
-      if (verdict.status() == FindingStatus.NEEDS_RETEST) {
+      if (verdict.status() == FindingStatus.NEEDS_RETEST || needsSuccessor(history)) {
         collector.accept(
             history.requestReplay(MissingReplay.Purpose.RETEST, tested.build(), tested.index()));
-      } else if (verdict.status().isFailing() || verdict.status() == FindingStatus.AWAITING_LAPSE) {
+      }
+      if (verdict.status().isFailing() || verdict.status() == FindingStatus.AWAITING_LAPSE) {
         for (Coverage coverage : List.of(verdict.muted(), verdict.accepted(), verdict.reported())) {
           if (coverage.reason() == Reason.NEEDS_REPLAY && coverage.waiver() != null) {
             for (Waiver waiver : waivers.listUncompared(coverage.waiver().kind(), history)) {
@@ -104,8 +105,9 @@ public final class Gate {
         Waiver.Kind.REPORTED,
         verdicts.values().stream()
             .filter(verdict -> verdict.reported().isRefuted())
-            // The printed exit code may have been 3 for want of a replay on a muted build.
-            .filter(verdict -> verdict.muted().isCovered() || verdict.muted().isRefuted()));
+            // Otherwise it gave no exit code 1, and its waiver would cover other bugs of this
+            // build.
+            .filter(verdict -> verdict.muted().isRefuted()));
   }
 
   /** Returns the waiver that mutes those of {@code findingIds} that fail on the tested build. */
@@ -123,13 +125,17 @@ public final class Gate {
     for (FindingHistory history : histories) {
       failing.or(history.failingPositions);
       failing.set(history.originPosition);
-      good.or(history.absentPositions);
     }
-    good.andNot(failing);
     int lastBad = failing.previousSetBit(campaigns.getTestedPosition());
     if (lastBad < 0) {
       return Optional.empty();
     }
+    // A build that passed an older case may have had the present failures all along.
+    histories.stream()
+        .filter(
+            history -> history.failingPositions.get(lastBad) || history.originPosition == lastBad)
+        .forEach(history -> good.or(history.absentPositions));
+    good.andNot(failing);
     int lastGood = good.previousSetBit(lastBad);
     int fixed = lapses.listPassingPositions(histories).nextSetBit(lastBad);
     return Optional.of(
@@ -137,6 +143,18 @@ public final class Gate {
             lastGood < 0 ? null : campaigns.getCampaign(lastGood).index(),
             campaigns.getCampaign(failing.nextSetBit(lastGood + 1)).index(),
             fixed < 0 ? null : campaigns.getCampaign(fixed).index()));
+  }
+
+  /**
+   * Returns whether an earlier campaign of this build left the finding unreduced. It is known to
+   * fail, but only the reproduction that a retest uploads can get a cause.
+   */
+  private boolean needsSuccessor(FindingHistory history) {
+    return history.isFailing()
+        && history.finding.cause() == null
+        && history.originPosition < campaigns.getTestedPosition()
+        && findings.findSuccessor(history).isEmpty()
+        && !history.wasRetested();
   }
 
   private Optional<Waiver> createWaiver(Waiver.Kind kind, Stream<FindingVerdict> candidates) {
@@ -189,11 +207,16 @@ public final class Gate {
 
   private FindingVerdict judgeFinding(FindingHistory history) {
     Coverage reported = waivers.decideCoverage(Waiver.Kind.REPORTED, history);
+    Coverage muted = waivers.decideCoverage(Waiver.Kind.MUTED, history);
+    boolean wasMutedEarlier =
+        !muted.isRefuted()
+            && muted.waiver() != null
+            && muted.waiver().campaignIndex() < campaigns.getTestedCampaign().index();
     boolean hasPassedBefore = hasPassedBefore(history);
     FindingStatus status;
     if (!history.isFailing()) {
       status = decidePassingStatus(history);
-    } else if (reported.isRefuted()) {
+    } else if (reported.isRefuted() && !wasMutedEarlier) {
       status = hasPassedBefore ? FindingStatus.REGRESSED : FindingStatus.NEW;
     } else {
       status = FindingStatus.STILL_FAILING;
@@ -202,7 +225,7 @@ public final class Gate {
         history.finding,
         status,
         hasPassedBefore,
-        waivers.decideCoverage(Waiver.Kind.MUTED, history),
+        muted,
         waivers.decideCoverage(Waiver.Kind.ACCEPTED, history),
         reported);
   }
@@ -229,7 +252,7 @@ public final class Gate {
   }
 
   /**
-   * Returns whether the schedule, or all findings with its key, passed after an earlier failure.
+   * Returns whether the schedule passed after it was found, or its key since it was last reported.
    */
   private boolean hasPassedBefore(FindingHistory history) {
     FindingFacts finding = history.finding;
@@ -238,7 +261,10 @@ public final class Gate {
         passingPositionsByKey.computeIfAbsent(
             List.of(FindingIndex.formatKey(finding), finding.fingerprint()),
             unused -> lapses.listPassingPositions(findings.listPeers(finding)));
-    return passing.previousSetBit(previousPosition) >= 0
+    int passingPosition = passing.previousSetBit(previousPosition);
+    return (passingPosition >= 0
+            && campaigns.getCampaign(passingPosition).index()
+                > waivers.findLastListingIndex(finding).orElse(-1))
         || history.absentPositions.previousSetBit(previousPosition) > history.originPosition;
   }
 }

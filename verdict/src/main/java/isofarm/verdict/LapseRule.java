@@ -4,11 +4,14 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Decides when fuzzing has replaced the retest of a finding that replay cannot decide. */
 final class LapseRule {
   /** The rule of three: with this many sightings expected, none occurs with probability 5%. */
   private static final int EXPECTED_SIGHTING_COUNT = 3;
+
+  private static final double STRICT_ERROR_PROBABILITY = 1e-4;
 
   /** A target or model that this many consecutive campaigns do not cover counts as retired. */
   private static final int RETIREMENT_CAMPAIGN_COUNT = 3;
@@ -18,9 +21,39 @@ final class LapseRule {
   private final Map<Integer, long[]> commitCountsByOrigin = new HashMap<>();
   private final Map<FindingHistory, BitSet> closedPositions = new HashMap<>();
 
+  private final boolean isStrict;
+  private @Nullable LapseRule strictRule;
+
   LapseRule(CampaignSequence campaigns, SearchComparison comparison) {
+    this(campaigns, comparison, false);
+  }
+
+  private LapseRule(CampaignSequence campaigns, SearchComparison comparison, boolean isStrict) {
     this.campaigns = campaigns;
     this.comparison = comparison;
+    this.isStrict = isStrict;
+  }
+
+  /**
+   * Returns the rule for ending a user's waiver. A rare bug often lapses although it is present,
+   * and its next sighting must not fail the night.
+   */
+  LapseRule getStrictRule() {
+    if (strictRule == null) {
+      strictRule = new LapseRule(campaigns, comparison, true);
+    }
+    return strictRule;
+  }
+
+  /**
+   * Returns how many times the fuzzing of a campaign with {@code runCount} sightings must follow.
+   * If all that is known of the rate is that count, t times as much has no sighting with
+   * probability {@code (1 + t)^-runCount}.
+   */
+  private double computeLapseFactor(long runCount) {
+    return isStrict
+        ? Math.pow(STRICT_ERROR_PROBABILITY, -1.0 / runCount) - 1
+        : (double) EXPECTED_SIGHTING_COUNT / runCount;
   }
 
   boolean hasLapsed(FindingHistory history) {
@@ -79,9 +112,9 @@ final class LapseRule {
         commitCountsByOrigin.computeIfAbsent(history.originPosition, this::listCommitCounts);
     String fingerprint = history.finding.fingerprint();
     double neededCount =
-        (double) EXPECTED_SIGHTING_COUNT
-            * Math.max(1, history.origin.commitCount())
-            / Math.max(1, history.origin.sightingRunCounts().getOrDefault(fingerprint, 1L));
+        Math.max(1, history.origin.commitCount())
+            * computeLapseFactor(
+                Math.max(1, history.origin.sightingRunCounts().getOrDefault(fingerprint, 1L)));
     BitSet positions = new BitSet();
     long commitCount = 0;
     for (int position = history.originPosition + 1; position < commitCounts.length; position++) {

@@ -11,9 +11,12 @@ import java.util.Set;
 
 /** Decides whether one waiver covers a finding. */
 final class WaiverRule {
-  // Equal rates exceed these z-scores with probabilities of about 3e-7 and 1e-3.
-  private static final double DECISIVE_SCORE = 5;
-  private static final double SUSPICIOUS_SCORE = 3.1;
+  // A night compares about 100 rates, so equal builds differ decisively once in 1,000 nights.
+  private static final double DECISIVE_PROBABILITY = 1e-5;
+  private static final double SUSPICIOUS_PROBABILITY = 1e-2;
+
+  /** Fewer runs on the waived build cannot show a rate below that of a reliable case. */
+  private static final int MINIMUM_RUN_COUNT = 8;
 
   // Series from different machines are pooled, and their speed changes the rate of a race.
   private static final double RATE_FACTOR = 2;
@@ -23,7 +26,7 @@ final class WaiverRule {
   private final CampaignSequence campaigns;
   private final FindingIndex findings;
   private final LapseRule lapses;
-  private final int startPosition;
+  private final BitSet laterPositions = new BitSet();
   private final List<FindingHistory> listedFindings;
   private final Set<String> listedKeys = new HashSet<>();
   private final Set<String> listedFingerprints = new HashSet<>();
@@ -35,8 +38,10 @@ final class WaiverRule {
     this.waiver = waiver;
     this.campaigns = campaigns;
     this.findings = findings;
-    this.lapses = lapses;
-    startPosition = campaigns.getPosition(waiver.campaignIndex()) + 1;
+    this.lapses = waiver.kind() == Waiver.Kind.REPORTED ? lapses : lapses.getStrictRule();
+    laterPositions.set(
+        campaigns.getPosition(waiver.campaignIndex()) + 1, campaigns.getTestedPosition() + 1);
+    laterPositions.andNot(campaigns.getPositions(campaigns.getTestedCampaign().build()));
     listedFindings =
         waiver.findingIds().stream().flatMap(id -> findings.findHistory(id).stream()).toList();
     for (FindingHistory listed : listedFindings) {
@@ -56,10 +61,13 @@ final class WaiverRule {
     if (!isListed && !mayGetListedKey) {
       return Coverage.NONE;
     }
-    if (hasEnded(history)) {
+    Coverage coverage = new Coverage(compareBuilds(history), waiver);
+    if (!coverage.isRefuted() && hasEnded(history)) {
       return new Coverage(Reason.ENDED, waiver);
     }
-    Coverage coverage = new Coverage(compareBuilds(history), waiver);
+    if (coverage.reason() == Reason.NEEDS_REDUCTION && successor.isPresent()) {
+      return decideCoverage(successor.get());
+    }
     if (isListed || !coverage.isCovered()) {
       return coverage;
     }
@@ -74,7 +82,7 @@ final class WaiverRule {
         || listedFindings.stream().anyMatch(listed -> !hasKeyEnded(listed.finding));
   }
 
-  private boolean listsKey(FindingFacts finding) {
+  boolean listsKey(FindingFacts finding) {
     return waiver.kind() == Waiver.Kind.ACCEPTED
         || (finding.cause() == null
             ? listedFingerprints.contains(finding.fingerprint())
@@ -92,9 +100,8 @@ final class WaiverRule {
       case UNDECIDABLE -> wasSighted(history) ? Reason.SAME_FINGERPRINT : Reason.NOT_SIGHTED;
       // No user renews a reported waiver, so one whose build does not start must give way.
       case UNUSABLE ->
-          waiver.kind() == Waiver.Kind.REPORTED
-                  && history.streamOwnReplays(waiver.build()).findAny().isPresent()
-              ? Reason.NOT_ON_BUILD
+          waiver.kind() == Waiver.Kind.REPORTED && history.countAttempts(waiver.build()) > 0
+              ? Reason.BUILD_UNUSABLE
               : Reason.NEEDS_REPLAY;
     };
   }
@@ -103,16 +110,18 @@ final class WaiverRule {
     Evidence tested = history.getTestedEvidence();
     Evidence waived = history.getEvidence(waiver.build());
     double factor = history.finding.dependsOnTiming() ? TIMING_RATE_FACTOR : RATE_FACTOR;
-    double score =
-        tested.getHitRate() < factor * waived.getHitRate() ? 0 : tested.computeExcessScore(waived);
-    if (score >= DECISIVE_SCORE) {
+    double probability =
+        tested.getHitRate() <= factor * waived.getHitRate()
+            ? 1
+            : tested.computeExcessProbability(waived);
+    if (probability <= DECISIVE_PROBABILITY) {
       return Reason.LOWER_RATE;
     }
-    // The counts of the waived build sufficed for an earlier build, and may not for this one.
-    return score >= SUSPICIOUS_SCORE
-            && history
-                .streamOwnReplays(waiver.build())
-                .allMatch(replay -> replay.outcome() == ReplayOutcome.UNUSABLE)
+    // The counts of the waived build can be those of a retest, or of another build's comparison.
+    boolean needsRuns =
+        probability <= SUSPICIOUS_PROBABILITY
+            || (waived.runCount() < MINIMUM_RUN_COUNT && tested.hitCount() >= MINIMUM_RUN_COUNT);
+    return needsRuns && !history.wasComparedWith(waiver.build())
         ? Reason.NEEDS_REPLAY
         : Reason.SAME_FAILURE;
   }
@@ -131,12 +140,14 @@ final class WaiverRule {
         unused ->
             findings.listByFingerprint(fingerprint).stream()
                 .anyMatch(
-                    each -> each.origin.build().equals(waiver.build()) && !each.isReliable()));
+                    each ->
+                        each.origin.build().equals(waiver.build())
+                            && !each.isReliable(waiver.build())));
   }
 
   /** One absence of an unreliable schedule may be chance, so only its key can end the waiver. */
   private boolean hasEnded(FindingHistory history) {
-    return (isInRange(history.absentPositions) && history.isReliable())
+    return (isInRange(history.absentPositions) && history.isReliable(waiver.build()))
         || hasKeyEnded(history.finding);
   }
 
@@ -155,9 +166,8 @@ final class WaiverRule {
         || (outcome == ReplayOutcome.UNDECIDABLE && wasSighted(history));
   }
 
-  /** Returns whether one of {@code positions} is between the waiver and the tested campaign. */
+  /** Returns whether one of {@code positions} tested another build since the waiver. */
   private boolean isInRange(BitSet positions) {
-    int position = positions.nextSetBit(startPosition);
-    return 0 <= position && position < campaigns.getTestedPosition();
+    return positions.intersects(laterPositions);
   }
 }

@@ -7,7 +7,9 @@ import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The waivers that apply to the evaluated campaign. */
 final class WaiverSet {
@@ -17,10 +19,11 @@ final class WaiverSet {
   private final boolean lacksAcceptance;
 
   private final boolean isFirstCampaign;
+  private final int testedIndex;
 
   WaiverSet(
       List<Waiver> waivers, CampaignSequence campaigns, FindingIndex findings, LapseRule lapses) {
-    int testedIndex = campaigns.getTestedCampaign().index();
+    testedIndex = campaigns.getTestedCampaign().index();
     List<Waiver> applicable = new ArrayList<>();
     Waiver accepted = null;
     for (Waiver waiver : waivers) {
@@ -75,6 +78,15 @@ final class WaiverSet {
         .filter(rule -> rule.decideCoverage(history).reason() == Reason.NEEDS_REPLAY)
         .map(rule -> rule.waiver)
         .toList();
+  }
+
+  /** Returns the latest campaign that reported or muted the key of {@code finding}, if any. */
+  OptionalInt findLastListingIndex(FindingFacts finding) {
+    return Stream.of(Waiver.Kind.MUTED, Waiver.Kind.REPORTED)
+        .flatMap(kind -> rulesByKind.getOrDefault(kind, List.of()).stream())
+        .filter(rule -> rule.listsKey(finding) && rule.waiver.campaignIndex() < testedIndex)
+        .mapToInt(rule -> rule.waiver.campaignIndex())
+        .max();
   }
 
   List<Waiver> listLiveWaivers() {

@@ -1,0 +1,57 @@
+# The rules of the nightly gate
+
+## The problem
+
+The verdict rules had grown from 2,150 to 3,758 lines, and each review found a new hole. `--fail-on introduced` passed a rejected
+build on a retry, and never failed for a bug that its first night had missed. Three causes explained the holes: the baseline advanced by itself,
+mutings were attached to groups that change, and the identity of a build was guessed.
+
+## The design
+
+The module `verdict` is a pure function of four lists: campaigns, findings, replays and waivers. It has no state of its own, so it needs
+no migration and cannot diverge between replicas. An incremental version was not needed: a year of nights with 3,650 findings and 25,430 replays
+takes 35 to 45 ms on a busy machine.
+
+The design began as a Python model of 12-night sequences without rates, lapses or cost. `NightSimulationTest` ports it and adds those, with
+intermittent bugs, several bugs under one key, and replays that decide nothing or are wrong. `NightOracle` knows each build's defects and reads only
+exit codes. The 13 weakened rule sets falsify the gate's input instead of switching its code, and the oracle rejects each.
+
+10,000 sequences give 340,071 exit codes: 182,322 times 0, 138,033 times 1 and 19,716 times 3. None is wrong outside these limits. The simulation is
+built to meet them: half of its sequences give three bugs one key, and 2% of its replays of intermittent bugs are wrongly absent.
+
+| limit | sequences |
+|---|---:|
+| the schedule fails alike on the waived build | 542 |
+| a waived bug returns after a partial fix, and its own schedule is intermittent or was not replayed | 415 |
+| it never replays, and has a waived fingerprint | 375 |
+| a wrong absence | 253 |
+| a fixed bug returns, and its case is outside that night's sample | 88 |
+| it never replays, and has lapsed | 45 |
+
+## What the oracle and the scenarios changed
+
+- **Fisher's exact test replaced the z-score.** A retest stops at its first hit. 1 of 1 against 1 of 53 has a z-score of 5.2 and an exact probability
+  of 0.04, so a muted rare bug failed a night as "more frequent" (sequence 130).
+- **A lucky retest is no rate.** With 1 of 1 on the waived build, a bug that went from 3% to 100% was covered. Fewer than 8 runs now ask for a comparison.
+- **A lapse ends a muting only on strong evidence.** A bug that one run showed lapses after three nights, which happens in a quarter of such
+  streaks while it is present: the rule of three treats a count of 1 as a known rate. Its next sighting then failed the night. For a muted or accepted bug, the
+  predictive probability `(1 + t)^-k` must be below 1e-4. For the exit code 3 and for `regressed`, the rule of three stays, or correct builds would wait for years.
+- **A muted failure is not reported.** I first listed it, so that its status would stop being `new`. That waiver then covered another bug with the same key
+  on that build, for which no night had failed.
+- **Reliability is measured on the waived build.** Pooled over all builds, a bug that returned at a lower rate looked intermittent, and its absence no longer counted.
+- **The tested build never ends a waiver.** A lapse on a build that later showed the bug did.
+- **A failed start of a reported build counts for one campaign.** No user renews that waiver, so it must give way, but the next campaign tries again.
+- **The last good build comes from the present failures.** A partial fix that had passed only an older case was named as good.
+- **`regressed` needs a pass since the key was last reported.** Otherwise every later bug with the key of a bug that was once fixed escaped `--fail-on new`.
+- **A retry on the same build retests unreduced findings.** They are known to fail, so nothing asked for a replay, and exit code 3 stayed for that build.
+
+## Other departures from the first design
+
+- **Only the first campaign can be accepted automatically.** "The first campaign without a failure" accepts a second build that fixes one bug and adds
+  another that its night misses. That acceptance is derived and not stored, so a late upload withdraws it.
+- **Retests are sampled.** Replaying every stored finding makes night 365 cost 365 times night 1. Findings with one key, variant and coverage form a class, of which
+  four are replayed, in rotation. All open ones are replayed if those pass. The price is the fifth limit above; before, one case per variant was replayed.
+- **One absence of an intermittent schedule ends no waiver.** All schedules with its key must pass.
+- **An unreduced finding that fails on the muted build gives 3, not 1,** if its fingerprint is unlisted, because its cause may be listed.
+- **A reliable bug does not explain a failure that never replays,** although it has the fingerprint. An added intermittent crash would hide behind an old one.
+- **Rates must differ by a factor too:** 2, or 10 with a race, fault or sleep. The table pools series from machines of different speed.

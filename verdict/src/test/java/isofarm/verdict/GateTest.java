@@ -1,0 +1,63 @@
+package isofarm.verdict;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import isofarm.verdict.SimulatedFarm.Campaign;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Test;
+
+class GateTest {
+  private static final int BUG_COUNT = 10;
+
+  @Test
+  void replaysOfANightDoNotGrowWithTheAgeOfTheName() {
+    SimulatedFarm farm = new SimulatedFarm(new Random(1), UnaryOperator.identity());
+    List<Integer> replayCounts = new ArrayList<>();
+    for (int night = 0; night < 40; night++) {
+      int previousCount = farm.replays.size();
+      Gate gate = runMutedNight(farm);
+      replayCounts.add(farm.replays.size() - previousCount);
+      assertThat(gate.decideExit(List.of(FailOn.values()))).isEqualTo(ExitStatus.PASSED);
+    }
+
+    assertThat(replayCounts.subList(10, 40)).containsOnly(replayCounts.get(9));
+  }
+
+  @Test
+  void excessProbabilityIsThatOfFishersExactTest() {
+    // Fisher's tea tasting: 3 of 4 against 1 of 4 has the one-sided probability 17/70.
+    assertThat(createEvidence(4, 3).computeExcessProbability(createEvidence(4, 1)))
+        .isCloseTo(17.0 / 70, within(1e-12));
+    assertThat(createEvidence(1, 1).computeExcessProbability(createEvidence(53, 1)))
+        .isCloseTo(2.0 / 54, within(1e-12));
+    assertThat(createEvidence(20, 20).computeExcessProbability(createEvidence(0, 0)))
+        .isCloseTo(1, within(1e-12));
+  }
+
+  /** Runs a campaign on a changed build that finds each bug again. The first one mutes them. */
+  static Gate runMutedNight(SimulatedFarm farm) {
+    Map<Defect, Double> rates = new LinkedHashMap<>();
+    for (int index = 0; index < BUG_COUNT; index++) {
+      String name = "bug" + index;
+      rates.put(new Defect(new Bug(name, name, name, false, true), 1), 1.0);
+    }
+    Campaign campaign = farm.startCampaign(new Build("b" + farm.campaigns.size(), rates));
+    rates.keySet().forEach(defect -> farm.addSighting(campaign, List.of(defect), 1));
+    Gate gate = farm.drainCampaign(campaign, new SimulatedFarm.Conditions() {});
+    if (campaign.index == 0) {
+      farm.waivers.add(gate.createMutedWaiver(farm.findings.keySet()).orElseThrow());
+      return farm.evaluateCampaign(campaign);
+    }
+    return gate;
+  }
+
+  private static Evidence createEvidence(int runCount, int hitCount) {
+    return new Evidence(ReplayOutcome.REPRODUCED, runCount, hitCount, false);
+  }
+}
