@@ -303,6 +303,11 @@ public final class CoordinatorClient implements WorkerApi, ReportSource {
         .id();
   }
 
+  /** Makes a running campaign {@link Submission#awaited}. */
+  public void awaitVerdict(String campaignId) throws InterruptedException {
+    send(Call.withoutBody("POST", formatPath("campaigns", campaignId, "/await")), Identifier.class);
+  }
+
   /** Records that the verdict of an ended campaign has reached its user. */
   public void acknowledgeVerdict(String campaignId) throws InterruptedException {
     send(

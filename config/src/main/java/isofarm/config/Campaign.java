@@ -1,5 +1,6 @@
 package isofarm.config;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import isofarm.base.InvalidInputException;
 import java.net.URI;
 import java.net.http.HttpRequest;
@@ -15,6 +16,10 @@ import org.jspecify.annotations.Nullable;
  * @param deadline when the report is due; fuzzing ends early enough for shrinking to finish
  * @param webhook a URL that is notified of each new group
  * @param baseline the build to compare with; null selects that of the previous campaign
+ * @param coreTime the slot time of fuzzing that exit code 0 requires; null derives it from {@code
+ *     duration}
+ * @param seedCount if not null, fuzzing ends after this many seeds, and {@code duration} bounds
+ *     each run
  */
 public record Campaign(
     String name,
@@ -26,7 +31,9 @@ public record Campaign(
     Duration drainTimeout,
     @Nullable Instant deadline,
     @Nullable String webhook,
-    @Nullable TargetSpec baseline) {
+    @Nullable TargetSpec baseline,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Duration coreTime,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer seedCount) {
   public static final Duration DEFAULT_DURATION = Duration.ofMinutes(10);
   public static final Duration DEFAULT_DRAIN_TIMEOUT = Duration.ofMinutes(30);
   private static final Duration CLOCK_TOLERANCE = Duration.ofSeconds(10);
@@ -42,6 +49,8 @@ public record Campaign(
         SearchSettings.DEFAULT,
         DEFAULT_DURATION,
         DEFAULT_DRAIN_TIMEOUT,
+        null,
+        null,
         null,
         null,
         null);
@@ -82,7 +91,9 @@ public record Campaign(
             drainTimeout,
             deadline,
             webhook,
-            other.baseline));
+            other.baseline,
+            other.coreTime,
+            other.seedCount));
   }
 
   public Campaign withTarget(TargetSpec newTarget) {
@@ -96,7 +107,9 @@ public record Campaign(
         drainTimeout,
         deadline,
         webhook,
-        baseline);
+        baseline,
+        coreTime,
+        seedCount);
   }
 
   public Campaign withSearch(SearchSettings newSearch) {
@@ -110,7 +123,9 @@ public record Campaign(
         drainTimeout,
         deadline,
         webhook,
-        baseline);
+        baseline,
+        coreTime,
+        seedCount);
   }
 
   public Campaign withDuration(Duration newDuration) {
@@ -124,7 +139,9 @@ public record Campaign(
         drainTimeout,
         deadline,
         webhook,
-        baseline);
+        baseline,
+        coreTime,
+        seedCount);
   }
 
   public Campaign withWebhook(@Nullable String newWebhook) {
@@ -138,7 +155,9 @@ public record Campaign(
         drainTimeout,
         deadline,
         newWebhook,
-        baseline);
+        baseline,
+        coreTime,
+        seedCount);
   }
 
   public Campaign withBaseline(@Nullable TargetSpec newBaseline) {
@@ -152,6 +171,24 @@ public record Campaign(
         drainTimeout,
         deadline,
         webhook,
-        newBaseline);
+        newBaseline,
+        coreTime,
+        seedCount);
+  }
+
+  public Campaign withFloor(@Nullable Duration newCoreTime, @Nullable Integer newSeedCount) {
+    return new Campaign(
+        name,
+        target,
+        isolation,
+        model,
+        search,
+        duration,
+        drainTimeout,
+        deadline,
+        webhook,
+        baseline,
+        newCoreTime,
+        newSeedCount);
   }
 }

@@ -27,6 +27,8 @@ public final class CampaignFile {
           "baseline",
           "sessions",
           "duration",
+          "core_time",
+          "seeds",
           "drain_timeout",
           "deadline",
           "strategy",
@@ -69,6 +71,11 @@ public final class CampaignFile {
             .map(time -> Duration.between(now.toInstant(), time))
             .filter(remaining -> !remaining.isNegative())
             .orElse(Campaign.DEFAULT_DURATION);
+    Optional<Duration> coreTime = root.findValue("core_time", Durations::parseDuration);
+    Optional<Integer> seedCount = root.findValue("seeds", ScalarParsers::parseCount);
+    if (coreTime.isPresent() && seedCount.isPresent()) {
+      throw root.describeKeyError("seeds", "expected either seeds or core_time, but both are set");
+    }
     return new Campaign(
         root.findValue("name", ScalarParsers::parseCampaignName)
             .orElse(String.valueOf(file.getFileName()).replaceFirst("(?<=.)\\.[^.]*$", "")),
@@ -83,7 +90,9 @@ public final class CampaignFile {
         deadline.orElse(null),
         root.findValue("webhook", Campaign::parseWebhook).orElse(null),
         root.findValue("baseline", text -> readBaseline(directory.resolve(text), target))
-            .orElse(null));
+            .orElse(null),
+        coreTime.orElse(null),
+        seedCount.orElse(null));
   }
 
   /** Returns the file that the key {@code baseline} of {@code file} names. */

@@ -189,7 +189,8 @@ public final class InMemoryCoordinator implements WorkerApi, TimeSource {
             Duration.ZERO,
             heartbeat.unsentCampaignIds(),
             heartbeat.openSlotIndexes(),
-            heartbeat.sightingCampaignIds());
+            heartbeat.sightingCampaignIds(),
+            heartbeat.predecessorId());
     return callService(() -> services.heartbeats().acceptHeartbeat(immediate).join());
   }
 

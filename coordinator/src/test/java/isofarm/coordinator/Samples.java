@@ -42,9 +42,11 @@ public final class Samples {
 
   private Samples() {}
 
+  /** Returns a campaign without a floor, since scripted seeds take no slot time. */
   public static Campaign createCampaign(Duration duration) {
     return Campaign.forTarget("nightly", TARGET, IsolationLevel.SERIALIZABLE, MODEL)
-        .withDuration(duration);
+        .withDuration(duration)
+        .withFloor(Duration.ZERO, null);
   }
 
   public static Campaign createCampaign(Duration duration, Instant deadline, String webhook) {
@@ -59,6 +61,8 @@ public final class Samples {
         base.drainTimeout(),
         deadline,
         webhook,
+        null,
+        base.coreTime(),
         null);
   }
 

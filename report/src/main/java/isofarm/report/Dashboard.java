@@ -68,8 +68,13 @@ public final class Dashboard {
     if (parts.length == 2) {
       return redirectTo(report.summary().id(), "");
     }
+    List<FailOn> failOn = report.summary().failOn();
     ReportContext context =
-        new ReportContext(schedules, ReplayCommand.FOR_DASHBOARD, List.of(FailOn.ANY), pages);
+        new ReportContext(
+            schedules,
+            ReplayCommand.FOR_DASHBOARD,
+            failOn.isEmpty() ? List.of(FailOn.ANY) : failOn,
+            pages);
     for (ReportFile file : new ReportFiles(source, context, report, true).listFiles()) {
       if (file.path().equals(parts[2])) {
         return Content.forPath(file.path(), file.renderer().renderContent());

@@ -66,6 +66,8 @@ public final class FakeSource implements ReportSource {
   public long sightingCount;
   public long lostSightingCount;
   public TaskResult.Failed failure;
+  public String shortfall;
+  public List<FailOn> failOn = List.of();
   // These apply to the cases and groups that are added next.
   public BaselineResult baseline;
   public boolean isProvisional;
@@ -231,7 +233,10 @@ public final class FakeSource implements ReportSource {
             0,
             targetFailureCount,
             0,
-            60);
+            60,
+            480,
+            500.0,
+            2);
     Instant start = Instant.parse("2026-01-01T22:00:00Z");
     CampaignSummary summary =
         new CampaignSummary(
@@ -257,7 +262,10 @@ public final class FakeSource implements ReportSource {
             0,
             0,
             0,
-            failure);
+            failure,
+            shortfall,
+            0,
+            failOn);
     return new CampaignReport(
         summary,
         List.copyOf(groups),

@@ -51,7 +51,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which campaign {@code submit} joins and follows. The clusters have no workers. */
 @Timeout(300)
@@ -120,7 +119,6 @@ class SubmitIT {
   }
 
   @Test
-  @ExpectedToFail(value = "restore-retracts-failure", withExceptions = AssertionError.class)
   void reportIsIncompleteIfAMutedFindingOffsetsTheRetractedOne() throws Exception {
     assertIncompleteAfterRestore(true);
   }

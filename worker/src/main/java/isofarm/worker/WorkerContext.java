@@ -7,8 +7,13 @@ import isofarm.worker.load.MachineLoad;
 import isofarm.worker.outbox.CoordinatorLink;
 import isofarm.worker.outbox.Outbox;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Optional;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The components that the slots of one worker share. None of them starts a thread. */
 record WorkerContext(
@@ -17,12 +22,18 @@ record WorkerContext(
     CoordinatorLink link,
     Outbox outbox,
     Builds builds) {
+  private static final Logger LOGGER = LoggerFactory.getLogger(WorkerContext.class);
 
   static WorkerContext openContext(WorkerConfig config, WorkerEnvironment environment)
       throws IOException {
     String id =
         new UUID(environment.random().nextLong(), environment.random().nextLong()).toString();
-    WorkerState state = new WorkerState(id, config.host(), config.slotCount());
+    WorkerState state =
+        new WorkerState(
+            id,
+            replaceStoredId(config.directory().resolve("worker-id"), id),
+            config.host(),
+            config.slotCount());
     CoordinatorLink link = new CoordinatorLink(environment.api(), environment.trafficLog());
     return new WorkerContext(
         environment,
@@ -35,6 +46,20 @@ record WorkerContext(
             config.directory(),
             config.cacheLimit(),
             MachineLoad.computeMemoryBudget(config.slotCount())));
+  }
+
+  /** Returns the id of the directory's previous worker, which has ended since it held the lock. */
+  private static @Nullable String replaceStoredId(Path file, String id) {
+    String previousId = null;
+    try {
+      previousId = Files.exists(file) ? Files.readString(file) : null;
+
+      Files.writeString(file, id);
+    } catch (IOException e) {
+      // A worker with a full disk must still deliver its spool.
+      LOGGER.warn("cannot update {}, so a restart takes a lease timeout: {}", file, e.toString());
+    }
+    return previousId;
   }
 
   /** Sends one long poll, applies its instructions, and returns whether the leader answered. */

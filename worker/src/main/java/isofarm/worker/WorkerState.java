@@ -18,6 +18,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a worker tells the leader in heartbeats, and the leader's latest instructions. Thread-safe.
@@ -25,6 +26,7 @@ import java.util.concurrent.atomic.AtomicLong;
 final class WorkerState {
   private final String id;
   private final String host;
+  private final @Nullable String predecessorId;
 
   /** By the id of the lease's request, because a restored cluster issues task ids again. */
   private final Map<String, HeldTask> tasks = new ConcurrentSkipListMap<>();
@@ -39,7 +41,8 @@ final class WorkerState {
   private volatile long diskBytes;
   private volatile boolean isStopping;
 
-  WorkerState(String id, String host, int slotCount) {
+  WorkerState(String id, @Nullable String predecessorId, String host, int slotCount) {
+    this.predecessorId = predecessorId;
     this.id = id;
     this.host = host;
     this.slotCount = slotCount;
@@ -136,7 +139,8 @@ final class WorkerState {
         getHeartbeatInterval(),
         List.copyOf(unsentIds),
         List.copyOf(openSlotIndexes),
-        outbox.listSightingCampaignIds());
+        outbox.listSightingCampaignIds(),
+        predecessorId);
   }
 
   void applyReply(HeartbeatReply reply) {

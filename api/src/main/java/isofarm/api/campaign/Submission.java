@@ -1,7 +1,10 @@
 package isofarm.api.campaign;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import isofarm.config.Campaign;
+import isofarm.verdict.FailOn;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -19,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param baselineBundleHash like {@code bundleHash}, for the campaign's {@code baseline}
  * @param awaited whether a client waits for the verdict. The campaign then counts as a report or a
  *     baseline only once a client has acknowledged that verdict
+ * @param failOn the {@code --fail-on} of the verdict on the dashboard; empty stands for {@code any}
  */
 public record Submission(
     String idempotencyKey,
@@ -28,7 +32,9 @@ public record Submission(
     boolean queued,
     boolean resume,
     @Nullable String baselineBundleHash,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean awaited) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean awaited,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<FailOn> failOn) {
   /**
    * As a campaign's {@code webhook}, this stands for the URL in the leader's environment variable
    * of the same name. That keeps the URL out of the data directory.
@@ -44,7 +50,16 @@ public record Submission(
       boolean queued,
       boolean resume,
       @Nullable String baselineBundleHash) {
-    this(idempotencyKey, campaign, baseSeed, bundleHash, queued, resume, baselineBundleHash, false);
+    this(
+        idempotencyKey,
+        campaign,
+        baseSeed,
+        bundleHash,
+        queued,
+        resume,
+        baselineBundleHash,
+        false,
+        List.of());
   }
 
   /** Creates a submission without a baseline bundle. */

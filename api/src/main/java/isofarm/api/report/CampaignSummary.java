@@ -1,10 +1,13 @@
 package isofarm.api.report;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import isofarm.api.campaign.CampaignState;
 import isofarm.api.work.TaskResult;
 import isofarm.config.ConsistencyModel;
 import isofarm.config.FaultType;
 import isofarm.config.IsolationLevel;
+import isofarm.verdict.FailOn;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -21,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * @param unfinishedTaskCount the queued or leased reductions, publications and retests that a drain
  *     waits for
  * @param failure why the campaign's state is {@code FAILED}
+ * @param shortfall why the work of a finished campaign does not suffice for exit code 0
+ * @param restoreCount how often the campaign was restored from a backup that preceded its end
+ * @param failOn see {@link isofarm.api.campaign.Submission#failOn}
  */
 public record CampaignSummary(
     String id,
@@ -45,7 +51,10 @@ public record CampaignSummary(
     int fuzzingSlotCount,
     long runningTransactionCount,
     int unfinishedTaskCount,
-    TaskResult.@Nullable Failed failure) {
+    TaskResult.@Nullable Failed failure,
+    @Nullable String shortfall,
+    int restoreCount,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) List<FailOn> failOn) {
   CampaignSummary replaceState(CampaignState newState) {
     return new CampaignSummary(
         id,
@@ -70,6 +79,9 @@ public record CampaignSummary(
         fuzzingSlotCount,
         runningTransactionCount,
         unfinishedTaskCount,
-        failure);
+        failure,
+        shortfall,
+        restoreCount,
+        failOn);
   }
 }

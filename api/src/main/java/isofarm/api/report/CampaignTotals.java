@@ -1,6 +1,7 @@
 package isofarm.api.report;
 
 import isofarm.history.run.RunStatistics;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sums over the recorded seed results, leased and offline.
@@ -13,6 +14,9 @@ import isofarm.history.run.RunStatistics;
  * @param replayedSightingCount the sightings that workers have examined by replay
  * @param uploadedBytes the size of the campaign's findings
  * @param fuzzSeconds the wall time of the fuzzing phase
+ * @param fuzzingSlotSeconds the slot time of the leased seeds that have completed or still run
+ * @param previousFuzzingSlotSeconds the same for the previous campaign of this name, if it is known
+ * @param drainSeconds the wall time after the fuzzing phase
  */
 public record CampaignTotals(
     long seedCount,
@@ -24,4 +28,7 @@ public record CampaignTotals(
     long replayedSightingCount,
     long targetFailureCount,
     long uploadedBytes,
-    double fuzzSeconds) {}
+    double fuzzSeconds,
+    double fuzzingSlotSeconds,
+    @Nullable Double previousFuzzingSlotSeconds,
+    double drainSeconds) {}

@@ -1,5 +1,6 @@
 package isofarm.api.work;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  *     runs; null stands for all campaigns while {@code spooledFindingCount} is positive
  * @param openSlotIndexes the slots that may have running instances; null stands for none
  * @param sightingCampaignIds the campaigns with unsent sightings; null if the worker does not say
+ * @param predecessorId the ended worker whose data directory and spool this one has taken over
  */
 public record Heartbeat(
     WorkerIdentity worker,
@@ -25,14 +27,15 @@ public record Heartbeat(
     Duration maxWait,
     @Nullable List<String> unsentCampaignIds,
     @Nullable List<Integer> openSlotIndexes,
-    @Nullable List<String> sightingCampaignIds) {
+    @Nullable List<String> sightingCampaignIds,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String predecessorId) {
   public Heartbeat(
       WorkerIdentity worker,
       List<HeldTask> tasks,
       int spooledFindingCount,
       long diskBytes,
       Duration maxWait) {
-    this(worker, tasks, spooledFindingCount, diskBytes, maxWait, null, null, null);
+    this(worker, tasks, spooledFindingCount, diskBytes, maxWait, null, null, null, null);
   }
 
   /**

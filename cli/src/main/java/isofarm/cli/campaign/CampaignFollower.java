@@ -156,8 +156,13 @@ public final class CampaignFollower {
   /** Returns whether {@code report} has lost findings that can have made {@code previous} fail. */
   private static boolean mayLackFailure(
       CampaignReport report, CampaignReport previous, List<FailOn> failOn) {
-    if (report.summary().findingCount() >= previous.summary().findingCount()
-        || !isFailing(previous, failOn)) {
+    if (!isFailing(previous, failOn)) {
+      return false;
+    }
+    if (report.summary().restoreCount() != previous.summary().restoreCount()) {
+      return true;
+    }
+    if (report.summary().findingCount() >= previous.summary().findingCount()) {
       return false;
     }
     List<String> groupIds = report.groups().stream().map(GroupSummary::id).toList();

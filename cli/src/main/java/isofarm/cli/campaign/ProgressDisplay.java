@@ -5,6 +5,7 @@ import isofarm.api.report.CampaignReport;
 import isofarm.api.report.CampaignSummary;
 import isofarm.api.report.CaseSummary;
 import isofarm.base.Durations;
+import isofarm.report.table.CampaignTables;
 import isofarm.report.table.Formats;
 import java.util.HashSet;
 import java.util.Set;
@@ -53,7 +54,7 @@ final class ProgressDisplay {
                 Formats.formatCount(summary.caseCount(), "case"),
                 report.pending().size() + " pending")
             + (summary.state() == CampaignState.DRAINING
-                ? ", " + Formats.formatCount(summary.unfinishedTaskCount(), "unfinished task")
+                ? ", waiting for " + CampaignTables.describeDrain(summary)
                 : ""));
   }
 

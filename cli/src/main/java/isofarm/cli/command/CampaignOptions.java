@@ -18,8 +18,15 @@ final class CampaignOptions {
   @Option(
       names = "--duration",
       paramLabel = "D",
-      description = "How long to fuzz, instead of the campaign's duration.")
+      description = "How long to fuzz, instead of the campaign's duration, core_time and seeds.")
   private @Nullable Duration duration;
+
+  @Option(
+      names = "--seeds",
+      paramLabel = "N",
+      converter = PositiveCount.class,
+      description = "Fuzz until N seeds have completed, instead of for a time.")
+  private @Nullable Integer seedCount;
 
   @Option(names = "--seed", paramLabel = "S", description = "The first seed (default: random).")
   private @Nullable Long seed;
@@ -52,7 +59,10 @@ final class CampaignOptions {
     if (baselineFile != null) {
       campaign = campaign.withBaseline(CampaignFile.readBaseline(baselineFile, campaign.target()));
     }
-    return duration == null ? campaign : campaign.withDuration(duration);
+    if (duration != null) {
+      campaign = campaign.withDuration(duration);
+    }
+    return duration == null && seedCount == null ? campaign : campaign.withFloor(null, seedCount);
   }
 
   /** Reads a campaign and also checks its strategy, whose names only the search knows. */

@@ -150,6 +150,8 @@ public final class RunCommand implements Callable<Integer> {
         false,
         false,
         BundleUpload.uploadBundle(
-            client, campaign.baseline(), campaignOptions.listUnbundledPaths(outputDirectory)));
+            client, campaign.baseline(), campaignOptions.listUnbundledPaths(outputDirectory)),
+        false,
+        failOn.getRules());
   }
 }

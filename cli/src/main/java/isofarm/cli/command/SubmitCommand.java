@@ -97,6 +97,8 @@ public final class SubmitCommand implements Callable<Integer> {
       System.out.println(campaignId);
       return ExitCodes.NO_ANOMALY;
     }
+    // The campaign may be one that was submitted without --wait.
+    client.awaitVerdict(campaignId);
     System.err.println(
         "campaign "
             + campaignId
@@ -147,7 +149,8 @@ public final class SubmitCommand implements Callable<Integer> {
             isQueued,
             false,
             baselineHash,
-            isWaiting));
+            isWaiting,
+            failOn.getRules()));
   }
 
   private static boolean hasSameDuration(CampaignSummary running, Campaign campaign) {

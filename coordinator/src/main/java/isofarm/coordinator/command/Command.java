@@ -51,6 +51,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = Command.AddBundle.class, name = "add-bundle"),
   @JsonSubTypes.Type(value = Command.Submit.class, name = "submit"),
   @JsonSubTypes.Type(value = Command.Cancel.class, name = "cancel"),
+  @JsonSubTypes.Type(value = Command.AwaitVerdict.class, name = "await-verdict"),
   @JsonSubTypes.Type(value = Command.AcknowledgeVerdict.class, name = "acknowledge-verdict"),
   @JsonSubTypes.Type(value = Command.EditGroup.class, name = "edit-group"),
   @JsonSubTypes.Type(value = Command.RouteCause.class, name = "route-cause"),
@@ -115,14 +116,25 @@ public sealed interface Command {
    * Moves a campaign to phase {@code to}, if it still is in phase {@code from}.
    *
    * @param findingCount if not null, the campaign must also still have this many findings
+   * @param shortfall see {@link isofarm.api.report.CampaignSummary#shortfall}
    */
   record ChangePhase(
       String campaignId,
       CampaignState from,
       CampaignState to,
       @Nullable Integer findingCount,
-      TaskResult.@Nullable Failed failure)
-      implements Command {}
+      TaskResult.@Nullable Failed failure,
+      @Nullable String shortfall)
+      implements Command {
+    public ChangePhase(
+        String campaignId,
+        CampaignState from,
+        CampaignState to,
+        @Nullable Integer findingCount,
+        TaskResult.@Nullable Failed failure) {
+      this(campaignId, from, to, findingCount, failure, null);
+    }
+  }
 
   /** Lets a campaign that is still draining fuzz for another {@code durationMillis}. */
   record ExtendFuzzing(String campaignId, long durationMillis) implements Command {}
@@ -227,6 +239,9 @@ public sealed interface Command {
       this(campaignId, false);
     }
   }
+
+  /** See {@link Submission#awaited}. It has no effect after the campaign's end. */
+  record AwaitVerdict(String campaignId) implements Command {}
 
   /** See {@link Submission#awaited}. It has no effect before the campaign's end. */
   record AcknowledgeVerdict(String campaignId) implements Command {}

@@ -51,6 +51,8 @@ final class AdminRoutes {
             admin.cancelCampaign(
                 context.pathParam("id"), "true".equals(context.queryParam("unreported"))));
     addRoute(
+        POST, "/v1/campaigns/{id}/await", context -> admin.awaitVerdict(context.pathParam("id")));
+    addRoute(
         POST,
         "/v1/campaigns/{id}/acknowledge",
         context -> admin.acknowledgeVerdict(context.pathParam("id")));

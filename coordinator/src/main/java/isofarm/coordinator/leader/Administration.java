@@ -22,6 +22,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -97,6 +98,10 @@ public final class Administration {
     return state.submitCommand(new Command.Cancel(campaignId, unreported), Identifier.class).join();
   }
 
+  public Identifier awaitVerdict(String campaignId) {
+    return state.submitCommand(new Command.AwaitVerdict(campaignId), Identifier.class).join();
+  }
+
   public Identifier acknowledgeVerdict(String campaignId) {
     return state.submitCommand(new Command.AcknowledgeVerdict(campaignId), Identifier.class).join();
   }
@@ -161,12 +166,17 @@ public final class Administration {
         List.of(
             campaign.duration(),
             campaign.drainTimeout(),
+            Objects.requireNonNullElse(campaign.coreTime(), Duration.ZERO),
             target.startTimeout(),
             target.statementTimeout())) {
       Inputs.require(
           !duration.isNegative() && duration.compareTo(MAX_DURATION) <= 0,
           "durations must be 0 to " + MAX_DURATION.toDays() + " days, got " + duration);
     }
+    Integer seedCount = campaign.seedCount();
+    Inputs.require(
+        seedCount == null || (seedCount > 0 && campaign.coreTime() == null),
+        "seed_count must be positive, and excludes core_time");
     Instant deadline = campaign.deadline();
     Inputs.require(
         deadline == null || (deadline.isAfter(Instant.EPOCH) && deadline.isBefore(MAX_DEADLINE)),

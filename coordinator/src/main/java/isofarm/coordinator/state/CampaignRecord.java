@@ -79,6 +79,16 @@ final class CampaignRecord {
   @JsonInclude(JsonInclude.Include.NON_DEFAULT)
   long acknowledgedMillis;
 
+  /** Whether a client that waits for the verdict has joined the campaign after its submission. */
+  @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+  boolean hasWaitingClient;
+
+  /** See {@link isofarm.api.report.CampaignSummary#shortfall}. Decided at the first end. */
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  @Nullable String shortfall;
+
+  final WorkLedger work = new WorkLedger();
+
   /** The id of the latest lease, or 0. */
   long lastTaskId;
 
@@ -297,7 +307,7 @@ final class CampaignRecord {
   }
 
   boolean lacksAcknowledgement() {
-    return header.submission().awaited() && !verdictAcknowledged;
+    return (header.submission().awaited() || hasWaitingClient) && !verdictAcknowledged;
   }
 
   /**
@@ -325,12 +335,13 @@ final class CampaignRecord {
     return job == null ? new JobRecord() : job;
   }
 
-  /** Returns whether a new seed may be issued at {@code now}. */
   long computeDurationEndMillis() {
     return startMillis + getCampaign().duration().toMillis() + extensionMillis;
   }
 
-  boolean isFuzzing(long now) {
-    return state == CampaignState.FUZZING && now < fuzzEndMillis;
+  /** Returns whether all of the campaign's {@code seeds} are issued; false without that key. */
+  boolean hasIssuedAllSeeds() {
+    Integer seedCount = getCampaign().seedCount();
+    return seedCount != null && seeds.issuedCount >= seedCount;
   }
 }

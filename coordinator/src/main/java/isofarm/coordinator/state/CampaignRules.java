@@ -38,6 +38,9 @@ final class CampaignRules {
         submission.campaign().baseline() == null
             ? submit.previousCampaignId()
             : campaign.getId() + CampaignDefinition.BASELINE_SUFFIX;
+    if (!state.isEntryBeforeFormat5()) {
+      campaign.work.agreedSubmissionTime = state.clock.getAgreedTime();
+    }
     state.campaigns.add(campaign);
     state.activeIndexes.add(index);
     return campaign.getId();
@@ -52,6 +55,12 @@ final class CampaignRules {
       campaign.state = CampaignState.CANCELLED;
       campaign.firstEnd = null;
     }
+    return campaign.getId();
+  }
+
+  static String awaitVerdict(FarmState state, String campaignId) {
+    CampaignRecord campaign = state.getCampaign(campaignId);
+    campaign.hasWaitingClient |= campaign.findFirstEnd().isEmpty();
     return campaign.getId();
   }
 
@@ -92,6 +101,9 @@ final class CampaignRules {
       campaign.failure = firstEnd.failure();
       endCampaign(state, campaign, firstEnd.state());
     } else if (change.to().hasEnded()) {
+      if (firstEnd == null) {
+        campaign.shortfall = change.shortfall();
+      }
       endCampaign(state, campaign, change.to());
     } else {
       activateCampaign(state, campaign, change.to());
@@ -160,7 +172,10 @@ final class CampaignRules {
     if (phase == CampaignState.FUZZING) {
       campaign.fuzzEndMillis = campaign.computeDurationEndMillis();
     } else if (campaign.state == CampaignState.FUZZING) {
-      campaign.fuzzEndMillis = Math.min(campaign.fuzzEndMillis, state.getNow());
+      campaign.fuzzEndMillis =
+          state.isEntryBeforeFormat5()
+              ? Math.min(campaign.fuzzEndMillis, state.getNow())
+              : state.getNow();
       campaign.drainEndMillis =
           campaign.fuzzEndMillis + campaign.getCampaign().drainTimeout().toMillis();
     }

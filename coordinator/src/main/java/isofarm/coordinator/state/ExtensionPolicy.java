@@ -26,9 +26,9 @@ final class ExtensionPolicy {
         && campaign.extensionCount < MAX_EXTENSION_COUNT
         // Retests that occupy the slots would consume every further extension too.
         && (campaign.extensionCount == 0 || RetestRules.listOpenRetests(campaign).isEmpty())
-        && campaign.seeds.pending.isEmpty()
-        && campaign.seeds.countLeased() == 0
-        && (campaign.counters.seedCount > 0 || hasIssuedNoSeed(campaign))
+        && campaign.getCampaign().seedCount() == null
+        && !WorkPolicy.hasUnfinishedSeeds(campaign)
+        && campaign.counters.seedCount > 0
         && state.liveSlotCount > 0
         && (lacksEvidence(campaign) || hasOnlyShortFirstRuns(state, campaign));
   }
@@ -49,13 +49,6 @@ final class ExtensionPolicy {
     return campaign.extensionCount > 0
         && campaign.counters.seedCount > campaign.seedCountBeforeExtension
         && !lacksEvidence(campaign);
-  }
-
-  /** Retests and their cases can occupy every slot for the whole of a short duration. */
-  private static boolean hasIssuedNoSeed(CampaignRecord campaign) {
-    return campaign.seeds.issuedCount == 0
-        && !campaign.retests.isEmpty()
-        && !campaign.getCampaign().duration().isZero();
   }
 
   private static boolean lacksEvidence(CampaignRecord campaign) {

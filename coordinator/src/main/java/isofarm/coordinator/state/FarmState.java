@@ -75,6 +75,10 @@ final class FarmState {
     return entryFormat < 4;
   }
 
+  boolean isEntryBeforeFormat5() {
+    return entryFormat < 5;
+  }
+
   /** See {@link isofarm.api.work.HeartbeatReply#cacheEpoch}. It is local to this replica. */
   @JsonIgnore volatile String cacheEpoch = UUID.randomUUID().toString();
 
@@ -150,6 +154,16 @@ final class FarmState {
 
   Lease getLease(long taskId) {
     return requireNonNull(leases.get(taskId));
+  }
+
+  /**
+   * Returns the following lease of the same slot. With one, {@code lease} only awaits its result.
+   */
+  Optional<Lease> findNextLease(Lease lease) {
+    return getHolder(lease).taskIds.tailSet(lease.getTask().taskId(), false).stream()
+        .map(this::getLease)
+        .filter(next -> next.grant.slot().index() == lease.grant.slot().index())
+        .findFirst();
   }
 
   List<FindingRecord> listFindings(Collection<String> ids) {

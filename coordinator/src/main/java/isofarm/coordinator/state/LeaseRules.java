@@ -1,5 +1,6 @@
 package isofarm.coordinator.state;
 
+import isofarm.api.campaign.CampaignState;
 import isofarm.api.work.Heartbeat;
 import isofarm.api.work.Task;
 import isofarm.api.work.WorkerIdentity;
@@ -78,6 +79,9 @@ final class LeaseRules {
 
   static void recordHeartbeat(FarmState state, Heartbeat heartbeat) {
     WorkerRecord worker = recordContact(state, heartbeat.worker());
+    if (heartbeat.predecessorId() != null) {
+      LostWorkers.recordRestart(state, heartbeat.predecessorId(), worker);
+    }
     worker.spooledFindingCount = heartbeat.spooledFindingCount();
     worker.diskBytes = heartbeat.diskBytes();
     worker.unsentCampaignIds = heartbeat.unsentCampaignIds();
@@ -164,6 +168,7 @@ final class LeaseRules {
     }
     if (task instanceof Task.Fuzz fuzz) {
       campaign.seeds.pending.put(fuzz.seed(), fuzz.parameters());
+      campaign.work.recordLostRun(state, lease);
     } else if (task instanceof Task.Replay && job.taskIds.isEmpty()) {
       // The job exists only in the leader's memory, so no later command would remove its record.
       campaign.jobs.remove(task.getJobId());
@@ -196,7 +201,9 @@ final class LeaseRules {
       FarmState state, CampaignRecord campaign, Command.GrantLease grant) {
     if (grant.task() instanceof Task.Fuzz fuzz) {
       return grant.newSeed()
-          ? campaign.isFuzzing(state.getNow())
+          ? campaign.state == CampaignState.FUZZING
+              && !campaign.hasIssuedAllSeeds()
+              && (!state.isEntryBeforeFormat5() || state.getNow() < campaign.fuzzEndMillis)
           : campaign.seeds.pending.containsKey(fuzz.seed());
     }
     if (grant.task() instanceof Task.Replay replay) {

@@ -1,13 +1,19 @@
 package isofarm.coordinator.state;
 
-import isofarm.api.report.GroupStatus;
 import isofarm.coordinator.state.CampaignRecord.StoppedWorker;
 import java.util.List;
 import java.util.function.Predicate;
 
-/** Evaluates the workers whose leases have expired, and whose spools may hold findings. */
+/** Evaluates the workers that have become silent, and whose spools may hold findings. */
 final class LostWorkers {
+  /** A drain waits this long for a silent worker. A later upload reopens it. */
+  private static final long SILENCE_TIMEOUT_MILLIS = 10_000;
+
   private LostWorkers() {}
+
+  static boolean isConnected(FarmState state, WorkerRecord worker) {
+    return worker.live && state.getNow() - worker.heardMillis < SILENCE_TIMEOUT_MILLIS;
+  }
 
   static boolean wasLostDuring(WorkerRecord worker, CampaignRecord campaign) {
     return !worker.live && wasHeardDuring(worker, campaign);
@@ -30,17 +36,26 @@ final class LostWorkers {
     }
   }
 
-  /** Returns whether the campaign could pass although it has lost most of its workers. */
-  static boolean mayHideFailure(
-      FarmState state, CampaignRecord campaign, Predicate<WorkerRecord> isPresent) {
-    return hasLostMajority(state, campaign, isPresent)
-        && new GroupView(state, campaign)
-            .listGroups().stream()
-                .noneMatch(
-                    group ->
-                        !group.muted()
-                            && group.status() == GroupStatus.NEW
-                            && !Boolean.FALSE.equals(group.introduced()));
+  /**
+   * Removes a worker whose directory {@code successor} has taken over. A predecessor that has
+   * registered again is alive, and its directory was copied.
+   */
+  static void recordRestart(FarmState state, String predecessorId, WorkerRecord successor) {
+    WorkerRecord predecessor = state.workers.get(predecessorId);
+    if (predecessor != null) {
+      if (predecessor.equals(successor) || predecessor.joinedMillis > successor.joinedMillis) {
+        return;
+      }
+      recordStop(state, predecessorId);
+      LeaseRules.expireWorker(
+          state, predecessorId, "the worker on " + predecessor.identity.host() + " was restarted");
+      LeaseRules.removeWorker(state, predecessorId);
+    }
+    // The successor announces the spool, and the seeds of the other sightings run again. A campaign
+    // without any sighting must still not pass.
+    state.listActiveCampaigns().stream()
+        .filter(campaign -> !campaign.sightings.counts.isEmpty())
+        .forEach(campaign -> campaign.spoolingWorkerIds.remove(predecessorId));
   }
 
   /**
@@ -48,12 +63,12 @@ final class LostWorkers {
    * the lost ones. A stopped worker that is not replaced counts as present. Slots are not compared,
    * because their number follows the load.
    */
-  private static boolean hasLostMajority(
-      FarmState state, CampaignRecord campaign, Predicate<WorkerRecord> isPresent) {
-    List<WorkerRecord> live = state.workers.values().stream().filter(isPresent).toList();
+  static boolean hasLostMajority(FarmState state, CampaignRecord campaign) {
+    List<WorkerRecord> live =
+        state.workers.values().stream().filter(worker -> isConnected(state, worker)).toList();
     List<WorkerRecord> lost =
         state.workers.values().stream()
-            .filter(worker -> !isPresent.test(worker) && wasHeardDuring(worker, campaign))
+            .filter(worker -> !isConnected(state, worker) && wasHeardDuring(worker, campaign))
             .toList();
     return lost.stream()
         .mapToLong(worker -> worker.heardMillis)

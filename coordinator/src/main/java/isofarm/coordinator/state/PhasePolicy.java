@@ -3,7 +3,6 @@ package isofarm.coordinator.state;
 import static java.util.Objects.requireNonNull;
 
 import isofarm.api.campaign.CampaignState;
-import isofarm.api.work.FailureKind;
 import isofarm.api.work.Task;
 import isofarm.api.work.TaskResult;
 import isofarm.coordinator.command.Command;
@@ -14,8 +13,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 final class PhasePolicy {
   /** This share of the time between the start and the deadline is left for draining. */
   private static final double DRAIN_SHARE = 0.1;
+
+  /** The grace period of the seeds takes at most this share of that time. */
+  private static final double MAX_GRACE_SHARE = 1 / 3.0;
 
   /**
    * A drain that wrong clocks started early returns to fuzzing if this much time is left for it.
@@ -34,9 +34,6 @@ final class PhasePolicy {
 
   private static final long MIN_STRAGGLER_MILLIS = 60_000;
 
-  /** A drain waits this long for the spool of a silent worker. A later upload reopens it. */
-  private static final long SPOOL_TIMEOUT_MILLIS = 10_000;
-
   /** A drain waits for further cases for this share of the fuzzing time. */
   private static final double FURTHER_CASE_SHARE = 1 / 3.0;
 
@@ -47,102 +44,44 @@ final class PhasePolicy {
   /**
    * While {@code agreedTime} is null, no deadline passes and no campaign that has one goes back.
    *
-   * @param outageMillis a worker is connected only if it was heard after this cluster time
+   * @param isFarmIdle whether no worker takes tasks, so that waiting would reach no floor
    */
   static List<Command> listPhaseChanges(
-      FarmState state, @Nullable Instant agreedTime, long outageMillis) {
+      FarmState state, @Nullable Instant agreedTime, boolean isFarmIdle) {
     List<Command> changes = new ArrayList<>();
     for (CampaignRecord campaign : state.campaigns) {
-      CampaignState phase = choosePhase(state, campaign, agreedTime);
-      if (phase == CampaignState.FUZZING && state.getNow() >= campaign.computeDurationEndMillis()) {
+      CampaignState phase = choosePhase(state, campaign, agreedTime, isFarmIdle);
+      if (phase == campaign.state) {
+        continue;
+      }
+      if (phase.hasEnded()) {
+        changes.add(createEnd(state, campaign));
+      } else if (phase == CampaignState.FUZZING
+          && state.getNow() >= campaign.computeDurationEndMillis()
+          && !WorkPolicy.needsMoreWork(state, campaign)) {
         changes.add(ExtensionPolicy.createExtension(state, campaign));
-      } else if (phase != campaign.state) {
-        TaskResult.Failed failure =
-            phase.hasEnded()
-                ? SetupPolicy.findFailure(campaign)
-                    .or(() -> findDisconnection(state, campaign, outageMillis))
-                    .or(() -> findUnsentSighting(campaign))
-                    .orElse(null)
-                : null;
-        // A finding that is committed after this decision must keep the campaign draining.
-        Integer findingCount =
-            phase.hasEnded() && !hasRequiredWork(state, campaign)
-                ? campaign.findingIds.size()
-                : null;
-        changes.add(
-            new Command.ChangePhase(
-                campaign.getId(),
-                campaign.state,
-                failure == null ? phase : CampaignState.FAILED,
-                findingCount,
-                failure));
+      } else {
+        changes.add(new Command.ChangePhase(campaign.getId(), campaign.state, phase, null, null));
       }
     }
     return changes;
   }
 
-  /**
-   * A silent worker may be dead, or may have spooled a finding. One such worker must not fail a
-   * night, but the result is unknown if more seeds lack a worker than slots are connected, or if
-   * any does while most workers are silent, since other campaigns can hold their other slots.
-   */
-  private static Optional<TaskResult.Failed> findDisconnection(
-      FarmState state, CampaignRecord campaign, long outageMillis) {
-    long seedCount = 0;
-    long expiredSlotCount = 0;
-    long slotCount = 0;
-    Predicate<WorkerRecord> isConnected =
-        worker ->
-            worker.heardMillis > outageMillis
-                && state.getNow() - worker.heardMillis < SPOOL_TIMEOUT_MILLIS;
-    for (WorkerRecord worker : state.workers.values()) {
-      if (isConnected.test(worker)) {
-        slotCount += worker.identity.slotCount();
-      } else if (!worker.live) {
-        expiredSlotCount += worker.identity.slotCount();
-      } else {
-        seedCount +=
-            worker.taskIds.stream()
-                .map(taskId -> state.getLease(taskId).getTask())
-                .filter(
-                    task -> task instanceof Task.Fuzz && task.campaignId().equals(campaign.getId()))
-                .count();
-      }
-    }
-    boolean hasSilentSeed = seedCount > 0;
-    Predicate<WorkerRecord> isPresent =
-        worker -> worker.live && (!hasSilentSeed || isConnected.test(worker));
-    boolean hasSilentMajority =
-        2 * state.workers.values().stream().filter(isPresent).count()
-            < state.workers.values().stream().filter(worker -> worker.live).count();
-    // A worker that stops in order also leaves pending seeds, but no record.
-    seedCount += Math.min(campaign.seeds.pending.size(), expiredSlotCount);
-    return (seedCount <= slotCount
-            && !hasSilentMajority
-            && !LostWorkers.mayHideFailure(state, campaign, isPresent))
-        ? Optional.empty()
-        : Optional.of(
-            new TaskResult.Failed(
-                FailureKind.ERROR,
-                "most of its workers were disconnected at its end, so their spools may hold findings"));
-  }
-
-  /** If the campaign has a finding, an unsent sighting may be a duplicate of it. */
-  private static Optional<TaskResult.Failed> findUnsentSighting(CampaignRecord campaign) {
-    return campaign.spoolingWorkerIds.stream()
-        .findFirst()
-        .filter(unused -> campaign.sightings.counts.isEmpty())
-        .map(
-            workerId ->
-                new TaskResult.Failed(
-                    FailureKind.ERROR,
-                    "worker " + workerId + " announced a sighting, but did not upload it"));
+  private static Command createEnd(FarmState state, CampaignRecord campaign) {
+    TaskResult.Failed failure = SetupPolicy.findFailure(campaign).orElse(null);
+    return new Command.ChangePhase(
+        campaign.getId(),
+        campaign.state,
+        failure == null ? CampaignState.FINISHED : CampaignState.FAILED,
+        // A finding that is committed after this decision must keep the campaign draining.
+        hasRequiredWork(state, campaign) ? null : campaign.findingIds.size(),
+        failure,
+        failure == null ? WorkPolicy.findShortfall(state, campaign).orElse(null) : null);
   }
 
   /** Returns whether a drain of {@code campaign} has a seed or another job to wait for. */
   static boolean hasRequiredWork(FarmState state, CampaignRecord campaign) {
-    return !campaign.seeds.pending.isEmpty()
-        || campaign.seeds.countLeased() > 0
+    return WorkPolicy.hasUnfinishedSeeds(campaign)
         || streamRequiredJobs(state, campaign).anyMatch(job -> !isStraggler(state, campaign, job));
   }
 
@@ -199,7 +138,7 @@ final class PhasePolicy {
   }
 
   private static CampaignState choosePhase(
-      FarmState state, CampaignRecord campaign, @Nullable Instant agreedTime) {
+      FarmState state, CampaignRecord campaign, @Nullable Instant agreedTime, boolean isFarmIdle) {
     long now = state.getNow();
     Instant deadline = campaign.resumed ? null : campaign.getCampaign().deadline();
     boolean isDeadlineKnown = deadline == null || agreedTime != null;
@@ -225,12 +164,18 @@ final class PhasePolicy {
       return CampaignState.QUEUED;
     }
     long durationEndMillis = campaign.computeDurationEndMillis();
-    long reserveMillis =
-        Math.min(
-            (long) (DRAIN_SHARE * (deadlineMillis - campaign.startMillis)),
-            campaign.getCampaign().drainTimeout().toMillis());
+    long reserveMillis = computeReserveMillis(campaign, deadlineMillis);
+    if (campaign.findFirstEnd().isEmpty()
+        && (campaign.state == CampaignState.FUZZING || isDeadlineKnown)
+        && now < deadlineMillis - reserveMillis
+        && !isFarmIdle
+        && WorkPolicy.needsMoreWork(state, campaign)) {
+      return CampaignState.FUZZING;
+    }
     long fuzzEndMillis =
-        campaign.counters.failsInEveryRun() || ExtensionPolicy.isExtensionComplete(campaign)
+        campaign.counters.failsInEveryRun()
+                || campaign.hasIssuedAllSeeds()
+                || ExtensionPolicy.isExtensionComplete(campaign)
             ? now
             : Math.min(durationEndMillis, deadlineMillis - reserveMillis);
     if (campaign.state == CampaignState.FUZZING) {
@@ -253,7 +198,12 @@ final class PhasePolicy {
                 .anyMatch(
                     worker ->
                         worker.hasUnsentData(campaign.getId())
-                            && now - worker.heardMillis < SPOOL_TIMEOUT_MILLIS);
+                            && LostWorkers.isConnected(state, worker));
+    if (campaign.state == CampaignState.DRAINING
+        && WorkPolicy.hasUnfinishedSeeds(campaign)
+        && now < campaign.fuzzEndMillis + WorkPolicy.SEED_GRACE_MILLIS) {
+      return CampaignState.DRAINING;
+    }
     return now < campaign.drainEndMillis
             && (awaitsUploads
                 || hasRequiredWork(state, campaign)
@@ -261,6 +211,16 @@ final class PhasePolicy {
                 || awaitsLabels(state, campaign))
         ? CampaignState.DRAINING
         : CampaignState.FINISHED;
+  }
+
+  /** Returns how long before the deadline fuzzing ends. */
+  private static long computeReserveMillis(CampaignRecord campaign, long deadlineMillis) {
+    long availableMillis = deadlineMillis - campaign.startMillis;
+    return Math.max(
+        Math.min(
+            (long) (DRAIN_SHARE * availableMillis),
+            campaign.getCampaign().drainTimeout().toMillis()),
+        Math.min((long) (MAX_GRACE_SHARE * availableMillis), WorkPolicy.SEED_GRACE_MILLIS));
   }
 
   /**

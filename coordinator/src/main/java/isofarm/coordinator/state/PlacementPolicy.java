@@ -83,7 +83,7 @@ final class PlacementPolicy implements Placement {
   private boolean isReservedForFuzzing(Slot slot, CampaignRecord campaign) {
     int usableCount =
         Math.min(slot.worker().slotCount(), campaign.getCampaign().target().getMaxInstanceCount());
-    return campaign.isFuzzing(state.getNow())
+    return WorkPolicy.issuesSeeds(state, campaign)
         && (usableCount == 1 ? campaign.seeds.issuedCount == 0 : slot.index() >= usableCount / 2);
   }
 

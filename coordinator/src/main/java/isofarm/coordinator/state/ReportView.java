@@ -1,5 +1,6 @@
 package isofarm.coordinator.state;
 
+import isofarm.api.campaign.CampaignState;
 import isofarm.api.report.CampaignReport;
 import isofarm.api.report.CampaignSummary;
 import isofarm.api.report.CampaignTotals;
@@ -126,12 +127,17 @@ public final class ReportView {
         (int) campaign.seeds.countLeased(),
         state.listLeases(campaign).stream().mapToLong(lease -> lease.transactionCount).sum(),
         (int) PhasePolicy.streamRequiredJobs(state, campaign).count(),
-        campaign.failure);
+        campaign.failure,
+        campaign.shortfall,
+        campaign.work.restoreCount,
+        campaign.header.submission().failOn());
   }
 
   private CampaignTotals summarizeTotals(CampaignRecord campaign) {
     CampaignCounters counters = campaign.counters;
-    long fuzzEndMillis = Math.min(state.getNow(), campaign.fuzzEndMillis);
+    long fuzzEndMillis =
+        campaign.state == CampaignState.FUZZING ? state.getNow() : campaign.fuzzEndMillis;
+    long endMillis = campaign.state.hasEnded() ? campaign.endMillis : state.getNow();
     return new CampaignTotals(
         counters.seedCount,
         counters.seedCount - campaign.seeds.completedCount,
@@ -142,7 +148,34 @@ public final class ReportView {
         campaign.sightings.replayedCount,
         counters.targetFailureCount,
         counters.uploadedBytes,
-        (fuzzEndMillis - campaign.startMillis) / 1000.0);
+        (fuzzEndMillis - campaign.startMillis) / 1000.0,
+        computeSlotSeconds(campaign),
+        findPreviousSlotSeconds(campaign),
+        campaign.startedAt == null ? 0 : (endMillis - fuzzEndMillis) / 1000.0);
+  }
+
+  private double computeSlotSeconds(CampaignRecord campaign) {
+    return campaign.archive != null
+        ? campaign.archive.summary().totals().fuzzingSlotSeconds()
+        : WorkPolicy.computeSlotMillis(state, campaign) / 1000.0;
+  }
+
+  /**
+   * Returns the slot time of the latest campaign of this name that had finished before this one
+   * started.
+   */
+  private @Nullable Double findPreviousSlotSeconds(CampaignRecord campaign) {
+    for (int index = campaign.header.index() - 1; index >= 0; index--) {
+      CampaignRecord earlier = state.campaigns.get(index);
+      if (earlier.state == CampaignState.FINISHED
+          && earlier.endMillis <= campaign.startMillis
+          && earlier.getCampaign().name().equals(campaign.getCampaign().name())) {
+        double seconds = computeSlotSeconds(earlier);
+        // An archive of format 4 or lower has no slot time.
+        return seconds > 0 ? seconds : null;
+      }
+    }
+    return null;
   }
 
   static CaseSummary summarizeCase(

@@ -110,6 +110,7 @@ final class ResultRules {
       CampaignRecord campaign = state.getCampaign(task.campaignId());
       WorkerRecord worker = state.getHolder(lease);
       campaign.seeds.completedCount++;
+      campaign.work.recordCompletedRun(state, lease);
       worker.fuzzMillis += state.getNow() - lease.startMillis;
       countSeed(state, campaign, worker, seed);
     } else if (task instanceof Task.Reduce reduce && outcome instanceof Outcome.Reduced reduced) {

@@ -46,9 +46,6 @@ public final class SchedulingPolicy {
   /** A job other than a seed gets a second worker once its holder's heartbeat is this late. */
   private static final long BACKUP_DELAY_MILLIS = 3_000;
 
-  /** The longest run of a seed that is reassigned after fuzzing has ended. */
-  private static final long DRAINING_RUN_MILLIS = 10_000;
-
   /** A run that has not ended this long after it was told to is no longer expected to end soon. */
   private static final long PREEMPTION_TIMEOUT_MILLIS = 5_000;
 
@@ -156,7 +153,7 @@ public final class SchedulingPolicy {
 
   private Stream<RunningJob> streamRunningJobs(Stream<Lease> leases, boolean isEnding) {
     return leases
-        .filter(lease -> !isSilent(lease) && occupiesSlot(lease))
+        .filter(lease -> !isSilent(lease) && state.findNextLease(lease).isEmpty())
         .map(
             lease ->
                 new RunningJob(
@@ -167,18 +164,19 @@ public final class SchedulingPolicy {
                     isEnding));
   }
 
-  /** Returns the task for a seed that is leased now. */
+  /** Returns the task for a new seed that is leased now. */
   public Task.Fuzz createFuzzTask(String campaignId, long seed, RunParameters parameters) {
-    CampaignRecord campaign = state.getCampaign(campaignId);
-    long drainMillis =
-        campaign.state == CampaignState.DRAINING
-            ? campaign.drainEndMillis - state.getNow()
-            : campaign.getCampaign().drainTimeout().toMillis();
-    long limitMillis =
-        campaign.isFuzzing(state.getNow())
-            ? campaign.fuzzEndMillis - state.getNow()
-            : Math.min(DRAINING_RUN_MILLIS, drainMillis / 2);
-    return new Task.Fuzz(0, campaignId, seed, parameters, Duration.ofMillis(limitMillis));
+    return createFuzzTask(state.getCampaign(campaignId), seed, parameters, true);
+  }
+
+  private Task.Fuzz createFuzzTask(
+      CampaignRecord campaign, long seed, RunParameters parameters, boolean isNewSeed) {
+    return new Task.Fuzz(
+        0,
+        campaign.getId(),
+        seed,
+        parameters,
+        WorkPolicy.computeRunLimit(state, campaign, isNewSeed));
   }
 
   /** Returns the replies to the workers' latest {@code heartbeats}. */
@@ -274,7 +272,7 @@ public final class SchedulingPolicy {
 
   /** A campaign starts at the next lease request, and until then can preempt to cause one. */
   private boolean isFuzzing(CampaignRecord campaign) {
-    return campaign.isFuzzing(state.getNow()) || isStartable(campaign);
+    return WorkPolicy.issuesSeeds(state, campaign) || isStartable(campaign);
   }
 
   private CoreBudget createBudget(CampaignRecord campaign) {
@@ -344,7 +342,7 @@ public final class SchedulingPolicy {
   Stream<Job> streamSeeds(CampaignRecord campaign) {
     return Stream.concat(
         campaign.seeds.pending.entrySet().stream()
-            .map(seed -> createFuzzTask(campaign.getId(), seed.getKey(), seed.getValue()))
+            .map(seed -> createFuzzTask(campaign, seed.getKey(), seed.getValue(), false))
             .map(task -> Job.forTask(task, JobClass.FUZZING, Urgency.REQUIRED, Job.Rank.DEFAULT)),
         isFuzzing(campaign) ? Stream.of(Job.forNewSeed(campaign.getId())) : Stream.empty());
   }
@@ -382,7 +380,7 @@ public final class SchedulingPolicy {
   private boolean isSlowFirstReduction(CampaignRecord campaign, Job job) {
     return job.jobClass() == JobClass.FIRST_CASE
         && job.task() instanceof Task.Reduce
-        && !campaign.isFuzzing(state.getNow())
+        && !WorkPolicy.issuesSeeds(state, campaign)
         && campaign.getJob(job.getId()).taskIds.stream()
             .anyMatch(
                 taskId ->
@@ -407,19 +405,10 @@ public final class SchedulingPolicy {
         >= heartbeatMillis + BACKUP_DELAY_MILLIS;
   }
 
-  /** Returns false if the slot has a newer lease, so that this one only awaits its result. */
-  private boolean occupiesSlot(Lease lease) {
-    return state.getHolder(lease).taskIds.tailSet(lease.getTask().taskId(), false).stream()
-        .noneMatch(
-            taskId -> state.getLease(taskId).grant.slot().index() == lease.grant.slot().index());
-  }
-
   private boolean hasFuzzingEnded(Lease lease) {
     CampaignRecord campaign = drainingCampaigns.get(lease.getTask().campaignId());
     return campaign != null
-        && lease.getTask() instanceof Task.Fuzz run
-        // A run that was decided before an early drain can be granted at its start, or later.
-        && (lease.startMillis < campaign.fuzzEndMillis
-            || run.timeLimit().toMillis() > DRAINING_RUN_MILLIS);
+        && lease.getTask() instanceof Task.Fuzz
+        && WorkPolicy.isOverdue(state, campaign, lease);
   }
 }

@@ -165,6 +165,8 @@ public final class StateMachine implements Application {
       return new Identifier(CampaignRules.submitCampaign(state, submit));
     } else if (command instanceof Command.Cancel cancel) {
       return new Identifier(CampaignRules.cancelCampaign(state, cancel));
+    } else if (command instanceof Command.AwaitVerdict await) {
+      return new Identifier(CampaignRules.awaitVerdict(state, await.campaignId()));
     } else if (command instanceof Command.AcknowledgeVerdict acknowledgement) {
       return new Identifier(CampaignRules.acknowledgeVerdict(state, acknowledgement.campaignId()));
     } else if (command instanceof Command.ArchiveCampaign archive) {
@@ -251,6 +253,10 @@ public final class StateMachine implements Application {
     }
     if (!state.restoreBlobs.containsAll(RetentionRules.listReferencedBlobs(restored))) {
       throw new ApiException(ErrorCode.INVALID, "the backup lacks blobs that its state references");
+    }
+    restored.entryFormat = entryFormat;
+    if (!restored.isEntryBeforeFormat5()) {
+      restored.listActiveCampaigns().forEach(campaign -> campaign.work.restoreCount++);
     }
     List.copyOf(restored.workers.keySet()).forEach(id -> LeaseRules.removeWorker(restored, id));
     restored.endpoints.clear();

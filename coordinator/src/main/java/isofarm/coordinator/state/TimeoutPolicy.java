@@ -24,7 +24,11 @@ public final class TimeoutPolicy {
 
   private final RegroupingPolicy regrouping = new RegroupingPolicy();
   private final RetentionPolicy retention;
-  private final OutageDetector outages = new OutageDetector();
+
+  /** The next task id, and the cluster time, at the latest tick that saw workers take tasks. */
+  private long activeTaskId;
+
+  private long activeMillis;
 
   public TimeoutPolicy(Timeouts timeouts) {
     this.timeouts = timeouts;
@@ -65,6 +69,7 @@ public final class TimeoutPolicy {
               state.getBacklog(campaign).listJobs().stream(),
               view.getScheduling(timeouts).streamSeeds(campaign))
           .forEach(job -> findAbandonment(campaign, job).ifPresent(decisions::add));
+      decisions.addAll(WorkPolicy.listRevocations(state, campaign));
       if (PhasePolicy.awaitsOnlyLabels(state, campaign)) {
         state.getBacklog(campaign).listLeasedJobs().stream()
             .filter(job -> !job.isRequired() && LeaseRules.isShrinkTask(job.task()))
@@ -72,8 +77,7 @@ public final class TimeoutPolicy {
             .forEach(taskId -> decisions.add(new Command.RevokeLease(taskId, null)));
       }
     }
-    long outageMillis = outages.recordTick(state.getNow(), agreedTime);
-    decisions.addAll(PhasePolicy.listPhaseChanges(state, agreedTime, outageMillis));
+    decisions.addAll(PhasePolicy.listPhaseChanges(state, agreedTime, detectIdleFarm(state)));
     // One edit of groups can call for another, which an ended campaign would not get. Nor would it
     // run its added retests.
     decisions.removeIf(
@@ -88,6 +92,15 @@ public final class TimeoutPolicy {
       decisions.add(new Command.RemoveBundles(expiredHashes));
     }
     return decisions;
+  }
+
+  /** Returns whether no worker has held a task for a lease timeout. */
+  private boolean detectIdleFarm(FarmState state) {
+    if (!state.leases.isEmpty() || state.nextTaskId != activeTaskId) {
+      activeTaskId = state.nextTaskId;
+      activeMillis = state.getNow();
+    }
+    return state.getNow() - activeMillis >= timeouts.lease().toMillis();
   }
 
   private static Optional<Command> findAbandonment(CampaignRecord campaign, Job job) {

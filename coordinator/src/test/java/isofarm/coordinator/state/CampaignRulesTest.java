@@ -18,13 +18,9 @@ import isofarm.config.TargetSpec;
 import isofarm.coordinator.Samples;
 import isofarm.coordinator.command.Command;
 import isofarm.coordinator.command.Outcome;
-import isofarm.report.ci.ReportVerdict;
-import isofarm.verdict.FailOn;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -157,7 +153,7 @@ class CampaignRulesTest {
     String id = farm.coordinator.submitCampaign(submission);
     String findingId = farm.addFinding(id, "shape");
     farm.saveCheckpoint(findingId, farm.leaseTask("a").taskId(), 50, null);
-    farm.advanceSeconds(1800, "a");
+    farm.advanceSeconds(1801, "a");
     assertThat(getState(id)).isEqualTo(CampaignState.FINISHED);
     assertThat(farm.getReport(id).pending().get(0).bestSize().operationCount()).isEqualTo(50);
     assertThat(farm.leaseTask("b")).isNull();
@@ -207,11 +203,11 @@ class CampaignRulesTest {
             false);
     farm.addFinding(id, "shape");
     farm.leaseTask("a");
-    farm.advanceSeconds(890, "a");
+    farm.advanceSeconds(870, "a");
     assertThat(getState(id)).isEqualTo(CampaignState.FUZZING);
     farm.advanceSeconds(15, "a");
     assertThat(getState(id)).isEqualTo(CampaignState.DRAINING);
-    farm.advanceSeconds(95, "a");
+    farm.advanceSeconds(115, "a");
     assertThat(getState(id)).isEqualTo(CampaignState.FINISHED);
     assertThat(farm.getReport(id).pending()).hasSize(1);
   }
@@ -249,7 +245,7 @@ class CampaignRulesTest {
       assertThat(getState(id))
           .as("second %d", second)
           .isEqualTo(
-              second < 180
+              second < 134
                   ? CampaignState.FUZZING
                   : second < 200 ? CampaignState.DRAINING : CampaignState.FINISHED);
     }
@@ -262,106 +258,9 @@ class CampaignRulesTest {
     farm.advanceSeconds(1, "a", "b");
 
     String id = startCampaignWithDeadlineIn200Seconds();
-    farm.advanceSeconds(170, "a", "b");
+    farm.advanceSeconds(130, "a", "b");
 
     assertThat(getState(id)).isEqualTo(CampaignState.FUZZING);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"true, FAILED", "false, FINISHED"})
-  void deadlineFailsACampaignWhoseWorkersAreDisconnected(
-      boolean isDisconnected, CampaignState expected) {
-    String id = startCampaignWithDeadlineIn200Seconds();
-    assertThat(farm.leaseTask("b")).isInstanceOf(Task.Fuzz.class);
-    for (int second = 0; second < 175; second++) {
-      farm.advanceSeconds(1, "a", "b");
-    }
-
-    // Worker b is silent in both cases.
-    for (int second = 0; second < 30; second++) {
-      farm.advanceSeconds(1, isDisconnected ? new String[0] : new String[] {"a"});
-    }
-
-    assertThat(getState(id)).isEqualTo(expected);
-  }
-
-  @Test
-  void silentWorkerThatReportedASpooledFindingFailsTheCampaign() {
-    String id =
-        farm.submitCampaign(
-            Samples.createCampaign(Duration.ofHours(1), FarmDriver.START.plusSeconds(200), null),
-            null,
-            false);
-    assertThat(farm.leaseTask("b")).isInstanceOf(Task.Fuzz.class);
-    farm.coordinator.sendHeartbeat(
-        new Heartbeat(
-            farm.createIdentity("b"),
-            List.of(),
-            1,
-            0,
-            Duration.ZERO,
-            List.of(id),
-            null,
-            List.of(id)));
-
-    farm.advanceSeconds(205, "a");
-
-    assertThat(getState(id)).isEqualTo(CampaignState.FAILED);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"true, FAILED", "false, FINISHED"})
-  void announcedSightingCountsBesideTheSpoolOfAnotherCampaign(
-      boolean hasSighting, CampaignState expected) {
-    String id = startCleanCampaignWithDeadlineIn200Seconds();
-    List<String> unsentIds = List.of("c0", id);
-    farm.coordinator.sendHeartbeat(
-        new Heartbeat(
-            farm.createIdentity("b"),
-            List.of(),
-            2,
-            0,
-            Duration.ZERO,
-            unsentIds,
-            null,
-            hasSighting ? unsentIds : List.of("c0")));
-
-    farm.advanceSeconds(205, "a");
-
-    assertThat(getState(id)).isEqualTo(expected);
-  }
-
-  @Test
-  void campaignThatFailedForDisconnectedWorkersReportsTheirLateFindings() {
-    String id = startCampaignWithDeadlineIn200Seconds();
-    assertThat(farm.leaseTask("b")).isInstanceOf(Task.Fuzz.class);
-    farm.advanceSeconds(175, "a", "b");
-    farm.advanceSeconds(30);
-    assertThat(getState(id)).isEqualTo(CampaignState.FAILED);
-
-    farm.addFinding(id, "key");
-
-    assertThat(ReportVerdict.judgeReport(farm.getReport(id), List.of(FailOn.NEW)).getExitCode())
-        .isOne();
-  }
-
-  @ParameterizedTest
-  @CsvSource({"a,200,FAILED", "a,4000,FAILED", "a b,200,FINISHED", "a replacement,200,FINISHED"})
-  void campaignFailsIfMostWorkersStayDisconnectedAlthoughTheirSeedsWereReassigned(
-      String connectedIds, int seconds, CampaignState expected) {
-    String id = farm.submitCampaign(Duration.ofSeconds(seconds));
-    Map<String, Task> tasks = new TreeMap<>();
-    List.of("a", "b", "c").forEach(workerId -> tasks.put(workerId, farm.leaseTask(workerId)));
-    farm.advanceSeconds(2, "a", "b", "c");
-    List.of("a", "b")
-        .forEach(
-            workerId -> farm.reportOutcome(workerId, tasks.get(workerId), FarmDriver.SEED_OUTCOME));
-    farm.advanceSeconds(100, connectedIds.split(" "));
-    farm.reportOutcome("a", farm.leaseTask("a"), FarmDriver.SEED_OUTCOME);
-
-    farm.advanceSeconds(seconds + 1000, connectedIds.split(" "));
-
-    assertThat(getState(id)).isEqualTo(expected);
   }
 
   @ParameterizedTest
@@ -381,108 +280,12 @@ class CampaignRulesTest {
               Duration.ZERO,
               List.of(spooledId),
               null,
-              List.of(spooledId)));
+              List.of(spooledId),
+              null));
       farm.advanceSeconds(1);
     }
 
     assertThat(getState("c1")).isEqualTo(expected);
-  }
-
-  @Test
-  void restartedWorkerReplacesALostOneThatHadMoreSlots() {
-    NightDriver nights = new NightDriver(farm);
-    nights.campaign = Samples.createCampaign(Duration.ofSeconds(100));
-    nights.startBuild("first", false);
-    farm.advanceSeconds(2, "killed");
-
-    farm.slotCount = 1;
-    farm.advanceSeconds(110, "restarted");
-
-    assertThat(getState("c1")).isEqualTo(CampaignState.FINISHED);
-  }
-
-  @Test
-  void restartedSurvivorDoesNotReplaceALostWorker() {
-    String id = startCleanCampaignWithDeadlineIn200Seconds();
-    farm.advanceSeconds(10, "a", "b", "c");
-    farm.advanceSeconds(100, "a");
-    farm.coordinator.deregisterWorker("a");
-
-    farm.advanceSeconds(100, "restarted-a");
-
-    assertThat(getState(id)).isEqualTo(CampaignState.FAILED);
-  }
-
-  @Test
-  void workersThatDeregisterAfterALossDoNotMakeItAMajority() {
-    String id = startCleanCampaignWithDeadlineIn200Seconds();
-    farm.advanceSeconds(10, "a", "b", "c", "d", "e");
-    farm.advanceSeconds(100, "a", "b", "c");
-    List.of("b", "c").forEach(farm.coordinator::deregisterWorker);
-
-    farm.advanceSeconds(100, "a");
-
-    assertThat(getState(id)).isEqualTo(CampaignState.FINISHED);
-  }
-
-  @Test
-  void workerThatDeregistersIsNotDisconnected() {
-    String id = startCampaignWithDeadlineIn200Seconds();
-    assertThat(farm.leaseTask("b")).isInstanceOf(Task.Fuzz.class);
-    farm.advanceSeconds(175, "a", "b");
-    farm.coordinator.deregisterWorker("a");
-    farm.coordinator.deregisterWorker("b");
-
-    farm.advanceSeconds(30);
-
-    assertThat(getState(id)).isEqualTo(CampaignState.FINISHED);
-  }
-
-  /** Cluster time stands still during the outage, so by it b and c were heard 6 s ago. */
-  @ParameterizedTest
-  @CsvSource({"false, FAILED", "true, FINISHED"})
-  void workerThatIsSilentSinceAnOutageIsDisconnected(boolean reconnects, CampaignState expected) {
-    farm.slotCount = 1;
-    String id = startCampaignWithDeadlineIn200Seconds();
-    assertThat(farm.leaseTask("b")).isInstanceOf(Task.Fuzz.class);
-    assertThat(farm.leaseTask("c")).isInstanceOf(Task.Fuzz.class);
-    farm.advanceSeconds(134, "a", "b", "c");
-    farm.coordinator.simulateOutage(Duration.ofSeconds(60));
-
-    farm.advanceSeconds(20, reconnects ? new String[] {"a", "b", "c"} : new String[] {"a"});
-
-    assertThat(getState(id)).isEqualTo(expected);
-  }
-
-  /** The campaign has one slot of each worker, as beside other campaigns. */
-  @ParameterizedTest
-  @CsvSource({"0", "90"})
-  void campaignWithFewSlotsFailsIfMostWorkersAreDisconnected(int secondsBetweenLosses) {
-    String id =
-        farm.submitCampaign(
-            Samples.createCampaign(Duration.ofHours(1), FarmDriver.START.plusSeconds(200), null),
-            null,
-            false);
-    assertThat(farm.leaseTask("a")).isInstanceOf(Task.Fuzz.class);
-    assertThat(farm.leaseTask("b")).isInstanceOf(Task.Fuzz.class);
-    assertThat(farm.leaseTask("c")).isInstanceOf(Task.Fuzz.class);
-    farm.advanceSeconds(175 - secondsBetweenLosses, "a", "b", "c");
-    farm.advanceSeconds(secondsBetweenLosses, "a", "b");
-
-    farm.advanceSeconds(30, "a");
-
-    assertThat(getState(id)).isEqualTo(CampaignState.FAILED);
-  }
-
-  @Test
-  void campaignWithAFindingFailsIfMostWorkersAreSilent() {
-    String id = startCampaignWithDeadlineIn200Seconds();
-    List.of("b", "c").forEach(farm::leaseTask);
-    farm.advanceSeconds(175, "a", "b", "c");
-
-    farm.advanceSeconds(30, "a");
-
-    assertThat(getState(id)).isEqualTo(CampaignState.FAILED);
   }
 
   @Test
@@ -522,16 +325,6 @@ class CampaignRulesTest {
             null,
             false);
     farm.addFinding(id, "key");
-    farm.leaseTask("a");
-    return id;
-  }
-
-  private String startCleanCampaignWithDeadlineIn200Seconds() {
-    String id =
-        farm.submitCampaign(
-            Samples.createCampaign(Duration.ofHours(1), FarmDriver.START.plusSeconds(200), null),
-            null,
-            false);
     farm.leaseTask("a");
     return id;
   }

@@ -17,6 +17,7 @@ import isofarm.verdict.FailOn;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import org.junit.jupiter.api.BeforeEach;
@@ -179,7 +180,8 @@ class DeliveredVerdictTest {
     farm.apply(new Command.AddBundle(bundleHash), Boolean.class);
     nights.campaignId =
         farm.coordinator.submitCampaign(
-            new Submission("awaited", nights.campaign, 1, bundleHash, false, false, null, true));
+            new Submission(
+                "awaited", nights.campaign, 1, bundleHash, false, false, null, true, List.of()));
     farm.machine
         .readState(view -> view.getScheduling(Timeouts.DEFAULT).planStarts())
         .forEach(start -> farm.apply(start, Boolean.class));

@@ -79,7 +79,7 @@ class FuzzingExtensionTest {
   @Test
   void campaignWhoseRetestsConsumedItsDurationStillFuzzes() {
     NightDriver nights = new NightDriver(farm);
-    nights.campaign = Samples.createCampaign(Duration.ofSeconds(8));
+    nights.campaign = Samples.createCampaign(Duration.ofSeconds(8)).withFloor(null, null);
     nights.startNight(null);
     farm.publishCase("c1", "x", "key");
     nights.startNight(null);

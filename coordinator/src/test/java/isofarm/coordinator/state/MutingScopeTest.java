@@ -956,6 +956,8 @@ class MutingScopeTest {
             base.drainTimeout(),
             null,
             null,
-            TargetSpec.forCommand(List.of("main", "{port}")));
+            TargetSpec.forCommand(List.of("main", "{port}")),
+            base.coreTime(),
+            null);
   }
 }

@@ -100,7 +100,7 @@ class PlacementTest {
     assertThat(farm.getSummary(campaignId).fuzzingSlotCount()).isEqualTo(1);
     farm.advanceSeconds(4, "a");
 
-    assertThat(((Task.Fuzz) farm.leaseTask("a")).timeLimit()).isEqualTo(Duration.ofSeconds(10));
+    assertThat(((Task.Fuzz) farm.leaseTask("a")).timeLimit()).isEqualTo(Duration.ofSeconds(15));
   }
 
   @Test

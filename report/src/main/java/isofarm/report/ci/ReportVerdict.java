@@ -162,6 +162,9 @@ public record ReportVerdict(Outcome outcome, String reason) {
           formatCount(seeds.failed(), "seed")
               + " failed in every attempt; `status --seeds` has the causes");
     }
+    if (summary.shortfall() != null) {
+      return Optional.of(summary.shortfall());
+    }
     if (!summary.faults().isEmpty() && totals.statistics().evidence().faultCounts().isEmpty()) {
       return Optional.of("faults is " + summary.faults() + ", but no run reached a fault");
     }
@@ -209,12 +212,12 @@ public record ReportVerdict(Outcome outcome, String reason) {
                 + ".";
     return ignoredGroups.isEmpty()
         ? "No anomaly" + extent + ending
-        : "No other anomaly"
+        : "No unexpected anomaly"
             + extent
-            + " than "
+            + ending
+            + " The others are muted or excluded by --fail-on: "
             + countByStatus(ignoredGroups)
-            + ", muted or excluded by --fail-on"
-            + ending;
+            + ".";
   }
 
   private static List<GroupSummary> listFailingGroups(CampaignReport report) {

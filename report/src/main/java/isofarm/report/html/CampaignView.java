@@ -7,6 +7,7 @@ import isofarm.api.report.CampaignSummary;
 import isofarm.api.report.CampaignTotals;
 import isofarm.base.Durations;
 import isofarm.report.ci.ReportVerdict;
+import isofarm.report.table.CampaignTables;
 import isofarm.report.table.Fact;
 import isofarm.report.table.Formats;
 import isofarm.report.table.GroupRow;
@@ -29,11 +30,9 @@ public record CampaignView(
     CampaignSummary summary = report.summary();
     return switch (summary.state()) {
       case QUEUED -> "Waiting for a worker slot or for an earlier campaign.";
-      case FUZZING -> "Fuzzing for up to " + Durations.formatDuration(summary.duration()) + ".";
-      default ->
-          "Fuzzing has ended; waiting for "
-              + formatCount(summary.unfinishedTaskCount(), "shrink, confirmation or retest task")
-              + ".";
+      case FUZZING ->
+          "Fuzzing; the duration is " + Durations.formatDuration(summary.duration()) + ".";
+      default -> "Fuzzing has ended; waiting for " + CampaignTables.describeDrain(summary) + ".";
     };
   }
 

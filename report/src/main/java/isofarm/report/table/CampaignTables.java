@@ -129,6 +129,7 @@ public final class CampaignTables {
     RunStatistics statistics = totals.statistics();
     List<Fact> facts = new ArrayList<>();
     facts.add(new Fact("Time", describeTime(summary)));
+    facts.add(new Fact("Slot time", describeSlotTime(totals)));
     facts.add(new Fact("Seeds", describeSeeds(summary.seeds(), totals)));
     facts.add(new Fact("Transactions", describeTransactions(statistics)));
     facts.add(new Fact("Statements", describeStatements(statistics)));
@@ -178,6 +179,15 @@ public final class CampaignTables {
     return facts;
   }
 
+  /** Returns what a draining campaign waits for. */
+  public static String describeDrain(CampaignSummary summary) {
+    long seedCount = summary.seeds().pending() + summary.seeds().leased();
+    if (summary.unfinishedTaskCount() > 0) {
+      return formatCount(summary.unfinishedTaskCount(), "shrink, confirmation or retest task");
+    }
+    return seedCount > 0 ? formatCount(seedCount, "seed") : "labels, further cases or uploads";
+  }
+
   private static String describeTime(CampaignSummary summary) {
     return formatSeconds(summary.totals().fuzzSeconds())
         + " of fuzzing, "
@@ -185,6 +195,15 @@ public final class CampaignTables {
         + " in all"
         + (summary.startedAt() == null ? "" : ", from " + Formats.formatTime(summary.startedAt()))
         + (summary.deadline() == null ? "" : ", due " + Formats.formatTime(summary.deadline()));
+  }
+
+  private static String describeSlotTime(CampaignTotals totals) {
+    Double previousSeconds = totals.previousFuzzingSlotSeconds();
+    return formatSeconds(totals.fuzzingSlotSeconds())
+        + " of fuzzing"
+        + (previousSeconds == null
+            ? ""
+            : "; the previous campaign got " + formatSeconds(previousSeconds));
   }
 
   private static String describeSeeds(SeedCounts seeds, CampaignTotals totals) {

@@ -27,8 +27,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * What slots hand over without waiting: sightings, and results. A run's result is sent only after
- * the coordinator has stored a finding for each of its fingerprint keys, so the death of the worker
- * at any moment means that the seed runs again.
+ * the coordinator has stored or declined each sample of its fingerprint keys, so the death of the
+ * worker at any moment means that the seed runs again.
  *
  * <p>Campaign ids are qualified, except those of a spool of an earlier version. One thread flushes
  * the outbox; the other methods are thread-safe.

@@ -22,7 +22,6 @@ final class SightingSample {
   private final Map<String, List<Candidate>> candidatesBySampleKey = new TreeMap<>();
   private final Set<String> seenKeys = new HashSet<>();
   private final Set<String> fullSampleKeys = new HashSet<>();
-  private final Set<String> storedFingerprintKeys = new HashSet<>();
 
   /**
    * Returns whether {@code candidate} is urgent, because it is the first of its cause or other key.
@@ -56,20 +55,10 @@ final class SightingSample {
 
   synchronized void clearCachedReplies() {
     fullSampleKeys.clear();
-    storedFingerprintKeys.clear();
   }
 
   /** Records that the coordinator takes no further finding of {@code sampleKey}. */
   synchronized void recordFullKey(String sampleKey) {
     fullSampleKeys.add(sampleKey);
-  }
-
-  /** Records that the coordinator has a durable finding of {@code fingerprintKey}. */
-  synchronized void recordStoredKey(String fingerprintKey) {
-    storedFingerprintKeys.add(fingerprintKey);
-  }
-
-  synchronized boolean isStored(String fingerprintKey) {
-    return storedFingerprintKeys.contains(fingerprintKey);
   }
 }

@@ -11,9 +11,11 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,6 +40,10 @@ final class SightingSender {
   private final Spool spool;
   private final SightingSample sample = new SightingSample();
   private final Map<String, Integer> refusalCountsBySampleKey = new HashMap<>();
+
+  /** The fingerprint keys of the candidates that the latest offer returned to the sample. */
+  private final Set<String> deferredKeys = new HashSet<>();
+
   private volatile boolean isCampaignMissing;
 
   /** The candidates that {@link #sendSample} has taken and not yet settled. */
@@ -83,16 +89,20 @@ final class SightingSender {
         : sample.listCandidates().size() + inFlightCount + spool.listEntries(campaignId).size();
   }
 
-  /** Returns whether a sighting of {@code key} is unsent, and none is known to be stored. */
+  /**
+   * Returns whether the latest flush left a sample with the fingerprint key {@code key}
+   * undelivered. A stored finding of that key does not stand for it, since it can have another
+   * cause.
+   */
   boolean isPending(String key) {
     return !isCampaignMissing
-        && !sample.isStored(key)
-        && (sample.listCandidates().stream().anyMatch(each -> each.getFingerprintKey().equals(key))
+        && (deferredKeys.contains(key)
             || spool.listEntries(campaignId).stream()
                 .anyMatch(entry -> entry.fingerprint().key().equals(key)));
   }
 
   void sendSample() throws InterruptedException {
+    deferredKeys.clear();
     inFlightCount = sample.listCandidates().size();
     try {
       sendCandidates(sample.takeCandidates());
@@ -167,7 +177,7 @@ final class SightingSender {
     } else if (decision == Decision.DUPLICATE) {
       sample.recordFullKey(candidate.sampleKey());
     } else {
-      sample.addCandidate(candidate);
+      deferCandidate(candidate);
     }
     return true;
   }
@@ -182,11 +192,6 @@ final class SightingSender {
       int end = Math.min(fingerprints.size(), start + FINGERPRINTS_PER_OFFER);
       decisions.addAll(
           sendOffer(new Offer(fingerprints.subList(start, end), sampleKeys.subList(start, end))));
-    }
-    for (int index = 0; index < decisions.size(); index++) {
-      if (decisions.get(index) == Decision.DUPLICATE) {
-        sample.recordStoredKey(fingerprints.get(index).key());
-      }
     }
     return decisions;
   }
@@ -210,10 +215,7 @@ final class SightingSender {
     try {
       Optional<String> findingId = link.tryCall(api -> api.uploadFinding(campaignId, upload));
       findingId.ifPresent(
-          id -> {
-            sample.recordStoredKey(upload.fingerprint().key());
-            LOGGER.info("finding {} acknowledged: {} bytes", id, upload.finding().length);
-          });
+          id -> LOGGER.info("finding {} acknowledged: {} bytes", id, upload.finding().length));
       return findingId.isPresent() ? UploadStatus.STORED : UploadStatus.DEFERRED;
     } catch (ApiException e) {
       CoordinatorLink.rethrowIfAccessDenied(e);
@@ -250,7 +252,12 @@ final class SightingSender {
       spool.addFinding(campaignId, candidate.encodeUpload());
     } catch (IOException e) {
       LOGGER.warn("cannot write to the spool: {}", e.toString());
-      sample.addCandidate(candidate);
+      deferCandidate(candidate);
     }
+  }
+
+  private void deferCandidate(Candidate candidate) {
+    sample.addCandidate(candidate);
+    deferredKeys.add(candidate.getFingerprintKey());
   }
 }
