@@ -92,6 +92,11 @@
       </dependency>
       <dependency>
         <groupId>isofarm</groupId>
+        <artifactId>isofarm-sandbox</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>isofarm</groupId>
         <artifactId>isofarm-target</artifactId>
         <version>${project.version}</version>
       </dependency>
@@ -354,6 +359,7 @@
         <module>checker</module>
         <module>standin</module>
         <module>jdbc</module>
+        <module>sandbox</module>
         <module>target</module>
         <module>execution</module>
         <module>search</module>

@@ -1,0 +1,76 @@
+package isofarm.sandbox;
+
+import static isofarm.sandbox.linux.Signals.SIGRTMAX;
+
+import isofarm.sandbox.guest.GuestNode;
+import isofarm.sandbox.linux.Signals;
+import java.io.IOException;
+import java.util.OptionalInt;
+
+/** A command and the processes that it starts. */
+public final class Node {
+  private final Supervisor supervisor;
+  private final TracerThread tracerThread;
+  private final GuestNode guest;
+  private final NodeOptions options;
+
+  Node(Supervisor supervisor, TracerThread tracerThread, GuestNode guest, NodeOptions options) {
+    this.supervisor = supervisor;
+    this.tracerThread = tracerThread;
+    this.guest = guest;
+    this.options = options;
+  }
+
+  public int getNumber() {
+    return guest.number;
+  }
+
+  /**
+   * Starts or restarts the command. It executes nothing before the sandbox runs.
+   *
+   * @throws IOException if the program or the working directory does not exist
+   */
+  public void start() throws IOException {
+    if (isRunning()) {
+      throw new IllegalStateException("node " + guest.number + " is already running");
+    }
+    tracerThread.runAction(() -> supervisor.startNode(guest, options));
+  }
+
+  /** Kills all processes of the node, and ends a pause. */
+  public void kill() {
+    tracerThread.runUnchecked(() -> supervisor.killNode(guest));
+  }
+
+  /** Sends {@code signal} to the first process, if that is running. */
+  public void sendSignal(int signal) {
+    if (signal < 1 || signal > SIGRTMAX || Signals.isStopSignal(signal)) {
+      throw new IllegalArgumentException("signal " + signal + " is invalid or stops a process");
+    }
+    tracerThread.runUnchecked(() -> supervisor.signalNode(guest, signal));
+  }
+
+  /** Stops all threads. Time passes, and the node's sockets accept connections and data. */
+  public void pause() {
+    guest.group.setPaused(true);
+  }
+
+  public void resume() {
+    guest.group.setPaused(false);
+  }
+
+  /** Whether any process of the node exists. */
+  public boolean isRunning() {
+    return !guest.processes.isEmpty();
+  }
+
+  /** Returns the exit code of the first process of the last start, or 128 + its fatal signal. */
+  public OptionalInt getExitCode() {
+    return guest.getExitCode();
+  }
+
+  /** Steps the node's wall clock to the instance's plus {@code nanos}, also for later starts. */
+  public void setClockOffset(long nanos) {
+    guest.setClockOffset(nanos);
+  }
+}

@@ -1,0 +1,258 @@
+package isofarm.sandbox;
+
+import static isofarm.sandbox.linux.Registers.RIP;
+import static isofarm.sandbox.linux.Signals.SIGKILL;
+import static isofarm.sandbox.linux.Signals.SIGSEGV;
+import static isofarm.sandbox.linux.Signals.SIGSTOP;
+import static isofarm.sandbox.linux.Signals.SIGTRAP;
+import static isofarm.sandbox.linux.Syscall.PRCTL;
+import static isofarm.sandbox.time.Nanos.MILLISECOND;
+import static isofarm.sandbox.time.Nanos.NO_DEADLINE;
+
+import isofarm.sandbox.call.CallDispatcher;
+import isofarm.sandbox.error.SandboxException;
+import isofarm.sandbox.error.UnsupportedTargetException;
+import isofarm.sandbox.file.OutputFile;
+import isofarm.sandbox.file.VirtualFile;
+import isofarm.sandbox.guest.GuestNode;
+import isofarm.sandbox.guest.GuestThread;
+import isofarm.sandbox.guest.InstructionTraps;
+import isofarm.sandbox.guest.Machine;
+import isofarm.sandbox.guest.SharedPage;
+import isofarm.sandbox.guest.Trace;
+import isofarm.sandbox.linux.CoreAffinity;
+import isofarm.sandbox.linux.Tracee;
+import isofarm.sandbox.linux.Tracer;
+import isofarm.sandbox.linux.WaitStatus;
+import isofarm.sandbox.namespace.InitProcess;
+import isofarm.sandbox.spin.Breakpoints;
+import isofarm.sandbox.spin.SpinDetector;
+import isofarm.sandbox.time.VirtualClock;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** The main loop of an instance. All methods run on its tracer thread. */
+final class Supervisor implements AutoCloseable {
+  /** The longest virtual time between two evaluations of a condition while threads are runnable. */
+  private static final long CONDITION_PERIOD = MILLISECOND;
+
+  private static final int PR_FUTEX_HASH = 78;
+  private static final int PR_FUTEX_HASH_SET_SLOTS = 1;
+
+  final Machine machine;
+  final Breakpoints breakpoints;
+  private final CallDispatcher dispatcher;
+  private final SpinDetector spinDetector;
+  private final BooleanSupplier isCancelled;
+
+  /** What {@link #close} does, in reverse order. */
+  private final ArrayDeque<Runnable> cleanups = new ArrayDeque<>();
+
+  private @Nullable SandboxException failure;
+
+  Supervisor(SandboxOptions options, BooleanSupplier isCancelled) throws IOException {
+    this.isCancelled = isCancelled;
+    try {
+      Tracer tracer = new Tracer();
+      cleanups.push(tracer::reapTracees);
+      cleanups.push(new CoreAffinity()::close);
+      InitProcess init = new InitProcess(tracer, options.mounts());
+      cleanups.push(init::killProcesses);
+      Trace trace = new Trace(options.traceFile());
+      cleanups.push(trace::close);
+      machine = new Machine(tracer, init, trace, options.seed(), options.cpuCount());
+      cleanups.push(machine.sharedPage::unmapFile);
+      breakpoints = new Breakpoints(machine.processes, options.yieldPoints());
+      spinDetector = new SpinDetector(breakpoints);
+      dispatcher = new CallDispatcher(machine, breakpoints);
+    } catch (IOException | RuntimeException e) {
+      cleanups.forEach(Runnable::run);
+      throw e;
+    }
+  }
+
+  void startNode(GuestNode node, NodeOptions options) throws IOException {
+    runGuarded(
+        () -> {
+          Tracee tracee =
+              machine.init.startProgram(
+                  options.command(), options.environment(), options.workingDirectory());
+          GuestThread thread = machine.processes.addFirstProcess(node, tracee);
+          VirtualFile output = new OutputFile(options.output());
+          thread.process.descriptors.setFile(1, output, false);
+          thread.process.descriptors.setFile(2, output, false);
+          prepareProgram(thread);
+        });
+  }
+
+  void killNode(GuestNode node) throws IOException {
+    runGuarded(
+        () -> {
+          while (!node.processes.isEmpty()) {
+            machine.processes.killProcess(node.processes.get(node.processes.size() - 1));
+          }
+          node.group.setPaused(false);
+        });
+  }
+
+  void signalNode(GuestNode node, int signal) throws IOException {
+    runGuarded(
+        () -> {
+          if (!node.processes.isEmpty() && node.processes.get(0).parent == null) {
+            machine.processes.sendSignal(node.processes.get(0), signal);
+          }
+        });
+  }
+
+  boolean isIdle() {
+    return !machine.scheduler.hasRunnableTask() && !machine.clock.hasActivity();
+  }
+
+  /** Returns false if {@code condition} does not hold by the monotonic time {@code deadline}. */
+  boolean runUntil(BooleanSupplier condition, long deadline)
+      throws IOException, InterruptedException {
+    requireUsable();
+    VirtualClock clock = machine.clock;
+    while (!isCancelled.getAsBoolean()) {
+      if (condition.getAsBoolean()) {
+        return true;
+      } else if (clock.getTime() >= deadline) {
+        return false;
+      } else if (!machine.scheduler.hasRunnableTask()) {
+        if (Math.min(deadline, clock.getNextTimerTime()) == NO_DEADLINE) {
+          return false;
+        }
+        clock.setTime(Math.max(clock.getTime(), Math.min(deadline, clock.getNextTimerTime())));
+      }
+      runGuarded(() -> runThreads(Math.min(deadline, clock.getTime() + CONDITION_PERIOD)));
+    }
+    throw new InterruptedException("the run of the sandbox was cancelled");
+  }
+
+  /** Runs until no thread is runnable, or until {@code endTime}. */
+  private void runThreads(long endTime) {
+    machine.clock.runExpiredTimers();
+    while (machine.scheduler.hasRunnableTask()
+        && machine.clock.getTime() < endTime
+        && !isCancelled.getAsBoolean()) {
+      GuestThread thread = (GuestThread) machine.scheduler.chooseTask();
+      if (!thread.hasPendingCall || dispatcher.dispatchCall(thread)) {
+        resumeThread(thread);
+      }
+      machine.clock.runExpiredTimers();
+    }
+  }
+
+  /** Runs {@code thread} to its next scheduling point: an intercepted call, a yield or its exit. */
+  private void resumeThread(GuestThread thread) {
+    spinDetector.resetProbes();
+    machine.sharedPage.storeTime(thread.process.node.clock);
+    int signal = 0;
+    while (!isCancelled.getAsBoolean()) {
+      int status = thread.tracee.resumeThread(signal);
+      machine.clock.setTime(machine.sharedPage.loadTime());
+      signal = 0;
+      if (WaitStatus.isTermination(status)) {
+        throw createKillException(thread);
+      }
+      switch (WaitStatus.getEvent(status)) {
+        case WaitStatus.EVENT_SECCOMP -> {
+          thread.startCall();
+          return;
+        }
+        case WaitStatus.EVENT_EXEC -> {
+          thread.tracee.finishExec();
+          prepareProgram(thread);
+        }
+        case WaitStatus.EVENT_EXIT -> {
+          reapProcess(thread);
+          return;
+        }
+        case WaitStatus.EVENT_NONE -> {
+          signal = WaitStatus.getStopSignal(status);
+          if (signal == SIGTRAP && Breakpoints.passBreakpoint(thread)) {
+            machine.trace.recordEvent(thread, "yield", thread.tracee.registers.getValue(RIP));
+            machine.scheduler.yieldTask(thread);
+            return;
+          }
+          signal = filterSignal(thread, signal);
+        }
+        default -> throw new UnsupportedTargetException("stopping a process with a signal");
+      }
+    }
+  }
+
+  /** Returns the signal to deliver, or 0 for one that the sandbox has caused. */
+  private int filterSignal(GuestThread thread, int signal) {
+    if (signal == SIGSTOP) {
+      spinDetector.probeThread(thread);
+      return 0;
+    } else if (signal == SIGSEGV && InstructionTraps.emulateInstruction(thread)) {
+      machine.sharedPage.updateTime(machine.clock.getTime());
+      return 0;
+    }
+    machine.trace.recordEvent(thread, "signal", signal);
+    thread.process.signals.recordDelivery(thread, signal);
+    return signal;
+  }
+
+  private void prepareProgram(GuestThread thread) {
+    thread.process.resetForExec();
+    machine.processes.lockWaiters.wakeTasks();
+    SharedPage.prepareProgram(thread);
+    InstructionTraps.prepareProgram(thread);
+    // Resizing the private futex hash, which clone does, keeps the address space alive for a real
+    // time. A killed process would then keep the flock of a mapped file. Old kernels have no hash.
+    thread.executeCall(PRCTL, PR_FUTEX_HASH, PR_FUTEX_HASH_SET_SLOTS, 0, 0, 0);
+    thread.tracee.storeRegisters();
+    breakpoints.updateProcess(thread.process);
+  }
+
+  private void reapProcess(GuestThread thread) {
+    int status = machine.processes.reapProcess(thread.process);
+    // The supervisor itself executes every SIGKILL that a guest sends.
+    if (WaitStatus.getTerminationSignal(status) == SIGKILL) {
+      throw createKillException(thread);
+    }
+    machine.trace.recordEvent(thread, "exit", WaitStatus.getExitCode(status));
+  }
+
+  private static SandboxException createKillException(GuestThread thread) {
+    return new SandboxException(
+        "process "
+            + thread.process.pid
+            + " of node "
+            + thread.process.node.number
+            + " was killed from outside the sandbox, possibly for lack of memory");
+  }
+
+  /** After any unchecked exception of {@code action}, the state of the instance is unknown. */
+  private void runGuarded(TracerThread.Action action) throws IOException {
+    requireUsable();
+    try {
+      action.run();
+    } catch (RuntimeException e) {
+      failure =
+          e instanceof SandboxException known
+              ? known
+              : new SandboxException("internal error of the sandbox: " + e, e);
+      throw failure;
+    }
+  }
+
+  private void requireUsable() {
+    if (failure != null) {
+      throw failure;
+    }
+  }
+
+  @Override
+  public void close() {
+    failure = new SandboxException("the sandbox is closed");
+    while (!cleanups.isEmpty()) {
+      cleanups.pop().run();
+    }
+  }
+}

@@ -1,0 +1,137 @@
+package isofarm.sandbox.call;
+
+import static isofarm.sandbox.call.CallHandler.BLOCKED;
+import static isofarm.sandbox.call.CallHandler.BUSY;
+import static isofarm.sandbox.call.CallHandler.DETACHED;
+import static isofarm.sandbox.call.CallHandler.PASS_THROUGH;
+import static isofarm.sandbox.linux.Errno.EINTR;
+import static isofarm.sandbox.linux.Syscall.ACCEPT;
+import static isofarm.sandbox.linux.Syscall.ACCEPT4;
+import static isofarm.sandbox.linux.Syscall.CLOCK_GETTIME;
+import static isofarm.sandbox.linux.Syscall.CONNECT;
+import static isofarm.sandbox.linux.Syscall.FCNTL;
+import static isofarm.sandbox.linux.Syscall.FLOCK;
+import static isofarm.sandbox.linux.Syscall.FUTEX;
+import static isofarm.sandbox.linux.Syscall.GETTIMEOFDAY;
+import static isofarm.sandbox.linux.Syscall.READ;
+import static isofarm.sandbox.linux.Syscall.READV;
+import static isofarm.sandbox.linux.Syscall.RECVFROM;
+import static isofarm.sandbox.linux.Syscall.RECVMMSG;
+import static isofarm.sandbox.linux.Syscall.RECVMSG;
+import static isofarm.sandbox.linux.Syscall.RT_SIGSUSPEND;
+import static isofarm.sandbox.linux.Syscall.SCHED_YIELD;
+import static isofarm.sandbox.linux.Syscall.SENDMMSG;
+import static isofarm.sandbox.linux.Syscall.SENDMSG;
+import static isofarm.sandbox.linux.Syscall.SENDTO;
+import static isofarm.sandbox.linux.Syscall.TIME;
+import static isofarm.sandbox.linux.Syscall.WAIT4;
+import static isofarm.sandbox.linux.Syscall.WAITID;
+import static isofarm.sandbox.linux.Syscall.WRITE;
+import static isofarm.sandbox.linux.Syscall.WRITEV;
+import static isofarm.sandbox.time.Nanos.MICROSECOND;
+import static isofarm.sandbox.time.Nanos.NO_DEADLINE;
+
+import isofarm.sandbox.error.UnsupportedTargetException;
+import isofarm.sandbox.guest.GuestThread;
+import isofarm.sandbox.guest.Machine;
+import isofarm.sandbox.linux.ErrnoException;
+import isofarm.sandbox.linux.Syscall;
+import isofarm.sandbox.spin.Breakpoints;
+import java.util.EnumSet;
+import java.util.Set;
+
+/** Runs the handler of a pending call, and applies its answer to the thread. */
+public final class CallDispatcher {
+  /** The virtual duration of an intercepted call. */
+  private static final long CALL_DURATION = MICROSECOND;
+
+  /** The calls that a handler with SA_RESTART restarts, if they have no timeout. See signal(7). */
+  private static final Set<Syscall> RESTARTABLE_CALLS =
+      Set.of(
+          READ, READV, WRITE, WRITEV, RECVFROM, RECVMSG, RECVMMSG, SENDTO, SENDMSG, SENDMMSG,
+          ACCEPT, ACCEPT4, CONNECT, WAIT4, WAITID, FUTEX, FLOCK, FCNTL);
+
+  private static final Set<Syscall> YIELDING_CALLS =
+      EnumSet.of(SCHED_YIELD, CLOCK_GETTIME, GETTIMEOFDAY, TIME);
+
+  private final Machine machine;
+  private final CallTable table = new CallTable();
+
+  public CallDispatcher(Machine machine, Breakpoints breakpoints) {
+    this.machine = machine;
+    new DescriptorCalls(machine).registerHandlers(table);
+
+    new FutexCalls(machine).registerHandlers(table);
+    new LockCalls(machine).registerHandlers(table);
+    new MachineCalls(machine).registerHandlers(table);
+    new PathCalls(machine).registerHandlers(table);
+    new ProcessCalls(machine, breakpoints).registerHandlers(table);
+    new SignalCalls(machine).registerHandlers(table);
+    new SocketCalls(machine).registerHandlers(table);
+    new TimeCalls(machine).registerHandlers(table);
+    new TransferCalls(machine).registerHandlers(table);
+    DiskCalls.registerHandlers(table);
+    PollCalls.registerHandlers(table);
+  }
+
+  /** Returns true if the thread must be resumed before the next scheduling point. */
+  public boolean dispatchCall(GuestThread thread) {
+    Syscall call = Syscall.findByNumber(thread.getCallNumber());
+    CallHandler handler = call == null ? null : table.findHandler(call);
+    if (call == null || handler == null) {
+      throw new UnsupportedTargetException(
+          "system call " + (call == null ? thread.getCallNumber() : call));
+    }
+    if (!thread.isRetry) {
+      machine.clock.advanceTime(CALL_DURATION);
+    }
+    long result;
+    int signal = 0;
+    try {
+      result = handler.handleCall(thread);
+      signal = result == BLOCKED ? thread.process.signals.findDeliverableSignal(thread) : 0;
+    } catch (ErrnoException e) {
+      result = -e.errno;
+    }
+    machine.trace.recordCall(thread, call, result);
+    if ((result == BLOCKED && signal == 0) || result == BUSY) {
+      thread.isRetry = true;
+      machine.scheduler.blockTask(thread, thread.deadline, result == BUSY);
+      return false;
+    }
+    thread.hasPendingCall = false;
+    if (call == FUTEX) {
+      machine.futexes.removeWaiter(thread);
+    }
+    if (signal != 0) {
+      interruptCall(thread, call, signal);
+      return true;
+    } else if (result != PASS_THROUGH && result != DETACHED) {
+      thread.tracee.completeCall(result);
+    }
+    if (YIELDING_CALLS.contains(call)) {
+      machine.scheduler.yieldTask(thread);
+    } else {
+      thread.resetYieldCount();
+    }
+    return result == PASS_THROUGH;
+  }
+
+  private void interruptCall(GuestThread thread, Syscall call, int signal) {
+    machine.scheduler.cancelWaits(thread);
+    if (thread.temporaryMaskAddress != 0) {
+      // The kernel swaps the mask, runs the handler, restores the mask and returns EINTR.
+      thread.tracee.completeCall(
+          thread.executeCall(RT_SIGSUSPEND, thread.temporaryMaskAddress, Long.BYTES));
+    } else if (thread.transferredByteCount > 0) {
+      thread.tracee.completeCall(thread.transferredByteCount);
+    } else if (FutexCalls.isLockCall(thread)
+        || (thread.process.signals.getAction(signal).restartsCalls()
+            && RESTARTABLE_CALLS.contains(call)
+            && thread.deadline == NO_DEADLINE)) {
+      thread.tracee.restartCall();
+    } else {
+      thread.tracee.completeCall(-EINTR);
+    }
+  }
+}

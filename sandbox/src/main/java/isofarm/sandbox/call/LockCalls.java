@@ -1,0 +1,112 @@
+package isofarm.sandbox.call;
+
+import static isofarm.sandbox.call.CallHandler.BLOCKED;
+import static isofarm.sandbox.call.CallHandler.PASS_THROUGH;
+import static isofarm.sandbox.linux.Errno.E2BIG;
+import static isofarm.sandbox.linux.Errno.EAGAIN;
+import static isofarm.sandbox.linux.Errno.EIDRM;
+import static isofarm.sandbox.linux.Errno.EINVAL;
+import static isofarm.sandbox.linux.Syscall.FCNTL;
+import static isofarm.sandbox.linux.Syscall.FLOCK;
+import static isofarm.sandbox.linux.Syscall.SEMCTL;
+import static isofarm.sandbox.linux.Syscall.SEMGET;
+import static isofarm.sandbox.linux.Syscall.SEMOP;
+import static isofarm.sandbox.linux.Syscall.SEMTIMEDOP;
+
+import isofarm.sandbox.guest.GuestThread;
+import isofarm.sandbox.guest.Machine;
+import isofarm.sandbox.linux.Libc;
+import java.nio.ByteBuffer;
+
+/**
+ * flock and System V semaphores. The kernel keeps their state, and only the waiting is emulated.
+ */
+final class LockCalls {
+  private static final int LOCK_NB = 4;
+  private static final int F_SETLK = 6;
+  private static final int F_SETLKW = 7;
+  private static final int F_OFD_SETLK = 37;
+  private static final int F_OFD_SETLKW = 38;
+  private static final int IPC_NOWAIT = 0x800;
+  private static final int SEMBUF_SIZE = 6;
+  private static final int MAX_OPERATION_COUNT = 500;
+
+  private final Machine machine;
+
+  LockCalls(Machine machine) {
+    this.machine = machine;
+  }
+
+  void registerHandlers(CallTable table) {
+    table.addHandler(this::lockFile, FLOCK);
+    table.addHandler(this::changeSemaphores, SEMOP, SEMTIMEDOP);
+    table.addHandler(thread -> finishAttempt(thread, PASS_THROUGH, false), SEMCTL);
+    table.addKernelCalls(SEMGET);
+  }
+
+  static boolean isLockCommand(int command) {
+    return command == F_SETLK
+        || command == F_SETLKW
+        || command == F_OFD_SETLK
+        || command == F_OFD_SETLKW;
+  }
+
+  /** The lock commands of fcntl. A deadlock is not reported as EDEADLK. */
+  long lockRange(GuestThread thread) {
+    int command = thread.getIntArgument(1);
+    if (command == F_SETLK || command == F_OFD_SETLK) {
+      return finishAttempt(thread, PASS_THROUGH, false);
+    }
+    int attempt = command == F_SETLKW ? F_SETLK : F_OFD_SETLK;
+    return finishAttempt(
+        thread,
+        thread.executeCall(FCNTL, thread.getArgument(0), attempt, thread.getArgument(2)),
+        true);
+  }
+
+  private long lockFile(GuestThread thread) {
+    int operation = thread.getIntArgument(1);
+    if (!thread.isRetry) {
+      // A conversion releases the old lock even if it then has to wait.
+      machine.processes.lockWaiters.wakeTasks();
+    }
+    long result = thread.executeCall(FLOCK, thread.getArgument(0), operation | LOCK_NB);
+    return finishAttempt(thread, result, (operation & LOCK_NB) == 0);
+  }
+
+  private long changeSemaphores(GuestThread thread) {
+    long count = thread.getArgument(2);
+    if (count < 1 || count > MAX_OPERATION_COUNT) {
+      return count == 0 ? -EINVAL : -E2BIG;
+    }
+    TimeFormat.TIMESPEC.applyTimeout(
+        thread, thread.isInCall(SEMTIMEDOP) ? thread.getArgument(3) : 0);
+    ByteBuffer operations =
+        thread.memory.readStructure(thread.getArgument(1), (int) count * SEMBUF_SIZE);
+    boolean mayBlock = false;
+    for (int offset = 0; offset < operations.limit(); offset += SEMBUF_SIZE) {
+      short flags = operations.getShort(offset + 4);
+      mayBlock |= (flags & IPC_NOWAIT) == 0 && operations.getShort(offset + 2) <= 0;
+      operations.putShort(offset + 4, (short) (flags | IPC_NOWAIT));
+    }
+    long result =
+        thread.executeCall(
+            SEMOP,
+            thread.getArgument(0),
+            machine.sharedPage.putScratchBytes(Libc.getBytes(operations)),
+            count);
+    return result == -EINVAL && thread.isRetry
+        ? -EIDRM
+        : finishAttempt(thread, result, mayBlock && !thread.isTimedOut());
+  }
+
+  private long finishAttempt(GuestThread thread, long result, boolean mayBlock) {
+    if (result != -EAGAIN) {
+      machine.processes.lockWaiters.wakeTasks();
+    } else if (mayBlock) {
+      machine.processes.lockWaiters.addTask(thread);
+      return BLOCKED;
+    }
+    return result;
+  }
+}

@@ -1,0 +1,105 @@
+package isofarm.sandbox.call;
+
+import static isofarm.sandbox.linux.Errno.EINVAL;
+import static isofarm.sandbox.linux.Syscall.GETCPU;
+import static isofarm.sandbox.linux.Syscall.GETPRIORITY;
+import static isofarm.sandbox.linux.Syscall.GETRANDOM;
+import static isofarm.sandbox.linux.Syscall.GETRUSAGE;
+import static isofarm.sandbox.linux.Syscall.IOPRIO_GET;
+import static isofarm.sandbox.linux.Syscall.IOPRIO_SET;
+import static isofarm.sandbox.linux.Syscall.MINCORE;
+import static isofarm.sandbox.linux.Syscall.PRLIMIT64;
+import static isofarm.sandbox.linux.Syscall.SCHED_GETAFFINITY;
+import static isofarm.sandbox.linux.Syscall.SCHED_GETPARAM;
+import static isofarm.sandbox.linux.Syscall.SCHED_GETSCHEDULER;
+import static isofarm.sandbox.linux.Syscall.SCHED_GET_PRIORITY_MAX;
+import static isofarm.sandbox.linux.Syscall.SCHED_GET_PRIORITY_MIN;
+import static isofarm.sandbox.linux.Syscall.SCHED_SETAFFINITY;
+import static isofarm.sandbox.linux.Syscall.SCHED_SETPARAM;
+import static isofarm.sandbox.linux.Syscall.SCHED_SETSCHEDULER;
+import static isofarm.sandbox.linux.Syscall.SCHED_YIELD;
+import static isofarm.sandbox.linux.Syscall.SETPRIORITY;
+import static isofarm.sandbox.linux.Syscall.SETRLIMIT;
+import static isofarm.sandbox.linux.Syscall.SYSINFO;
+import static isofarm.sandbox.time.Nanos.SECOND;
+
+import isofarm.sandbox.guest.GuestThread;
+import isofarm.sandbox.guest.Machine;
+import isofarm.sandbox.linux.Libc;
+import isofarm.sandbox.linux.Tracer;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+
+/** The calls that describe the machine or a process's share of it. They give fixed answers. */
+final class MachineCalls {
+  static final long MEMORY_SIZE = 8L << 30;
+  static final int RUSAGE_SIZE = 144;
+  private static final int SYSINFO_SIZE = 112;
+  private static final int DEFAULT_PRIORITY = 20;
+
+  private final Machine machine;
+
+  MachineCalls(Machine machine) {
+    this.machine = machine;
+  }
+
+  void registerHandlers(CallTable table) {
+    table.addHandler(MachineCalls::getRandomBytes, GETRANDOM);
+    table.addHandler(this::getAffinity, SCHED_GETAFFINITY);
+    table.addHandler(MachineCalls::getSystemInformation, SYSINFO);
+    table.addHandler(thread -> writeZeros(thread, 1, RUSAGE_SIZE), GETRUSAGE);
+    table.addHandler(thread -> writeZeros(thread, 0, 4) + writeZeros(thread, 1, 4), GETCPU);
+    table.addHandler(thread -> writeZeros(thread, 1, 4), SCHED_GETPARAM);
+    table.addHandler(MachineCalls::getResidentPages, MINCORE);
+    table.addHandler(thread -> DEFAULT_PRIORITY, GETPRIORITY);
+    table.addHandler(
+        thread -> 0,
+        SCHED_YIELD,
+        SCHED_SETAFFINITY,
+        SETPRIORITY,
+        SCHED_SETSCHEDULER,
+        SCHED_GETSCHEDULER,
+        SCHED_SETPARAM,
+        IOPRIO_SET,
+        IOPRIO_GET);
+    table.addKernelCalls(SCHED_GET_PRIORITY_MAX, SCHED_GET_PRIORITY_MIN, PRLIMIT64, SETRLIMIT);
+  }
+
+  private static long getRandomBytes(GuestThread thread) {
+    int length = (int) Math.min(thread.getArgument(1) & Long.MAX_VALUE, Tracer.BUFFER_SIZE);
+    thread.memory.writeBytes(thread.getArgument(0), thread.choices.generateBytes(length));
+    return length;
+  }
+
+  private long getAffinity(GuestThread thread) {
+    if (thread.getIntArgument(1) < Long.BYTES) {
+      return -EINVAL;
+    }
+    thread.memory.writeLongs(thread.getArgument(2), -1L >>> (Long.SIZE - machine.cpuCount));
+    return Long.BYTES;
+  }
+
+  private static long getSystemInformation(GuestThread thread) {
+    ByteBuffer information =
+        Libc.createStructure(SYSINFO_SIZE).putLong(0, thread.getTime() / SECOND);
+    information.putLong(32, MEMORY_SIZE).putLong(40, MEMORY_SIZE / 2).putInt(104, 1);
+    thread.memory.writeBytes(thread.getArgument(0), Libc.getBytes(information));
+    return 0;
+  }
+
+  /** Reports every mapped page as resident, since the page cache belongs to the host. */
+  private static long getResidentPages(GuestThread thread) {
+    long result = thread.executeCall();
+    if (result == 0) {
+      byte[] flags = new byte[(int) ((thread.getArgument(1) + 4095) / 4096)];
+      Arrays.fill(flags, (byte) 1);
+      thread.memory.writeBytes(thread.getArgument(2), flags);
+    }
+    return result;
+  }
+
+  private static long writeZeros(GuestThread thread, int argumentIndex, int length) {
+    thread.memory.writeZeros(thread.getArgument(argumentIndex), length);
+    return 0;
+  }
+}

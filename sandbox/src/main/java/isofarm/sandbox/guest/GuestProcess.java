@@ -1,0 +1,126 @@
+package isofarm.sandbox.guest;
+
+import static isofarm.sandbox.linux.Signals.SIGALRM;
+
+import isofarm.sandbox.file.DescriptorTable;
+import isofarm.sandbox.linux.ProcFiles;
+import isofarm.sandbox.linux.Tracee;
+import isofarm.sandbox.schedule.WaitQueue;
+import isofarm.sandbox.time.IntervalTimer;
+import isofarm.sandbox.time.NodeClock;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The emulated state of one thread group. */
+public final class GuestProcess {
+  public final GuestNode node;
+  public final int hostPid;
+
+  /** The PID in the instance's namespace. */
+  public final int pid;
+
+  /** Null for the first process of a node. */
+  public final @Nullable GuestProcess parent;
+
+  /** The threads that have not exited, the oldest first. */
+  public final List<GuestThread> threads = new ArrayList<>();
+
+  public final DescriptorTable descriptors;
+  public final ProcessSignals signals;
+
+  /** Notified when a child exits. */
+  public final WaitQueue childWaiters = new WaitQueue();
+
+  /** ITIMER_REAL. */
+  public final IntervalTimer alarmTimer;
+
+  /** The timers of timer_create, by id. */
+  public final Map<Integer, IntervalTimer> timers = new TreeMap<>();
+
+  /** The byte that each breakpoint has replaced, by address. */
+  public final Map<Long, Integer> breakpoints = new HashMap<>();
+
+  /** The addresses in the debug registers of every thread. */
+  public final List<Long> hardwareBreakpoints = new ArrayList<>();
+
+  public int groupId;
+  public int timerCount;
+
+  /** The value of PR_SET_PDEATHSIG; 0 for none. */
+  public int parentDeathSignal;
+
+  /** The thread that waits in vfork until this process calls execve or exits. */
+  public @Nullable GuestThread vforkParent;
+
+  /** The first thread, if it has exited before the others. */
+  @Nullable Tracee exitedLeader;
+
+  private @Nullable List<ProcFiles.Mapping> sharedMappings;
+
+  GuestProcess(GuestNode node, int hostPid, int pid, @Nullable GuestProcess parent) {
+    this.node = node;
+    this.hostPid = hostPid;
+    this.pid = pid;
+    this.parent = parent;
+    descriptors = parent == null ? new DescriptorTable() : parent.descriptors.copyTable();
+    signals = new ProcessSignals(this, parent == null ? null : parent.signals);
+    alarmTimer =
+        new IntervalTimer(node.clock, NodeClock.CLOCK_MONOTONIC, () -> signals.sendSignal(SIGALRM));
+    groupId = parent == null ? pid : parent.groupId;
+    if (parent != null) {
+      breakpoints.putAll(parent.breakpoints);
+      hardwareBreakpoints.addAll(parent.hardwareBreakpoints);
+    }
+  }
+
+  /** Discards the state that execve does not preserve. */
+  public void resetForExec() {
+    descriptors.closeFiles(true);
+    signals.resetHandlers();
+    breakpoints.clear();
+    hardwareBreakpoints.clear();
+    deleteTimers();
+    invalidateMappings();
+    releaseVforkParent();
+  }
+
+  /** Must follow each call that may have created a shared mapping. */
+  public void invalidateMappings() {
+    sharedMappings = null;
+  }
+
+  /** Returns a value that is equal in all processes that share the byte at {@code address}. */
+  Optional<Map.Entry<String, Long>> findSharedLocation(long address) {
+    if (sharedMappings == null) {
+      sharedMappings =
+          ProcFiles.readMappings(threads.get(0).tracee.hostTid).stream()
+              .filter(ProcFiles.Mapping::isShared)
+              .toList();
+    }
+    for (ProcFiles.Mapping mapping : sharedMappings) {
+      if (mapping.containsAddress(address)) {
+        return Optional.of(
+            Map.entry(mapping.fileId(), mapping.offset() + address - mapping.start()));
+      }
+    }
+    return Optional.empty();
+  }
+
+  void deleteTimers() {
+    timers.values().forEach(IntervalTimer::disarmTimer);
+    timers.clear();
+  }
+
+  void releaseVforkParent() {
+    if (vforkParent != null) {
+      vforkParent.isInVfork = false;
+      vforkParent.wakeTask();
+      vforkParent = null;
+    }
+  }
+}

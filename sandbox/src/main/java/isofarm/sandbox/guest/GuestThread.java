@@ -1,0 +1,124 @@
+package isofarm.sandbox.guest;
+
+import static isofarm.sandbox.linux.Registers.ORIG_RAX;
+import static isofarm.sandbox.time.Nanos.NO_DEADLINE;
+
+import isofarm.sandbox.file.VirtualFile;
+import isofarm.sandbox.linux.Memory;
+import isofarm.sandbox.linux.Syscall;
+import isofarm.sandbox.linux.Tracee;
+import isofarm.sandbox.schedule.Choices;
+import isofarm.sandbox.schedule.Task;
+import isofarm.sandbox.time.NodeClock;
+import org.jspecify.annotations.Nullable;
+
+/** A traced thread, and the state of its pending system call. */
+public final class GuestThread extends Task {
+  public final GuestProcess process;
+  public final Tracee tracee;
+  public final Memory memory;
+
+  /** The thread id in the instance's namespace. */
+  public final int tid;
+
+  /** The thread has entered a system call that has no result yet. */
+  public boolean hasPendingCall;
+
+  /** The pending call has blocked before. The following fields last until it returns. */
+  public boolean isRetry;
+
+  /** The monotonic time at which the pending call times out. */
+  public long deadline = NO_DEADLINE;
+
+  /** The signal mask argument of a pending ppoll, pselect6, epoll_pwait or rt_sigsuspend. */
+  public long temporaryMaskAddress;
+
+  /** The progress of a pending call that blocks until it has transferred everything. */
+  public long transferredByteCount;
+
+  /** The thread waits for the child of its vfork. No signal ends that wait. */
+  public boolean isInVfork;
+
+  /** The signals that are directed at this thread. */
+  long pendingSignals;
+
+  boolean isWallDeadline;
+
+  /** The identity for keyed choices: the node, its start, and the path in the tree of threads. */
+  private final long key;
+
+  private int childCount;
+
+  GuestThread(GuestProcess process, Tracee tracee, int tid, long key) {
+    super(process.node.group, process.node.choices.createSource(key));
+    this.process = process;
+    this.tracee = tracee;
+    this.tid = tid;
+    this.key = key;
+    memory = tracee.memory;
+  }
+
+  /** Called at a seccomp stop. */
+  public void startCall() {
+    hasPendingCall = true;
+    isRetry = false;
+    deadline = NO_DEADLINE;
+    isWallDeadline = false;
+    temporaryMaskAddress = 0;
+    transferredByteCount = 0;
+  }
+
+  public long getCallNumber() {
+    return tracee.registers.getValue(ORIG_RAX);
+  }
+
+  public boolean isInCall(Syscall call) {
+    return getCallNumber() == call.number;
+  }
+
+  public long getArgument(int index) {
+    return tracee.registers.getArgument(index);
+  }
+
+  public int getIntArgument(int index) {
+    return (int) getArgument(index);
+  }
+
+  /** Returns the emulated file whose descriptor is the first argument. */
+  public @Nullable VirtualFile findFile() {
+    return process.descriptors.findFile(getIntArgument(0));
+  }
+
+  /** Lets the kernel execute the pending call, which must not block. At most once for a call. */
+  public long executeCall() {
+    return tracee.executeCall();
+  }
+
+  /** Lets the kernel execute another call in this thread. */
+  public long executeCall(Syscall call, long... arguments) {
+    return tracee.executeCall(SharedPage.SYSCALL_ADDRESS, call, arguments);
+  }
+
+  /** Returns the monotonic time. */
+  public long getTime() {
+    return process.node.clock.monotonic.getTime();
+  }
+
+  public void setTimeout(long duration) {
+    deadline = getTime() + duration;
+  }
+
+  /** Makes the pending call time out when the clock {@code clockId} shows {@code value}. */
+  public void setDeadline(int clockId, long value) {
+    setTimeout(value - process.node.clock.getValue(clockId));
+    isWallDeadline = NodeClock.isWallClock(clockId);
+  }
+
+  public boolean isTimedOut() {
+    return getTime() >= deadline;
+  }
+
+  long createChildKey() {
+    return Choices.combineKeys(key, childCount++);
+  }
+}

@@ -1,0 +1,38 @@
+package isofarm.sandbox.guest;
+
+import isofarm.sandbox.linux.Tracer;
+import isofarm.sandbox.namespace.InitProcess;
+import isofarm.sandbox.network.Network;
+import isofarm.sandbox.schedule.Choices;
+import isofarm.sandbox.schedule.Scheduler;
+import isofarm.sandbox.time.VirtualClock;
+import java.io.IOException;
+
+/** The state of one instance. */
+public final class Machine {
+  public final Tracer tracer;
+  public final InitProcess init;
+  public final SharedPage sharedPage;
+  public final Trace trace;
+  public final Choices choices;
+
+  /** The number of processors that guests see. */
+  public final int cpuCount;
+
+  public final VirtualClock clock = new VirtualClock();
+  public final Scheduler scheduler = new Scheduler(clock);
+  public final FutexTable futexes = new FutexTable();
+  public final ProcessTable processes = new ProcessTable(scheduler, futexes);
+  public final Network network;
+
+  public Machine(Tracer tracer, InitProcess init, Trace trace, long seed, int cpuCount)
+      throws IOException {
+    this.tracer = tracer;
+    this.init = init;
+    this.trace = trace;
+    this.cpuCount = cpuCount;
+    choices = new Choices(seed);
+    network = new Network(clock, choices);
+    sharedPage = new SharedPage(init);
+  }
+}

@@ -1,0 +1,191 @@
+package isofarm.sandbox.guest;
+
+import static isofarm.sandbox.linux.OpenFlags.O_CLOEXEC;
+import static isofarm.sandbox.linux.OpenFlags.O_RDWR;
+import static isofarm.sandbox.linux.Registers.RIP;
+import static isofarm.sandbox.linux.Registers.RSP;
+import static isofarm.sandbox.linux.Syscall.CLOSE;
+import static isofarm.sandbox.linux.Syscall.MMAP;
+import static isofarm.sandbox.linux.Syscall.MUNMAP;
+import static isofarm.sandbox.linux.Syscall.OPEN;
+
+import com.sun.jna.Pointer;
+import isofarm.sandbox.error.SandboxUnavailableException;
+import isofarm.sandbox.error.UnsupportedTargetException;
+import isofarm.sandbox.linux.Libc;
+import isofarm.sandbox.linux.Memory;
+import isofarm.sandbox.linux.Tracee;
+import isofarm.sandbox.namespace.InitProcess;
+import isofarm.sandbox.namespace.PrivateMounts;
+import isofarm.sandbox.time.NodeClock;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HexFormat;
+import java.util.Map;
+import java.util.Objects;
+
+/**
+ * A file that the supervisor and every guest map. It holds the virtual time, and a copy of the vDSO
+ * whose symbols point to code that reads this time, so that a clock read causes no stop.
+ */
+public final class SharedPage {
+  /** In a range that AddressSanitizer and ThreadSanitizer leave to the application. */
+  private static final long GUEST_ADDRESS = 0x7e90_0000_0000L;
+
+  // Data and code use separate pages, since a store near code flushes the pipeline.
+  private static final int TIME_OFFSET = 0;
+  private static final int WALL_OFFSET = 8;
+  private static final int BUDGET_OFFSET = 16;
+  private static final int SCRATCH_OFFSET = 0x100;
+  private static final int CODE_OFFSET = 0x1000;
+  private static final int VDSO_OFFSET = 0x2000;
+  private static final int FILE_SIZE = 0x10000;
+
+  /** A syscall instruction in every guest. */
+  static final long SYSCALL_ADDRESS = GUEST_ADDRESS + CODE_OFFSET + 0x4e;
+
+  /** Memory for the arguments and results of the calls that the supervisor makes in a guest. */
+  public static final long SCRATCH_ADDRESS = GUEST_ADDRESS + SCRATCH_OFFSET;
+
+  public static final int SCRATCH_SIZE = CODE_OFFSET - SCRATCH_OFFSET;
+
+  /** After this many reads without a stop, a read makes the system call. That ends spin loops. */
+  private static final int READ_BUDGET = 2000;
+
+  /** The machine code of src/main/asm/vdso.s. */
+  private static final String CODE =
+      "83ff0777448d47fe83f801763c48ff0dfcefffff7833488305e2efffff32488b05dbefffff85ff740583ff05"
+          + "7507480305d3efffff31d2b900ca9a3b48f7f14889064889560831c0c3b8e40000000f05c34885f6740748c7"
+          + "06000000004885ff741c4889fe31ffe894ffffff488b460831d2b9e803000048f7f14889460831c0c3574883"
+          + "ec104889e631ffe870ffffff585a5f4885ff7403488907c331c04885ff740289074885f674028906c3";
+
+  private static final Map<String, Integer> FUNCTION_OFFSETS =
+      Map.of("clock_gettime", 0, "gettimeofday", 0x51, "time", 0x81, "getcpu", 0x9c);
+
+  private static final Path FILE = PrivateMounts.SUPERVISOR_DIRECTORY.resolve("clock");
+  private static final int AT_RANDOM = 25;
+  private static final int AT_SYSINFO_EHDR = 33;
+  private static final int SECTION_HEADER_SIZE = 64;
+  private static final int SYMBOL_SIZE = 24;
+
+  private final long hostAddress;
+  private final ByteBuffer mapping;
+
+  SharedPage(InitProcess init) throws IOException {
+    if (Libc.getauxval(AT_SYSINFO_EHDR) == 0) {
+      throw new SandboxUnavailableException("the sandbox needs a kernel that provides a vDSO");
+    }
+    // FileChannel.map would keep the whole tmpfs in memory until a garbage collection.
+    Path path = Files.write(init.getHostPath(FILE), new byte[FILE_SIZE]);
+    int descriptor = Libc.open(path.toString(), O_CLOEXEC | O_RDWR);
+    hostAddress = Libc.mmap(0, FILE_SIZE, 3 /* read, write */, 1 /* MAP_SHARED */, descriptor, 0);
+    Libc.callKernel(CLOSE, descriptor, 0, 0, 0);
+    if (hostAddress == -1) {
+      throw new IOException("cannot map " + path);
+    }
+    mapping = new Pointer(hostAddress).getByteBuffer(0, FILE_SIZE).order(ByteOrder.LITTLE_ENDIAN);
+    mapping.put(CODE_OFFSET, HexFormat.of().parseHex(CODE));
+    copyVdso();
+  }
+
+  private void copyVdso() {
+    Pointer vdso = new Pointer(Libc.getauxval(AT_SYSINFO_EHDR));
+    int tableStart = (int) vdso.getLong(0x28);
+    int tableEnd = tableStart + SECTION_HEADER_SIZE * vdso.getShort(0x3c);
+    mapping.put(VDSO_OFFSET, vdso.getByteArray(0, tableEnd));
+    for (int section = tableStart; section < tableEnd; section += SECTION_HEADER_SIZE) {
+      if (vdso.getInt(section + 4L) != 11 /* SHT_DYNSYM */) {
+        continue;
+      }
+      long strings =
+          vdso.getLong(tableStart + (long) SECTION_HEADER_SIZE * vdso.getInt(section + 40L) + 24);
+      int start = (int) vdso.getLong(section + 24L);
+      int end = start + (int) vdso.getLong(section + 32L);
+      for (int symbol = start; symbol < end; symbol += SYMBOL_SIZE) {
+        Integer offset =
+            FUNCTION_OFFSETS.get(
+                vdso.getString(strings + vdso.getInt(symbol)).replace("__vdso_", ""));
+        if (offset != null) {
+          mapping.putLong(VDSO_OFFSET + symbol + 8, (long) CODE_OFFSET + offset - VDSO_OFFSET);
+        } else if ((vdso.getByte(symbol + 4L) & 0xf) == 2 /* STT_FUNC */) {
+          // For an undefined symbol, such as getrandom, the caller uses the system call.
+          mapping
+              .putShort(VDSO_OFFSET + symbol + 6, (short) 0)
+              .putLong(VDSO_OFFSET + symbol + 8, 0);
+        }
+      }
+    }
+  }
+
+  /** After execve, maps the file and rewrites AT_SYSINFO_EHDR and the bytes of AT_RANDOM. */
+  public static void prepareProgram(GuestThread thread) {
+    Tracee tracee = thread.tracee;
+    Memory memory = tracee.memory;
+    long entry = tracee.registers.getValue(RIP);
+    long stack = tracee.registers.getValue(RSP);
+    int originalOpcode = tracee.replaceOpcode(entry, Tracee.SYSCALL_OPCODE);
+    memory.writeBytes(stack - 256, (FILE + "\0").getBytes(StandardCharsets.UTF_8));
+    long descriptor = tracee.executeCall(entry, OPEN, stack - 256, O_RDWR);
+    long address =
+        tracee.executeCall(
+            entry, MMAP, GUEST_ADDRESS, FILE_SIZE, 7, 0x11 /* shared, fixed */, descriptor, 0);
+    if (address != GUEST_ADDRESS) {
+      throw new UnsupportedTargetException(
+          "a program that is not for x86-64, or cannot open " + FILE);
+    }
+    tracee.executeCall(entry, CLOSE, descriptor);
+    tracee.replaceOpcode(entry, originalOpcode);
+
+    // The stack holds argc, argv, the environment and the auxiliary vector.
+    long cursor = stack + Long.BYTES * (memory.readLong(stack) + 2);
+    while (memory.readLong(cursor) != 0) {
+      cursor += Long.BYTES;
+    }
+    for (cursor += Long.BYTES; memory.readLong(cursor) != 0; cursor += 2 * Long.BYTES) {
+      long type = memory.readLong(cursor);
+      if (type == AT_RANDOM) {
+        memory.writeBytes(memory.readLong(cursor + Long.BYTES), thread.choices.generateBytes(16));
+      } else if (type == AT_SYSINFO_EHDR) {
+        memory.writeLongs(cursor + Long.BYTES, GUEST_ADDRESS + VDSO_OFFSET);
+      }
+    }
+  }
+
+  /** Returns the guest address of a copy of {@code bytes} that is valid until the next call. */
+  public long putScratchBytes(byte[] bytes) {
+    Objects.checkFromIndexSize(0, bytes.length, SCRATCH_SIZE);
+    mapping.put(SCRATCH_OFFSET, bytes);
+    return SCRATCH_ADDRESS;
+  }
+
+  public long putScratchString(String text) {
+    return putScratchBytes((text + "\0").getBytes(StandardCharsets.ISO_8859_1));
+  }
+
+  /** Publishes the clock of the node whose thread runs next. */
+  public void storeTime(NodeClock clock) {
+    mapping
+        .putLong(TIME_OFFSET, clock.monotonic.getTime())
+        .putLong(WALL_OFFSET, clock.getWallOffset())
+        .putLong(BUDGET_OFFSET, READ_BUDGET);
+  }
+
+  /** Changes the time of the thread that is running, without renewing its budget of reads. */
+  public void updateTime(long time) {
+    mapping.putLong(TIME_OFFSET, time);
+  }
+
+  /** Returns the time, which each clock read of a guest has advanced. */
+  public long loadTime() {
+    return mapping.getLong(TIME_OFFSET);
+  }
+
+  /** No method may be called afterwards. */
+  public void unmapFile() {
+    Libc.callKernel(MUNMAP, hostAddress, FILE_SIZE, 0, 0);
+  }
+}

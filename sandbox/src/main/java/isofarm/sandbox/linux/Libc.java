@@ -1,0 +1,63 @@
+package isofarm.sandbox.linux;
+
+import com.sun.jna.Native;
+import com.sun.jna.Platform;
+import com.sun.jna.Pointer;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+
+/** C library functions. Hot paths pass only primitive arguments, so JNA copies nothing. */
+public final class Libc {
+  static {
+    Native.register(Libc.class, Platform.C_LIBRARY_NAME);
+  }
+
+  private Libc() {}
+
+  private static native long syscall(long number, long first, long second, long third, long fourth);
+
+  static native long process_vm_readv(
+      int pid, long local, long localCount, long remote, long remoteCount, long flags);
+
+  static native long process_vm_writev(
+      int pid, long local, long localCount, long remote, long remoteCount, long flags);
+
+  public static native int posix_spawnp(
+      int[] pid, String file, long actions, long attributes, Pointer arguments, Pointer variables);
+
+  public static native int open(String path, int flags);
+
+  public static native long mmap(
+      long address, long length, int protection, int flags, int descriptor, long offset);
+
+  public static native long getauxval(long type);
+
+  public static native int sched_getcpu();
+
+  public static native String strerror(int errno);
+
+  /** Returns the result, or the negated error number. */
+  public static long callKernel(Syscall call, long first, long second, long third, long fourth) {
+    long result = syscall(call.number, first, second, third, fourth);
+    return result == -1 ? -Native.getLastError() : result;
+  }
+
+  public static ByteBuffer allocateBuffer(int size) {
+    return ByteBuffer.allocateDirect(size).order(ByteOrder.LITTLE_ENDIAN);
+  }
+
+  /** Returns a zeroed heap buffer with the kernel's byte order. */
+  public static ByteBuffer createStructure(int size) {
+    return ByteBuffer.allocate(size).order(ByteOrder.LITTLE_ENDIAN);
+  }
+
+  /** Returns the array behind a result of {@link #createStructure}. */
+  @SuppressWarnings("ByteBufferBackingArray")
+  public static byte[] getBytes(ByteBuffer structure) {
+    return structure.array();
+  }
+
+  public static long getAddress(ByteBuffer directBuffer) {
+    return Pointer.nativeValue(Native.getDirectBufferPointer(directBuffer));
+  }
+}

@@ -1,0 +1,95 @@
+package isofarm.sandbox.linux;
+
+import isofarm.sandbox.error.SandboxException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+
+/** Reads the host's /proc. All methods throw {@link UncheckedIOException} for an absent thread. */
+public final class ProcFiles {
+  /** Fields of /proc/TID/stat. {@code caughtSignals} omits the real-time signals. */
+  public record Statistics(char state, long userTickCount, long caughtSignals) {}
+
+  /** A line of /proc/TID/maps. {@code fileId} is the device and inode number. */
+  public record Mapping(
+      long start, long end, String permissions, long offset, String fileId, String path) {
+    public boolean containsAddress(long address) {
+      return address >= start && address < end;
+    }
+
+    public boolean isShared() {
+      return permissions.charAt(3) == 's';
+    }
+
+    public boolean isExecutable() {
+      return permissions.charAt(2) == 'x';
+    }
+  }
+
+  private ProcFiles() {}
+
+  public static Statistics readStatistics(int hostTid) {
+    String text = readFile(hostTid, "task/" + hostTid + "/stat");
+    String[] fields = text.substring(text.lastIndexOf(')') + 2).split(" ", -1);
+    return new Statistics(
+        fields[0].charAt(0), Long.parseLong(fields[11]), Long.parseUnsignedLong(fields[31]));
+  }
+
+  /** Returns the last word of the line {@code name} of /proc/TID/status. */
+  public static String readStatusField(int hostTid, String name) {
+    return readFile(hostTid, "status")
+        .lines()
+        .filter(line -> line.startsWith(name + ":"))
+        .map(line -> line.substring(line.lastIndexOf('\t') + 1))
+        .findFirst()
+        .orElseThrow(() -> new SandboxException("/proc/" + hostTid + "/status has no " + name));
+  }
+
+  public static long readSignalSet(int hostTid, String name) {
+    return Long.parseUnsignedLong(readStatusField(hostTid, name), 16);
+  }
+
+  /** Returns the id of the thread in its own PID namespace. */
+  public static int readGuestTid(int hostTid) {
+    return Integer.parseInt(readStatusField(hostTid, "NSpid"));
+  }
+
+  public static List<Mapping> readMappings(int hostTid) {
+    return readFile(hostTid, "maps").lines().map(ProcFiles::parseMapping).toList();
+  }
+
+  public static String readProgramName(int hostTid) {
+    try {
+      return String.valueOf(Files.readSymbolicLink(getPath(hostTid, "exe")).getFileName());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  public static Path getPath(int hostTid, String name) {
+    return Path.of("/proc/" + hostTid + "/" + name);
+  }
+
+  private static Mapping parseMapping(String line) {
+    String[] fields = line.split(" ", 6);
+    int separatorIndex = fields[0].indexOf('-');
+    return new Mapping(
+        Long.parseUnsignedLong(fields[0].substring(0, separatorIndex), 16),
+        Long.parseUnsignedLong(fields[0].substring(separatorIndex + 1), 16),
+        fields[1],
+        Long.parseUnsignedLong(fields[2], 16),
+        fields[3] + " " + fields[4],
+        fields.length > 5 ? fields[5].strip() : "");
+  }
+
+  private static String readFile(int hostTid, String name) {
+    try {
+      return Files.readString(getPath(hostTid, name), StandardCharsets.ISO_8859_1);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

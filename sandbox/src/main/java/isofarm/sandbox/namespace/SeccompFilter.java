@@ -1,0 +1,233 @@
+package isofarm.sandbox.namespace;
+
+import static isofarm.sandbox.linux.Errno.ENOSYS;
+import static isofarm.sandbox.linux.Syscall.ADD_KEY;
+import static isofarm.sandbox.linux.Syscall.ARCH_PRCTL;
+import static isofarm.sandbox.linux.Syscall.BPF;
+import static isofarm.sandbox.linux.Syscall.BRK;
+import static isofarm.sandbox.linux.Syscall.CAPGET;
+import static isofarm.sandbox.linux.Syscall.CLONE3;
+import static isofarm.sandbox.linux.Syscall.CLOSE_RANGE;
+import static isofarm.sandbox.linux.Syscall.COPY_FILE_RANGE;
+import static isofarm.sandbox.linux.Syscall.FACCESSAT2;
+import static isofarm.sandbox.linux.Syscall.FADVISE64;
+import static isofarm.sandbox.linux.Syscall.FANOTIFY_INIT;
+import static isofarm.sandbox.linux.Syscall.GETCWD;
+import static isofarm.sandbox.linux.Syscall.GETEGID;
+import static isofarm.sandbox.linux.Syscall.GETEUID;
+import static isofarm.sandbox.linux.Syscall.GETGID;
+import static isofarm.sandbox.linux.Syscall.GETPGID;
+import static isofarm.sandbox.linux.Syscall.GETPGRP;
+import static isofarm.sandbox.linux.Syscall.GETPID;
+import static isofarm.sandbox.linux.Syscall.GETPPID;
+import static isofarm.sandbox.linux.Syscall.GETRESGID;
+import static isofarm.sandbox.linux.Syscall.GETRESUID;
+import static isofarm.sandbox.linux.Syscall.GETRLIMIT;
+import static isofarm.sandbox.linux.Syscall.GETSID;
+import static isofarm.sandbox.linux.Syscall.GETTID;
+import static isofarm.sandbox.linux.Syscall.GETUID;
+import static isofarm.sandbox.linux.Syscall.GET_MEMPOLICY;
+import static isofarm.sandbox.linux.Syscall.GET_ROBUST_LIST;
+import static isofarm.sandbox.linux.Syscall.INOTIFY_INIT;
+import static isofarm.sandbox.linux.Syscall.INOTIFY_INIT1;
+import static isofarm.sandbox.linux.Syscall.IO_SETUP;
+import static isofarm.sandbox.linux.Syscall.IO_URING_ENTER;
+import static isofarm.sandbox.linux.Syscall.IO_URING_REGISTER;
+import static isofarm.sandbox.linux.Syscall.IO_URING_SETUP;
+import static isofarm.sandbox.linux.Syscall.KCMP;
+import static isofarm.sandbox.linux.Syscall.KEYCTL;
+import static isofarm.sandbox.linux.Syscall.LSEEK;
+import static isofarm.sandbox.linux.Syscall.MADVISE;
+import static isofarm.sandbox.linux.Syscall.MBIND;
+import static isofarm.sandbox.linux.Syscall.MEMBARRIER;
+import static isofarm.sandbox.linux.Syscall.MIGRATE_PAGES;
+import static isofarm.sandbox.linux.Syscall.MLOCK;
+import static isofarm.sandbox.linux.Syscall.MLOCK2;
+import static isofarm.sandbox.linux.Syscall.MLOCKALL;
+import static isofarm.sandbox.linux.Syscall.MMAP;
+import static isofarm.sandbox.linux.Syscall.MOVE_PAGES;
+import static isofarm.sandbox.linux.Syscall.MPROTECT;
+import static isofarm.sandbox.linux.Syscall.MQ_OPEN;
+import static isofarm.sandbox.linux.Syscall.MREMAP;
+import static isofarm.sandbox.linux.Syscall.MSGGET;
+import static isofarm.sandbox.linux.Syscall.MUNLOCK;
+import static isofarm.sandbox.linux.Syscall.MUNLOCKALL;
+import static isofarm.sandbox.linux.Syscall.MUNMAP;
+import static isofarm.sandbox.linux.Syscall.NAME_TO_HANDLE_AT;
+import static isofarm.sandbox.linux.Syscall.OPENAT2;
+import static isofarm.sandbox.linux.Syscall.PERF_EVENT_OPEN;
+import static isofarm.sandbox.linux.Syscall.PIDFD_GETFD;
+import static isofarm.sandbox.linux.Syscall.PIDFD_OPEN;
+import static isofarm.sandbox.linux.Syscall.PIDFD_SEND_SIGNAL;
+import static isofarm.sandbox.linux.Syscall.PKEY_ALLOC;
+import static isofarm.sandbox.linux.Syscall.PKEY_FREE;
+import static isofarm.sandbox.linux.Syscall.PKEY_MPROTECT;
+import static isofarm.sandbox.linux.Syscall.PREAD64;
+import static isofarm.sandbox.linux.Syscall.PREADV;
+import static isofarm.sandbox.linux.Syscall.PREADV2;
+import static isofarm.sandbox.linux.Syscall.PWRITEV2;
+import static isofarm.sandbox.linux.Syscall.QUOTACTL;
+import static isofarm.sandbox.linux.Syscall.READAHEAD;
+import static isofarm.sandbox.linux.Syscall.REQUEST_KEY;
+import static isofarm.sandbox.linux.Syscall.RSEQ;
+import static isofarm.sandbox.linux.Syscall.RT_SIGPENDING;
+import static isofarm.sandbox.linux.Syscall.RT_SIGPROCMASK;
+import static isofarm.sandbox.linux.Syscall.RT_SIGRETURN;
+import static isofarm.sandbox.linux.Syscall.SCHED_GETATTR;
+import static isofarm.sandbox.linux.Syscall.SCHED_SETATTR;
+import static isofarm.sandbox.linux.Syscall.SET_MEMPOLICY;
+import static isofarm.sandbox.linux.Syscall.SET_ROBUST_LIST;
+import static isofarm.sandbox.linux.Syscall.SET_TID_ADDRESS;
+import static isofarm.sandbox.linux.Syscall.SIGALTSTACK;
+import static isofarm.sandbox.linux.Syscall.STATX;
+import static isofarm.sandbox.linux.Syscall.UMASK;
+import static isofarm.sandbox.linux.Syscall.UNAME;
+import static isofarm.sandbox.linux.Syscall.USERFAULTFD;
+
+import isofarm.sandbox.linux.Libc;
+import isofarm.sandbox.linux.Syscall;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+
+/** Builds the BPF program that decides which system calls stop for the supervisor. */
+final class SeccompFilter {
+  /** Calls that never block, change no file, and whose results depend only on earlier calls. */
+  private static final List<Syscall> UNTRACED_CALLS =
+      List.of(
+          MPROTECT,
+          MUNMAP,
+          BRK,
+          MREMAP,
+          MADVISE,
+          MLOCK,
+          MLOCK2,
+          MUNLOCK,
+          MLOCKALL,
+          MUNLOCKALL,
+          MEMBARRIER,
+          RT_SIGPROCMASK,
+          RT_SIGRETURN,
+          RT_SIGPENDING,
+          SIGALTSTACK,
+          GETPID,
+          GETPPID,
+          GETTID,
+          GETUID,
+          GETGID,
+          GETEUID,
+          GETEGID,
+          GETRESUID,
+          GETRESGID,
+          GETPGRP,
+          GETPGID,
+          GETSID,
+          GETCWD,
+          GETRLIMIT,
+          UMASK,
+          UNAME,
+          CAPGET,
+          ARCH_PRCTL,
+          SET_ROBUST_LIST,
+          GET_ROBUST_LIST,
+          SET_TID_ADDRESS,
+          LSEEK,
+          PREAD64,
+          PREADV,
+          FADVISE64,
+          READAHEAD);
+
+  /**
+   * Calls that fail with ENOSYS, as in a kernel that is older or was built without them. Libraries
+   * have a fallback for each. So do all calls after {@link #LAST_KNOWN_CALL}.
+   */
+  private static final List<Syscall> ABSENT_CALLS =
+      List.of(
+          IO_URING_SETUP,
+          IO_URING_ENTER,
+          IO_URING_REGISTER,
+          IO_SETUP,
+          RSEQ,
+          CLONE3,
+          STATX,
+          OPENAT2,
+          CLOSE_RANGE,
+          COPY_FILE_RANGE,
+          PREADV2,
+          PWRITEV2,
+          PIDFD_OPEN,
+          PIDFD_GETFD,
+          PIDFD_SEND_SIGNAL,
+          INOTIFY_INIT,
+          INOTIFY_INIT1,
+          FANOTIFY_INIT,
+          PERF_EVENT_OPEN,
+          BPF,
+          USERFAULTFD,
+          GET_MEMPOLICY,
+          SET_MEMPOLICY,
+          MBIND,
+          MOVE_PAGES,
+          MIGRATE_PAGES,
+          PKEY_ALLOC,
+          PKEY_MPROTECT,
+          PKEY_FREE,
+          KEYCTL,
+          ADD_KEY,
+          REQUEST_KEY,
+          QUOTACTL,
+          NAME_TO_HANDLE_AT,
+          SCHED_GETATTR,
+          SCHED_SETATTR,
+          MQ_OPEN,
+          MSGGET,
+          KCMP);
+
+  private static final Syscall LAST_KNOWN_CALL = FACCESSAT2;
+
+  private static final int LOAD = 0x20;
+  private static final int AND = 0x54;
+  private static final int JUMP_IF_EQUAL = 0x15;
+  private static final int JUMP_IF_GREATER = 0x25;
+  private static final int RETURN = 6;
+  private static final int RETURN_ALLOW = 0x7fff0000;
+  private static final int RETURN_TRACE = 0x7ff00000;
+  private static final int RETURN_ENOSYS = 0x50000 | ENOSYS;
+  private static final int NUMBER_OFFSET = 0;
+  private static final int ARCHITECTURE_OFFSET = 4;
+  private static final int MMAP_FLAGS_OFFSET = 40;
+  private static final int AUDIT_ARCH_X86_64 = 0xc000003e;
+  private static final int MAP_SHARED = 1;
+  private static final int MAP_ANONYMOUS = 0x20;
+
+  private final ByteBuffer program = Libc.createStructure(4096);
+
+  private SeccompFilter() {}
+
+  static byte[] buildProgram() {
+    SeccompFilter filter = new SeccompFilter();
+    filter.addInstruction(LOAD, 0, 0, ARCHITECTURE_OFFSET);
+    filter.addInstruction(JUMP_IF_EQUAL, 1, 0, AUDIT_ARCH_X86_64);
+    filter.addInstruction(RETURN, 0, 0, RETURN_ENOSYS);
+    filter.addInstruction(LOAD, 0, 0, NUMBER_OFFSET);
+    filter.addRule(JUMP_IF_GREATER, LAST_KNOWN_CALL.number, RETURN_ENOSYS);
+    UNTRACED_CALLS.forEach(call -> filter.addRule(JUMP_IF_EQUAL, call.number, RETURN_ALLOW));
+    ABSENT_CALLS.forEach(call -> filter.addRule(JUMP_IF_EQUAL, call.number, RETURN_ENOSYS));
+    // Only private anonymous mappings are untraced.
+    filter.addInstruction(JUMP_IF_EQUAL, 0, 4, MMAP.number);
+    filter.addInstruction(LOAD, 0, 0, MMAP_FLAGS_OFFSET);
+    filter.addInstruction(AND, 0, 0, MAP_ANONYMOUS | MAP_SHARED);
+    filter.addRule(JUMP_IF_EQUAL, MAP_ANONYMOUS, RETURN_ALLOW);
+    filter.addInstruction(RETURN, 0, 0, RETURN_TRACE);
+    return Arrays.copyOf(Libc.getBytes(filter.program), filter.program.position());
+  }
+
+  private void addRule(int comparison, int value, int action) {
+    addInstruction(comparison, 0, 1, value);
+    addInstruction(RETURN, 0, 0, action);
+  }
+
+  private void addInstruction(int code, int trueOffset, int falseOffset, int value) {
+    program.putShort((short) code).put((byte) trueOffset).put((byte) falseOffset).putInt(value);
+  }
+}

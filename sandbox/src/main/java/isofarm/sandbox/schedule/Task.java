@@ -1,0 +1,41 @@
+package isofarm.sandbox.schedule;
+
+import isofarm.sandbox.time.VirtualClock;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The scheduler's state of a thread. */
+public abstract class Task {
+  enum State {
+    WAITING,
+    RUNNABLE,
+    EXITED
+  }
+
+  public final Choices.Source choices;
+  final Scheduler.Group group;
+  final List<WaitQueue> waitQueues = new ArrayList<>();
+  State state = State.WAITING;
+  long dueTime;
+  long sequenceNumber;
+  VirtualClock.@Nullable Timer wakeTimer;
+
+  /** The number of yields since the task last did something else. */
+  long yieldCount;
+
+  /** A new task is blocked. */
+  protected Task(Scheduler.Group group, Choices.Source choices) {
+    this.group = group;
+    this.choices = choices;
+  }
+
+  /** Makes the task runnable if it is blocked. */
+  public final void wakeTask() {
+    group.getScheduler().wakeTask(this);
+  }
+
+  public final void resetYieldCount() {
+    yieldCount = 0;
+  }
+}

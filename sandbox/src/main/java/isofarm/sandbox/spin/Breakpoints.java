@@ -1,0 +1,134 @@
+package isofarm.sandbox.spin;
+
+import static isofarm.sandbox.linux.Registers.RIP;
+
+import isofarm.sandbox.error.UnsupportedTargetException;
+import isofarm.sandbox.guest.GuestProcess;
+import isofarm.sandbox.guest.GuestThread;
+import isofarm.sandbox.guest.ProcessTable;
+import isofarm.sandbox.linux.ProcFiles;
+import isofarm.sandbox.linux.Tracee;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * Keeps a breakpoint at each yield point in every process. Code from a file gets an int3. Generated
+ * code may be written at any time, so it gets one of the four debug registers.
+ */
+public final class Breakpoints {
+  static final int INT3_OPCODE = 0xcc;
+  private static final int DEBUG_REGISTER_COUNT = 4;
+  private static final int DEBUG_CONTROL_REGISTER = 7;
+
+  private final ProcessTable processes;
+  private final Set<YieldPoint> points;
+  private final Set<YieldPoint> learnedPoints = new TreeSet<>();
+
+  public Breakpoints(ProcessTable processes, Set<YieldPoint> points) {
+    this.processes = processes;
+    this.points = new TreeSet<>(points);
+  }
+
+  public Set<YieldPoint> getLearnedPoints() {
+    return Collections.unmodifiableSet(new TreeSet<>(learnedPoints));
+  }
+
+  public boolean hasPoints() {
+    return !points.isEmpty();
+  }
+
+  /** Must follow execve, and each mapping of executable code from a file. */
+  public void updateProcess(GuestProcess process) {
+    if (points.isEmpty()) {
+      return;
+    }
+    Tracee tracee = process.threads.get(0).tracee;
+    for (ProcFiles.Mapping mapping : ProcFiles.readMappings(tracee.hostTid)) {
+      for (YieldPoint point : points) {
+        long address = mapping.start() + point.offset() - mapping.offset();
+        if (isFileCode(mapping)
+            && mapping.containsAddress(address)
+            && point.module().equals(getModule(mapping))) {
+          int originalByte = tracee.replaceCodeByte(address, INT3_OPCODE);
+          if (originalByte != INT3_OPCODE) {
+            process.breakpoints.put(address, originalByte);
+          }
+        }
+      }
+    }
+    String module = getGeneratedModule(tracee);
+    List<Long> addresses =
+        points.stream()
+            .filter(point -> point.module().equals(module))
+            .map(YieldPoint::offset)
+            .toList();
+    if (addresses.size() > DEBUG_REGISTER_COUNT) {
+      throw new UnsupportedTargetException(
+          "more than " + DEBUG_REGISTER_COUNT + " spin loops in " + module);
+    } else if (!addresses.equals(process.hardwareBreakpoints)) {
+      process.hardwareBreakpoints.clear();
+      process.hardwareBreakpoints.addAll(addresses);
+      process.threads.forEach(Breakpoints::prepareThread);
+    }
+  }
+
+  /** A new thread does not inherit the debug registers. */
+  public static void prepareThread(GuestThread thread) {
+    List<Long> addresses = thread.process.hardwareBreakpoints;
+    long enabledBits = 0;
+    for (int index = 0; index < addresses.size(); index++) {
+      thread.tracee.setDebugRegister(index, addresses.get(index));
+      enabledBits |= 1L << (2 * index);
+    }
+    if (enabledBits != 0) {
+      thread.tracee.setDebugRegister(DEBUG_CONTROL_REGISTER, enabledBits);
+    }
+  }
+
+  /** At a SIGTRAP, prepares the thread to continue. Returns false if it is at no yield point. */
+  public static boolean passBreakpoint(GuestThread thread) {
+    Tracee tracee = thread.tracee;
+    tracee.loadRegisters();
+    long address = tracee.registers.getValue(RIP) - 1;
+    Integer originalByte = thread.process.breakpoints.get(address);
+    if (originalByte == null) {
+      return thread.process.hardwareBreakpoints.contains(address + 1);
+    }
+    tracee.replaceCodeByte(address, originalByte);
+    tracee.registers.setValue(RIP, address);
+    tracee.storeRegisters();
+    tracee.stepInstruction();
+    tracee.replaceCodeByte(address, INT3_OPCODE);
+    return true;
+  }
+
+  /** Adds the yield point of {@code address} in {@code thread}. */
+  void learnPoint(GuestThread thread, long address) {
+    YieldPoint point =
+        ProcFiles.readMappings(thread.tracee.hostTid).stream()
+            .filter(mapping -> mapping.containsAddress(address) && isFileCode(mapping))
+            .map(
+                mapping ->
+                    new YieldPoint(
+                        getModule(mapping), mapping.offset() + address - mapping.start()))
+            .findFirst()
+            .orElseGet(() -> new YieldPoint(getGeneratedModule(thread.tracee), address));
+    points.add(point);
+    learnedPoints.add(point);
+    processes.getProcesses().forEach(this::updateProcess);
+  }
+
+  private static boolean isFileCode(ProcFiles.Mapping mapping) {
+    return mapping.isExecutable() && !mapping.isShared() && mapping.path().startsWith("/");
+  }
+
+  private static String getModule(ProcFiles.Mapping mapping) {
+    return mapping.path().substring(mapping.path().lastIndexOf('/') + 1).replace(" (deleted)", "");
+  }
+
+  private static String getGeneratedModule(Tracee tracee) {
+    return ProcFiles.readProgramName(tracee.hostTid) + YieldPoint.GENERATED_SUFFIX;
+  }
+}

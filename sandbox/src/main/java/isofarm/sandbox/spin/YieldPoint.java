@@ -1,0 +1,38 @@
+package isofarm.sandbox.spin;
+
+import java.util.Comparator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * An instruction in a spin loop.
+ *
+ * @param module the file name of a program or library; for generated code, the program's name and
+ *     {@link #GENERATED_SUFFIX}
+ * @param offset the offset in that file, or the address of generated code
+ */
+public record YieldPoint(String module, long offset) implements Comparable<YieldPoint> {
+  static final String GENERATED_SUFFIX = "[generated]";
+  private static final Pattern SYNTAX = Pattern.compile("(.+)\\+0x([0-9a-f]{1,15})");
+
+  /** Parses the result of {@link #toString}. */
+  public static YieldPoint parse(String text) {
+    Matcher matcher = SYNTAX.matcher(text);
+    if (!matcher.matches()) {
+      throw new IllegalArgumentException("expected a yield point MODULE+0xOFFSET, but got " + text);
+    }
+    return new YieldPoint(matcher.group(1), Long.parseLong(matcher.group(2), 16));
+  }
+
+  @Override
+  public int compareTo(YieldPoint other) {
+    return Comparator.comparing(YieldPoint::module)
+        .thenComparingLong(YieldPoint::offset)
+        .compare(this, other);
+  }
+
+  @Override
+  public String toString() {
+    return module + "+0x" + Long.toHexString(offset);
+  }
+}
