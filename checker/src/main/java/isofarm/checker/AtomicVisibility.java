@@ -5,6 +5,7 @@ import static isofarm.history.table.History.NONE;
 import isofarm.checker.graph.CycleSearch;
 import isofarm.checker.graph.Dependency;
 import isofarm.checker.graph.DependencyGraph;
+import isofarm.checker.graph.ModelRules;
 import isofarm.checker.inference.DeleteEffects;
 import isofarm.checker.inference.Inference;
 import isofarm.checker.inference.KeyAccesses;
@@ -125,7 +126,8 @@ final class AtomicVisibility {
     }
     if (!check.forcingMisses.isEmpty() && check.anomalies.size() < anomalyLimit) {
       var unused =
-          CycleSearch.findCycles(check.graph, ConsistencyModel.READ_COMMITTED, check::reportWalk);
+          CycleSearch.findCycles(
+              check.graph, ModelRules.forModel(ConsistencyModel.READ_COMMITTED), check::reportWalk);
     }
     check.graph.removeDerivedEdges();
     return check.anomalies;

@@ -9,6 +9,9 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * The verdict on one history.
@@ -53,6 +56,34 @@ public record CheckResult(
         isCheckable,
         models,
         omissions);
+  }
+
+  /** Returns this result with each anomaly replaced by the members of {@code mapper}'s result. */
+  public CheckResult mapAnomalies(Function<Anomaly, Stream<Anomaly>> mapper) {
+    List<Anomaly> mapped = anomalies.stream().flatMap(mapper).toList();
+    SortedMap<String, Integer> counts = new TreeMap<>(signatureCounts);
+    counts.keySet().retainAll(mapped.stream().map(Anomaly::signature).collect(Collectors.toSet()));
+    return new CheckResult(
+        mapped,
+        counts,
+        transactionCount,
+        committedCount,
+        operationCount,
+        isCheckable,
+        satisfiedModels,
+        omissions);
+  }
+
+  CheckResult addOmissions(List<String> others) {
+    return new CheckResult(
+        anomalies,
+        signatureCounts,
+        transactionCount,
+        committedCount,
+        operationCount,
+        isCheckable,
+        satisfiedModels,
+        Stream.concat(omissions.stream(), others.stream()).toList());
   }
 
   /** Returns whether the absence of anomalies is evidence that the history is valid. */

@@ -61,7 +61,7 @@ public final class Checker {
     invalidTransactions =
         CycleSearch.findCycles(
             inference.getGraph(),
-            model,
+            rules,
             walk -> collector.acceptCycle(simplifier.simplifyWalk(walk)));
     invalidTransactions.or(collector.getInvalidReaders());
   }
@@ -226,7 +226,41 @@ public final class Checker {
     violations.forEach(
         anomaly ->
             satisfiedModels.removeIf(other -> other.implies(anomaly.weakestViolatedModel())));
-    return buildResult(anomalies, satisfiedModels, listOmissions(anomalies.isEmpty()));
+    UnknownOutcomes outcomes = new UnknownOutcomes(history, inference);
+    List<Anomaly> conditional =
+        surveyObservedCommits(outcomes, satisfiedModels, anomalies.isEmpty());
+    List<String> omissions = listOmissions(anomalies.isEmpty() && conditional.isEmpty(), outcomes);
+    if (omissions.stream().anyMatch(omission -> omission.startsWith(Omissions.NO_VALID_ORDER))) {
+      conditional = outcomes.splitOutcomes(model).stream().toList();
+      omissions = conditional.isEmpty() ? omissions : listOmissions(false, outcomes);
+    }
+    return buildResult(anomalies, satisfiedModels, omissions)
+        .addAnomalies(conditional, Integer.MAX_VALUE);
+  }
+
+  /**
+   * Removes the members of {@code satisfiedModels} that are violated once the observed unknown
+   * transactions count as committed. Returns such anomalies of the checked model if {@code
+   * needsProof}.
+   */
+  private List<Anomaly> surveyObservedCommits(
+      UnknownOutcomes outcomes, Set<ConsistencyModel> satisfiedModels, boolean needsProof) {
+    Set<ConsistencyModel> confirmed = EnumSet.noneOf(ConsistencyModel.class);
+    for (ConsistencyModel other : new TreeSet<>(satisfiedModels).descendingSet()) {
+      if (satisfiedModels.contains(other) && !confirmed.contains(other)) {
+        List<Anomaly> anomalies =
+            outcomes.findAnomaliesOfObservedCommits(() -> findAnomalies(history, other));
+        anomalies.forEach(
+            anomaly ->
+                satisfiedModels.removeIf(each -> each.implies(anomaly.weakestViolatedModel())));
+        if (anomalies.isEmpty()) {
+          satisfiedModels.stream().filter(other::implies).forEach(confirmed::add);
+        }
+      }
+    }
+    return needsProof && !confirmed.contains(model)
+        ? outcomes.findAnomaliesOfObservedCommits(() -> findAnomalies(history, model))
+        : List.of();
   }
 
   /** Returns the members of {@code candidates} under which {@code steps} have no anomaly. */
@@ -267,14 +301,15 @@ public final class Checker {
     return ModelRules.forModel(checkedModel).includesRealTimeOrder() && !history.hasRealTimeOrder();
   }
 
-  private List<String> listOmissions(boolean isAcyclic) {
+  private List<String> listOmissions(boolean isAcyclic, UnknownOutcomes outcomes) {
     List<String> omissions = new ArrayList<>(history.listOmissions());
     if (lacksRealTimeOrder(model)) {
       omissions.add("the history does not record the real-time order that " + model + " promises");
     }
     if (isAcyclic) {
       omissions.addAll(
-          new Omissions(history, inference, derived, model).listOmissions(invalidTransactions));
+          new Omissions(history, inference, derived, model)
+              .listOmissions(invalidTransactions, outcomes.getObservedTransactions()));
     }
     return omissions;
   }

@@ -1,7 +1,5 @@
 package isofarm.checker;
 
-import static isofarm.history.table.History.NONE;
-
 import isofarm.checker.derivation.Saturation;
 import isofarm.checker.exact.RowExecution;
 import isofarm.checker.exact.UndecidedKeys;
@@ -11,14 +9,12 @@ import isofarm.checker.graph.ModelRules;
 import isofarm.checker.inference.Inference;
 import isofarm.config.ConsistencyModel;
 import isofarm.history.proof.Anomaly;
-import isofarm.history.step.Outcome;
 import isofarm.history.table.History;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -31,8 +27,11 @@ record Omissions(
   private static final String STEP_LIMIT_REACHED =
       "the search for an order that explains all reads reached its step limit";
 
-  /** {@code unprovedTransactions} have no valid order, but are too many for a proof. */
-  List<String> listOmissions(BitSet unprovedTransactions) {
+  /**
+   * {@code unprovedTransactions} have no valid order, but are too many for a proof. {@code
+   * observed} are the unknown transactions whose writes were read.
+   */
+  List<String> listOmissions(BitSet unprovedTransactions, BitSet observed) {
     List<String> omissions = new ArrayList<>();
     UndecidedKeys search = new UndecidedKeys(history, inference, model, this::sortTransactions);
     BitSet invalidKeys = search.getInvalidKeys();
@@ -47,16 +46,6 @@ record Omissions(
     if (TruncatedScans.mayHideCycle(history, inference.getGraph(), ModelRules.forModel(model))) {
       omissions.add(
           "a cycle may pass through a key that a scan lacks, beyond the first 64 that are written after its transaction");
-    }
-    BitSet observed = findObservedUnknownTransactions();
-    if (invalidKeys.isEmpty() && !observed.isEmpty()) {
-      history.assumeCommitted(observed, () -> Checker.findAnomalies(history, model)).stream()
-          .limit(1)
-          .forEach(
-              anomaly ->
-                  omissions.add(
-                      describeAnomaly(anomaly)
-                          + " if those with an unknown outcome committed, and an aborted read if not"));
     }
     BitSet undecidedKeys = removeReplayedKeys(search.getUndecidedKeys());
     String ambiguity =
@@ -166,39 +155,5 @@ record Omissions(
           .mapToInt(Integer::intValue)
           .toArray();
     }
-  }
-
-  private BitSet findObservedUnknownTransactions() {
-    BitSet observed = new BitSet();
-    BitSet visitedLists = new BitSet();
-    IntConsumer observeValue =
-        value -> {
-          int write = inference.findWrite(value);
-          int writer = write == NONE ? NONE : history.getTransaction(write);
-          if (writer != NONE
-              && history.getOutcome(writer) == Outcome.UNKNOWN
-              && !history.isPartial(writer)) {
-            observed.set(writer);
-          }
-        };
-    for (int read = 0; read < history.getAccessCount(); read++) {
-      int key = history.getKey(read);
-      if (history.getVerb(read).isWrite()
-          || history.getValue(read) == NONE
-          || !inference.hasUniqueValues(key)) {
-        continue;
-      }
-      if (!inference.isList(key)) {
-        observeValue.accept(history.getValue(read));
-        continue;
-      }
-      for (int list = history.getValue(read);
-          list != NONE && !visitedLists.get(list);
-          list = history.getLists().getPrefix(list)) {
-        visitedLists.set(list);
-        observeValue.accept(history.getLists().getLastElement(list));
-      }
-    }
-    return observed;
   }
 }

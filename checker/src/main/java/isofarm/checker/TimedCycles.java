@@ -3,6 +3,7 @@ package isofarm.checker;
 import isofarm.checker.graph.CycleSearch;
 import isofarm.checker.graph.Dependency;
 import isofarm.checker.graph.DependencyGraph;
+import isofarm.checker.graph.ModelRules;
 import isofarm.checker.inference.Inference;
 import isofarm.config.ConsistencyModel;
 import isofarm.history.proof.Anomaly;
@@ -34,7 +35,9 @@ final class TimedCycles {
     CycleSet cycles = new CycleSet(history);
     invalidTransactions.or(
         CycleSearch.findCycles(
-            graph, model, walk -> cycles.addCycle(simplifier.simplifyWalk(walk))));
+            graph,
+            ModelRules.forModel(model),
+            walk -> cycles.addCycle(simplifier.simplifyWalk(walk))));
     graph.removeDerivedEdges();
     List<Anomaly> anomalies = new ArrayList<>();
     cycles.forEachPrimaryCycle(

@@ -7,6 +7,7 @@ import isofarm.base.InvalidInputException;
 import isofarm.config.ConsistencyModel;
 import isofarm.history.format.HistoryFiles;
 import isofarm.history.jepsen.JepsenWriter;
+import isofarm.history.proof.Anomaly;
 import isofarm.history.step.Step;
 import isofarm.history.table.StepTabulator;
 import java.io.ByteArrayInputStream;
@@ -19,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FileVerdictTest {
   private static CheckResult checkText(String text, ConsistencyModel model) throws IOException {
@@ -222,5 +224,143 @@ class FileVerdictTest {
             formatOperation("txn", "[[:r :x " + read + "]]"));
 
     assertThat(verdict.anomalies().isEmpty()).isEqualTo(isEqual);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "ok, [[:append :x 1]], [[:r :x nil]]",
+    "ok, [[:append :x 1]], [[:append :x 2]]",
+    "ok, [[:w :x 1]], [[:w :y 1]]",
+    "ok, [[:r :x nil]], [[:r :y nil]]",
+    "ok, [[:w :x 1] [:w :y 1]], [[:w :x 1]]",
+    "ok, [[:w :x 1]], [[:w :x 1] [:w :y 1]]",
+    "info, [[:w :x 1]], [[:w :x 2]]",
+    "fail, [[:w :x 1] [:r :y nil]], [[:w :y 1]]"
+  })
+  void refusesACompletionThatContradictsItsInvocation(
+      String type, String invoked, String completed) {
+    assertThatThrownBy(
+            () ->
+                checkLines(
+                    "{:process 0 :type :invoke :value " + invoked + "}",
+                    "{:process 0 :type :" + type + " :value " + completed + "}"))
+        .isInstanceOf(InvalidInputException.class)
+        .hasMessageContaining("line 2")
+        .hasMessageContaining("invocation on line 1");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "ok, [], [[:w :x 1]]",
+    "ok, [[:w :x 1] [:r :x]], [[:w :x 1] [:r :x 1]]",
+    "info, [[:r :y nil] [:w :x 1]], [[:w :x 1]]",
+    "info, [[:w :x 1]], nil"
+  })
+  void acceptsACompletionThatOnlyAddsOrOmitsDetail(String type, String invoked, String completed)
+      throws IOException {
+    CheckResult verdict =
+        checkLines(
+            "{:process 0 :type :invoke :value " + invoked + "}",
+            "{:process 0 :type :" + type + " :value " + completed + "}",
+            "{:process 1 :type :invoke :value [[:r :x nil]]}",
+            "{:process 1 :type :ok :value [[:r :x 1]]}");
+
+    assertThat(verdict.anomalies()).isEmpty();
+    assertThat(verdict.isConclusive()).isTrue();
+  }
+
+  @Test
+  void unusedCommitVersionPreventsAPass() throws IOException {
+    CheckResult verdict =
+        checkText(
+            """
+            {:process 0 :type :ok :value [[:w :x 1] [:w :y 1]] :version 20}
+            {:process 1 :type :ok :value [[:w :x 2]] :version 10}
+            {:process 2 :type :ok :value [[:r :x 2] [:r :y 1]] :version 30}
+            """,
+            ConsistencyModel.SERIALIZABLE);
+
+    assertThat(verdict.omissions()).singleElement().asString().contains("line 1", ":version");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "[[:r :x 7] [:r :y 8]], ''",
+    "[[:r :x 7] [:r :y 7]], ''",
+    "[[:r :z 1] [:r :y 7]], read-skew",
+    "[[:r :y 8] [:r :x nil]], garbage-read"
+  })
+  void initialStatePrecedesEveryTransaction(String reads, String expected) throws IOException {
+    CheckResult verdict =
+        checkText(
+            String.join(
+                "\n",
+                formatOperation("init", "{:x 7 :y 7}"),
+                formatOperation("txn", "[[:w :y 8] [:w :z 1]]"),
+                formatOperation("txn", reads)),
+            ConsistencyModel.SERIALIZABLE);
+
+    assertThat(verdict.omissions()).isEmpty();
+    assertThat(verdict.anomalies().stream().map(Anomaly::anomaly).collect(Collectors.joining()))
+        .isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "{:x 7}, [[:w :x nil]], [[:r :x nil]]",
+    "{:x 7}, [[:w :x 7]], [[:r :x 7]]",
+    "{:x [7]}, [[:append :x 8]], [[:r :x [7 8]]]",
+    "{\"4\" 7}, [[:w 5 8]], [[:r 4 7]]"
+  })
+  void initialStateThatCannotBeUsedGivesNoVerdict(String state, String first, String second)
+      throws IOException {
+    CheckResult verdict =
+        checkLines(
+            formatOperation("init", state),
+            formatOperation("txn", first),
+            formatOperation("txn", second));
+
+    assertThat(verdict.anomalies()).isEmpty();
+    assertThat(verdict.omissions()).isNotEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{:process 0 :type :ok :value [[:r :x 1]]}",
+        "{'process':0,'type':'ok','value':[['r','x',1]]}",
+        "0 :ok :txn [[:r :x 1]]",
+        """
+        {'session':1,'request':['BEGIN','serializable'],'reply':'+OK'}
+        # {
+        {'session':1,'request':['GET','x'],'reply':'1'}
+        {'session':1,'request':['COMMIT'],'reply':'+OK'}
+        """
+      })
+  void skipsCommentLinesInEachFormat(String history) throws IOException {
+    CheckResult verdict =
+        checkLines("####", "# One \"format\": read {", history.replace('\'', '"'), "#", "# End.");
+
+    assertThat(verdict.signatureCounts()).containsOnlyKeys("garbage-read");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"STRONG_SESSION_SERIALIZABLE", "STRICT_SERIALIZABLE"})
+  void readBeforeAnUnknownAppendIsInvalidWithEitherOutcome(ConsistencyModel model)
+      throws IOException {
+    String text =
+        """
+        {:process 0 :type :invoke :value [[:r :x nil]]}
+        {:process 0 :type :ok :value [[:r :x [7]]]}
+        {:process 0 :type :invoke :value [[:append :x 7]]}
+        {:process 0 :type :info :value [[:append :x 7]]}
+        """;
+
+    assertThat(checkText(text, model).anomalies())
+        .singleElement()
+        .matches(anomaly -> !anomaly.isConfirmable());
+    CheckResult unordered = checkText(text, ConsistencyModel.SERIALIZABLE);
+    assertThat(unordered.anomalies()).isEmpty();
+    assertThat(unordered.satisfiedModels()).doesNotContain(model);
   }
 }

@@ -20,16 +20,26 @@ import java.util.Objects;
 final class Oracle {
   private final List<SimulatedTransaction> transactions;
   private final ConsistencyModel model;
+  private final ConsistencyModel orderModel;
   private final List<SimulatedTransaction> order = new ArrayList<>();
   private final List<Map<String, String>> states = new ArrayList<>(List.of(Map.of()));
 
-  private Oracle(List<SimulatedTransaction> transactions, ConsistencyModel model) {
+  private Oracle(
+      List<SimulatedTransaction> transactions,
+      ConsistencyModel model,
+      ConsistencyModel orderModel) {
+    this.orderModel = orderModel;
     this.transactions = transactions;
     this.model = model;
   }
 
   static boolean isValid(SimulatedRun run, ConsistencyModel model) {
-    return new Oracle(run.transactions, model).extendOrder();
+    return isValid(run, model, model);
+  }
+
+  /** Takes the session and real-time order from {@code orderModel}. */
+  static boolean isValid(SimulatedRun run, ConsistencyModel model, ConsistencyModel orderModel) {
+    return new Oracle(run.transactions, model, orderModel).extendOrder();
   }
 
   private static List<Request> listWrites(SimulatedTransaction transaction, String key) {
@@ -167,9 +177,9 @@ final class Oracle {
             && first.end < second.start
             && first.ownModel == null
             && second.ownModel == null;
-    return model.toString().startsWith("strong-session")
+    return orderModel.toString().startsWith("strong-session")
         ? isEarlier && first.session == second.session
-        : isEarlier && model.toString().startsWith("str");
+        : isEarlier && orderModel.toString().startsWith("str");
   }
 
   private static boolean haveWriteConflict(

@@ -76,14 +76,20 @@ public final class CampaignFile {
     if (coreTime.isPresent() && seedCount.isPresent()) {
       throw root.describeKeyError("seeds", "expected either seeds or core_time, but both are set");
     }
+    Optional<ConsistencyModel> declaredModel = root.findValue("model", ConsistencyModel::parseName);
+    ConsistencyModel model =
+        declaredModel.orElseGet(() -> PromisedModels.getPromisedModel(target, isolation, settings));
     return new Campaign(
         root.findValue("name", ScalarParsers::parseCampaignName)
             .orElse(String.valueOf(file.getFileName()).replaceFirst("(?<=.)\\.[^.]*$", "")),
         target,
         isolation,
-        root.findValue("model", ConsistencyModel::parseName)
-            .orElseGet(() -> PromisedModels.getPromisedModel(target, isolation, settings)),
-        readSearchSettings(root),
+        model,
+        readSearchSettings(root)
+            .withDisabledFeatures(
+                declaredModel.isPresent()
+                    ? List.of()
+                    : PromisedModels.listExemptFeatures(target, model)),
         root.findValue("duration", Durations::parseDuration).orElse(defaultDuration),
         root.findValue("drain_timeout", Durations::parseDuration)
             .orElse(Campaign.DEFAULT_DRAIN_TIMEOUT),

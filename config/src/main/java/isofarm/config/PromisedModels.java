@@ -26,6 +26,15 @@ public final class PromisedModels {
   }
 
   /**
+   * Returns the features with which {@code target} violates its {@code promised} model by design.
+   */
+  static List<String> listExemptFeatures(TargetSpec target, ConsistencyModel promised) {
+    return promised == ConsistencyModel.SNAPSHOT_ISOLATION && ignoresConcurrentDeletes(target)
+        ? List.of("delete")
+        : List.of();
+  }
+
+  /**
    * Returns the levels that may run beside a stronger one. JDBC has no name for snapshot isolation.
    */
   public static List<IsolationLevel> listMixableLevels(TargetSpec target) {

@@ -18,7 +18,6 @@ class SqlSettingsTest {
       textBlock =
           """
           postgresql | SERIALIZABLE    | serializable
-          postgresql | REPEATABLE READ | snapshot-isolation
           postgresql | read_committed  | read-committed
           mysql      | repeatable read | read-committed
           mariadb    | repeatable read | read-committed
@@ -34,5 +33,16 @@ class SqlSettingsTest {
         CampaignFile.readCampaign(Files.writeString(directory.resolve("c.yaml"), text));
     assertThat(campaign.model()).hasToString(model);
     assertThat(String.join(" ", campaign.search().disabledFeatures())).isEqualTo("scan");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'', delete", "'model: snapshot-isolation', ''"})
+  void postgresqlRepeatableReadGetsDeletesOnlyWithAnExplicitModel(String modelLine, String disabled)
+      throws IOException {
+    String text = "target: {protocol: postgresql}\nisolation: REPEATABLE READ\n" + modelLine;
+    Campaign campaign =
+        CampaignFile.readCampaign(Files.writeString(directory.resolve("c.yaml"), text));
+    assertThat(campaign.model()).isEqualTo(ConsistencyModel.SNAPSHOT_ISOLATION);
+    assertThat(String.join(" ", campaign.search().disabledFeatures())).isEqualTo(disabled);
   }
 }

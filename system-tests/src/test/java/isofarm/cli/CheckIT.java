@@ -77,6 +77,11 @@ class CheckIT {
       [:w 1 1] [:w 1 2];[:r 1 1]             | read-uncommitted                        | 0 | No anomaly
       [:w 1 1] [:w 1 2];[:r 1 1]             | [:read-uncommitted :read-committed]     | 1 | G1b
       [:append 1 1];[:r 1 [1 1]]             | read-uncommitted                        | 1 | duplicate
+      [:append 1 1];[:r 1 [1 1]]             | read-uncommitted                        | 1 | violated model is read-uncommitted
+      [:w 1 1];[:r 1 nil]                    | strong-session-read-committed           | 0 | No anomaly
+      [:r 1 1];[:w 1 1]                      | strong-session-read-committed           | 1 | violated model is strong-session-read-committed
+      [:r 1 1];[:w 1 1]                      | strong-session-read-uncommitted         | 0 | No anomaly
+      [:append 1 1];[:append 1 2];[:r 1 [2 1]] | strong-session-PL-1                   | 1 | violated model is strong-session-read-uncommitted
       [:append 1 1] [:w 1 2];[:r 2 nil]      | serializable                            | 3 | is not checked
       [:r 1 nil];[:cas 1 [1 2]]              | serializable                            | 3 | are ignored
       """)

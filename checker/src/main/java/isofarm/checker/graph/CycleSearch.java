@@ -5,7 +5,6 @@ import static isofarm.checker.graph.Subgraph.RW_MASK;
 import static isofarm.history.table.History.NONE;
 
 import isofarm.checker.graph.PathSearch.Scope;
-import isofarm.config.ConsistencyModel;
 import isofarm.history.proof.EdgeType;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.BitSet;
@@ -51,8 +50,7 @@ public final class CycleSearch {
 
   /** Passes walks to {@code consumer}, and returns the vertices of all forbidden cycles. */
   public static BitSet findCycles(
-      DependencyGraph graph, ConsistencyModel model, Consumer<List<Dependency>> consumer) {
-    ModelRules rules = ModelRules.forModel(model);
+      DependencyGraph graph, ModelRules rules, Consumer<List<Dependency>> consumer) {
     Components forbidden = findForbidden(graph, rules);
     BitSet cyclicVertices = forbidden.getCyclicVertices();
     if (cyclicVertices.isEmpty()) {

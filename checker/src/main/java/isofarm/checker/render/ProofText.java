@@ -1,6 +1,7 @@
 package isofarm.checker.render;
 
 import isofarm.checker.exact.ExactCheck;
+import isofarm.history.proof.AbortCase;
 import isofarm.history.proof.Anomaly;
 import isofarm.history.proof.Derivation;
 import isofarm.history.proof.Edge;
@@ -32,7 +33,34 @@ public final class ProofText {
     if (!(failure instanceof Anomaly anomaly)) {
       return List.of("The target failed: " + ((TargetFailure) failure).cause() + ".");
     }
+    return describeProof(anomaly, transactionNames, anomaly.weakestViolatedModel().toString());
+  }
 
+  /**
+   * Like {@link #describeProof(Failure, LongFunction)}, with another name for the weakest model.
+   */
+  public static List<String> describeProof(
+      Anomaly anomaly, LongFunction<String> transactionNames, String modelName) {
+    List<AbortCase> cases = anomaly.proof().abortCases();
+    if (cases.isEmpty()) {
+      return describeEvidence(anomaly, transactionNames, modelName);
+    }
+    String name = transactionNames.apply(cases.get(0).transaction());
+    Anomaly committed =
+        anomaly.withProof(anomaly.proof().withAbortCases(cases.subList(1, cases.size())));
+    List<String> sentences = new ArrayList<>();
+    sentences.add("The outcome of " + name + " is unknown. If it did not commit:");
+    describeProof(cases.get(0).anomaly(), transactionNames)
+        .forEach(sentence -> sentences.add("  " + sentence));
+    sentences.add("If " + name + " committed:");
+    describeProof(committed, transactionNames, modelName)
+        .forEach(sentence -> sentences.add("  " + sentence));
+    sentences.add("So the history is invalid with either outcome of " + name + ".");
+    return sentences;
+  }
+
+  private static List<String> describeEvidence(
+      Anomaly anomaly, LongFunction<String> transactionNames, String modelName) {
     ProofText text = new ProofText(transactionNames);
     List<String> sentences = new ArrayList<>();
     for (Edge edge : anomaly.proof().cycle()) {
@@ -53,7 +81,7 @@ public final class ProofText {
         sentences.add("For " + nameOrder(index) + ", " + describeEdge(edge, transactionNames));
       }
     }
-    sentences.add(text.describeConclusion(anomaly));
+    sentences.add(text.describeConclusion(anomaly, modelName));
     return sentences;
   }
 
@@ -165,13 +193,13 @@ public final class ProofText {
     return observation.value() == null ? "nil" : '"' + escapeText(observation.value()) + '"';
   }
 
-  private String describeConclusion(Anomaly anomaly) {
+  private String describeConclusion(Anomaly anomaly, String modelName) {
     boolean isNamedByClass = anomaly.anomaly().equals(anomaly.adyaClass());
     String verdict =
         anomaly.anomaly()
             + (isNamedByClass ? "" : " (" + anomaly.adyaClass() + ")")
             + ", which "
-            + anomaly.weakestViolatedModel()
+            + modelName
             + " and every stronger model forbid.";
     List<Edge> cycle = anomaly.proof().cycle();
     if (!cycle.isEmpty()) {

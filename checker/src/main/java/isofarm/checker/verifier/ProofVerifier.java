@@ -3,8 +3,10 @@ package isofarm.checker.verifier;
 import static isofarm.checker.verifier.Rejection.require;
 
 import isofarm.config.ConsistencyModel;
+import isofarm.history.proof.AbortCase;
 import isofarm.history.proof.Anomaly;
 import isofarm.history.proof.Observation;
+import isofarm.history.step.Outcome;
 import isofarm.history.step.Step;
 import isofarm.history.step.Verb;
 import isofarm.history.table.History;
@@ -36,6 +38,9 @@ public final class ProofVerifier {
   /** Returns why the proof is rejected, or empty if it shows a violation of {@code model}. */
   public Optional<String> verifyProof(ConsistencyModel model, Anomaly anomaly) {
     try {
+      if (!anomaly.proof().abortCases().isEmpty()) {
+        return verifyCases(model, anomaly);
+      }
       DerivationVerifier.verifyDerivations(
           keys, anomaly.proof().derivations(), List.of(model, anomaly.weakestViolatedModel()));
       if (!anomaly.proof().cycle().isEmpty()) {
@@ -56,6 +61,29 @@ public final class ProofVerifier {
     } catch (Rejection rejection) {
       return Optional.ofNullable(rejection.getMessage());
     }
+  }
+
+  /** Verifies a proof for each outcome of the transaction of the first abort case. */
+  private Optional<String> verifyCases(ConsistencyModel model, Anomaly anomaly) {
+    List<AbortCase> cases = anomaly.proof().abortCases();
+    long id = cases.get(0).transaction();
+    Anomaly aborted = cases.get(0).anomaly();
+    RecordedHistory.Summary transaction = keys.getHistory().getTransaction(id);
+    require(
+        transaction.outcome() == Outcome.UNKNOWN && !transaction.hasFailedWrite(),
+        "transaction " + id + " does not have the two outcomes of a case analysis");
+    require(
+        anomaly.weakestViolatedModel().implies(aborted.weakestViolatedModel()),
+        anomaly.weakestViolatedModel() + " allows the abort of transaction " + id);
+    Anomaly committed =
+        anomaly.withProof(anomaly.proof().withAbortCases(cases.subList(1, cases.size())));
+    return assumeOutcome(id, Outcome.ABORTED)
+        .verifyProof(model, aborted)
+        .or(() -> assumeOutcome(id, Outcome.COMMITTED).verifyProof(model, committed));
+  }
+
+  private ProofVerifier assumeOutcome(long id, Outcome outcome) {
+    return new ProofVerifier(new AssumedOutcome(keys.getHistory(), id, outcome));
   }
 
   /** Verifies that no edge or derived order of a verified proof rests on a write without effect. */

@@ -24,6 +24,9 @@ interface RecordedHistory {
       Outcome outcome,
       boolean hasFailedWrite,
       @Nullable ConsistencyModel ownModel) {
+    /** The end of a commit that may have taken effect at any time after its start. */
+    static final int UNACKNOWLEDGED = Integer.MAX_VALUE;
+
     /** Returns whether this transaction cannot have committed between the two positions. */
     boolean isOutsideInterval(int intervalStart, int intervalEnd) {
       return (outcome == Outcome.COMMITTED && end < intervalStart) || start > intervalEnd;
@@ -43,6 +46,9 @@ interface RecordedHistory {
 
     boolean precedesInSession(Summary other) {
       return session >= 0
+          && end != UNACKNOWLEDGED
+          // Without its start, an unacknowledged commit has no known position in its session.
+          && (other.end != UNACKNOWLEDGED || Math.min(start, other.start) >= 0)
           && session == other.session
           && (Math.min(start, other.start) >= 0 ? start < other.start : end < other.end);
     }

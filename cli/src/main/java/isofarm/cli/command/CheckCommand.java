@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -31,7 +32,7 @@ public final class CheckCommand implements Callable<Integer> {
       required = true,
       paramLabel = "MODEL",
       description =
-          "One or several, separated by commas: read-uncommitted, read-committed, monotonic-atomic-view, read-atomic, repeatable-read, snapshot-isolation, serializable, strong-session-snapshot-isolation, strong-session-serializable, strong-snapshot-isolation, strict-serializable.")
+          "One or several, separated by commas: read-uncommitted, read-committed, monotonic-atomic-view, read-atomic, repeatable-read, snapshot-isolation, serializable, strong-session-snapshot-isolation, strong-session-serializable, strong-snapshot-isolation, strict-serializable. read-uncommitted and read-committed also take the prefixes strong-session- and strong-.")
   private List<String> modelNames = new ArrayList<>();
 
   @Option(names = "--json", description = "Print the result as JSON.")
@@ -77,7 +78,9 @@ public final class CheckCommand implements Callable<Integer> {
     List<String> warnings = new ArrayList<>(result.omissions());
     warnings.addAll(history.listWarnings());
     warnings.forEach(warning -> System.err.println("warning: " + warning));
-    CheckOutput output = new CheckOutput(result, selection, history.detectWorkload(), warnings);
+    CheckOutput output =
+        new CheckOutput(
+            restoreInitialValues(history, result), selection, history.detectWorkload(), warnings);
     if (outputDirectory != null) {
       output.writeProofs(outputDirectory);
     }
@@ -86,6 +89,14 @@ public final class CheckCommand implements Callable<Integer> {
       return ExitCodes.ANOMALY;
     }
     return result.isConclusive() ? ExitCodes.NO_ANOMALY : ExitCodes.INCONCLUSIVE;
+  }
+
+  private static CheckResult restoreInitialValues(History history, CheckResult result) {
+    return result.mapAnomalies(
+        anomaly ->
+            Stream.of(
+                anomaly.withProof(
+                    anomaly.proof().mapReferences(id -> id, history::restoreInitialValue))));
   }
 
   private static void verifyProofs(History history, CheckResult result) {

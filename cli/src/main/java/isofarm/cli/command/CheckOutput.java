@@ -2,6 +2,7 @@ package isofarm.cli.command;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import isofarm.base.Json;
 import isofarm.checker.CheckResult;
 import isofarm.checker.render.ProofSvg;
@@ -29,10 +30,13 @@ record CheckOutput(
     return "T" + id;
   }
 
-  private static String formatProof(Anomaly anomaly) {
+  private String formatProof(Anomaly anomaly) {
     return anomaly.signature()
         + "\n  "
-        + String.join("\n  ", ProofText.describeProof(anomaly, CheckOutput::nameTransaction))
+        + String.join(
+            "\n  ",
+            ProofText.describeProof(
+                anomaly, CheckOutput::nameTransaction, model.nameWeakestModel(anomaly)))
         + "\n";
   }
 
@@ -84,7 +88,10 @@ record CheckOutput(
 
   private String formatVerdict() {
     if (!result.anomalies().isEmpty()) {
-      return "Invalid under " + model + "; the weakest violated model is " + findWeakestModel();
+      return "Invalid under "
+          + model
+          + "; the weakest violated model is "
+          + model.nameWeakestModel(result.anomalies());
     }
     if (!result.omissions().isEmpty()) {
       return "Inconclusive: " + String.join("; ", result.omissions());
@@ -94,14 +101,10 @@ record CheckOutput(
         : "Inconclusive: no committed transaction read a key that can be checked";
   }
 
-  /** The models are declared from weak to strong, but neither of these two implies the other. */
-  private ConsistencyModel findWeakestModel() {
-    List<ConsistencyModel> models =
-        result.anomalies().stream().map(Anomaly::weakestViolatedModel).sorted().toList();
-    boolean prefersSnapshot =
-        models.get(0) == ConsistencyModel.REPEATABLE_READ
-            && models.contains(ConsistencyModel.SNAPSHOT_ISOLATION);
-    return prefersSnapshot ? ConsistencyModel.SNAPSHOT_ISOLATION : models.get(0);
+  private ObjectNode convertToJson(Anomaly anomaly) {
+    return Json.MAPPER
+        .<ObjectNode>valueToTree(anomaly)
+        .put("weakest_violated_model", model.nameWeakestModel(anomaly));
   }
 
   /** Streams the summary, so that a valid history does not pay for loading the object mapper. */
@@ -117,7 +120,7 @@ record CheckOutput(
       }
       json.writeStringField("model", model.toString());
       json.writeStringField(
-          "weakest_violated_model", hasAnomaly ? findWeakestModel().toString() : null);
+          "weakest_violated_model", hasAnomaly ? model.nameWeakestModel(result.anomalies()) : null);
       json.writeFieldName("strongest_models");
       json.writeArray(listStrongestNames(), 0, listStrongestNames().length);
       json.writeStringField("workload", workload);
@@ -133,7 +136,7 @@ record CheckOutput(
       json.writeEndObject();
       json.writeArrayFieldStart("anomalies");
       for (Anomaly anomaly : result.anomalies()) {
-        Json.MAPPER.writeValue(json, anomaly);
+        Json.MAPPER.writeValue(json, convertToJson(anomaly));
       }
       json.writeEndArray();
       json.writeEndObject();
@@ -150,7 +153,8 @@ record CheckOutput(
       Files.writeString(directory.resolve(name + ".txt"), formatProof(anomaly));
       Files.writeString(
           directory.resolve(name + ".json"),
-          Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(anomaly) + "\n");
+          Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(convertToJson(anomaly))
+              + "\n");
       Files.writeString(
           directory.resolve(name + ".svg"),
           ProofSvg.renderProof(anomaly, CheckOutput::nameTransaction) + "\n");

@@ -8,46 +8,38 @@ import isofarm.history.proof.Anomaly;
 import isofarm.history.table.History;
 import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
- * The models that {@code check} is asked for, by isofarm's or Elle's names.
- *
- * @param models those that no other requested model implies; empty for read uncommitted alone
+ * The models that {@code check} is asked for, by isofarm's or Elle's names. No member of either
+ * list implies another.
  */
-record ModelSelection(List<ConsistencyModel> models) {
-  private static final String READ_UNCOMMITTED = "read-uncommitted";
-
+record ModelSelection(List<ConsistencyModel> models, List<WeakModel> weakModels) {
   private static final Map<String, String> ALIASES =
-      Map.of(
-          "strong-serializable",
-          "strict-serializable",
-          "pl-ss",
-          "strict-serializable",
-          "pl-3",
-          "serializable",
-          "conflict-serializable",
-          "serializable",
-          "pl-si",
-          "snapshot-isolation",
-          "pl-2.99",
-          "repeatable-read",
-          "pl-2",
-          "read-committed",
-          "pl-1",
-          READ_UNCOMMITTED);
-
-  /** The classes that read committed forbids and that reads of uncommitted writes can cause. */
-  private static final Set<String> DIRTY_READ_CLASSES =
-      Set.of("G1a", "G1b", "G1c", "dirty-update", "incompatible-order", "internal");
+      Map.ofEntries(
+          Map.entry("strong-serializable", "strict-serializable"),
+          Map.entry("pl-ss", "strict-serializable"),
+          Map.entry("pl-3", "serializable"),
+          Map.entry("conflict-serializable", "serializable"),
+          Map.entry("pl-si", "snapshot-isolation"),
+          Map.entry("pl-2.99", "repeatable-read"),
+          Map.entry("pl-2", "read-committed"),
+          Map.entry("pl-1", "read-uncommitted"),
+          Map.entry("strong-session-pl-2", "strong-session-read-committed"),
+          Map.entry("strong-session-pl-1", "strong-session-read-uncommitted"),
+          Map.entry("strong-pl-2", "strong-read-committed"),
+          Map.entry("strong-pl-1", "strong-read-uncommitted"));
 
   /** Parses names that are separated by commas or spaces, or an EDN vector of keywords. */
   static ModelSelection parseNames(List<String> arguments) {
@@ -61,12 +53,32 @@ record ModelSelection(List<ConsistencyModel> models) {
     if (names.isEmpty()) {
       throw new InvalidInputException("--model names no model");
     }
+    List<String> validNames =
+        Stream.concat(Stream.of(WeakModel.values()), Stream.of(ConsistencyModel.values()))
+            .map(String::valueOf)
+            .toList();
+    for (String name : names) {
+      if (!validNames.contains(name)) {
+        throw new InvalidInputException(
+            "unknown model '" + name + "'; expected one of: " + String.join(", ", validNames));
+      }
+    }
+    return selectStrongest(
+        Stream.of(ConsistencyModel.values()).filter(each -> names.contains(each.toString())),
+        Stream.of(WeakModel.values()).filter(each -> names.contains(each.toString())).toList());
+  }
+
+  private static ModelSelection selectStrongest(
+      Stream<ConsistencyModel> models, List<WeakModel> weakModels) {
+    List<ConsistencyModel> strongest =
+        ConsistencyModel.listStrongest(models.collect(Collectors.toSet()));
     return new ModelSelection(
-        ConsistencyModel.listStrongest(
-            names.stream()
-                .filter(name -> !name.equals(READ_UNCOMMITTED))
-                .map(ConsistencyModel::parseName)
-                .collect(Collectors.toSet())));
+        strongest,
+        weakModels.stream()
+            .filter(weak -> strongest.stream().noneMatch(each -> each.implies(weak.strongerModel)))
+            .filter(
+                weak -> weakModels.stream().noneMatch(each -> each != weak && each.implies(weak)))
+            .toList());
   }
 
   /** Returns this selection with each model replaced by its variant with session order, if any. */
@@ -75,16 +87,8 @@ record ModelSelection(List<ConsistencyModel> models) {
         Map.of(
             ConsistencyModel.SNAPSHOT_ISOLATION, ConsistencyModel.STRONG_SESSION_SNAPSHOT_ISOLATION,
             ConsistencyModel.SERIALIZABLE, ConsistencyModel.STRONG_SESSION_SERIALIZABLE);
-    return new ModelSelection(
-        ConsistencyModel.listStrongest(
-            models.stream()
-                .map(each -> variants.getOrDefault(each, each))
-                .collect(Collectors.toSet())));
-  }
-
-  /** Returns the models to run the checker with. */
-  private List<ConsistencyModel> listCheckedModels() {
-    return models.isEmpty() ? List.of(ConsistencyModel.READ_COMMITTED) : models;
+    return selectStrongest(
+        models.stream().map(each -> variants.getOrDefault(each, each)), weakModels);
   }
 
   /**
@@ -92,17 +96,23 @@ record ModelSelection(List<ConsistencyModel> models) {
    * proofs.
    */
   CheckResult checkHistory(History history, int signatureLimit) {
+    List<CheckResult> results = new ArrayList<>();
+    models.forEach(model -> results.add(Checker.checkHistory(history, model, signatureLimit)));
+    weakModels.forEach(
+        model ->
+            results.add(
+                model
+                    .checkHistory(history, signatureLimit)
+                    .mapAnomalies(anomaly -> Stream.of(anomaly).filter(model::forbids))));
     List<Anomaly> anomalies = new ArrayList<>();
     SortedMap<String, Integer> signatureCounts = new TreeMap<>();
     Set<String> omissions = new LinkedHashSet<>();
     boolean isCheckable = true;
     Set<ConsistencyModel> satisfiedModels = EnumSet.allOf(ConsistencyModel.class);
-    for (ConsistencyModel model : listCheckedModels()) {
-      CheckResult result = Checker.checkHistory(history, model, signatureLimit);
+    for (CheckResult result : results) {
       Set<String> knownSignatures = Set.copyOf(signatureCounts.keySet());
       for (Anomaly anomaly : result.anomalies()) {
-        boolean isAllowed = models.isEmpty() && DIRTY_READ_CLASSES.contains(anomaly.adyaClass());
-        if (!isAllowed && !knownSignatures.contains(anomaly.signature())) {
+        if (!knownSignatures.contains(anomaly.signature())) {
           anomalies.add(anomaly);
           signatureCounts.put(
               anomaly.signature(), result.signatureCounts().get(anomaly.signature()));
@@ -123,10 +133,44 @@ record ModelSelection(List<ConsistencyModel> models) {
         List.copyOf(omissions));
   }
 
+  /** Names the weakest model that forbids {@code anomaly}: a weak one only if it is checked. */
+  String nameWeakestModel(Anomaly anomaly) {
+    return findWeakModel(anomaly)
+        .map(String::valueOf)
+        .orElse(anomaly.weakestViolatedModel().toString());
+  }
+
+  /** Names the weakest model that forbids one of {@code anomalies}, which must not be empty. */
+  String nameWeakestModel(List<Anomaly> anomalies) {
+    Set<String> names = new HashSet<>(anomalies.stream().map(this::nameWeakestModel).toList());
+    // Neither of these two implies the other.
+    if (names.contains(ConsistencyModel.SNAPSHOT_ISOLATION.toString())) {
+      names.remove(ConsistencyModel.REPEATABLE_READ.toString());
+    }
+    return Stream.<Enum<?>[]>of(
+            new Enum<?>[] {WeakModel.READ_UNCOMMITTED, ConsistencyModel.READ_COMMITTED},
+            WeakModel.values(),
+            ConsistencyModel.values())
+        .flatMap(Stream::of)
+        .map(String::valueOf)
+        .filter(names::contains)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private Optional<WeakModel> findWeakModel(Anomaly anomaly) {
+    boolean isUnordered = anomaly.weakestViolatedModel() == ConsistencyModel.READ_COMMITTED;
+    return Stream.of(WeakModel.values())
+        .filter(weak -> weakModels.stream().anyMatch(checked -> checked.implies(weak)))
+        .filter(weak -> weak.forbids(anomaly))
+        .filter(weak -> !isUnordered || weak == WeakModel.READ_UNCOMMITTED)
+        .findFirst();
+  }
+
   @Override
   public String toString() {
-    return models.isEmpty()
-        ? READ_UNCOMMITTED
-        : models.stream().map(ConsistencyModel::toString).collect(Collectors.joining(","));
+    return Stream.concat(weakModels.stream(), models.stream())
+        .map(String::valueOf)
+        .collect(Collectors.joining(","));
   }
 }

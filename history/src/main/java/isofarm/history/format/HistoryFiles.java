@@ -29,6 +29,11 @@ public final class HistoryFiles {
   private static final String GZIP_MAGIC = "\u001f\u008b";
   private static final String JEPSEN_STORE_MAGIC = "JEPSEN";
   private static final String BYTE_ORDER_MARK = "\u00ef\u00bb\u00bf";
+
+  /** In EDN, {@code #} also starts a tag, which a brace follows on the same line. */
+  private static final Pattern COMMENT_LINE =
+      Pattern.compile("(?md)^[ \\t]*#(?:[# \\t].*|[^{\\n]*)$");
+
   private static final Pattern JSON_START = Pattern.compile("[\\s\\[]*\\{\\s*\"[^\"]*\"\\s*:");
   private static final Pattern STEP_FIELD = Pattern.compile("\"(format|request|anomaly)\"\\s*:");
   private static final Pattern FORMAT_FIELD = Pattern.compile("\"format\"\\s*:");
@@ -66,8 +71,9 @@ public final class HistoryFiles {
     if (peekPrefix(input).startsWith(BYTE_ORDER_MARK)) {
       input.skipNBytes(BYTE_ORDER_MARK.length());
     }
-    String prefix = peekPrefix(input);
-    if (FindingFormat.hasFindingMagic(prefix.getBytes(ISO_8859_1))) {
+    String rawPrefix = peekPrefix(input);
+    String prefix = COMMENT_LINE.matcher(rawPrefix).replaceAll("");
+    if (FindingFormat.hasFindingMagic(rawPrefix.getBytes(ISO_8859_1))) {
       return StepTabulator.tabulateSteps(
           FindingFormat.decodeFinding(input.readAllBytes()).counterexample().steps());
     } else if (prefix.startsWith(JEPSEN_STORE_MAGIC)) {

@@ -3,6 +3,7 @@ package isofarm.history.format;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.json.JsonReadFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import isofarm.base.InputFiles;
 import isofarm.base.InvalidInputException;
@@ -22,7 +23,8 @@ import java.util.concurrent.CompletableFuture;
 
 /** Reads a history file, an array of steps or a case file, and parses its chunks in parallel. */
 final class StepFileReader {
-  private static final JsonFactory JSON_FACTORY = new JsonFactory();
+  private static final JsonFactory JSON_FACTORY =
+      JsonFactory.builder().enable(JsonReadFeature.ALLOW_YAML_COMMENTS).build();
   private static final int CHUNK_BYTES = 1 << 17;
   private static final int MAXIMUM_PENDING_CHUNKS = 16;
   private static final int CACHE_BITS = 14;

@@ -246,7 +246,10 @@ final class EdnTokenizer implements Tokenizer {
     }
   }
 
-  /** Skips a tag or a discarded form after {@code #}. Returns true if a set starts instead. */
+  /**
+   * Skips a tag, a discarded form or a comment after {@code #}. Returns true if a set starts
+   * instead.
+   */
   private boolean skipDispatch() throws IOException {
     int next = peekByte();
     if (next == '{') {
@@ -255,8 +258,13 @@ final class EdnTokenizer implements Tokenizer {
     } else if (next == '_') {
       position++;
       discardForm();
+    } else if (next <= ' ') {
+      skipComment();
     } else if (next == '#' || next == '\'') {
       position++; // The rest of ##Inf or #'name is read as a symbol.
+      if (peekByte() <= ' ' || peekByte() == '#') {
+        skipComment();
+      }
     } else {
       skipAtom();
       if (next == ':') {

@@ -10,11 +10,16 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -30,11 +35,24 @@ public final class JepsenReader {
       Pattern.compile(
           "(?i)truncate|clear|reset|drop|wipe|purge|erase|(delete|remove|flush).?(all|db)");
 
+  /** The fields of a committed operation that say nothing about versions or their order. */
+  private static final Set<String> IRRELEVANT_FIELDS = Set.of("time", "node", "error");
+
+  private static final int MAXIMUM_NAMED_FIELD_COUNT = 10;
+
   private static final long NO_PROCESS = -1;
   private static final long NEMESIS_PROCESS = -2;
 
   private final TokenPipeline tokens;
   private final History history = new History();
+  private final InitialState initialState = new InitialState(history);
+  private final SortedSet<String> ignoredFields = new TreeSet<>();
+
+  /** The invocation of {@code :init}, until its completion. */
+  private @Nullable Operation initialization;
+
+  /** The first line of a committed transaction with a {@code :version}, or 0. */
+  private int versionLineNumber;
 
   /** Numbers the processes that are not integers, downward from {@code NEMESIS_PROCESS}. */
   private final Map<String, Long> processOfName = new HashMap<>(Map.of("nemesis", NEMESIS_PROCESS));
@@ -84,6 +102,7 @@ public final class JepsenReader {
     @Nullable String type;
     String function = "txn";
     boolean isRepeatableRead;
+    List<String> unknownFields = List.of();
   }
 
   private JepsenReader(TokenPipeline tokens) {
@@ -128,6 +147,11 @@ public final class JepsenReader {
         .filter(Objects::nonNull)
         .sorted(Comparator.comparingInt(invocation -> invocation.position))
         .forEach(invocation -> addTransaction(invocation, invocation, Outcome.UNKNOWN));
+    if (initialization != null) {
+      ignoreOperation(initialization);
+    }
+    initialState.recordOmissions();
+    reportIgnoredFields();
     String ignored = ignoredCount + " client operations are not transactions and are ignored";
     if (hasIgnoredData || hasRemovalBetweenTransactions) {
       history.addOmission(ignored);
@@ -170,6 +194,30 @@ public final class JepsenReader {
     return history;
   }
 
+  private void reportIgnoredFields() {
+    if (versionLineNumber > 0) {
+      history.addOmission(
+          "line "
+              + versionLineNumber
+              + ": the order that :version declares is not checked; remove that field to accept any order that explains the reads");
+    }
+    if (!ignoredFields.isEmpty()) {
+      history.addWarning(
+          "these fields of committed transactions are ignored: "
+              + String.join(", ", ignoredFields));
+    }
+  }
+
+  private void recordIgnoredFields(Operation commit) {
+    for (String field : commit.unknownFields) {
+      if (field.equals("version")) {
+        versionLineNumber = versionLineNumber == 0 ? commit.lineNumber : versionLineNumber;
+      } else if (ignoredFields.size() < MAXIMUM_NAMED_FIELD_COUNT) {
+        ignoredFields.add(String.format(":%.40s", field.replaceAll("\\p{Cntrl}", "?")));
+      }
+    }
+  }
+
   private Operation readOperation(long first) throws IOException {
     if (first != Token.MAP_START) {
       String text = Token.hasText(first) ? tokens.getText().replaceAll("\\p{Cntrl}", "?") : "";
@@ -196,7 +244,16 @@ public final class JepsenReader {
         case "isofarm/level" ->
             operation.isRepeatableRead = readName(value).equals("repeatable-read");
         case "index" -> readIndex(operation, value);
-        default -> skipForm(value);
+        default -> {
+          if (value != Token.NIL
+              && !IRRELEVANT_FIELDS.contains(field)
+              && (operation.unknownFields.size() < MAXIMUM_NAMED_FIELD_COUNT
+                  || field.equals("version"))) {
+            operation.unknownFields = new ArrayList<>(operation.unknownFields);
+            operation.unknownFields.add(field);
+          }
+          skipForm(value);
+        }
       }
     }
     lastIndex = operation.index;
@@ -247,15 +304,8 @@ public final class JepsenReader {
     Outcome outcome = parseOutcome(operation);
     String defect = operation.value.getDefect();
     if (defect != null && !operation.function.equals("txn")) {
-      ignoredCount++;
-      hasRemovalAfterTransaction |=
-          !sessionOfProcess.isEmpty()
-              && !operation.value.hasData()
-              && REMOVAL_FUNCTION.matcher(operation.function).find();
-      hasIgnoredData |= operation.value.hasData() || operation.function.equals("read");
-      if (!operation.function.equals("read")) {
-        ignoredTokens.addAll(operation.value.getUnparsedTokens());
-        hasIgnoredComposite |= operation.value.isComposite();
+      if (!acceptInitialization(operation, outcome)) {
+        ignoreOperation(operation);
       }
       return;
     }
@@ -269,21 +319,78 @@ public final class JepsenReader {
     if (outcome == Outcome.COMMITTED && operation.value.hasReadWithoutResult()) {
       throw createError(operation.lineNumber, "a read of an :ok operation has no result");
     }
+    if (outcome != null
+        && invocation != null
+        && defect == null
+        && !matchesInvocation(invocation, operation, outcome)) {
+      throw createError(
+          operation.lineNumber,
+          session.abandonedLineNumber > 0
+              ? describeConcurrency(session)
+              : "the functions, keys or written values in :value differ from those of the invocation on line "
+                  + invocation.lineNumber);
+    }
     session.invocation = outcome == null ? operation : null;
     hasInvocation |= outcome == null;
     if (outcome == null && invocation != null) {
       session.abandonedLineNumber = invocation.lineNumber;
       addTransaction(invocation, invocation, Outcome.UNKNOWN);
     } else if (outcome != null && invocation == null && session.abandonedLineNumber > 0) {
-      throw createError(
-          operation.lineNumber,
-          "concurrent operations need distinct :process values; see the invocation on line "
-              + session.abandonedLineNumber);
+      throw createError(operation.lineNumber, describeConcurrency(session));
     } else if (outcome != null) {
       unpairedLineNumber = invocation == null ? operation.lineNumber : unpairedLineNumber;
       hasUnpairedCommit |= invocation == null && outcome == Outcome.COMMITTED;
       addTransaction(invocation, operation, outcome);
     }
+  }
+
+  /** Accepts an {@code :init} operation that succeeds before any transaction begins. */
+  private boolean acceptInitialization(Operation operation, @Nullable Outcome outcome) {
+    if (!operation.function.equals("init")
+        || !operation.value.isScalarMap()
+        || !sessionOfProcess.isEmpty()) {
+      return false;
+    } else if (outcome == null && initialization == null) {
+      initialization = operation;
+      return true;
+    } else if (outcome == Outcome.COMMITTED
+        && (initialization == null || initialization.process == operation.process)) {
+      initialization = null;
+      initialState.setEntries(operation.value.getUnparsedTokens());
+      return true;
+    }
+    return false;
+  }
+
+  private void ignoreOperation(Operation operation) {
+    ignoredCount++;
+    hasRemovalAfterTransaction |=
+        !sessionOfProcess.isEmpty()
+            && !operation.value.hasData()
+            && REMOVAL_FUNCTION.matcher(operation.function).find();
+    hasIgnoredData |= operation.value.hasData() || operation.function.equals("read");
+    if (!operation.function.equals("read")) {
+      ignoredTokens.addAll(operation.value.getUnparsedTokens());
+      hasIgnoredComposite |= operation.value.isComposite();
+    }
+  }
+
+  /**
+   * An empty invocation leaves its micro-operations open, and a completion that did not succeed may
+   * omit some. Any other difference means that one of the two is not what the database received.
+   */
+  private static boolean matchesInvocation(
+      Operation invocation, Operation completion, Outcome outcome) {
+    int invokedCount = invocation.value.getOperationCount();
+    return invokedCount == 0
+        || (completion.value.isSubsequenceOf(invocation.value)
+            && (outcome != Outcome.COMMITTED
+                || completion.value.getOperationCount() == invokedCount));
+  }
+
+  private static String describeConcurrency(Session session) {
+    return "concurrent operations need distinct :process values; see the invocation on line "
+        + session.abandonedLineNumber;
   }
 
   /** Returns the outcome of a completion, or null for an invocation. */
@@ -324,7 +431,10 @@ public final class JepsenReader {
                     || completion.value.getOperationCount() < invocation.value.getOperationCount())
             ? invocation.value
             : completion.value;
-    value.addAccesses(isCommitted);
+    value.addAccesses(isCommitted, initialState);
+    if (isCommitted) {
+      recordIgnoredFields(completion);
+    }
     if (completion.isRepeatableRead) {
       history.markRepeatableRead();
     }

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.base.ParserBase;
+import com.fasterxml.jackson.core.json.JsonReadFeature;
 import java.io.IOException;
 import java.io.InputStream;
 
@@ -12,7 +13,11 @@ final class JsonTokenizer implements Tokenizer {
   private final JsonParser parser;
 
   JsonTokenizer(InputStream input) throws IOException {
-    parser = new JsonFactory().createParser(input);
+    parser =
+        JsonFactory.builder()
+            .enable(JsonReadFeature.ALLOW_YAML_COMMENTS)
+            .build()
+            .createParser(input);
   }
 
   @Override

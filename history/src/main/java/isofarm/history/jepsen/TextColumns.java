@@ -82,6 +82,7 @@ public final class TextColumns extends InputStream {
           + (isInErrorText ? "nil}" : convertValue(line.substring(columns.end())));
     } else if (line.isEmpty()
         || line.startsWith(";")
+        || line.startsWith("#")
         || (isInErrorText && !PROCESS_COLUMN.matcher(line).lookingAt())) {
       return "";
     }

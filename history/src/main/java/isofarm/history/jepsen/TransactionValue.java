@@ -56,6 +56,7 @@ final class TransactionValue {
   private int depth;
   private boolean hasData;
   private boolean isComposite;
+  private boolean isScalarMap;
   private boolean hasReadWithoutResult;
   private @Nullable IntList unparsedTokens;
 
@@ -85,6 +86,27 @@ final class TransactionValue {
     return isComposite;
   }
 
+  /** Returns whether {@link #getUnparsedTokens} alternates all keys and values of a map. */
+  boolean isScalarMap() {
+    return isScalarMap && getUnparsedTokens().size() % 2 == 0;
+  }
+
+  /** Returns whether {@code other} has all these micro-operations in order, whatever they read. */
+  boolean isSubsequenceOf(TransactionValue other) {
+    int matchCount = 0;
+    for (int index = 0; index < other.operationCount && matchCount < operationCount; index++) {
+      int own = matchCount * FIELD_COUNT;
+      int candidate = index * FIELD_COUNT;
+      boolean hasSameRequest =
+          fields[own] >= NIL_READ
+              ? other.fields[candidate] >= NIL_READ
+              : fields[own] == other.fields[candidate]
+                  && fields[own + 2] == other.fields[candidate + 2];
+      matchCount += hasSameRequest && fields[own + 1] == other.fields[candidate + 1] ? 1 : 0;
+    }
+    return matchCount == operationCount;
+  }
+
   int getOperationCount() {
     return operationCount;
   }
@@ -94,7 +116,14 @@ final class TransactionValue {
     operationCount = 0;
     defect = readMicroOperations();
     while (depth > 0) {
-      addUnparsedToken(readToken());
+      long token = readToken();
+      // A JSON object spells the key 4 as "4".
+      isScalarMap &=
+          token == Token.STRING
+              ? getUnparsedTokens().size() % 2 == 1
+                  || !AMBIGUOUS_STRING.matcher(tokens.getText()).matches()
+              : token >= 0 || Token.hasText(token) || depth == 0;
+      addUnparsedToken(token);
     }
     for (int operation = 0; defect != null && operation < operationCount; operation++) {
       getUnparsedTokens().add(symbols.getKeyToken(fields[operation * FIELD_COUNT + 1]));
@@ -129,6 +158,7 @@ final class TransactionValue {
     long first = readToken();
     hasData = first != Token.NIL;
     isComposite = Token.isStart(first);
+    isScalarMap = first == Token.MAP_START;
     if (first != Token.SEQUENCE_START) {
       addUnparsedToken(first);
       return "expected a vector of micro-operations as :value";
@@ -267,13 +297,20 @@ final class TransactionValue {
   }
 
   /** Adds the writes to the history, and the reads too if {@code includesReads}. */
-  void addAccesses(boolean includesReads) {
+  void addAccesses(boolean includesReads, InitialState initialState) {
     for (int operation = 0; operation < getOperationCount(); operation++) {
       int kind = fields[operation * FIELD_COUNT];
       int key = fields[operation * FIELD_COUNT + 1];
       int value = fields[operation * FIELD_COUNT + 2];
       if (kind >= NIL_READ && !includesReads) {
         continue;
+      } else if (initialState.containsKey(key)) {
+        if (kind == NIL_READ || kind == VALUE_READ) {
+          initialState.addRead(operation, key, value);
+          continue;
+        } else if (kind != WRITE || initialState.isInitialValue(key, value)) {
+          initialState.excludeKey(key);
+        }
       }
       switch (kind) {
         case WRITE -> history.addValueAccess(operation, Verb.PUT, key, value);

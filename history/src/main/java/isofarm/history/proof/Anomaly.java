@@ -19,13 +19,18 @@ public record Anomaly(
     ConsistencyModel weakestViolatedModel,
     Proof proof)
     implements Failure {
+  public Anomaly withProof(Proof newProof) {
+    return new Anomaly(anomaly, adyaClass, signature, weakestViolatedModel, newProof);
+  }
+
   /**
-   * Returns whether the proof is a cycle of read and write edges only, which P2 requires of a
-   * confirmed anomaly.
+   * Returns whether the proof is a cycle of read and write edges between acknowledged commits,
+   * which P2 requires of a confirmed anomaly.
    */
   @Override
   public boolean isConfirmable() {
     return !proof.cycle().isEmpty()
+        && proof.abortCases().isEmpty()
         && !anomaly.endsWith("-realtime")
         && proof.listEdges().stream().noneMatch(edge -> edge.type().isOrder());
   }

@@ -15,14 +15,26 @@ import java.util.stream.Stream;
  * @param cycle the edges in order; empty for a violation with no cycle
  * @param observations the operations that show a violation with no cycle
  * @param derivations the version orders that edges cite
+ * @param abortCases the proofs for the other outcomes of the unknown transactions that the rest of
+ *     this proof assumes to have committed
  */
 public record Proof(
     List<Edge> cycle,
     List<Observation> observations,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        List<Derivation> derivations) {
+        List<Derivation> derivations,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<AbortCase> abortCases) {
+  public Proof(List<Edge> cycle, List<Observation> observations, List<Derivation> derivations) {
+    this(cycle, observations, derivations, List.of());
+  }
+
   public Proof(List<Edge> cycle, List<Observation> observations) {
     this(cycle, observations, List.of());
+  }
+
+  public Proof withAbortCases(List<AbortCase> cases) {
+    return new Proof(cycle, observations, derivations, cases);
   }
 
   /** Returns the edges of the cycle, and then those of the derivations. */
@@ -77,6 +89,15 @@ public record Proof(
     return new Proof(
         cycle.stream().map(edgeMapper).toList(),
         observations.stream().map(observationMapper).toList(),
-        derivations.stream().map(derivationMapper).toList());
+        derivations.stream().map(derivationMapper).toList(),
+        abortCases.stream()
+            .map(
+                each ->
+                    new AbortCase(
+                        idMapper.applyAsLong(each.transaction()),
+                        each.anomaly()
+                            .withProof(
+                                each.anomaly().proof().mapReferences(idMapper, observationMapper))))
+            .toList());
   }
 }

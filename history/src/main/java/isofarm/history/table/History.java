@@ -6,12 +6,16 @@ import isofarm.history.step.FaultLog;
 import isofarm.history.step.Outcome;
 import isofarm.history.step.Verb;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -24,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 public final class History {
   /** A nil value, the empty list, or the absence of an index. */
   public static final int NONE = -1;
+
+  /** The value of a nil read of a key that has an initial value. No file can spell this text. */
+  public static final String ABSENT_VALUE = "nil";
 
   private static final int INITIAL_CAPACITY = 16;
   private static final Verb[] VERBS = Verb.values();
@@ -73,6 +80,7 @@ public final class History {
   private boolean hasSkippedWrites;
   private final BitSet skippedKeys = new BitSet();
   private FaultLog faults = new FaultLog();
+  private final Map<String, String> initialValuesByKey = new HashMap<>();
   private final List<String> warnings = new ArrayList<>();
   private final List<String> omissions = new ArrayList<>();
 
@@ -298,9 +306,12 @@ public final class History {
    * transactions had been acknowledged after all others. No other thread may use it meanwhile.
    */
   public <T> T assumeCommitted(BitSet unknown, Supplier<T> check) {
-    int[] recordedSessions = sessions.clone();
-    int[] recordedEnds = endPositions.clone();
-    byte[] recordedOutcomes = outcomes.clone();
+    int[] recordedSessions = sessions;
+    int[] recordedEnds = endPositions;
+    byte[] recordedOutcomes = outcomes;
+    sessions = sessions.clone();
+    endPositions = endPositions.clone();
+    outcomes = outcomes.clone();
     int end = Arrays.stream(endPositions).max().orElse(0) + 1;
     unknown.stream()
         .forEach(
@@ -316,6 +327,57 @@ public final class History {
       endPositions = recordedEnds;
       outcomes = recordedOutcomes;
     }
+  }
+
+  /**
+   * Returns the result of {@code check} on this history as it would be if the outcome of each
+   * {@code unknown} transaction were {@code outcome}. A commit is acknowledged after all others, so
+   * it keeps its session only as the last transaction of that session. No other thread may use the
+   * history meanwhile.
+   */
+  public <T> T assumeOutcome(BitSet unknown, Outcome outcome, Supplier<T> check) {
+    int[] recordedSessions = sessions;
+    byte[] recordedOutcomes = outcomes;
+    if (outcome == Outcome.COMMITTED) {
+      return assumeCommitted(
+          unknown,
+          () -> {
+            IntSet laterSessions = new IntOpenHashSet();
+            for (int transaction = transactionCount - 1; transaction >= 0; transaction--) {
+              if (laterSessions.add(recordedSessions[transaction])) {
+                sessions[transaction] = recordedSessions[transaction];
+              }
+            }
+            return check.get();
+          });
+    }
+    outcomes = outcomes.clone();
+    unknown.stream().forEach(transaction -> outcomes[transaction] = (byte) outcome.ordinal());
+    try {
+      return check.get();
+    } finally {
+      outcomes = recordedOutcomes;
+    }
+  }
+
+  /** Records that a nil read of {@code key} stands for a read of {@code token}. */
+  public void setInitialValue(int key, int token) {
+    initialValuesByKey.put(
+        symbols.formatKey(key), symbols.formatValue(symbols.internValue(key, token)));
+  }
+
+  /** Returns {@code cited} with the result that the input has for it. */
+  public Observation restoreInitialValue(Observation cited) {
+    String initialValue = initialValuesByKey.get(cited.key());
+    if (initialValue == null || (cited.value() != null && !cited.value().equals(ABSENT_VALUE))) {
+      return cited;
+    }
+    return new Observation(
+        cited.transaction(),
+        cited.operation(),
+        cited.verb(),
+        cited.key(),
+        cited.value() == null ? initialValue : null);
   }
 
   /** Makes every start unknown, so that no transaction precedes another in real time. */

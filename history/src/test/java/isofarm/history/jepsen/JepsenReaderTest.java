@@ -217,7 +217,7 @@ class JepsenReaderTest {
   @Test
   void refusesConcurrentOperationsOfOneProcess() {
     assertThatThrownBy(() -> readText(EDN.replace(":process 1", ":process 0")))
-        .hasMessageStartingWith("line 4: concurrent operations need distinct :process values");
+        .hasMessageStartingWith("line 3: concurrent operations need distinct :process values");
   }
 
   @Test
