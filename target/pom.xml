@@ -19,6 +19,10 @@
       <artifactId>isofarm-jdbc</artifactId>
     </dependency>
     <dependency>
+      <groupId>isofarm</groupId>
+      <artifactId>isofarm-sandbox</artifactId>
+    </dependency>
+    <dependency>
       <groupId>org.slf4j</groupId>
       <artifactId>slf4j-api</artifactId>
     </dependency>

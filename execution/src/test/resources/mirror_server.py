@@ -156,6 +156,10 @@ class ClientHandler(socketserver.StreamRequestHandler):
             for action in key.split("_then_"):
                 execute_clock_action(*action.split("_of_"))
             return encode_bulk(None)
+        elif verb == "GET" and "random" in options:
+            return encode_bulk(os.urandom(8).hex())
+        elif verb == "GET" and "unsupported-call" in options:
+            ctypes.CDLL(None).mq_timedreceive(-1, None, 0, None, None)
         elif verb == "WAITS":
             return "*0"
         elif verb == "SESSION":

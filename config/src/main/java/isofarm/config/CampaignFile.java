@@ -24,6 +24,7 @@ public final class CampaignFile {
           "faults",
           "max_faulty_nodes",
           "rejoin",
+          "execution",
           "baseline",
           "sessions",
           "duration",
@@ -57,12 +58,14 @@ public final class CampaignFile {
     Path directory = getDirectory(file);
     TargetSpec target =
         TargetSection.readTarget(
-            root.requireSection("target", TargetSection.KEYS),
-            directory,
-            root.readList("faults", FaultType::parseName),
-            FaultTolerance.readTolerance(root));
+                root.requireSection("target", TargetSection.KEYS),
+                directory,
+                root.readList("faults", FaultType::parseName),
+                FaultTolerance.readTolerance(root))
+            .withExecution(root.findValue("execution", ExecutionMode::parseName).orElse(null));
 
     PlaceholderRules.checkFaults(root, target);
+    ExecutionRules.checkCampaign(root, target, readSearchSettings(root));
     IsolationLevel isolation = root.requireValue("isolation", IsolationLevel::parseName);
     Optional<Instant> deadline =
         root.findValue("deadline", text -> ScalarParsers.parseDeadline(text, now));
@@ -114,10 +117,11 @@ public final class CampaignFile {
     YamlSection root = YamlSection.readFile(file, KEYS);
     TargetSpec baseline =
         TargetSection.readTarget(
-            root.requireSection("target", TargetSection.KEYS),
-            getDirectory(file),
-            target.faults(),
-            target.faultTolerance());
+                root.requireSection("target", TargetSection.KEYS),
+                getDirectory(file),
+                target.faults(),
+                target.faultTolerance())
+            .withExecution(target.execution());
     PlaceholderRules.checkFaults(root, baseline);
     if (baseline.nodes() != target.nodes()) {
       throw root.describeKeyError(

@@ -76,7 +76,8 @@ final class TargetSection {
                 section, protocol, word -> relocatePath(word, fileDirectory, directory)),
             readLimits(section),
             faultTolerance,
-            alternatives);
+            alternatives,
+            null);
     validateTarget(section, target);
     PlaceholderRules.checkTarget(section, target);
     SettingRules.checkSettings(section, target);

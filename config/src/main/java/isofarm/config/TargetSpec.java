@@ -36,6 +36,7 @@ import org.jspecify.annotations.Nullable;
  * @param faultTolerance the conditions under which the target tolerates {@code faults}
  * @param alternatives by setting, the values from which each run draws one. {@code settings} has
  *     the first value in a campaign, and the drawn value in a run, a finding or a case
+ * @param execution null means {@code auto}, which stored targets omit
  */
 public record TargetSpec(
     Protocol protocol,
@@ -56,7 +57,8 @@ public record TargetSpec(
     @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Limit, Long> limits,
     @JsonInclude(value = JsonInclude.Include.CUSTOM, valueFilter = FaultTolerance.class)
         FaultTolerance faultTolerance,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, List<String>> alternatives) {
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, List<String>> alternatives,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ExecutionMode execution) {
   public static final Duration DEFAULT_START_TIMEOUT = Duration.ofSeconds(60);
   public static final Duration DEFAULT_STATEMENT_TIMEOUT = Duration.ofSeconds(10);
   public static final Duration DEFAULT_STOP_TIMEOUT = Duration.ofSeconds(5);
@@ -64,6 +66,7 @@ public record TargetSpec(
   /** Applies the defaults of the components that earlier formats lack. */
   public TargetSpec {
     nodes = Math.max(1, nodes);
+    execution = execution == ExecutionMode.AUTO ? null : execution;
     faults = requireNonNullElse(faults, List.<FaultType>of()).stream().distinct().sorted().toList();
     limits = Map.copyOf(requireNonNullElse(limits, Map.of()));
     faultTolerance = requireNonNullElse(faultTolerance, new FaultTolerance());
@@ -92,7 +95,40 @@ public record TargetSpec(
         null,
         Map.of(),
         new FaultTolerance(),
-        Map.of());
+        Map.of(),
+        null);
+  }
+
+  public TargetSpec withExecution(@Nullable ExecutionMode mode) {
+    return new TargetSpec(
+        protocol,
+        command,
+        directory,
+        env,
+        binDir,
+        settings,
+        startTimeout,
+        statementTimeout,
+        stopTimeout,
+        maxInstances,
+        bundle,
+        nodes,
+        cores,
+        faults,
+        jdbc,
+        limits,
+        faultTolerance,
+        alternatives,
+        mode);
+  }
+
+  /** Returns {@code sandbox} or {@code native}. */
+  public ExecutionMode resolveExecution() {
+    return usesSandbox() ? ExecutionMode.SANDBOX : ExecutionMode.NATIVE;
+  }
+
+  public boolean usesSandbox() {
+    return execution == ExecutionMode.SANDBOX;
   }
 
   /** Returns the number of a worker's slots that one instance occupies. */
@@ -180,7 +216,8 @@ public record TargetSpec(
                 jdbc.abortErrors()),
         limits,
         faultTolerance,
-        alternatives);
+        alternatives,
+        execution);
   }
 
   public TargetSpec withNodesAndFaults(int nodeCount, List<FaultType> faultTypes) {
@@ -207,7 +244,8 @@ public record TargetSpec(
         jdbc,
         limits,
         tolerance,
-        alternatives);
+        alternatives,
+        execution);
   }
 
   /** Returns the target of the run of {@code seed}, with one value for each of the alternatives. */
@@ -222,7 +260,7 @@ public record TargetSpec(
 
   /**
    * Returns this target with the value that {@code recorded} has for each setting for which either
-   * lists alternatives.
+   * lists alternatives, and with its {@code execution}.
    *
    * @throws InconclusiveException if {@code command} has no placeholder for one of these values
    */
@@ -240,7 +278,8 @@ public record TargetSpec(
           }
         });
     settings.forEach(values::putIfAbsent);
-    return withSettings(values, allAlternatives);
+    // A hit rate of one mode says nothing about the other.
+    return withSettings(values, allAlternatives).withExecution(recorded.execution);
   }
 
   /**
@@ -308,6 +347,7 @@ public record TargetSpec(
         jdbc,
         limits,
         faultTolerance,
-        newAlternatives);
+        newAlternatives,
+        execution);
   }
 }

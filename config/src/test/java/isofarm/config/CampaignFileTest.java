@@ -40,6 +40,29 @@ class CampaignFileTest {
     assertThat(campaign.target().directory()).isEqualTo(directory.toString());
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "'', NATIVE",
+    "execution: auto, NATIVE",
+    "execution: native, NATIVE",
+    "execution: Sandbox, SANDBOX"
+  })
+  void readsExecution(String line, ExecutionMode expected) throws IOException {
+    assertThat(readText(MINIMAL + line).target().resolveExecution()).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "faults: [power-loss], power-loss",
+    "race_share: 0.5, race_share",
+    "client_command: [./client], client_command"
+  })
+  void refusesWhatTheSandboxCannotServe(String line, String cause) {
+    assertThatThrownBy(() -> readText(MINIMAL + "execution: sandbox\n" + line))
+        .isInstanceOf(InvalidInputException.class)
+        .hasMessageContainingAll("nightly.yaml", "the sandbox cannot", cause);
+  }
+
   @Test
   void readsWindowsFileLikeCleanFile() throws IOException {
     String windowsText =

@@ -93,7 +93,9 @@ public final class Executor {
     QuiescenceDetector lockDetector =
         driver.getInfo().features().contains(Feature.WAITS)
             ? new ProbingDetector(driver, sessions, source)
-            : new TimeoutDetector(driver, sessions, source, timeout);
+            : driver instanceof RoutingDriver routing && instance.getSeed().isPresent()
+                ? new IdleDetector(routing, sessions, source)
+                : new TimeoutDetector(driver, sessions, source, timeout);
     if (driver instanceof RoutingDriver routing) {
       faults = new FaultInjector(routing, sessions, limits);
       detector = new FaultDetector(routing, sessions, source, lockDetector);
@@ -419,8 +421,20 @@ public final class Executor {
     int stepIndex = steps.getSize();
     steps.reserveStep();
     steps.setStep(stepIndex, new Step(session, action, Reply.OK, 0));
-    if (action instanceof Action.Batch) {
-      return; // The source plans the batches.
+    if (action instanceof Action.Batch || action instanceof Action.Seed) {
+      return; // The source plans the batches, and the instance has got its seed at its start.
+    } else if (action instanceof Action.ProbeLeader probe) {
+      if (faults != null && !release.raced()) {
+        var unused = faults.findLeader(probe.timeoutMillis());
+      }
+      return;
+    } else if (action instanceof Action.AwaitReplies) {
+      // The holder's next step may follow this one, so a missing reply is no hang.
+      if (!sessions.getOutstanding().isEmpty()) {
+        var unused = awaitAnyReply();
+        settleTarget(null);
+      }
+      return;
     } else if (action instanceof Action.Delay delay) {
       clock.sleepRunningMillis(release.raced() ? 0 : delay.millis());
     } else if (action instanceof Action.Clear) {
@@ -456,17 +470,24 @@ public final class Executor {
 
   /** With nothing to release, only the target can end a wait, as it does on a lock timeout. */
   private void awaitBlockedStatements() throws InterruptedException {
+    if (!awaitAnyReply()) {
+      resolveStall();
+    }
+  }
+
+  /** Returns false if no statement has replied or timed out behind a fault. */
+  private boolean awaitAnyReply() throws InterruptedException {
     if (detector.awaitFaultedStatements()) {
-      return;
+      return true;
     }
     if (sessions.getOutstanding().size() > 1) {
       source.acceptSlowDeadlock();
     }
-    if (sessions.pollReplies(sessions.computeTimeout().toNanos())) {
+    boolean hasReply = sessions.pollReplies(sessions.computeTimeout().toNanos());
+    if (hasReply) {
       consecutiveStallCount = 0;
-      return;
     }
-    resolveStall();
+    return hasReply;
   }
 
   /** Cancels waiters that may be deadlocked, or reports a hang. */

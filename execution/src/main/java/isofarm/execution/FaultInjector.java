@@ -369,6 +369,11 @@ final class FaultInjector implements FaultState {
   }
 
   @Override
+  public boolean isSandboxed() {
+    return deployment.getSeed().isPresent();
+  }
+
+  @Override
   public long getClockMillis() {
     return TimeUnit.NANOSECONDS.toMillis(driver.getClock().getRunningNanos());
   }

@@ -4,6 +4,11 @@ package isofarm.execution;
 public interface FaultState {
   int getNodeCount();
 
+  /** Returns whether steps must record every wait and probe, so that a replay is exact. */
+  default boolean isSandboxed() {
+    return false;
+  }
+
   /**
    * Returns how many messages {@code from} has sent to {@code to}, including those that a stall
    * holds.

@@ -48,7 +48,8 @@ public final class TestTargets {
         null,
         Map.of(),
         new FaultTolerance(),
-        Map.of());
+        Map.of(),
+        null);
   }
 
   /** Returns a {@link ThreadedServer} with {@code properties} such as {@code waits=true}. */
@@ -128,6 +129,8 @@ public final class TestTargets {
 
   private static Action parseAction(String name, String first, String second) {
     return switch (name) {
+      case "seed" -> new Action.Seed(Integer.parseInt(first));
+      case "awaitreplies" -> new Action.AwaitReplies();
       case "sleep" -> new Action.Sleep(Integer.parseInt(first));
       case "connect" -> new Action.Connect(Integer.parseInt(first));
       case "kill" -> new Action.Kill(Integer.parseInt(first));

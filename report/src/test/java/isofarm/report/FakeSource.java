@@ -26,6 +26,7 @@ import isofarm.api.work.BaselineResult;
 import isofarm.api.work.TaskResult;
 import isofarm.api.work.Verdict;
 import isofarm.config.ConsistencyModel;
+import isofarm.config.ExecutionMode;
 import isofarm.config.FaultType;
 import isofarm.config.IsolationLevel;
 import isofarm.history.finding.Case;
@@ -190,6 +191,7 @@ public final class FakeSource implements ReportSource {
         counterexample.failure().anomaly(),
         counterexample.failure().signature(),
         7,
+        ExecutionMode.NATIVE,
         stored.label(),
         !CaseSummary.isMaskedId(stored.id()),
         stored.replays(),

@@ -41,6 +41,7 @@ final class RacePolicy {
     requestedShare = settings.raceShare();
     hasDefaultShare =
         isFarm
+            && !campaign.target().usesSandbox()
             && StrategyName.parseName(settings.strategy()) == StrategyName.PORTFOLIO
             && settings.clientCommand().isEmpty();
   }

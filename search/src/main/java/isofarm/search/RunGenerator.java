@@ -64,6 +64,7 @@ final class RunGenerator implements PlanListener {
   private final RunTally tally;
   private Supplier<List<Step>> history = List::of;
   private LongConsumer sleeper = millis -> {};
+  private @Nullable ExactSource exactSource;
 
   RunGenerator(Campaign campaign, TargetInfo info, long seed, RunParameters parameters) {
     StrategyName strategy = StrategyName.parseName(parameters.strategy());
@@ -147,10 +148,11 @@ final class RunGenerator implements PlanListener {
    * rounds.
    */
   private void resolveStepIndex(int dispatcherIndex, IntConsumer consumer) {
+    int addedCount = exactSource == null ? 0 : exactSource.getAddedCount();
     if (faults != null) {
-      consumer.accept(faults.getStepCount());
+      consumer.accept(faults.getStepCount() + addedCount);
     } else if (lookahead == null) {
-      consumer.accept(dispatcherIndex);
+      consumer.accept(dispatcherIndex + addedCount);
     } else {
       lookahead.resolveNextStepIndex(consumer);
     }
@@ -181,6 +183,12 @@ final class RunGenerator implements PlanListener {
 
   RunTally getSource() {
     return tally;
+  }
+
+  /** Returns the source to execute instead of {@link #getSource} on a sandbox with {@code seed}. */
+  ExactSource createExactSource(int seed) {
+    exactSource = new ExactSource(tally, seed);
+    return exactSource;
   }
 
   RunStatistics summarizeCounts() {

@@ -14,6 +14,7 @@ import isofarm.execution.replay.UnknownOutcomeCheck;
 import isofarm.history.proof.Anomaly;
 import isofarm.history.proof.Failure;
 import isofarm.history.run.RunParameters;
+import isofarm.history.step.Action;
 import isofarm.history.step.Step;
 import isofarm.history.step.Transactions;
 import isofarm.history.table.History;
@@ -29,8 +30,10 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -89,15 +92,22 @@ public final class SeedRunner {
     this.listener = listener;
     this.instance = instance;
     segments = new ClearedSegments(model);
-    executor = new Executor(instance, generator.getSource());
-    generator.setHistory(executor::getSteps, this::pauseRun);
+    OptionalInt seed = instance.getSeed();
+    ExactSource exactSource =
+        seed.isPresent() ? generator.createExactSource(seed.getAsInt()) : null;
+    executor = new Executor(instance, exactSource != null ? exactSource : generator.getSource());
+    LongConsumer sleeper =
+        exactSource != null
+            ? millis -> exactSource.addStep(new Action.Sleep((int) millis))
+            : this::pauseRun;
+    generator.setHistory(executor::getSteps, sleeper);
     audit =
         new WriteAudit(
             model,
             instance.getDriver().getStatementTimeout(),
             instance.getLimits(),
             executor::getSteps,
-            this::pauseRun);
+            sleeper);
   }
 
   /** Returns early if the thread is interrupted, for which the executor's next step throws. */

@@ -59,11 +59,12 @@ public final class CpuAffinity {
 
   /**
    * Restricts the calling thread to {@code coreCount} cores, which the instances that it starts
-   * then share. Does nothing for a SQL target without {@code cores}, whose start can use several.
+   * then share. Does nothing for a native SQL target without {@code cores}, whose start can use
+   * several.
    */
   public static void shareCoresWithTarget(TargetSpec spec, int coreCount)
       throws InterruptedException {
-    if (spec.cores() != null || !spec.protocol().isSql()) {
+    if (spec.cores() != null || spec.usesSandbox() || !spec.protocol().isSql()) {
       pinCurrentThread(
           new CoreAllocator(listAllowedCores()).acquireCores(coreCount, List.of(getCurrentCore())));
     }

@@ -5,6 +5,7 @@ import isofarm.config.TargetSpec;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -18,6 +19,18 @@ public interface Deployment extends FaultController, AutoCloseable {
   TargetSpec getSpec();
 
   TargetClock getClock();
+
+  /**
+   * Returns the seed that, with the clients' requests, fixes the execution; none if it is native.
+   */
+  default OptionalInt getSeed() {
+    return OptionalInt.empty();
+  }
+
+  /** Returns the hash of the execution so far, or null if its seed does not reproduce it. */
+  default @Nullable String getTraceHash() {
+    return null;
+  }
 
   /**
    * Returns the result of {@code connector} once {@code node} is ready after its first start.

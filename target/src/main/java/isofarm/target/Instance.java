@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.function.IntUnaryOperator;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
@@ -45,12 +46,15 @@ public final class Instance implements AutoCloseable {
   }
 
   /**
-   * Takes over {@code deployment} once it is ready. A single node without faults needs no routing.
+   * Takes over {@code deployment} once it is ready. A single native node without faults needs no
+   * routing, and may get batches.
    */
   public static Instance connectInstance(Deployment deployment, ServerConnector<Driver> connector)
       throws InterruptedException {
     boolean needsRouting =
-        deployment.getNodeCount() > 1 || !deployment.getSpec().faults().isEmpty();
+        deployment.getNodeCount() > 1
+            || !deployment.getSpec().faults().isEmpty()
+            || deployment.getSeed().isPresent();
     return new Instance(
         needsRouting
             ? RoutingDriver.connectNodes(deployment, connector)
@@ -72,7 +76,20 @@ public final class Instance implements AutoCloseable {
    * @param sharesOneCore whether that thread and this instance run on one core until then
    */
   public ThreadScheduler openThreadScheduler(boolean sharesOneCore) {
+    if (getSeed().isPresent()) {
+      throw new InvalidInputException("the sandbox cannot race statements; use execution: native");
+    }
     return new NativeThreadScheduler(this, sharesOneCore);
+  }
+
+  /** See {@link Deployment#getSeed}. */
+  public OptionalInt getSeed() {
+    return deployment == null ? OptionalInt.empty() : deployment.getSeed();
+  }
+
+  /** See {@link Deployment#getTraceHash}. */
+  public @Nullable String getTraceHash() {
+    return deployment == null ? null : deployment.getTraceHash();
   }
 
   public TargetInfo getInfo() {

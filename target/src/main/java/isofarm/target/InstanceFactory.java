@@ -5,4 +5,9 @@ package isofarm.target;
 public interface InstanceFactory {
   /** Returns a new process on an empty directory, once it answers requests. */
   Instance startInstance() throws InterruptedException;
+
+  /** Starts an instance that has {@code seed} if it is sandboxed. */
+  default Instance startInstance(int seed) throws InterruptedException {
+    return startInstance();
+  }
 }

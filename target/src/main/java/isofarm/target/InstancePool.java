@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -68,6 +69,19 @@ public final class InstancePool implements AutoCloseable {
   public Instance startFreshInstance() throws InterruptedException {
     limit.acquirePermit();
     return startInstance();
+  }
+
+  /**
+   * Returns a fresh instance in a sandbox, whatever the target's mode. Without {@code seed}, draws
+   * one.
+   */
+  public Instance startSandboxedInstance(OptionalInt seed) throws InterruptedException {
+    limit.acquirePermit();
+    return startInstance(target.withSandbox(), seed);
+  }
+
+  public boolean usesSandbox() {
+    return target.getSpec().usesSandbox();
   }
 
   /** Returns a new process on an empty directory. Give it back with release or discard. */
@@ -225,10 +239,14 @@ public final class InstancePool implements AutoCloseable {
     spares.removeIf(candidate -> candidate == spare);
   }
 
-  /** Starts an instance with a permit that the caller holds, and releases the permit on failure. */
   private Instance startInstance() throws InterruptedException {
+    return startInstance(target, OptionalInt.empty());
+  }
+
+  /** Starts an instance with a permit that the caller holds, and releases the permit on failure. */
+  private Instance startInstance(Target started, OptionalInt seed) throws InterruptedException {
     try {
-      Instance instance = StartRetries.startInstance(target);
+      Instance instance = StartRetries.startInstance(started, seed);
       limit.recordInstanceSize(instance::measureMemoryBytes);
       return instance;
     } catch (InterruptedException | RuntimeException e) {

@@ -1,6 +1,7 @@
 package isofarm.target;
 
 import isofarm.base.InconclusiveException;
+import java.util.OptionalInt;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,11 +21,11 @@ final class StartRetries {
   private StartRetries() {}
 
   /** Throws the exception of the last attempt if no attempt succeeds. */
-  static Instance startInstance(Target target) throws InterruptedException {
+  static Instance startInstance(Target target, OptionalInt seed) throws InterruptedException {
     long startNanos = System.nanoTime();
     for (int attemptCount = 1; ; attemptCount++) {
       try {
-        return target.startInstance();
+        return seed.isPresent() ? target.startInstance(seed.getAsInt()) : target.startInstance();
       } catch (InconclusiveException e) {
         boolean isTimedOut =
             System.nanoTime() - startNanos > target.getSpec().startTimeout().toNanos();

@@ -2,8 +2,11 @@ package isofarm.target;
 
 import static java.util.Objects.requireNonNull;
 
+import isofarm.base.InconclusiveException;
+import isofarm.config.ExecutionMode;
 import isofarm.config.TargetSpec;
 import java.time.Duration;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 
@@ -55,6 +58,11 @@ public final class Target implements AutoCloseable {
     return new Target(spec.withSettingsOf(recorded), factories, () -> {}, instanceLimit, startTime);
   }
 
+  /** Returns a view whose instances are sandboxed. They stop when this target closes. */
+  Target withSandbox() {
+    return withSettingsOf(spec.withExecution(ExecutionMode.SANDBOX));
+  }
+
   public TargetSpec getSpec() {
     return spec;
   }
@@ -66,8 +74,18 @@ public final class Target implements AutoCloseable {
    * @throws InconclusiveException if the database does not start
    */
   public Instance startInstance() throws InterruptedException {
+    return startInstance(drawSeed());
+  }
+
+  /** Instances without a given seed must be independent trials, as native ones are. */
+  private static int drawSeed() {
+    return ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE);
+  }
+
+  /** Like {@link #startInstance()}. A sandboxed instance gets {@code seed}. */
+  public Instance startInstance(int seed) throws InterruptedException {
     long startNanos = System.nanoTime();
-    Instance instance = factories.apply(spec).startInstance();
+    Instance instance = factories.apply(spec).startInstance(seed);
     startTime.set(Duration.ofNanos(System.nanoTime() - startNanos));
     return instance;
   }

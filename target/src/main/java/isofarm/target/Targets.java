@@ -7,11 +7,13 @@ import isofarm.config.SettingReader;
 import isofarm.config.TargetSpec;
 import isofarm.target.process.ProcessLauncher;
 import isofarm.target.resp.RespInstanceFactory;
+import isofarm.target.sandbox.SandboxLauncher;
 import isofarm.target.sql.AttachedSqlServer;
 import isofarm.target.sql.SqlInstanceFactory;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
@@ -55,18 +57,23 @@ public final class Targets {
   }
 
   private static Target openTarget(TargetSpec spec, ProcessLauncher launcher) {
+    SandboxLauncher sandboxes = new SandboxLauncher(launcher);
     // Settings such as a page size affect the template directory that a SQL factory keeps.
-    Map<Map<String, String>, InstanceFactory> sqlFactories = new ConcurrentHashMap<>();
+    Map<List<?>, InstanceFactory> sqlFactories = new ConcurrentHashMap<>();
     Function<TargetSpec, InstanceFactory> factories =
         selected -> {
           TargetSpec resolved = Secrets.resolveReferences(selected, System.getenv());
           return spec.protocol().isSql()
               ? sqlFactories.computeIfAbsent(
-                  resolved.settings(), unused -> new SqlInstanceFactory(resolved, launcher))
-              : new RespInstanceFactory(resolved, launcher);
+                  List.of(resolved.settings(), resolved.usesSandbox()),
+                  unused ->
+                      resolved.usesSandbox()
+                          ? new SqlInstanceFactory(resolved, sandboxes)
+                          : new SqlInstanceFactory(resolved, launcher))
+              : new RespInstanceFactory(resolved, resolved.usesSandbox() ? sandboxes : launcher);
         };
     return new Target(
-        spec, factories, launcher::close, new InstanceLimit(spec.getMaxInstanceCount()));
+        spec, factories, sandboxes::close, new InstanceLimit(spec.getMaxInstanceCount()));
   }
 
   /**

@@ -55,7 +55,8 @@ class InstancePoolTest {
             null,
             Map.of(),
             new FaultTolerance(),
-            Map.of());
+            Map.of(),
+            null);
     return new Target(spec, this::startFakeInstance, () -> {});
   }
 

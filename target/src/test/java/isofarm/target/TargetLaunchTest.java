@@ -60,7 +60,8 @@ class TargetLaunchTest {
         null,
         Map.of(),
         new FaultTolerance(),
-        Map.of());
+        Map.of(),
+        null);
   }
 
   private Target openWrapper(String script) {
@@ -245,7 +246,7 @@ class TargetLaunchTest {
     try (Target target =
         openWrapper("[ -e port ] && exec \"$@\"; echo {port} > new; mv new port; exec sleep 600")) {
       ExecutorService thread = Executors.newSingleThreadExecutor();
-      Future<Instance> start = thread.submit(target::startInstance);
+      Future<Instance> start = thread.submit(() -> target.startInstance());
       thread.shutdown();
       await()
           .atMost(Duration.ofSeconds(60))

@@ -1,9 +1,12 @@
 package isofarm.api.report;
 
+import static java.util.Objects.requireNonNullElse;
+
 import isofarm.api.finding.ScheduleSize;
 import isofarm.api.work.BaselineResult;
 import isofarm.api.work.TaskResult;
 import isofarm.api.work.Verdict;
+import isofarm.config.ExecutionMode;
 import isofarm.history.finding.Label;
 import isofarm.history.finding.ReplayCounts;
 import java.util.List;
@@ -14,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param id that of the finding that it was shrunk from, with {@link #MASKED_SUFFIX} if masked
  * @param version changes whenever the case's content does
+ * @param execution {@code sandbox} or {@code native}
  * @param findingSize the size of the finding's full history
  * @param findingConfirmation the replays of the full history; null until they are done
  * @param confirmedSize the size of the smallest confirmed schedule, if the case itself is flaky
@@ -29,6 +33,7 @@ public record CaseSummary(
     String anomaly,
     String signature,
     long seed,
+    ExecutionMode execution,
     Label label,
     boolean minimal,
     ReplayCounts replays,
@@ -43,6 +48,11 @@ public record CaseSummary(
     @Nullable BaselineResult baseline) {
   /** A finding can give both a 1-minimal and a masked case. This ends the id of the latter. */
   public static final String MASKED_SUFFIX = "-masked";
+
+  /** Archived reports of earlier releases have no {@code execution}. */
+  public CaseSummary {
+    execution = requireNonNullElse(execution, ExecutionMode.NATIVE);
+  }
 
   public static boolean isMaskedId(String caseId) {
     return caseId.endsWith(MASKED_SUFFIX);

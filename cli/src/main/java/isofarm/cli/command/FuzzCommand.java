@@ -7,6 +7,7 @@ import isofarm.cli.ExitCodes;
 import isofarm.config.Campaign;
 import isofarm.execution.doctor.Preflight;
 import isofarm.history.run.RunParameters;
+import isofarm.history.step.SandboxSteps;
 import isofarm.search.SearchGuide;
 import isofarm.search.SeedRunner;
 import isofarm.target.CpuAffinity;
@@ -17,6 +18,7 @@ import isofarm.target.UnsafeClockException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.temporal.ChronoUnit;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -64,7 +66,7 @@ public final class FuzzCommand implements Callable<Integer> {
     CpuAffinity.shareCoresWithTarget(
         campaign.target(), parameters.races().countCores(campaign.target()));
     try (Target target = Targets.openTemporaryTarget(campaign.target())) {
-      try (Instance instance = target.startInstance()) {
+      try (Instance instance = target.startInstance(SandboxSteps.deriveSeed(seed))) {
         campaign = Preflight.checkInstance(instance, campaign);
       }
       Campaign checked = campaign;
@@ -74,14 +76,20 @@ public final class FuzzCommand implements Callable<Integer> {
 
   private int executeRun(Target target, Campaign campaign, RunParameters parameters)
       throws IOException, InterruptedException {
-    try (Instance instance = target.startInstance()) {
+    try (Instance instance = target.startInstance(SandboxSteps.deriveSeed(seed))) {
       RunOutput output =
           new RunOutput(outputDirectory, campaign, seed, parameters, instance.getInfo().build());
       FindingWriter findings = output.createFindingWriter();
       try {
         return output.reportRun(
             SeedRunner.runSeed(
-                instance, target.getStartTime(), campaign, seed, parameters, findings));
+                instance,
+                target.getStartTime(),
+                campaign,
+                seed,
+                selectLimits(campaign, parameters),
+                findings),
+            instance.getTraceHash());
       } catch (UnsafeClockException e) {
         if (!findings.hasFindings()) {
           throw e;
@@ -91,6 +99,13 @@ public final class FuzzCommand implements Callable<Integer> {
         return ExitCodes.ANOMALY;
       }
     }
+  }
+
+  /** A time limit would make the trace of a sandboxed run depend on the host's speed. */
+  private static RunParameters selectLimits(Campaign campaign, RunParameters parameters) {
+    return campaign.target().usesSandbox()
+        ? parameters.withLength(parameters.operationCount(), ChronoUnit.YEARS.getDuration())
+        : parameters;
   }
 
   private RunParameters chooseParameters(Campaign campaign) {

@@ -112,6 +112,10 @@ public final class ProxyCommand implements Callable<Integer> {
   }
 
   private int runProxy(Campaign campaign) throws IOException, InterruptedException {
+    if (campaign.target().usesSandbox()) {
+      throw new InvalidInputException(
+          "the sandbox cannot serve the clients of a proxy, which run in real time; use execution: native");
+    }
     CpuAffinity.shareCoreWithTarget(campaign.target());
     try (Target target = Targets.openTemporaryTarget(campaign.target());
         Instance instance = target.startInstance()) {
@@ -156,7 +160,7 @@ public final class ProxyCommand implements Callable<Integer> {
 
   private static int reportRun(RunOutput output, RunResult result, ConsistencyModel model)
       throws IOException {
-    int verdict = output.reportRun(result);
+    int verdict = output.reportRun(result, null);
     if (result.unexplainedWait() != null) {
       throw new InconclusiveException(result.unexplainedWait());
     }

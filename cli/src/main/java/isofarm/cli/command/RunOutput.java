@@ -1,5 +1,6 @@
 package isofarm.cli.command;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import isofarm.base.DurableFiles;
 import isofarm.base.Json;
 import isofarm.cli.ExitCodes;
@@ -14,13 +15,18 @@ import isofarm.search.RunResult;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** The files and the verdict of one run outside a cluster. */
 final class RunOutput {
 
   /** The content of run.json. */
   private record RunFile(
-      long seed, RunParameters parameters, String build, RunStatistics statistics) {}
+      long seed,
+      RunParameters parameters,
+      String build,
+      RunStatistics statistics,
+      @JsonInclude(JsonInclude.Include.ALWAYS) @Nullable String traceHash) {}
 
   private final Path outputDirectory;
   private final RunParameters parameters;
@@ -38,7 +44,7 @@ final class RunOutput {
   }
 
   /** Writes the run's files, prints its summary and returns the exit code. */
-  int reportRun(RunResult result) throws IOException {
+  int reportRun(RunResult result, @Nullable String traceHash) throws IOException {
     ScheduleFormat.writeSchedule(outputDirectory.resolve("schedule.jsonl"), result.steps());
     ScheduleFormat.writeHistory(outputDirectory.resolve("history.jsonl"), result.steps());
     DurableFiles.writeAtomically(
@@ -46,7 +52,8 @@ final class RunOutput {
         Json.MAPPER
             .writerWithDefaultPrettyPrinter()
             .writeValueAsBytes(
-                new RunFile(origin.seed(), parameters, origin.build(), result.statistics())));
+                new RunFile(
+                    origin.seed(), parameters, origin.build(), result.statistics(), traceHash)));
     return printVerdict(result);
   }
 

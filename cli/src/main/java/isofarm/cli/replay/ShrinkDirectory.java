@@ -112,6 +112,7 @@ public final class ShrinkDirectory {
             .put("group", published.group())
             .put("anomaly", counterexample.failure().anomaly())
             .put("label", published.label().toString())
+            .put("execution", published.origin().target().resolveExecution().toString())
             .put("minimal", published.minimality() != null)
             .put("transaction_count", counterexample.countTransactions())
             .put("operation_count", counterexample.countOperations())

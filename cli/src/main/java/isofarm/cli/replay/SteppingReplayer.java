@@ -3,6 +3,7 @@ package isofarm.cli.replay;
 import static isofarm.report.table.ControlCharacters.escapeLine;
 
 import isofarm.execution.Release;
+import isofarm.execution.replay.LocalReplayer;
 import isofarm.execution.replay.Replay;
 import isofarm.execution.replay.ReplayObserver;
 import isofarm.execution.replay.Replayer;
@@ -34,7 +35,8 @@ public final class SteppingReplayer implements Replayer, ReplayObserver {
     }
     isFirstReplay = false;
     try {
-      Instance instance = target.getPool().acquireFreshInstance();
+      Instance sandboxed = LocalReplayer.startRequiredSandbox(target.getPool(), schedule);
+      Instance instance = sandboxed != null ? sandboxed : target.getPool().acquireFreshInstance();
       try {
         System.err.println("Enter releases the next step; c and Enter releases all.");
         return CompletableFuture.completedFuture(

@@ -193,6 +193,7 @@ public final class ReportView {
         member.getAnomaly(),
         member.getSignature(),
         finding.upload.origin().seed(),
+        finding.upload.origin().target().resolveExecution(),
         published.label(),
         published.minimal(),
         published.replays(),

@@ -6,6 +6,7 @@ import isofarm.history.run.ReplayMode;
 import isofarm.history.step.RaceBlock;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
+import isofarm.history.step.SandboxSteps;
 import isofarm.history.step.Step;
 import isofarm.target.DaemonThreadFactory;
 import isofarm.target.Instance;
@@ -14,6 +15,7 @@ import isofarm.target.UnsafeClockException;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.ExecutorService;
@@ -82,12 +84,29 @@ public final class LocalReplayer implements Replayer, AutoCloseable {
     }
   }
 
+  /**
+   * Returns a new sandbox if {@code schedule} has a seed, or a step that no instance of {@code
+   * pool} can execute.
+   */
+  public static @Nullable Instance startRequiredSandbox(InstancePool pool, List<Step> schedule)
+      throws InterruptedException {
+    OptionalInt seed = SandboxSteps.findSeed(schedule);
+    return seed.isPresent() || (!pool.usesSandbox() && SandboxSteps.hasClockStep(schedule))
+        ? pool.startSandboxedInstance(seed)
+        : null;
+  }
+
   /** Replays on the calling thread. */
   public Replay runReplay(List<Step> schedule, ReplayMode mode) throws InterruptedException {
     return UnsafeClockException.repeatRun(() -> runReplayOnce(schedule, mode));
   }
 
   private Replay runReplayOnce(List<Step> schedule, ReplayMode mode) throws InterruptedException {
+    Instance sandboxed = startRequiredSandbox(pool, schedule);
+    if (sandboxed != null) {
+      // A used instance, or a skipped wait, would give another execution.
+      return Objects.requireNonNull(replayOnInstance(sandboxed, schedule, ReplayMode.FRESH, false));
+    }
     // Every published result rests on fresh replays, so only those wait through a quiet period.
     if (mode == ReplayMode.ACCELERATED && schedule.stream().anyMatch(QuietPeriods::isQuietPeriod)) {
       return QuietPeriods.restoreWaits(
@@ -114,6 +133,12 @@ public final class LocalReplayer implements Replayer, AutoCloseable {
     }
     Instance instance =
         mode == ReplayMode.FRESH ? pool.startFreshInstance() : pool.acquireResetInstance();
+    return replayOnInstance(instance, schedule, mode, sendsBatches);
+  }
+
+  private @Nullable Replay replayOnInstance(
+      Instance instance, List<Step> schedule, ReplayMode mode, boolean sendsBatches)
+      throws InterruptedException {
     boolean isReusable = false;
     try {
       Replay replay =

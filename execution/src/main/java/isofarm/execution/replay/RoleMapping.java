@@ -2,6 +2,7 @@ package isofarm.execution.replay;
 
 import isofarm.history.step.Action;
 import isofarm.history.step.NodePermutation;
+import isofarm.history.step.SandboxSteps;
 import isofarm.history.step.Step;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -46,6 +47,13 @@ final class RoleMapping {
         measuredIndexes.set(index);
       }
     }
+    // An exact replay keeps the order of its recording.
+    if (SandboxSteps.findSeed(schedule).isEmpty()) {
+      findDeferredConnects(schedule);
+    }
+  }
+
+  private void findDeferredConnects(List<Step> schedule) {
     Map<Integer, Integer> connectIndexesBySession = new HashMap<>();
     for (int index = 0; index < schedule.size() && !measuredIndexes.isEmpty(); index++) {
       Step step = schedule.get(index);

@@ -94,7 +94,9 @@ public final class ScheduleReplay {
       throws InterruptedException {
     boolean hasRoles =
         schedule.stream().anyMatch(step -> step.action() instanceof Action.AwaitLeader);
-    executor.openSessions(hasRoles ? Set.of() : listInitialSessions(schedule));
+    // An exact replay connects when its recording did, and a sandbox has no connection latency.
+    executor.openSessions(
+        hasRoles || instance.getSeed().isPresent() ? Set.of() : listInitialSessions(schedule));
     executor.executeAllSteps();
     List<Step> steps =
         hasRoles

@@ -12,12 +12,22 @@ import java.util.List;
 /**
  * The version that every stored form of this package carries. A file states the lowest version that
  * can express it: format 2 adds steps that are not requests, transaction modes, failures that are
- * not anomalies, and derivations; format 3 adds drawn settings, roles, rotations and quiet periods.
+ * not anomalies, and derivations; format 3 adds drawn settings, roles, rotations and quiet periods;
+ * format 4 adds the key {@code execution} and the steps of sandboxed runs.
  */
 final class FormatVersion {
   private FormatVersion() {}
 
   static int chooseVersion(List<Step> steps) {
+    if (steps.stream()
+        .map(Step::action)
+        .anyMatch(
+            action ->
+                action instanceof Action.Seed
+                    || action instanceof Action.AwaitReplies
+                    || action instanceof Action.ProbeLeader)) {
+      return 4;
+    }
     if (steps.stream()
         .map(Step::action)
         .anyMatch(
@@ -38,8 +48,10 @@ final class FormatVersion {
   }
 
   static int chooseVersion(RunOrigin origin, Counterexample counterexample) {
-    if (!origin.target().alternatives().isEmpty()) {
-      return 3;
+    if (origin.target().execution() != null) {
+      return 4;
+    } else if (!origin.target().alternatives().isEmpty()) {
+      return Math.max(3, chooseVersion(counterexample.steps()));
     }
     return counterexample.failure() instanceof Anomaly anomaly
             && anomaly.proof().derivations().isEmpty()
@@ -48,9 +60,9 @@ final class FormatVersion {
   }
 
   static void checkVersion(String version) {
-    if (!List.of("1", "2", "3").contains(version)) {
+    if (!List.of("1", "2", "3", "4").contains(version)) {
       throw new InvalidInputException(
-          "unsupported format " + version + "; this version of isofarm reads formats 1 to 3");
+          "unsupported format " + version + "; this version of isofarm reads formats 1 to 4");
     }
   }
 }

@@ -13,6 +13,9 @@ public sealed interface Action
         Action.Delay,
         Action.Clear,
         Action.Batch,
+        Action.Seed,
+        Action.AwaitReplies,
+        Action.ProbeLeader,
         Action.Repeat,
         Action.AwaitRecovery,
         Action.AwaitLeader,
@@ -110,6 +113,23 @@ public sealed interface Action
 
   /** Makes every replay of its schedule use BATCH, as fuzzing does, if the target has it. */
   record Batch() implements Action {}
+
+  /**
+   * Makes a replay in the sandbox start its instance with {@code seed}, which fixes the whole
+   * execution on one build. Without this step, each replay draws a seed.
+   */
+  record Seed(int seed) implements Action {}
+
+  /**
+   * Waits until an outstanding statement replies. Those that overlap a fault time out if none does.
+   * Only a sandboxed run records its waits, as an exact replay needs.
+   */
+  record AwaitReplies() implements Action {}
+
+  /**
+   * The probe of an {@link AwaitLeader} that found no leader, which a sandboxed run records too.
+   */
+  record ProbeLeader(int timeoutMillis) implements Action {}
 
   /**
    * Ends a {@link RaceBlock}: the preceding steps run {@code count} times, on new keys each time,

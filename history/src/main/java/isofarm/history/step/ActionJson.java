@@ -62,6 +62,9 @@ final class ActionJson {
       case "quiesce" -> new Action.Quiesce(takeField("millis"));
       case "clear" -> new Action.Clear();
       case "batch" -> new Action.Batch();
+      case "seed" -> new Action.Seed(takeField("seed"));
+      case "await-replies" -> new Action.AwaitReplies();
+      case "probe-leader" -> new Action.ProbeLeader(takeField("timeout_millis"));
       case "repeat" ->
           new Action.Repeat(takeField("count"), takeField("cores"), takeField("suspended_percent"));
       case "await-recovery" ->

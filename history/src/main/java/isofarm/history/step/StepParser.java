@@ -31,6 +31,7 @@ public final class StepParser {
           "after_call_count",
           "call_count",
           "offset_millis",
+          "seed",
           "count",
           "cores",
           "suspended_percent",

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ActionFormatTest {
   private static final String STEPS =
@@ -83,6 +84,23 @@ class ActionFormatTest {
 
     assertThat(StepCodec.decodeSteps(StepCodec.encodeSteps(steps))).isEqualTo(steps);
     assertThat(history).content().startsWith("{\"format\":3").contains(line);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{\"action\":\"seed\",\"seed\":2147483646}",
+        "{\"action\":\"await-replies\"}",
+        "{\"action\":\"probe-leader\",\"timeout_millis\":900}"
+      })
+  void sandboxActionsStateFormat4(String line, @TempDir Path directory) throws IOException {
+    List<Step> steps = parseSteps(line);
+    Path history = directory.resolve("history.jsonl");
+    ScheduleFormat.writeHistory(history, steps);
+
+    assertThat(StepCodec.decodeSteps(StepCodec.encodeSteps(steps))).isEqualTo(steps);
+    assertThat(ScheduleFormat.readHistory(history)).isEqualTo(steps);
+    assertThat(history).content().startsWith("{\"format\":4").contains(line);
   }
 
   @Test

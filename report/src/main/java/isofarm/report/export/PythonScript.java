@@ -158,13 +158,17 @@ public final class PythonScript {
       finalReplies[transactions.getStatementStart(index)] = steps.get(index).reply();
     }
     boolean emptiesStore = steps.stream().anyMatch(step -> step.action() instanceof Action.Clear);
-    // The script sends no batches, renumbers no nodes, and its wait for recovery does not probe
+    // The script has no sandbox, sends no batches, renumbers no nodes, and its wait for recovery
+    // does not probe
     // refused keys.
     boolean hasUnsupportedStep =
         steps.stream()
                 .anyMatch(
                     step ->
                         step.action() instanceof Action.Batch
+                            || step.action() instanceof Action.Seed
+                            || step.action() instanceof Action.AwaitReplies
+                            || step.action() instanceof Action.ProbeLeader
                             || step.action() instanceof Action.AwaitLeader
                             || step.action() instanceof Action.Rotate)
             || (steps.size() > 1

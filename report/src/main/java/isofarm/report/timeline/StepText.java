@@ -34,6 +34,12 @@ public final class StepText {
       return "empty the store";
     } else if (action instanceof Action.Batch) {
       return "use BATCH";
+    } else if (action instanceof Action.Seed seed) {
+      return "use sandbox seed " + seed.seed();
+    } else if (action instanceof Action.AwaitReplies) {
+      return "await a reply";
+    } else if (action instanceof Action.ProbeLeader) {
+      return "look for a leader";
     } else if (action instanceof Action.Connect connect) {
       return "connect to node " + connect.node();
     } else if (action instanceof Action.AwaitRecovery await) {

@@ -84,6 +84,8 @@ final class FaultRun {
     leader = state.findLeader(waitMillis);
     if (leader != 0) {
       load.script.addAction(new Action.AwaitLeader(leader, waitMillis));
+    } else if (state.isSandboxed()) {
+      load.script.emitRelease(Release.forFailedProbe(waitMillis));
     }
   }
 

@@ -81,10 +81,20 @@ final class OutageTimer {
                   / RESOLUTION_MILLIS
                   * RESOLUTION_MILLIS;
           if (millis > 0 && !load.activeFaults.isEmpty()) {
-            recordedMillis += millis;
-            script.emitRelease(Release.forElapsedTime(millis));
+            addElapsedTime(millis);
           }
         });
+  }
+
+  private void addElapsedTime(int millis) {
+    if (state.isSandboxed()) {
+      // A replay sleeps here, so its recording must too.
+      script.emitRelease(new Release(0, new Action.Sleep(millis)));
+      script.addInstruction(() -> recordedMillis = state.getClockMillis());
+    } else {
+      recordedMillis += millis;
+      script.emitRelease(Release.forElapsedTime(millis));
+    }
   }
 
   private void addWait(Action wait) {
@@ -141,8 +151,16 @@ final class OutageTimer {
   void addMeasurement(Runnable afterFailover) {
     script.addInstruction(
         () -> {
-          // As a step, this wait would take its whole timeout in each replay without a failover.
-          state.awaitService(load.drawHealthyNode(), statementTimeoutMillis);
+          if (state.isSandboxed()) {
+            script.addAction(
+                new Action.AwaitRecovery(load.drawHealthyNode(), statementTimeoutMillis));
+          } else {
+            // As a step, this wait would take its whole timeout in each replay without a failover.
+            state.awaitService(load.drawHealthyNode(), statementTimeoutMillis);
+          }
+        });
+    script.addInstruction(
+        () -> {
           int millis = Math.max(4 * RESOLUTION_MILLIS, getFaultMillis());
           timeouts =
               millis >= statementTimeoutMillis

@@ -16,6 +16,7 @@ import isofarm.history.proof.Anomaly;
 import isofarm.history.proof.Failure;
 import isofarm.history.proof.TargetFailure;
 import isofarm.history.run.ReplayMode;
+import isofarm.history.step.SandboxSteps;
 import isofarm.history.step.Step;
 import isofarm.shrinker.retest.ReplayReport.Divergence;
 import isofarm.shrinker.retest.ReplayReport.Outcome;
@@ -52,6 +53,7 @@ public final class ReplaySeries {
   private final ReplayEvaluator evaluator;
   private final TriggerCheck triggerCheck;
   private final Duration statementTimeout;
+  private final boolean hasSeed;
   private SerialRun serial;
   private final List<Run> runs = new ArrayList<>();
   private final List<TriggerCheck.Result> triggerResults = new ArrayList<>();
@@ -79,6 +81,7 @@ public final class ReplaySeries {
       Duration statementTimeout) {
     this.statementTimeout = statementTimeout;
     model = finding.origin().model();
+    hasSeed = SandboxSteps.findSeed(finding.counterexample().steps()).isPresent();
     stored = Recording.fromCounterexample(finding.counterexample());
     evaluator = new ReplayEvaluator(replayer);
     triggerCheck = new TriggerCheck(stored);
@@ -200,6 +203,8 @@ public final class ReplaySeries {
         && (countEvidenceRuns() == 0 || countRequiredRuns().isPresent())) {
       return "only %d of %d runs executed the trigger: %s"
           .formatted(countEvidenceRuns(), runs.size(), obstacle.get().reason());
+    } else if (hasSeed) {
+      return "the schedule has a sandbox seed, which reproduces its failure only on its own build";
     } else if (measuredCounts.runs() == 0) {
       return "the hit rate of this finding is unknown; a control build can measure it";
     }
@@ -246,8 +251,9 @@ public final class ReplaySeries {
     }
   }
 
+  /** Runs with one sandbox seed are one execution, and a changed build has another. */
   private OptionalInt countRequiredRuns() {
-    return AbsenceRule.countRequiredRuns(getFloor());
+    return hasSeed ? OptionalInt.empty() : AbsenceRule.countRequiredRuns(getFloor());
   }
 
   /** Extrapolates the share of runs that were evidence so far. */

@@ -32,6 +32,7 @@ public final class Retest {
   private final Campaign campaign;
   private final ReplaySeries series;
   private ReplayCounts measuredCounts;
+  private @Nullable ReplayCounts earlierControlCounts;
   private @Nullable Replayer control;
   private @Nullable Counterexample original;
   private @Nullable TargetInfo target;
@@ -76,6 +77,7 @@ public final class Retest {
 
   /** Sets the hit rate of a pending finding, which an earlier control has measured. */
   public Retest withMeasuredCounts(@Nullable ReplayCounts counts) {
+    earlierControlCounts = counts;
     measuredCounts = counts == null ? measuredCounts : counts;
     series.setMeasuredCounts(measuredCounts);
     return this;
@@ -111,7 +113,32 @@ public final class Retest {
   }
 
   public RetestResult decideVerdict() throws InterruptedException {
-    return confirmLoss(judgeReport(replayStored(null)));
+    return needsOtherSeeds()
+        ? createUnseededRetest().decideVerdict()
+        : confirmLoss(judgeReport(replayStored(null)));
+  }
+
+  /**
+   * Returns whether the stored schedule has passed once, and its further passes would prove
+   * nothing.
+   */
+  private boolean needsOtherSeeds() throws InterruptedException {
+    if (!storedCase.lacksTransferableRate()) {
+      return false;
+    }
+    ReplayReport report = series.replayOnce();
+    return report.reproduction() == null && report.otherFailures().isEmpty();
+  }
+
+  /** Absence then takes as many sandbox seeds as the hit rate on the control requires. */
+  private Retest createUnseededRetest() {
+    Retest retest =
+        new Retest(storedCase.withoutSeed(), build, campaign)
+            .withControl(control)
+            .withMeasuredCounts(earlierControlCounts)
+            .withOriginal(original)
+            .withOtherAnomalies(includesOtherAnomalies);
+    return includesNeighbors ? retest.withNeighbors(target, causeKey) : retest;
   }
 
   /** Repeats the retest with longer quiet periods if {@code result} may rest on a late write. */
@@ -147,6 +174,9 @@ public final class Retest {
    * @param runCount as for {@link ReplaySeries#replayRuns}; null to stop at the first failure
    */
   public ReplayReport replayCase(@Nullable Integer runCount) throws InterruptedException {
+    if (needsOtherSeeds()) {
+      return createUnseededRetest().replayCase(runCount);
+    }
     ReplayReport report = confirmLoss(judgeReport(replayStored(runCount))).report();
     if (failingVariant == null
         && reproduction != null

@@ -274,7 +274,7 @@ public final class Schedule {
         nextId);
   }
 
-  Schedule removeSteps(Predicate<Step> isRemoved) {
+  public Schedule removeSteps(Predicate<Step> isRemoved) {
     return selectSteps(
         IntStream.range(0, steps.size())
             .filter(index -> !isRemoved.test(steps.get(index)))

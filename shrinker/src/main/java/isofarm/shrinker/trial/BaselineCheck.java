@@ -4,7 +4,9 @@ import isofarm.base.InvalidInputException;
 import isofarm.execution.replay.Replay;
 import isofarm.execution.replay.Replayer;
 import isofarm.history.run.ReplayMode;
+import isofarm.history.step.Action;
 import isofarm.history.step.Reply;
+import isofarm.history.step.SandboxSteps;
 import isofarm.shrinker.BaselineComparison;
 import isofarm.shrinker.schedule.Recording;
 import isofarm.shrinker.schedule.Schedule;
@@ -56,6 +58,14 @@ public final class BaselineCheck {
       ReplayEvaluator tested, Recording slice, Oracle oracle, ReplayMode mode)
       throws InterruptedException {
     Schedule schedule = slice.schedule();
+    if (SandboxSteps.findSeed(schedule.getSteps()).isPresent()) {
+      if (replayOnBaseline(schedule, oracle, mode) == BaselineComparison.PRESENT) {
+        return BaselineComparison.PRESENT;
+      }
+      // One seed passes on most changed builds, so only independent trials can tell two builds
+      // apart.
+      schedule = schedule.removeSteps(step -> step.action() instanceof Action.Seed);
+    }
     baseline.setSkipsQuietPeriods(tested.skipsQuietPeriods());
     int decisiveCount = slice.isCostly() ? COSTLY_DECISIVE_HIT_COUNT : DECISIVE_HIT_COUNT;
     int hitCount = 0;

@@ -2,7 +2,10 @@ package isofarm.cli.sql;
 
 import static isofarm.cli.IsofarmProcess.runIsofarm;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import isofarm.base.Json;
 import isofarm.cli.IsofarmProcess;
 import isofarm.config.CampaignFile;
 import isofarm.config.FaultTolerance;
@@ -15,6 +18,7 @@ import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
 import isofarm.history.step.Step;
 import isofarm.history.step.Verb;
+import isofarm.sandbox.Sandbox;
 import isofarm.target.Instance;
 import isofarm.target.Target;
 import isofarm.target.Targets;
@@ -127,6 +131,28 @@ class SqlKillIT {
     TargetSpec spec =
         CampaignFile.readCampaign(file).target().withNodesAndFaults(1, List.of(FaultType.KILL));
     assertCommitSurvives(spec, "serializable", new Action.Kill(1), new Action.Start(1));
+  }
+
+  @Test
+  void seedFixesTheTraceOfSandboxedPostgresql() throws Exception {
+    assumeThat(Sandbox.findUnavailabilityCause()).isEmpty();
+    Path campaign =
+        Files.writeString(
+            directory.resolve("c.yaml"),
+            "target: {protocol: postgresql, bin_dir: %s}\nisolation: serializable\nfaults: [kill]\nexecution: sandbox"
+                .formatted(SqlExample.POSTGRESQL.requireCampaign().target().binDir()));
+
+    for (String output : List.of("first", "second")) {
+      IsofarmProcess.Result result =
+          runIsofarm(directory, "fuzz", campaign, "--seed=1", "--operations=300", "--out", output);
+      assertThat(result.exitCode()).as(result.toString()).isZero();
+    }
+
+    JsonNode hash =
+        Json.MAPPER.readTree(directory.resolve("first/run.json").toFile()).get("trace_hash");
+    assertThat(hash.isTextual()).isTrue();
+    assertThat(directory.resolve("second/run.json")).content().contains(hash.asText());
+    assertThat(directory.resolve("first/history.jsonl")).content().contains("\"kill\"");
   }
 
   @Test

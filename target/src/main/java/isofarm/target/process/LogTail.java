@@ -12,7 +12,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /** Drains a process's output, so that it never blocks on a full pipe, and keeps the end. */
-final class LogTail {
+public final class LogTail {
   static final int CAPACITY = 32 << 10;
   private static final int MAX_PARTIAL_LINE_BYTES = 8 << 10;
   private static final long END_OF_STREAM_TIMEOUT_MILLIS = 500;
@@ -32,8 +32,7 @@ final class LogTail {
     byte[] chunk = new byte[8 << 10];
     try (stream) {
       for (int length = stream.read(chunk); length >= 0; length = stream.read(chunk)) {
-        appendPendingNote();
-        appendBytes(chunk, length);
+        appendOutput(chunk, length);
       }
     } catch (IOException e) {
       appendNote("[cannot read the log: " + e.getMessage() + "]");
@@ -42,8 +41,14 @@ final class LogTail {
     }
   }
 
+  /** Appends the first {@code length} of {@code bytes}, which the process has written. */
+  public void appendOutput(byte[] bytes, int length) {
+    appendPendingNote();
+    appendBytes(bytes, length);
+  }
+
   /** Makes {@code note} precede the next line of output, unless a later call replaces it first. */
-  void setPendingNote(String note) {
+  public void setPendingNote(String note) {
     pendingNote.set(note);
   }
 
@@ -56,7 +61,7 @@ final class LogTail {
     }
   }
 
-  void appendNote(String note) {
+  public void appendNote(String note) {
     byte[] bytes = ("\n" + note + "\n").getBytes(UTF_8);
     appendBytes(bytes, bytes.length);
   }
@@ -78,7 +83,7 @@ final class LogTail {
     }
   }
 
-  synchronized String readText() {
+  public synchronized String readText() {
     if (byteCount <= CAPACITY) {
       return new String(ring, 0, (int) byteCount, UTF_8);
     }

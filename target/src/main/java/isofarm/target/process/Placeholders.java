@@ -1,16 +1,20 @@
 package isofarm.target.process;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The values of the placeholders in one command. Other text in braces stays as it is. */
-final class Placeholders implements AutoCloseable {
+public final class Placeholders implements AutoCloseable {
   /** <code>${node}</code> is a common shell variable. */
   private static final Pattern PLACEHOLDER =
       Pattern.compile("\\{(\\w+(?::[\\w.-]+){0,2})}(?<!\\$\\{node})");
@@ -27,6 +31,16 @@ final class Placeholders implements AutoCloseable {
         .toList();
   }
 
+  /** Replaces each placeholder of {@code text} for whose name {@code values} has a value. */
+  public static String substituteValues(String text, Function<String, @Nullable String> values) {
+    return PLACEHOLDER
+        .matcher(text)
+        .replaceAll(
+            match ->
+                Matcher.quoteReplacement(
+                    requireNonNullElse(values.apply(match.group(1)), match.group())));
+  }
+
   void defineValue(String name, String value) {
     values.put(name, value);
   }
@@ -41,19 +55,14 @@ final class Placeholders implements AutoCloseable {
 
   /** Replaces the placeholders in {@code text}, reserving a port for each new port name. */
   String substituteValues(String text) throws IOException {
-    StringBuilder result = new StringBuilder();
-    Matcher matcher = PLACEHOLDER.matcher(text);
-    while (matcher.find()) {
-      String name = matcher.group(1);
+    for (String name : listNames(Stream.of(text))) {
       if (!isDefined(name) && (name.equals("port") || name.startsWith("port:"))) {
         PortReservation reservation = PortReservation.reservePort();
         reservations.add(reservation);
         defineValue(name, Integer.toString(reservation.port()));
       }
-      matcher.appendReplacement(
-          result, Matcher.quoteReplacement(values.getOrDefault(name, matcher.group())));
     }
-    return matcher.appendTail(result).toString();
+    return substituteValues(text, values::get);
   }
 
   @Override

@@ -5,6 +5,8 @@ import isofarm.base.InvalidInputException;
 import isofarm.config.FaultType;
 import isofarm.config.Secrets;
 import isofarm.config.TargetSpec;
+import isofarm.target.DeploymentConnector;
+import isofarm.target.Launcher;
 import isofarm.target.bundle.BundleUnpacker;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -19,7 +21,7 @@ import java.util.function.Function;
 import java.util.function.UnaryOperator;
 
 /** Starts the processes of one target, none of which outlives this launcher. Thread-safe. */
-public final class ProcessLauncher implements AutoCloseable {
+public final class ProcessLauncher implements Launcher, AutoCloseable {
   private static final long STOP_SIGNAL_DELAY_MILLIS = 500;
   private static final int MAX_START_ATTEMPTS = 5;
 
@@ -133,6 +135,11 @@ public final class ProcessLauncher implements AutoCloseable {
     }
   }
 
+  /** Returns an unused path for the files of one node. */
+  public Path allocateDirectory() {
+    return directory.resolve(Integer.toString(processCount.incrementAndGet()));
+  }
+
   private TargetProcess createProcess(DirectoryInitializer initializer)
       throws InterruptedException {
     checkOpen();
@@ -161,6 +168,16 @@ public final class ProcessLauncher implements AutoCloseable {
       List<String> command, DirectoryInitializer initializer, DeploymentConnector<T> connector)
       throws InterruptedException {
     return startDeployment(command, Map.of(), initializer, connector);
+  }
+
+  @Override
+  public <T> T startDeployment(
+      List<String> command,
+      Map<String, String> environment,
+      int seed,
+      DeploymentConnector<T> connector)
+      throws InterruptedException {
+    return startDeployment(command, environment, DirectoryInitializer.EMPTY, connector);
   }
 
   /** Starts a deployment whose processes get {@code environment} besides {@code target.env}. */
@@ -217,7 +234,7 @@ public final class ProcessLauncher implements AutoCloseable {
     return usesSignalSafeClock || clockMonitor.needsSignalSafeClock();
   }
 
-  String maskSecrets(String text) {
+  public String maskSecrets(String text) {
     return logMask.apply(text);
   }
 

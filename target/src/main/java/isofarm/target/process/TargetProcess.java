@@ -51,12 +51,8 @@ public final class TargetProcess implements Server, AutoCloseable {
           .map(Path::toString)
           .orElse("setsid");
 
-  private static final int SIGNAL_EXIT_BASE = 128;
-
   /** An orderly exit, and those by SIGHUP, SIGINT and SIGTERM. */
   private static final Set<Integer> STOP_EXIT_CODES = Set.of(0, 129, 130, 143);
-
-  private static final int MESSAGE_LOG_LINES = 15;
 
   /** A dying process closes its sockets shortly before its exit code is available. */
   private static final Duration EXIT_DELAY = Duration.ofSeconds(1);
@@ -363,14 +359,8 @@ public final class TargetProcess implements Server, AutoCloseable {
    * Returns indented lines for an error message: the command line and the last lines of the log.
    */
   public String describeCommandAndLog() {
-    List<String> logLines = readLog().lines().toList();
-    StringBuilder text =
-        new StringBuilder("\n  command: ").append(launcher.maskSecrets(String.join(" ", command)));
-    for (String line :
-        logLines.subList(Math.max(0, logLines.size() - MESSAGE_LOG_LINES), logLines.size())) {
-      text.append("\n  log: ").append(line);
-    }
-    return text.toString();
+    return ProcessText.describeCommandAndLog(
+        launcher.maskSecrets(String.join(" ", command)), readLog());
   }
 
   /** Sets the variables that the command gets besides {@code target.env}. */
@@ -424,12 +414,7 @@ public final class TargetProcess implements Server, AutoCloseable {
   }
 
   String describeExit() {
-    int exitCode = getProcess().exitValue();
-    return "exited with code "
-        + exitCode
-        + (exitCode > SIGNAL_EXIT_BASE && exitCode <= SIGNAL_EXIT_BASE + 64
-            ? " (signal " + (exitCode - SIGNAL_EXIT_BASE) + ")"
-            : "");
+    return ProcessText.describeExit(getProcess().exitValue());
   }
 
   /** Returns whether the socket that listens on the port belongs to this process tree. */

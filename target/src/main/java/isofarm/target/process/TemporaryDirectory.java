@@ -7,7 +7,7 @@ import java.util.Map;
 import org.apache.commons.io.file.PathUtils;
 
 /** A command's own directory for temporary files, which a killed process cannot remove. */
-record TemporaryDirectory(Path path) {
+public record TemporaryDirectory(Path path) {
   /** The mode of /tmp, because the command may switch to another user. */
   private static final int MODE = 01777;
 
@@ -18,7 +18,7 @@ record TemporaryDirectory(Path path) {
   }
 
   /** A JVM ignores TMPDIR, and writes its crash log to the working directory. Later options win. */
-  void addToEnvironment(Map<String, String> environment) {
+  public void addToEnvironment(Map<String, String> environment) {
     environment.put("TMPDIR", path.toString());
     environment.merge(
         JAVA_OPTIONS,
@@ -27,7 +27,7 @@ record TemporaryDirectory(Path path) {
   }
 
   /** Removes the line with which each JVM confirms the options. */
-  static String removeNotices(String log) {
+  public static String removeNotices(String log) {
     return log.replaceAll("Picked up " + JAVA_OPTIONS + ": .*\n", "");
   }
 

@@ -5,12 +5,11 @@ import isofarm.config.TargetSpec;
 import isofarm.target.Driver;
 import isofarm.target.Instance;
 import isofarm.target.InstanceFactory;
+import isofarm.target.Launcher;
 import isofarm.target.ReplyMask;
 import isofarm.target.Server;
 import isofarm.target.host.NativeTransport;
 import isofarm.target.jdbc.JdbcCommand;
-import isofarm.target.process.DirectoryInitializer;
-import isofarm.target.process.ProcessLauncher;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -20,19 +19,24 @@ import org.jspecify.annotations.Nullable;
 /** Starts servers that speak the target protocol. */
 public final class RespInstanceFactory implements InstanceFactory {
   private final TargetSpec spec;
-  private final ProcessLauncher launcher;
+  private final Launcher launcher;
 
-  public RespInstanceFactory(TargetSpec spec, ProcessLauncher launcher) {
+  public RespInstanceFactory(TargetSpec spec, Launcher launcher) {
     this.spec = spec;
     this.launcher = launcher;
   }
 
   @Override
   public Instance startInstance() throws InterruptedException {
+    return startInstance(0);
+  }
+
+  @Override
+  public Instance startInstance(int seed) throws InterruptedException {
     return launcher.startDeployment(
         spec.jdbc() == null ? spec.substituteSettings() : JdbcCommand.buildCommand(spec),
         spec.jdbc() == null ? Map.of() : JdbcCommand.buildEnvironment(spec),
-        DirectoryInitializer.EMPTY,
+        seed,
         deployment ->
             Instance.connectInstance(
                 deployment,

@@ -10,12 +10,17 @@ import isofarm.target.ReplyMask;
 import isofarm.target.Server;
 import isofarm.target.ServerConnector;
 import isofarm.target.process.ProcessLauncher;
+import isofarm.target.sandbox.SandboxLauncher;
 import isofarm.target.sql.dialect.InnodbDialect;
+import isofarm.target.sql.server.SandboxSqlServers;
+import isofarm.target.sql.server.ServerCommands;
 import isofarm.target.sql.server.SqlServerLauncher;
+import isofarm.target.sql.server.SqlServers;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 
 /** Starts SQL servers. */
@@ -24,7 +29,7 @@ public final class SqlInstanceFactory implements InstanceFactory {
   private static final Pattern NOT_READY_STATE = Pattern.compile("08...|90067|57P03");
 
   private final SqlDatabase database;
-  private final SqlServerLauncher servers;
+  private final SqlServers servers;
   private final Duration statementTimeout;
 
   /**
@@ -41,8 +46,16 @@ public final class SqlInstanceFactory implements InstanceFactory {
   }
 
   public SqlInstanceFactory(TargetSpec spec, ProcessLauncher launcher) {
+    this(spec, commands -> new SqlServerLauncher(spec, commands, launcher));
+  }
+
+  public SqlInstanceFactory(TargetSpec spec, SandboxLauncher launcher) {
+    this(spec, commands -> new SandboxSqlServers(spec, commands, launcher));
+  }
+
+  private SqlInstanceFactory(TargetSpec spec, Function<ServerCommands, SqlServers> serverFactory) {
     database = SqlDatabase.forProtocol(spec.protocol());
-    servers = new SqlServerLauncher(spec, database.commands(), launcher);
+    servers = serverFactory.apply(database.commands());
     statementTimeout = spec.statementTimeout();
     defersBegin =
         spec.protocol() == Protocol.POSTGRESQL
@@ -52,8 +65,13 @@ public final class SqlInstanceFactory implements InstanceFactory {
 
   @Override
   public Instance startInstance() throws InterruptedException {
+    return startInstance(0);
+  }
+
+  @Override
+  public Instance startInstance(int seed) throws InterruptedException {
     return servers.startServer(
-        deployment -> Instance.connectInstance(deployment, adaptConnector(this::openDriver)));
+        seed, deployment -> Instance.connectInstance(deployment, adaptConnector(this::openDriver)));
   }
 
   private Driver openDriver(Server process) throws SQLException, InterruptedException {
@@ -70,6 +88,7 @@ public final class SqlInstanceFactory implements InstanceFactory {
    */
   public boolean querySetting(String name) throws InterruptedException {
     return servers.startServer(
+        0,
         deployment -> {
           try (deployment) {
             return deployment.connectNode(1, adaptConnector(server -> querySetting(server, name)));

@@ -7,6 +7,7 @@ import isofarm.execution.replay.Replay;
 import isofarm.history.run.RaceMode;
 import isofarm.history.run.ReplayMode;
 import isofarm.history.step.RaceBlock;
+import isofarm.history.step.SandboxSteps;
 import isofarm.history.step.Step;
 import isofarm.target.Instance;
 import isofarm.target.InstancePool;
@@ -17,6 +18,7 @@ import isofarm.worker.load.StartConcurrency;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
@@ -81,8 +83,12 @@ public final class SlotInstances implements AutoCloseable {
   }
 
   /** Returns a fresh instance, which the caller passes to {@link #returnInstance}. */
-  public Instance acquireInstanceForRun(RaceMode races) throws InterruptedException {
+  public Instance acquireInstanceForRun(RaceMode races, long seed) throws InterruptedException {
     preparePool(races.countCores(getCampaign().target()));
+    if (pool.usesSandbox()) {
+      build.checkSetup(pool);
+      return pool.startSandboxedInstance(OptionalInt.of(SandboxSteps.deriveSeed(seed)));
+    }
     // The next run may draw other settings, and could then not use a spare instance.
     startConcurrency.startBatch(
         getCampaign().target().alternatives().isEmpty() ? MAX_BATCH_FOR_RUNS : 1,
@@ -140,6 +146,7 @@ public final class SlotInstances implements AutoCloseable {
     List<Integer> pinned = cores.pinThread(getCampaign().target(), coreCount);
     Target target = getSelectedTarget();
     if ((!poolCores.isEmpty() && !poolCores.equals(pinned))
+        || pool.usesSandbox() != target.getSpec().usesSandbox()
         || !poolSettings.equals(target.getSpec().settings())) {
       close();
       poolSettings = target.getSpec().settings();

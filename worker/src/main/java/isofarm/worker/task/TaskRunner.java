@@ -96,7 +96,7 @@ public record TaskRunner(
     Duration startAge = triage.measureAge(startNanos);
     TargetSpec target = instances.getCampaign().target().drawSettings(task.seed());
     builds.selectSettings(target);
-    Instance instance = instances.acquireInstanceForRun(task.parameters().races());
+    Instance instance = instances.acquireInstanceForRun(task.parameters().races(), task.seed());
     boolean isReusable = false;
     FuzzRun run;
     RunResult result;

@@ -75,7 +75,7 @@ class SlotInstancesTest {
     try (SlotInstances instances = openInstances(maxInstances)) {
       for (int index = 0; index < 10; index++) {
         if (index % 3 != 0) {
-          instances.returnInstance(instances.acquireInstanceForRun(RaceMode.NONE), true);
+          instances.returnInstance(instances.acquireInstanceForRun(RaceMode.NONE, 1), true);
         }
         int earlierStartCount = startCount.get();
 

@@ -344,7 +344,7 @@ class SightingExaminerTest implements TimeSource {
     RunOrigin origin =
         RunOrigin.forCampaign(
             campaign.withTarget(campaign.target().drawSettings(seed)), seed, null, "");
-    Instance instance = build.acquireInstanceForRun(parameters.races());
+    Instance instance = build.acquireInstanceForRun(parameters.races(), 1);
     SeedRunner.runSeed(
         instance,
         Duration.ZERO,

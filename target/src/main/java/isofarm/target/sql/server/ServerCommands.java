@@ -1,9 +1,13 @@
 package isofarm.target.sql.server;
 
+import isofarm.config.FaultType;
+import isofarm.config.TargetSpec;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 
 /** The command lines of one SQL database. Each runs in the directory that holds the data. */
 public interface ServerCommands {
@@ -32,6 +36,20 @@ public interface ServerCommands {
 
   /** Returns the further settings with which an acknowledged commit survives a power loss. */
   Map<String, String> getSyncSettings();
+
+  /** Returns the settings of {@code spec}, after those that its faults need, in a fixed order. */
+  default Map<String, String> selectSettings(TargetSpec spec) {
+    Map<String, String> settings = new LinkedHashMap<>();
+    if (spec.faults().contains(FaultType.POWER_LOSS)
+        || spec.listInjectedFaults().contains(FaultType.KILL)) {
+      settings.putAll(new TreeMap<>(getDurableSettings()));
+    }
+    if (spec.faults().stream().anyMatch(FaultType::isDiskFault)) {
+      settings.putAll(new TreeMap<>(getSyncSettings()));
+    }
+    settings.putAll(new TreeMap<>(spec.settings()));
+    return settings;
+  }
 
   /** Releases what a killed server held outside its memory, as a reboot would. */
   default void cleanAfterKill(Path dataDirectory) throws IOException, InterruptedException {}

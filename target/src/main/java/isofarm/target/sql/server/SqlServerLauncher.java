@@ -1,15 +1,14 @@
 package isofarm.target.sql.server;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.attribute.PosixFilePermissions.asFileAttribute;
 import static java.nio.file.attribute.PosixFilePermissions.fromString;
 
 import isofarm.base.Durations;
 import isofarm.base.InconclusiveException;
-import isofarm.config.FaultType;
 import isofarm.config.TargetSpec;
+import isofarm.target.DeploymentConnector;
 import isofarm.target.Server;
-import isofarm.target.process.DeploymentConnector;
+import isofarm.target.process.DirectoryCopy;
 import isofarm.target.process.DirectoryInitializer;
 import isofarm.target.process.ProcessLauncher;
 import isofarm.target.process.TargetProcess;
@@ -17,7 +16,6 @@ import isofarm.target.sql.dialect.Endpoint;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
@@ -27,11 +25,11 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Starts servers on copies of a template directory, which the first start creates. Thread-safe. */
-public final class SqlServerLauncher {
+public final class SqlServerLauncher implements SqlServers {
   private final TargetSpec spec;
   private final ServerCommands commands;
   private final ProcessLauncher launcher;
-  private final Map<String, String> settings = new LinkedHashMap<>();
+  private final Map<String, String> settings;
 
   /** Any local user can reach a loopback port, and a superuser's SQL can write files. */
   private final String password = UUID.randomUUID().toString();
@@ -45,20 +43,18 @@ public final class SqlServerLauncher {
     this.spec = spec;
     this.commands = commands;
     this.launcher = launcher;
-    if (spec.faults().contains(FaultType.POWER_LOSS)
-        || spec.listInjectedFaults().contains(FaultType.KILL)) {
-      settings.putAll(commands.getDurableSettings());
-    }
-    if (spec.faults().stream().anyMatch(FaultType::isDiskFault)) {
-      settings.putAll(commands.getSyncSettings());
-    }
-    settings.putAll(spec.settings());
+    settings = commands.selectSettings(spec);
   }
 
-  /** Returns the address and the superuser of a server that this launcher started. */
+  @Override
   public Endpoint getEndpoint(Server process) {
     return new Endpoint(
         process.getAddress(), commands.getDatabaseName(), ServerCommands.USER, password, settings);
+  }
+
+  @Override
+  public <T> T startServer(int seed, DeploymentConnector<T> connector) throws InterruptedException {
+    return startServer(connector);
   }
 
   /** Starts a fresh server, and returns the result of {@code connector} once it listens. */
@@ -70,7 +66,7 @@ public final class SqlServerLauncher {
           @Override
           public void initializeDirectory(Path dataDirectory)
               throws IOException, InterruptedException {
-            copyDirectory(source.directory(), dataDirectory);
+            DirectoryCopy.copyDirectory(source.directory(), dataDirectory);
           }
 
           @Override
@@ -136,7 +132,7 @@ public final class SqlServerLauncher {
   }
 
   /** The server's account may be unable to enter the campaign's directory. */
-  private static List<String> prependDirectoryChange(String directory, List<String> command) {
+  static List<String> prependDirectoryChange(String directory, List<String> command) {
     return Stream.concat(Stream.of("env", "--chdir=" + directory), command.stream()).toList();
   }
 
@@ -151,20 +147,6 @@ public final class SqlServerLauncher {
                 : "exited with code " + exitCode.getAsInt();
         throw new IOException("the command " + cause + process.describeCommandAndLog());
       }
-    }
-  }
-
-  /** Unlike the JDK, cp keeps owners and holes, and clones blocks where the file system can. */
-  private static void copyDirectory(Path source, Path destination)
-      throws IOException, InterruptedException {
-    Process copy =
-        new ProcessBuilder(
-                "cp", "-RT", "--preserve=mode,ownership", source.toString(), destination.toString())
-            .redirectErrorStream(true)
-            .start();
-    String output = new String(copy.getInputStream().readAllBytes(), UTF_8);
-    if (copy.waitFor() != 0) {
-      throw new IOException("cannot copy the template directory: " + output.strip());
     }
   }
 }

@@ -1,0 +1,41 @@
+package isofarm.history.step;
+
+import java.util.List;
+import java.util.OptionalInt;
+
+/** Finds the steps of a schedule that need the sandbox. */
+public final class SandboxSteps {
+  private SandboxSteps() {}
+
+  /** Returns the sandbox seed of the run of {@code runSeed}, which is not negative. */
+  public static int deriveSeed(long runSeed) {
+    return Math.floorMod(runSeed, Integer.MAX_VALUE);
+  }
+
+  public static boolean hasClockStep(List<Step> steps) {
+    return steps.stream().anyMatch(step -> step.action() instanceof Action.ShiftClock);
+  }
+
+  public static OptionalInt findSeed(List<Step> steps) {
+    for (Step step : steps) {
+      if (step.action() instanceof Action.Seed seed) {
+        return OptionalInt.of(seed.seed());
+      }
+    }
+    return OptionalInt.empty();
+  }
+
+  /**
+   * Returns {@code steps} with a step that does nothing instead of their seed, so that replays are
+   * independent trials and each step keeps its index.
+   */
+  public static List<Step> clearSeed(List<Step> steps) {
+    return steps.stream()
+        .map(
+            step ->
+                step.action() instanceof Action.Seed
+                    ? new Step(0, new Action.Sleep(0), Reply.OK, 0)
+                    : step)
+        .toList();
+  }
+}

@@ -1,0 +1,78 @@
+package isofarm.search;
+
+import isofarm.execution.FaultState;
+import isofarm.execution.Release;
+import isofarm.execution.StatementSource;
+import isofarm.history.step.Action;
+import isofarm.history.step.Reply;
+import java.util.ArrayDeque;
+import java.util.BitSet;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Adds to a sandboxed run the steps that its exact replay needs: its seed and each of its waits.
+ */
+final class ExactSource implements StatementSource {
+  private final StatementSource source;
+  private final Queue<Release> releases = new ArrayDeque<>();
+  private final BitSet outstandingSessions = new BitSet();
+  private int addedCount;
+  private boolean isRacing;
+
+  /**
+   * Whether the latest step was a wait that no reply ended. The executor then resolves the stall.
+   */
+  private boolean isStalled;
+
+  ExactSource(StatementSource source, int seed) {
+    this.source = source;
+    addStep(new Action.Seed(seed));
+  }
+
+  /** Adds {@code action} before the release that {@code source} is choosing. */
+  void addStep(Action action) {
+    releases.add(new Release(0, action));
+    addedCount++;
+  }
+
+  int getAddedCount() {
+    return addedCount;
+  }
+
+  @Override
+  public @Nullable Release chooseRelease() {
+    if (releases.isEmpty()) {
+      Release chosen = source.chooseRelease();
+      if (chosen != null) {
+        releases.add(chosen);
+      } else if (releases.isEmpty() && !isRacing && !isStalled && !outstandingSessions.isEmpty()) {
+        addStep(new Action.AwaitReplies());
+      }
+    }
+    Release release = releases.poll();
+    isRacing = release != null && release.isRequest() && release.raced();
+    isStalled = release != null && release.action() instanceof Action.AwaitReplies;
+    if (release != null && release.isRequest()) {
+      outstandingSessions.set(release.session());
+    }
+    return release;
+  }
+
+  @Override
+  public void acceptReply(int session, Reply reply) {
+    isStalled = false;
+    outstandingSessions.clear(session);
+    source.acceptReply(session, reply);
+  }
+
+  @Override
+  public void acceptFaultState(FaultState state) {
+    source.acceptFaultState(state);
+  }
+
+  @Override
+  public void acceptSlowDeadlock() {
+    source.acceptSlowDeadlock();
+  }
+}

@@ -1,0 +1,90 @@
+package isofarm.shrinker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import isofarm.execution.replay.Replayer;
+import isofarm.history.finding.Case;
+import isofarm.history.finding.CaseVerdict;
+import isofarm.history.finding.Counterexample;
+import isofarm.history.finding.Finding;
+import isofarm.history.finding.Label;
+import isofarm.history.finding.ReplayCounts;
+import isofarm.history.step.Action;
+import isofarm.history.step.Reply;
+import isofarm.history.step.SandboxSteps;
+import isofarm.history.step.Step;
+import isofarm.shrinker.retest.ReplayReport;
+import isofarm.shrinker.retest.ReplaySeries;
+import isofarm.shrinker.retest.Retest;
+import isofarm.standin.engine.Bug;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A rebuilt target has another execution under the seed of a case. */
+class SeededRetestTest {
+  private final InMemoryBuild buggy = InMemoryBuild.withBugs(Bug.LOST_UPDATE);
+  private final Replayer fixed = buggy.withoutBugs();
+  private final Replayer rebuilt = buggy.failWhen((steps, mode) -> !hasSeed(steps));
+  private final Case stored = createCase();
+
+  private static boolean hasSeed(List<Step> steps) {
+    return SandboxSteps.findSeed(steps).isPresent();
+  }
+
+  private Case createCase() {
+    List<Step> schedule = new ArrayList<>(List.of(new Step(0, new Action.Seed(7), Reply.OK, 0)));
+    schedule.addAll(Scripts.parseScript(Scripts.LOST_UPDATE, buggy.getIsolation()));
+    List<Step> steps = buggy.recordSteps(schedule);
+    Finding finding =
+        buggy.createFinding(new Counterexample(steps, buggy.findAnomalies(steps).get(0)));
+    return new Case(
+        "c1",
+        "g1",
+        finding.origin(),
+        finding.counterexample(),
+        Label.CONFIRMED,
+        new ReplayCounts(20, 20),
+        null,
+        0,
+        "");
+  }
+
+  private CaseVerdict retestCase(Replayer build, Replayer control) throws InterruptedException {
+    return new Retest(stored, build).withControl(control).decideVerdict().verdict();
+  }
+
+  @Test
+  void otherSeedsFindTheBugOfARebuiltTarget() throws Exception {
+    assertThat(retestCase(rebuilt, null)).isEqualTo(CaseVerdict.STILL_FAILING);
+    assertThat(new Retest(stored, rebuilt).replayCase(null).outcome())
+        .isEqualTo(ReplayReport.Outcome.REPRODUCED);
+  }
+
+  @Test
+  void fixNeedsTheRateOfOtherSeedsOnAControl() throws Exception {
+    assertThat(retestCase(fixed, buggy)).isEqualTo(CaseVerdict.FIXED);
+    assertThat(retestCase(fixed, null)).isEqualTo(CaseVerdict.INCONCLUSIVE);
+    assertThat(retestCase(fixed, buggy.failWhen((steps, mode) -> hasSeed(steps))))
+        .isEqualTo(CaseVerdict.INCONCLUSIVE);
+  }
+
+  @Test
+  void passesWithTheStoredSeedAreNoEvidence() throws Exception {
+    ReplayReport report =
+        new ReplaySeries(
+                new Finding(stored.origin(), stored.counterexample()), stored.replays(), rebuilt)
+            .replayUntilDecided();
+
+    assertThat(report.outcome()).isEqualTo(ReplayReport.Outcome.DIVERGED);
+    assertThat(report.doubt()).contains("sandbox seed");
+  }
+
+  @Test
+  void rebuiltBaselineHasTheBugToo() throws Exception {
+    assertThat(buggy.createShrinker().compareWithBaseline(stored.counterexample(), rebuilt))
+        .isEqualTo(BaselineComparison.PRESENT);
+    assertThat(buggy.createShrinker().compareWithBaseline(stored.counterexample(), fixed))
+        .isEqualTo(BaselineComparison.INTRODUCED);
+  }
+}

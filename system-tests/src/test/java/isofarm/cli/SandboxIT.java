@@ -1,0 +1,86 @@
+package isofarm.cli;
+
+import static isofarm.cli.IsofarmProcess.runIsofarm;
+import static isofarm.cli.IsofarmProcess.writeStandinCampaign;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assumptions.assumeThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import isofarm.base.Json;
+import isofarm.cli.IsofarmProcess.Result;
+import isofarm.sandbox.Sandbox;
+import java.nio.file.Path;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SandboxIT {
+  @TempDir Path directory;
+
+  @BeforeAll
+  static void requireSandbox() {
+    assumeThat(Sandbox.findUnavailabilityCause()).isEmpty();
+  }
+
+  private JsonNode readJson(String file) throws Exception {
+    return Json.MAPPER.readTree(directory.resolve(file).toFile());
+  }
+
+  private JsonNode computeTraceHash(Path campaign, int seed, String output) throws Exception {
+    Result result =
+        runIsofarm(
+            directory, "fuzz", campaign, "--seed", seed, "--operations=300", "--out", output);
+
+    assertThat(result.exitCode()).as(result.toString()).isZero();
+    assertThat(directory.resolve(output + "/history.jsonl")).content().contains("\"kill\"");
+    return readJson(output + "/run.json").required("trace_hash");
+  }
+
+  private Path writeKillCampaign(String execution) throws Exception {
+    return writeStandinCampaign(
+        directory, "--engine durable", "serializable", "faults: [kill]", "execution: " + execution);
+  }
+
+  @Test
+  void seedFixesTheTraceOfARunWithFaults() throws Exception {
+    Path campaign = writeKillCampaign("sandbox");
+
+    JsonNode hash = computeTraceHash(campaign, 1, "first");
+
+    assertThat(hash.asText()).matches("\\p{XDigit}{16}");
+    assertThat(computeTraceHash(campaign, 1, "second")).isEqualTo(hash);
+    assertThat(computeTraceHash(campaign, 2, "other")).isNotEqualTo(hash);
+    assertThat(computeTraceHash(writeKillCampaign("native"), 1, "native").isNull()).isTrue();
+  }
+
+  @Test
+  void campaignPublishesASandboxedCaseThatReplays() throws Exception {
+    Path campaign =
+        writeStandinCampaign(
+            directory,
+            "--engine snapshot --bug lost-update",
+            "snapshot-isolation",
+            "execution: sandbox",
+            "operations: 300",
+            "disabled_features: [append, delete, scan]");
+
+    Result result =
+        runIsofarm(
+            directory,
+            "run",
+            campaign,
+            "--out=out",
+            "--seed=1",
+            "--duration=8s",
+            "--workers=1",
+            "--slots=2");
+
+    assertThat(result.exitCode()).as(result.toString()).isEqualTo(1);
+    JsonNode published = readJson("out/report.json").at("/cases/0");
+    assertThat(published.get("execution").asText()).isEqualTo("sandbox");
+    assertThat(published.get("label").asText()).isEqualTo("confirmed");
+    String caseFile = "out/cases/" + published.get("id").asText() + ".json";
+    assertThat(runIsofarm(directory, "replay", caseFile, "--campaign", campaign).exitCode())
+        .isEqualTo(1);
+  }
+}

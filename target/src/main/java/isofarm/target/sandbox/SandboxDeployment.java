@@ -1,0 +1,368 @@
+package isofarm.target.sandbox;
+
+import isofarm.base.Durations;
+import isofarm.base.InconclusiveException;
+import isofarm.base.InvalidInputException;
+import isofarm.config.TargetSpec;
+import isofarm.target.Deployment;
+import isofarm.target.Links;
+import isofarm.target.NodeDisk;
+import isofarm.target.NodeState;
+import isofarm.target.ServerConnector;
+import isofarm.target.TargetClock;
+import isofarm.target.process.ProcessLauncher;
+import isofarm.target.process.TemporaryDirectory;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The nodes of one instance in one sandbox. */
+final class SandboxDeployment implements Deployment {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SandboxDeployment.class);
+  private static final long MIN_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+  private static final long MAX_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  /** Bounds the wait for a node that is crashing beside one that is busy. */
+  private static final long EXIT_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  private final ProcessLauncher launcher;
+  private final TargetSpec spec;
+  private final SandboxHost host;
+  private final SandboxClock clock;
+  private final int seed;
+  private final List<SandboxNode> nodes = new ArrayList<>();
+  private final SandboxLinks links;
+  private boolean hasRestarted;
+  private boolean isClosed;
+  private String latestError = "";
+
+  /** Takes over {@code host}, and starts the nodes without waiting for them. */
+  SandboxDeployment(
+      ProcessLauncher launcher,
+      SandboxHost host,
+      SandboxCommand command,
+      Path workingDirectory,
+      int seed)
+      throws IOException, InterruptedException {
+    this.launcher = launcher;
+    this.host = host;
+    this.seed = seed;
+    spec = launcher.getSpec();
+    clock = host.getClock();
+    host.writeFiles(command.files());
+    SandboxPlaceholders placeholders = new SandboxPlaceholders(spec.nodes());
+    for (int node = 1; node <= spec.nodes(); node++) {
+      nodes.add(createNode(node, command, workingDirectory, placeholders));
+    }
+    links = new SandboxLinks(host.getSandbox(), nodes.stream().map(SandboxNode::getNode).toList());
+    for (SandboxNode node : nodes) {
+      node.startCommand();
+    }
+  }
+
+  private SandboxNode createNode(
+      int node, SandboxCommand command, Path workingDirectory, SandboxPlaceholders placeholders)
+      throws IOException {
+    Path dataDirectory = SandboxPlaceholders.getDataDirectory(node);
+    host.createDirectory(dataDirectory);
+    if (command.template() != null) {
+      host.getSandbox().copyDirectory(command.template(), dataDirectory);
+    }
+    List<String> words =
+        command.words().stream().map(word -> placeholders.substituteValues(word, node)).toList();
+    Map<String, String> variables = new TreeMap<>(spec.env());
+    variables.putAll(command.environment());
+    Map<String, String> environment = SandboxHost.createEnvironment();
+    variables.forEach(
+        (name, value) -> environment.put(name, placeholders.substituteValues(value, node)));
+    if (!environment.containsKey("TMPDIR")) {
+      host.createDirectory(SandboxPlaceholders.getTemporaryDirectory(node));
+      new TemporaryDirectory(SandboxPlaceholders.getTemporaryDirectory(node))
+          .addToEnvironment(environment);
+    }
+    return new SandboxNode(
+        host, words, environment, workingDirectory, placeholders.getClientPort(node));
+  }
+
+  private SandboxNode getNode(int node) {
+    return nodes.get(node - 1);
+  }
+
+  @Override
+  public TargetSpec getSpec() {
+    return spec;
+  }
+
+  @Override
+  public TargetClock getClock() {
+    return clock;
+  }
+
+  @Override
+  public OptionalInt getSeed() {
+    return OptionalInt.of(seed);
+  }
+
+  /** The moment at which the sandbox notices a spinning thread depends on real time. */
+  @Override
+  public @Nullable String getTraceHash() {
+    return host.getSandbox().getLearnedYieldPoints().isEmpty()
+        ? HexFormat.of().toHexDigits(host.getSandbox().getTraceHash())
+        : null;
+  }
+
+  @Override
+  public <T> T connectNode(int node, ServerConnector<T> connector) throws InterruptedException {
+    T connection =
+        awaitConnection(getNode(node), connector, spec.startTimeout().minus(getUptime(node)));
+    if (connection != null) {
+      return connection;
+    }
+    SandboxNode failed =
+        nodes.stream().filter(SandboxNode::hasExited).findFirst().orElse(getNode(node));
+    throw new InconclusiveException(
+        "the target did not start in the sandbox: "
+            + (nodes.size() == 1 ? "it " : "node " + (nodes.indexOf(failed) + 1) + " ")
+            + (failed.hasExited()
+                ? failed.describeExit() + " before it was ready"
+                : "was not ready within "
+                    + Durations.formatDuration(spec.startTimeout())
+                    + " (start_timeout): "
+                    + latestError)
+            + describeCommandsAndLogs());
+  }
+
+  @Override
+  public <T> @Nullable T reconnectNode(int node, ServerConnector<T> connector, Duration timeout)
+      throws InterruptedException {
+    T connection = awaitConnection(getNode(node), connector, timeout);
+    if (connection == null) {
+      checkProcesses();
+    }
+    return connection;
+  }
+
+  /** Returns null after {@code timeout}, or once any node has exited. */
+  private <T> @Nullable T awaitConnection(
+      SandboxNode node, ServerConnector<T> connector, Duration timeout)
+      throws InterruptedException {
+    long deadlineNanos = clock.getNanos() + timeout.toNanos();
+    while (true) {
+      try {
+        return connector.connectToServer(
+            node, Duration.ofNanos(Math.max(MAX_RETRY_NANOS, deadlineNanos - clock.getNanos())));
+      } catch (IOException e) {
+        clock.checkRunning();
+        latestError = String.valueOf(e.getMessage());
+      }
+      long delayNanos =
+          Math.min(Math.max(node.getUptime().toNanos() / 16, MIN_RETRY_NANOS), MAX_RETRY_NANOS);
+      if (clock.getNanos() >= deadlineNanos || clock.runUntil(this::hasExitedNode, delayNanos)) {
+        return null;
+      }
+    }
+  }
+
+  private boolean hasExitedNode() {
+    return nodes.stream().anyMatch(SandboxNode::hasExited);
+  }
+
+  @Override
+  public void finishStart() {}
+
+  @Override
+  public boolean hasRestarted() {
+    return hasRestarted;
+  }
+
+  @Override
+  public Duration getUptime(int node) {
+    return getNode(node).getUptime();
+  }
+
+  @Override
+  public boolean isIdle() {
+    return clock.isIdle();
+  }
+
+  @Override
+  public void awaitClientInput(long elapsedNanos, long timeoutNanos) throws InterruptedException {
+    host.getChannels().serveChannels(timeoutNanos);
+  }
+
+  @Override
+  public void checkProcesses() throws InterruptedException {
+    clock.checkRunning();
+    for (SandboxNode node : nodes) {
+      if (node.hasExited()) {
+        throw node.diagnoseCrash();
+      }
+    }
+  }
+
+  @Override
+  public void awaitPendingExits() throws InterruptedException {
+    var unused = clock.runUntil(clock::isIdle, EXIT_TIMEOUT_NANOS);
+    checkProcesses();
+  }
+
+  @Override
+  public void checkInterception() {
+    clock.checkFailure();
+  }
+
+  @Override
+  public void checkInterruptions() {
+    clock.checkFailure();
+  }
+
+  @Override
+  public boolean hasUnsafeClock() {
+    return false;
+  }
+
+  /** Only the sandbox may signal or trace its processes. */
+  @Override
+  public List<Long> listProcessIds() {
+    return List.of();
+  }
+
+  @Override
+  public long measureMemoryBytes() {
+    return 0;
+  }
+
+  @Override
+  public Path getDataDirectory(int node) {
+    return host.getSandbox().getHostPath(SandboxPlaceholders.getDataDirectory(node));
+  }
+
+  @Override
+  public void markLogs(String note) {
+    nodes.forEach(node -> node.getLog().setPendingNote(note));
+  }
+
+  @Override
+  public String readNodeLog(int node) {
+    return getNode(node).readLog();
+  }
+
+  @Override
+  public String describeCommandAndLog(int node) {
+    return getNode(node).describeCommandAndLog();
+  }
+
+  @Override
+  public int getNodeCount() {
+    return nodes.size();
+  }
+
+  @Override
+  public NodeState getNodeState(int node) {
+    return getNode(node).getState();
+  }
+
+  @Override
+  public void changeNodeState(int node, NodeState state) throws InterruptedException {
+    hasRestarted |= getNodeState(node) == NodeState.KILLED;
+    getNode(node).changeState(state);
+  }
+
+  @Override
+  public Links getNetwork() {
+    return links;
+  }
+
+  @Override
+  public List<String> listBypasses() {
+    return List.of();
+  }
+
+  @Override
+  public void setClockOffset(int node, int offsetMillis) {
+    getNode(node).setClockOffset(offsetMillis);
+  }
+
+  @Override
+  public boolean hasClockOffset(int node) {
+    return getNode(node).hasClockOffset();
+  }
+
+  @Override
+  public NodeDisk getDisk(int node) {
+    throw createDiskError();
+  }
+
+  @Override
+  public long countDiskWrites() {
+    throw createDiskError();
+  }
+
+  @Override
+  public void dropUnsyncedData(int node) {
+    throw createDiskError();
+  }
+
+  private static InvalidInputException createDiskError() {
+    return new InvalidInputException(
+        "the sandbox cannot inject disk faults; use execution: native");
+  }
+
+  @Override
+  public void markDisksDurable() {}
+
+  @Override
+  public boolean hasActiveFault() {
+    for (SandboxNode node : nodes) {
+      if (node.getState() != NodeState.RUNNING || node.hasClockOffset()) {
+        return true;
+      }
+    }
+    return links.hasAnyStall();
+  }
+
+  @Override
+  public void endFaults() throws InterruptedException {
+    for (int node = 1; node <= nodes.size(); node++) {
+      for (int peer = 1; peer <= nodes.size(); peer++) {
+        if (links.hasStall(node, peer)) {
+          links.resetLink(node, peer);
+        }
+      }
+      setClockOffset(node, 0);
+      if (getNodeState(node) != NodeState.RUNNING) {
+        changeNodeState(node, NodeState.RUNNING);
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    if (isClosed) {
+      return;
+    }
+    isClosed = true;
+    try (host) {
+      for (int node = 1; launcher.keepsData() && node <= nodes.size(); node++) {
+        Path directory = Files.createDirectory(launcher.allocateDirectory());
+        Files.writeString(directory.resolve("target.log"), readNodeLog(node));
+        host.exportDirectory(SandboxPlaceholders.getDataDirectory(node), directory.resolve("data"));
+      }
+    } catch (IOException e) {
+      LOGGER.warn("cannot keep the data of a sandbox: {}", e.getMessage());
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+}

@@ -1,0 +1,89 @@
+package isofarm.target.sandbox;
+
+import isofarm.sandbox.Sandbox;
+import isofarm.target.Transport;
+import isofarm.target.process.DirectoryCopy;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** One sandbox, with what its nodes and their clients share. */
+final class SandboxHost implements AutoCloseable {
+  /** Other variables differ between shells and workers, and would change the execution. */
+  private static final List<String> INHERITED_VARIABLES =
+      List.of("JAVA_HOME", "LD_LIBRARY_PATH", "PATH");
+
+  private final SandboxLauncher launcher;
+  private final Sandbox sandbox;
+  private final SandboxClock clock;
+  private final ChannelSet channels;
+
+  SandboxHost(SandboxLauncher launcher, Sandbox sandbox) {
+    this.launcher = launcher;
+    this.sandbox = sandbox;
+    clock = new SandboxClock(sandbox);
+    channels = new ChannelSet(clock);
+  }
+
+  /** Returns the variables that each command gets besides {@code target.env}. */
+  static Map<String, String> createEnvironment() {
+    Map<String, String> environment = new TreeMap<>(System.getenv());
+    environment.keySet().retainAll(INHERITED_VARIABLES);
+    environment.put("HOME", "/tmp");
+    environment.put("LANG", "C.UTF-8");
+    return environment;
+  }
+
+  Sandbox getSandbox() {
+    return sandbox;
+  }
+
+  SandboxClock getClock() {
+    return clock;
+  }
+
+  ChannelSet getChannels() {
+    return channels;
+  }
+
+  Transport openTransport() {
+    return new SandboxTransport(sandbox, clock, channels);
+  }
+
+  String maskSecrets(String text) {
+    return launcher.getProcessLauncher().maskSecrets(text);
+  }
+
+  /** Creates {@code guestDirectory}, which only its owner may enter, as PostgreSQL requires. */
+  void createDirectory(Path guestDirectory) throws IOException {
+    Files.setPosixFilePermissions(
+        Files.createDirectories(sandbox.getHostPath(guestDirectory)),
+        PosixFilePermissions.fromString("rwx------"));
+  }
+
+  void writeFiles(Map<Path, String> textsByGuestPath) throws IOException {
+    for (Map.Entry<Path, String> file : new TreeMap<>(textsByGuestPath).entrySet()) {
+      Files.writeString(sandbox.getHostPath(file.getKey()), file.getValue());
+    }
+  }
+
+  /**
+   * Copies the content of {@code guestDirectory} to {@code hostDirectory}, which outlasts the
+   * sandbox.
+   */
+  void exportDirectory(Path guestDirectory, Path hostDirectory)
+      throws IOException, InterruptedException {
+    DirectoryCopy.copyDirectory(sandbox.getHostPath(guestDirectory), hostDirectory);
+  }
+
+  @Override
+  public void close() {
+    clock.stopClock();
+    sandbox.close();
+    launcher.forgetHost(this);
+  }
+}

@@ -1,0 +1,170 @@
+package isofarm.target.sandbox;
+
+import isofarm.base.Durations;
+import isofarm.base.InconclusiveException;
+import isofarm.config.TargetSpec;
+import isofarm.sandbox.Sandbox;
+import isofarm.sandbox.SandboxOptions;
+import isofarm.sandbox.error.SandboxException;
+import isofarm.target.DeploymentConnector;
+import isofarm.target.Launcher;
+import isofarm.target.process.ProcessLauncher;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/** Starts the sandboxes of one target, none of which outlives this launcher. Thread-safe. */
+public final class SandboxLauncher implements Launcher, AutoCloseable {
+  /** Where {@link #createTemplate} expects its commands to write. */
+  public static final Path TEMPLATE_DIRECTORY = Sandbox.DATA_ROOT.resolve("template");
+
+  private static final Pattern TEMPORARY_PATH =
+      Pattern.compile("(?:/var)?/tmp/[^/:\\x00]+|/dev/shm/[^/:\\x00]+");
+
+  private final ProcessLauncher processLauncher;
+  private final Set<SandboxHost> hosts = ConcurrentHashMap.newKeySet();
+  private volatile boolean isClosed;
+
+  /** Code that runs on a new sandbox, and takes it over unless it throws. */
+  @FunctionalInterface
+  private interface HostAction<T> {
+    T runOnHost(SandboxHost host) throws IOException, InterruptedException;
+  }
+
+  /** Takes over {@code processLauncher}, which supplies the directories and the secrets. */
+  public SandboxLauncher(ProcessLauncher processLauncher) {
+    this.processLauncher = processLauncher;
+  }
+
+  public ProcessLauncher getProcessLauncher() {
+    return processLauncher;
+  }
+
+  @Override
+  public <T> T startDeployment(
+      List<String> command,
+      Map<String, String> environment,
+      int seed,
+      DeploymentConnector<T> connector)
+      throws InterruptedException {
+    return startDeployment(
+        new SandboxCommand(command, environment, null, Map.of()), seed, connector);
+  }
+
+  public <T> T startDeployment(SandboxCommand command, int seed, DeploymentConnector<T> connector)
+      throws InterruptedException {
+    return runOnNewHost(
+        command.words(),
+        seed,
+        host ->
+            connector.connectToDeployment(
+                new SandboxDeployment(
+                    processLauncher, host, command, processLauncher.getWorkingDirectory(), seed)));
+  }
+
+  /**
+   * Runs {@code commands} in {@link #TEMPLATE_DIRECTORY}, and returns a copy of that directory on
+   * the host. Its content is equal on every worker.
+   *
+   * @param files as in {@link SandboxCommand}
+   */
+  public Path createTemplate(List<List<String>> commands, Map<Path, String> files)
+      throws InterruptedException {
+    return runOnNewHost(
+        commands.stream().flatMap(List::stream).toList(),
+        0,
+        host -> {
+          try (host) {
+            host.writeFiles(files);
+            host.createDirectory(TEMPLATE_DIRECTORY);
+            for (List<String> command : commands) {
+              runInitCommand(host, command);
+            }
+            Path template = Files.createTempDirectory(processLauncher.getDirectory(), "template-");
+            host.exportDirectory(TEMPLATE_DIRECTORY, template);
+            return template;
+          }
+        });
+  }
+
+  private void runInitCommand(SandboxHost host, List<String> command)
+      throws IOException, InterruptedException {
+    TargetSpec spec = processLauncher.getSpec();
+    Map<String, String> environment = SandboxHost.createEnvironment();
+    environment.putAll(spec.env());
+    SandboxNode node = new SandboxNode(host, command, environment, TEMPLATE_DIRECTORY, 0);
+    node.startCommand();
+    if (!host.getClock().runUntil(node::hasExited, spec.startTimeout().toNanos())) {
+      throw new IOException(
+          "the command took over "
+              + Durations.formatDuration(spec.startTimeout())
+              + " (start_timeout)"
+              + node.describeCommandAndLog());
+    } else if (node.getNode().getExitCode().orElseThrow() != 0) {
+      throw new IOException("the command " + node.describeExit() + node.describeCommandAndLog());
+    }
+  }
+
+  private <T> T runOnNewHost(List<String> words, int seed, HostAction<T> action)
+      throws InterruptedException {
+    SandboxHost host = null;
+    try {
+      host =
+          new SandboxHost(
+              this,
+              Sandbox.create(SandboxOptions.ofSeed(seed).withSharedPaths(listSharedPaths(words))));
+      hosts.add(host);
+      if (isClosed) {
+        throw new InterruptedException("the target is being stopped");
+      }
+      T result = action.runOnHost(host);
+      host = null;
+      return result;
+    } catch (SandboxException e) {
+      throw SandboxClock.translateError(e);
+    } catch (IOException e) {
+      throw new InconclusiveException("cannot prepare a sandbox: " + e.getMessage(), e);
+    } finally {
+      if (host != null) {
+        host.close();
+      }
+    }
+  }
+
+  /**
+   * A sandbox has its own /tmp. Returns the entries of the host's under which the target has a
+   * file; a program there may need its siblings too.
+   */
+  private List<Path> listSharedPaths(List<String> words) {
+    return Stream.of(
+            List.of(processLauncher.getWorkingDirectory().toString()),
+            words,
+            processLauncher.getSpec().env().values(),
+            SandboxHost.createEnvironment().values())
+        .flatMap(Collection::stream)
+        .flatMap(word -> TEMPORARY_PATH.matcher(word).results())
+        .map(match -> Path.of(match.group()))
+        .filter(Files::exists)
+        .distinct()
+        .toList();
+  }
+
+  void forgetHost(SandboxHost host) {
+    hosts.remove(host);
+  }
+
+  @Override
+  public void close() {
+    isClosed = true;
+    try (processLauncher) {
+      hosts.forEach(SandboxHost::close);
+    }
+  }
+}

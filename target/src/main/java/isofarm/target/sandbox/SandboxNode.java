@@ -1,0 +1,167 @@
+package isofarm.target.sandbox;
+
+import isofarm.base.InconclusiveException;
+import isofarm.history.proof.TargetFailure;
+import isofarm.sandbox.Node;
+import isofarm.sandbox.NodeOptions;
+import isofarm.target.Deployment;
+import isofarm.target.NodeState;
+import isofarm.target.Server;
+import isofarm.target.TargetFailureException;
+import isofarm.target.Transport;
+import isofarm.target.process.LogTail;
+import isofarm.target.process.ProcessText;
+import isofarm.target.process.TemporaryDirectory;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+
+/** One command in a sandbox, with its port and its log, which stay the same across restarts. */
+final class SandboxNode implements Server {
+  /** A dying server can close its sockets before its first process exits. */
+  private static final Duration EXIT_DELAY = Duration.ofSeconds(1);
+
+  private final SandboxClock clock;
+  private final Supplier<Transport> transports;
+  private final UnaryOperator<String> secretMask;
+  private final List<String> command;
+  private final int port;
+  private final LogTail log = new LogTail();
+  private final Node node;
+  private NodeState state = NodeState.RUNNING;
+  private long startNanos;
+  private int clockOffsetMillis;
+
+  SandboxNode(
+      SandboxHost host,
+      List<String> command,
+      Map<String, String> environment,
+      Path workingDirectory,
+      int port) {
+    clock = host.getClock();
+    transports = host::openTransport;
+    secretMask = host::maskSecrets;
+    this.command = command;
+    this.port = port;
+    node =
+        host.getSandbox()
+            .addNode(
+                new NodeOptions(
+                    command,
+                    environment,
+                    workingDirectory,
+                    bytes -> log.appendOutput(bytes, bytes.length)));
+  }
+
+  Node getNode() {
+    return node;
+  }
+
+  LogTail getLog() {
+    return log;
+  }
+
+  NodeState getState() {
+    return state;
+  }
+
+  void startCommand() throws InterruptedException {
+    startNanos = clock.getNanos();
+    state =
+        clock.executeCall(
+            () -> {
+              try {
+                node.start();
+                return NodeState.RUNNING;
+              } catch (IOException e) {
+                throw new InconclusiveException(
+                    maskSecrets(
+                        "cannot start " + String.join(" ", command) + ": " + e.getMessage()),
+                    e);
+              }
+            });
+  }
+
+  void changeState(NodeState newState) throws InterruptedException {
+    if (newState == NodeState.RUNNING && state == NodeState.KILLED) {
+      log.appendNote(Deployment.RESTART_NOTE);
+      startCommand();
+      return;
+    }
+    state =
+        clock.executeCall(
+            () -> {
+              switch (newState) {
+                case KILLED -> node.kill();
+                case PAUSED -> node.pause();
+                case RUNNING -> node.resume();
+              }
+              return newState;
+            });
+  }
+
+  Duration getUptime() {
+    return Duration.ofNanos(clock.getNanos() - startNanos);
+  }
+
+  void setClockOffset(int offsetMillis) {
+    clockOffsetMillis = offsetMillis;
+    node.setClockOffset(TimeUnit.MILLISECONDS.toNanos(offsetMillis));
+  }
+
+  boolean hasClockOffset() {
+    return clockOffsetMillis != 0;
+  }
+
+  /**
+   * Returns whether the command has ended by itself, without leaving a server in the background.
+   */
+  boolean hasExited() {
+    OptionalInt exitCode = node.getExitCode();
+    return state != NodeState.KILLED
+        && exitCode.isPresent()
+        && (exitCode.getAsInt() != 0 || !node.isRunning());
+  }
+
+  /** Requires {@link #hasExited}. */
+  String describeExit() {
+    return ProcessText.describeExit(node.getExitCode().orElseThrow());
+  }
+
+  String readLog() {
+    return maskSecrets(TemporaryDirectory.removeNotices(log.readText()));
+  }
+
+  String describeCommandAndLog() {
+    return ProcessText.describeCommandAndLog(maskSecrets(String.join(" ", command)), readLog());
+  }
+
+  @Override
+  public InetSocketAddress getAddress() {
+    return new InetSocketAddress("127.0.0.1", port);
+  }
+
+  @Override
+  public Transport openTransport() {
+    return transports.get();
+  }
+
+  @Override
+  public TargetFailureException diagnoseCrash() throws InterruptedException {
+    return clock.runUntil(this::hasExited, EXIT_DELAY.toNanos())
+        ? new TargetFailureException(new TargetFailure.Crash("the target " + describeExit()))
+        : TargetFailureException.forRefusedConnection();
+  }
+
+  @Override
+  public String maskSecrets(String text) {
+    return secretMask.apply(text);
+  }
+}
