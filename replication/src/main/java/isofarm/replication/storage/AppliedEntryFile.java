@@ -12,7 +12,8 @@ import org.slf4j.LoggerFactory;
 /**
  * The term and index of the highest entry that any start has applied, and a check word. After a
  * crash, it distinguishes committed entries from those that a leader may replace. It only decides
- * about a quarantine, so it is not fsynced, and a failed write does not stop the replica.
+ * about a quarantine or the mark of damage, so it is not fsynced, and a failed write does not stop
+ * the replica.
  */
 public final class AppliedEntryFile {
   private static final Logger LOG = LoggerFactory.getLogger(AppliedEntryFile.class);

@@ -37,11 +37,13 @@ public final class LogRepair {
 
   private final DataDirectory directory;
   private final CommitIndexFile commitIndexFile;
+  private final long appliedIndex;
 
   private record Segment(Path path, long startIndex, long endIndex) {}
 
   private LogRepair(DataDirectory directory) throws IOException {
     this.commitIndexFile = new CommitIndexFile(directory);
+    this.appliedIndex = new AppliedEntryFile(directory).getEntry().getIndex();
     this.directory = directory;
   }
 
@@ -119,8 +121,13 @@ public final class LogRepair {
     boolean closed = segment.endIndex != OPEN_END;
     boolean lacksCommittedEntry =
         Math.max(scan.nextIndex(), firstNeededIndex) <= commitIndexFile.getIndex();
+    // An applied entry was synced, so zeros in its place are no interrupted append.
+    boolean isTorn =
+        !scan.corrupt()
+            || (scan.hasZeroSector()
+                && appliedIndex < Math.max(scan.nextIndex(), firstNeededIndex));
     boolean damaged =
-        closed ? scan.nextIndex() <= segment.endIndex : (scan.corrupt() || lacksCommittedEntry);
+        closed ? scan.nextIndex() <= segment.endIndex : (!isTorn || lacksCommittedEntry);
     if (damaged) {
       String reason = "entry " + scan.nextIndex() + " is corrupt";
       Files.copy(segment.path, reserveQuarantine(segment.path, reason));

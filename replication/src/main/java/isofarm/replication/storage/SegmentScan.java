@@ -19,10 +19,14 @@ import org.jspecify.annotations.Nullable;
  * @param validBytes the length of the prefix
  * @param nextIndex the index after the prefix's last entry
  * @param lastTerm the term of that entry, or 0
- * @param corrupt whether a valid entry follows the invalid one, which an interrupted append does
- *     not explain
+ * @param corrupt whether a valid entry follows the invalid one
+ * @param hasZeroSector whether a sector between the prefix and that entry is all zeros. A power
+ *     loss leaves that if the disk wrote only later sectors of an unsynced append
  */
-record SegmentScan(int validBytes, long nextIndex, long lastTerm, boolean corrupt) {
+record SegmentScan(
+    int validBytes, long nextIndex, long lastTerm, boolean corrupt, boolean hasZeroSector) {
+  private static final int SECTOR_BYTES = 512;
+
   /** The protobuf tags with which an entry starts: field 1, the term, and field 2, the index. */
   private static final int TERM_TAG = LogEntryProto.TERM_FIELD_NUMBER << 3;
 
@@ -40,7 +44,7 @@ record SegmentScan(int validBytes, long nextIndex, long lastTerm, boolean corrup
     int headerBytes = SegmentedRaftLogFormat.getHeaderLength();
     if (bytes.length < headerBytes
         || SegmentedRaftLogFormat.matchHeader(bytes, 0, headerBytes) < headerBytes) {
-      return new SegmentScan(0, startIndex, 0, hasEntryAfter(bytes, 0, startIndex));
+      return scanTail(bytes, new Entry(0, startIndex - 1, 0));
     }
     Entry last = new Entry(0, startIndex - 1, headerBytes);
     for (Entry next;
@@ -48,16 +52,38 @@ record SegmentScan(int validBytes, long nextIndex, long lastTerm, boolean corrup
             && (next = readEntry(bytes, last.endOffset, last.index + 1, 0)) != null; ) {
       last = next;
     }
-    long nextIndex = last.index + 1;
-    return new SegmentScan(
-        last.endOffset, nextIndex, last.term, hasEntryAfter(bytes, last.endOffset, nextIndex));
+    return scanTail(bytes, last);
   }
 
   /** Tries every offset, because the invalid entry's length may be the corrupt part. */
-  private static boolean hasEntryAfter(byte[] bytes, int startOffset, long minIndex) {
-    for (int offset = startOffset; offset < bytes.length; offset++) {
-      if (bytes[offset] != 0 && readEntry(bytes, offset, minIndex, offset - startOffset) != null) {
-        return true;
+  private static SegmentScan scanTail(byte[] bytes, Entry last) {
+    long nextIndex = last.index + 1;
+    for (int offset = last.endOffset; offset < bytes.length; offset++) {
+      if (bytes[offset] != 0
+          && readEntry(bytes, offset, nextIndex, offset - last.endOffset) != null) {
+        return new SegmentScan(
+            last.endOffset,
+            nextIndex,
+            last.term,
+            true,
+            containsZeroSector(bytes, last.endOffset, offset));
+      }
+    }
+    return new SegmentScan(last.endOffset, nextIndex, last.term, false, false);
+  }
+
+  /**
+   * Only the part from {@code startOffset} counts, since the first sector also holds older entries.
+   */
+  private static boolean containsZeroSector(byte[] bytes, int startOffset, int endOffset) {
+    boolean isZero = true;
+    for (int offset = startOffset; offset < endOffset; offset++) {
+      isZero &= bytes[offset] == 0;
+      if ((offset + 1) % SECTOR_BYTES == 0) {
+        if (isZero) {
+          return true;
+        }
+        isZero = true;
       }
     }
     return false;

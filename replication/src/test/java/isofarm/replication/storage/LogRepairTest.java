@@ -19,6 +19,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class LogRepairTest {
   @TempDir Path root;
@@ -59,6 +61,37 @@ class LogRepairTest {
 
     assertThat(file).hasSameBinaryContentAs(writeSegment("expected", 0, 3));
     assertThat(directory.isDamaged()).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 9, false", "1, 9, false", "0, 10, true"})
+  void tailWithAnUnwrittenSectorIsDamageOnlyIfAnEntryInItWasApplied(
+      int keptSectorCount, long appliedIndex, boolean expectedDamage) throws IOException {
+    int syncedBytes = (int) Files.size(writeSegment("synced", 0, 9));
+    Path file = writeSegment("log_inprogress_0", 0, 99);
+    byte[] bytes = Files.readAllBytes(file);
+    Arrays.fill(
+        bytes, Math.max(syncedBytes, keptSectorCount * 512), (keptSectorCount + 1) * 512, (byte) 0);
+    Files.write(file, bytes);
+    new AppliedEntryFile(directory).raiseEntry(3, appliedIndex);
+
+    LogRepair.repairDirectory(directory);
+
+    assertThat(directory.isDamaged()).isEqualTo(expectedDamage);
+    assertThat(Files.size(file)).isBetween((long) syncedBytes, 512L);
+  }
+
+  @Test
+  void corruptEntryBeforeAnUnwrittenSectorIsDamage() throws IOException {
+    Path file = writeSegment("log_inprogress_0", 0, 99);
+    byte[] bytes = Files.readAllBytes(file);
+    bytes[50]++;
+    Arrays.fill(bytes, 512, 1024, (byte) 0);
+    Files.write(file, bytes);
+
+    LogRepair.repairDirectory(directory);
+
+    assertThat(directory.isDamaged()).isTrue();
   }
 
   @Test
