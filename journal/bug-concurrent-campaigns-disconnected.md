@@ -8,3 +8,4 @@
 - **Fix:** If a silent worker holds a seed of the campaign, `LostWorkers` counts all silent workers as lost.
   The campaign also fails if more workers are silent than connected.
 - **Test:** `CampaignRulesTest.campaignWithFewSlotsFailsIfMostWorkersAreDisconnected`, `campaignWithAFindingFailsIfMostWorkersAreSilent`.
+- **Later:** [work-floor.md](work-floor.md) replaced this fix with a stricter rule.

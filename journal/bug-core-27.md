@@ -10,3 +10,4 @@
   heartbeat announced a sighting; a campaign without another sighting then fails too.
 - **Test:** `CampaignRulesTest.deadlineFailsACampaignWhoseWorkersAreDisconnected`, `silentWorkerThatReportedASpooledFindingFailsTheCampaign`
   and `campaignThatFailedForDisconnectedWorkersReportsTheirLateFindings`.
+- **Later:** [work-floor.md](work-floor.md) replaced this fix with a stricter rule.

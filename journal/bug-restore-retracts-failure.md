@@ -11,3 +11,4 @@
   duplicates, so finding ids cannot tell a loss from a reduction; the report would need the time of the restore, which was not added.
   `SubmitIT.reportIsIncompleteIfAMutedFindingOffsetsTheRetractedOne` is expected to fail.
 - **Test:** `SubmitIT.reportIsIncompleteIfARestoreRetractsItsFailure` and `deletionThatLeavesTheFailureDoesNotMakeTheReportIncomplete`.
+- **Later:** [work-floor.md](work-floor.md) replaced this fix with a stricter rule.

@@ -64,6 +64,16 @@ class CampaignFileTest {
   }
 
   @Test
+  void readsEitherCoreTimeOrSeeds() throws IOException {
+    assertThat(readText(MINIMAL + "core_time: 1.5h\n").coreTime()).hasMinutes(90);
+    assertThat(readText(MINIMAL + "seeds: 40\n").seedCount()).isEqualTo(40);
+    assertThatThrownBy(() -> readText(MINIMAL + "seeds: 0\n"))
+        .hasMessageContaining("nightly.yaml:4: seeds: expected a positive integer");
+    assertThatThrownBy(() -> readText(MINIMAL + "core_time: 1h\nseeds: 40\n"))
+        .hasMessageContaining("nightly.yaml:5: seeds: expected either seeds or core_time");
+  }
+
+  @Test
   void readsWindowsFileLikeCleanFile() throws IOException {
     String windowsText =
         "\uFEFF# nightly\r\n\r\n"

@@ -6,10 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import isofarm.api.ApiException;
 import isofarm.api.ErrorCode;
+import isofarm.api.campaign.CampaignState;
 import isofarm.api.report.GroupStatus;
 import isofarm.api.report.TargetFailureSummary;
 import isofarm.report.html.PageMode;
 import isofarm.report.html.Pages;
+import isofarm.verdict.FailOn;
 import java.net.URI;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -40,6 +42,42 @@ class DashboardTest {
                 .renderPath("campaigns/" + FakeSource.CAMPAIGN_ID + "/pages/c7.html", PAGES))
         .isInstanceOf(Content.class);
     assertThat(large.caseFetchCount).isLessThanOrEqualTo(2);
+  }
+
+  @Test
+  void verdictFollowsTheSubmittedFailOn() throws Exception {
+    source.publishCase(Cases.createCase("a", Cases.LOST_UPDATE), GroupStatus.STILL_FAILING, false);
+    assertThat(renderCampaignFile("report.json")).contains("\"exit_code\" : 1");
+
+    source.failOn = List.of(FailOn.NEW);
+
+    assertThat(renderCampaignFile("report.json")).contains("\"exit_code\" : 0");
+    assertThat(renderCampaignFile("index.html"))
+        .contains(
+            "No unexpected anomaly in 10,000 transactions from 100 seeds. The others are muted or excluded by --fail-on: 1 still-failing group.");
+  }
+
+  @Test
+  void drainWithoutRequiredTasksNamesWhatItWaitsFor() throws Exception {
+    source.state = CampaignState.DRAINING;
+
+    assertThat(renderCampaignFile("index.html"))
+        .contains("waiting for labels, further cases or uploads");
+  }
+
+  @Test
+  void reportStatesTheSlotTimeBesideThePreviousCampaigns() throws Exception {
+    assertThat(renderCampaignFile("summary.md"))
+        .containsPattern("8m.* of fuzzing; the previous campaign got 8m ?20s");
+    assertThat(renderCampaignFile("report.json"))
+        .contains("\"fuzzing_slot_seconds\" : 480.0", "\"drain_seconds\" : 2.0");
+  }
+
+  private String renderCampaignFile(String path) throws Exception {
+    return new String(
+        ((Content) dashboard.renderPath("campaigns/" + FakeSource.CAMPAIGN_ID + "/" + path, PAGES))
+            .bytes(),
+        UTF_8);
   }
 
   @Test

@@ -15,6 +15,7 @@ import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.Comparator;
@@ -101,6 +102,27 @@ class RunIT {
     assertThat(readReport().get("cases")).isEmpty();
     assertThat(readReport().get("pending")).isEmpty();
     assertThat(readReport().at("/totals/transaction_count").asLong()).isPositive();
+  }
+
+  @Test
+  void seedCountEndsTheCampaignBeforeItsDuration() throws Exception {
+    Path campaign = writeStandinCampaign(directory, "--engine snapshot", "snapshot-isolation");
+    Files.writeString(campaign, "\noperations: 1000\ncore_time: 50h\n", StandardOpenOption.APPEND);
+
+    IsofarmProcess.Result result =
+        runIsofarm(
+            directory,
+            "run",
+            campaign,
+            "--seeds=3",
+            "--seed=1",
+            "--workers=1",
+            "--slots=2",
+            "--out=out");
+
+    assertThat(result.exitCode()).as(result.stdout() + result.stderr()).isZero();
+    assertThat(readReport().at("/seeds/issued").asInt()).isEqualTo(3);
+    assertThat(readReport().at("/totals/fuzzing_slot_seconds").asDouble()).isPositive();
   }
 
   @Test

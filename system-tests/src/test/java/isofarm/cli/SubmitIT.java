@@ -1,7 +1,9 @@
 package isofarm.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import isofarm.api.CoordinatorClient;
@@ -46,6 +48,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.zip.ZipFile;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -89,6 +92,49 @@ class SubmitIT {
                   .stdout())
           .isEqualToIgnoringWhitespace(expectedId);
     }
+  }
+
+  @Test
+  void waitingClientThatJoinsACampaignMakesItAwaited() throws Exception {
+    client.listCampaigns();
+    IsofarmProcess.runIsofarm(
+        root,
+        "submit",
+        campaignFile,
+        "--config",
+        cluster.path(),
+        "--key",
+        "job",
+        "--fail-on",
+        "new");
+    IsofarmProcess waiting =
+        IsofarmProcess.startIsofarm(
+            root,
+            "submit",
+            campaignFile,
+            "--config",
+            cluster.path(),
+            "--key",
+            "job",
+            "--wait",
+            "--out",
+            "out");
+    try {
+      await()
+          .atMost(Duration.ofMinutes(2))
+          .until(() -> Files.exists(root.resolve("out/report.json")));
+    } finally {
+      waiting.getHandle().destroyForcibly();
+      waiting.waitForExit();
+    }
+
+    Path backup = root.resolve("backup.zip");
+    client.downloadBackup(backup);
+    try (ZipFile archive = new ZipFile(backup.toFile())) {
+      JsonNode state = Json.MAPPER.readTree(archive.getInputStream(archive.getEntry("state.json")));
+      assertThat(state.at("/state/campaigns/0/has_waiting_client").asBoolean()).isTrue();
+    }
+    assertThat(client.getReport("c1").summary().failOn()).containsExactly(FailOn.NEW);
   }
 
   @Test

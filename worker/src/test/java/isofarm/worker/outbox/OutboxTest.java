@@ -7,13 +7,24 @@ import isofarm.api.TrafficLog;
 import isofarm.api.WorkerApi;
 import isofarm.api.campaign.Submission;
 import isofarm.api.finding.FindingUpload;
+import isofarm.api.finding.Offer;
+import isofarm.api.finding.OfferReply;
+import isofarm.api.work.TaskReport;
+import isofarm.api.work.TaskResult;
 import isofarm.coordinator.InMemoryCoordinator;
 import isofarm.coordinator.Samples;
+import isofarm.history.finding.Counterexample;
+import isofarm.history.run.RunFeedback;
+import isofarm.search.Sighting;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -121,6 +132,57 @@ class OutboxTest {
 
     assertThat(coordinator.getReport("c2").summary().totals().lostSightingCount()).isEqualTo(1);
     assertThat(outbox.listSightingCampaignIds()).containsExactly("c1", "c2");
+  }
+
+  @Test
+  void resultWaitsForAnUndeliveredSampleAlthoughItsFingerprintKeyHasAFinding() throws Exception {
+    AtomicBoolean isFull = new AtomicBoolean(true);
+    WorkerApi cluster =
+        (WorkerApi)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {WorkerApi.class},
+                (proxy, method, arguments) -> {
+                  if (isFull.get()
+                      && method.getName().equals("uploadFinding")
+                      && ((FindingUpload) arguments[1]).getSampleKey().equals("undecided")) {
+                    throw new CoordinatorUnavailableException("the disks are full");
+                  }
+                  if (isFull.get()
+                      && method.getName().equals("offerFingerprints")
+                      && ((Offer) arguments[1]).fingerprints().size() == 1) {
+                    // Another worker has reserved the upload, so the link stays online.
+                    return new OfferReply(List.of(OfferReply.Decision.ASK_AGAIN));
+                  }
+                  return method.invoke(coordinator, arguments);
+                });
+    CoordinatorLink link = new CoordinatorLink(cluster, TrafficLog.DISABLED);
+    Outbox outbox = new Outbox(link, "worker", spoolDirectory, 1 << 20);
+    Counterexample lostUpdate = Samples.createLostUpdate(0);
+    RunPrefix run =
+        new RunPrefix(Samples.createOrigin(1), lostUpdate.steps(), "host", "", Instant.EPOCH);
+    Sighting sighting =
+        new Sighting(lostUpdate.failure(), UPLOAD.fingerprint(), lostUpdate.steps().size());
+    outbox.addCandidate("c1", Candidate.forUnexamined(run, sighting));
+    outbox.addCandidate("c1", Candidate.forUndecided(run, sighting, false));
+    AtomicBoolean isDelivered = new AtomicBoolean();
+    TaskResult result =
+        new TaskResult.Fuzzed(
+            "build-1", Samples.STATISTICS, RunFeedback.EMPTY, Map.of("key", 1), false, 0);
+    outbox.queueRunReport("c1", new TaskReport("worker", 1, result), () -> isDelivered.set(true));
+    outbox.flushOutbox();
+    assertThat(coordinator.getReport("c1").summary().findingCount()).isOne();
+
+    assertThat(outbox.countUnsentSightings()).isOne();
+    link.probeWithCall(api -> true);
+    outbox.flushOutbox();
+    assertThat(isDelivered).isFalse();
+
+    isFull.set(false);
+    link.probeWithCall(api -> true);
+    outbox.flushOutbox();
+
+    assertThat(isDelivered).isTrue();
   }
 
   private void assertQuarantinedAndLost() throws Exception {
