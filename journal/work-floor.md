@@ -27,6 +27,7 @@ stays `finished`. Logging it, instead of deriving it for each report, keeps the 
 | The default floor is 90% of `duration`, and at most half of the time from submission to deadline. | One slot never gets 100%, so every such run would be extended. The default `duration` reaches the deadline, which no slot can fill. Counting from the start instead of the submission would pass a campaign that was queued until its last minute. |
 | Only fuzzing counts. | Counting shrinks too would spare a one-slot campaign with findings its extension, but a night of retests would pass without a search. |
 | The extension gives up after a lease timeout in which the whole farm held no task. | A bound such as `drain_timeout` fails campaigns that only wait their turn. Without any bound, a farm of paused workers blocks `submit --wait` for ever. |
+| A campaign that has failed is extended for at most `drain_timeout`. | My first version extended every campaign. The 20 starved campaigns then took over 500 s, because those that had found the bug spent their slots on shrinks. With no extension at all, muting the bug of a short run on one slot would turn exit 1 into 3 instead of 0. |
 | A result waits until each sample of its fingerprint keys is stored or declined. | Reading only heartbeats misses a worker that dies between two of them. Now an undelivered sample is a seed without a result. |
 | A drain takes a seed from a worker after 10 s of silence, and the rerun may last as long as the lost run. | Waiting for the 60 s lease needs two minutes before every deadline, which a short campaign lacks. The former 10 s rerun could not repeat what a long run had found. |
 | Every campaign that a backup holds unfinished cannot pass after a restore. | A counter that the waiting client compares covers only that client: `submit --attach` after the restore never saw the failure. The counter is reported too, so that the client marks its report `incomplete`. |

@@ -169,7 +169,8 @@ final class PhasePolicy {
         && (campaign.state == CampaignState.FUZZING || isDeadlineKnown)
         && now < deadlineMillis - reserveMillis
         && !isFarmIdle
-        && WorkPolicy.needsMoreWork(state, campaign)) {
+        && WorkPolicy.needsMoreWork(state, campaign)
+        && !WorkPolicy.isExtensionFutile(state, campaign)) {
       return CampaignState.FUZZING;
     }
     long fuzzEndMillis =

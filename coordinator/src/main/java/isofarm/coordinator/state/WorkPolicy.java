@@ -9,6 +9,8 @@ import isofarm.coordinator.queue.CoreUsage;
 import isofarm.coordinator.queue.JobClass;
 import isofarm.coordinator.work.WorkDone;
 import isofarm.coordinator.work.WorkFloor;
+import isofarm.verdict.ExitStatus;
+import isofarm.verdict.FailOn;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -41,6 +43,26 @@ final class WorkPolicy {
             .isReached(computeSlotMillis(state, campaign), campaign.seeds.completedCount)
         && campaign.seeds.failedNumbers.countValues() == 0
         && !campaign.counters.failsInEveryRun();
+  }
+
+  /**
+   * Returns whether the campaign has failed, and has been extended for its {@code drain_timeout}.
+   * Its shrinks can keep it from its floor for hours. A shorter extension lets a later muting give
+   * a pass.
+   */
+  static boolean isExtensionFutile(FarmState state, CampaignRecord campaign) {
+    List<FailOn> failOn = campaign.header.submission().failOn();
+    return campaign.getCampaign().seedCount() == null
+        && state.getNow()
+            >= campaign.computeDurationEndMillis()
+                + campaign.getCampaign().drainTimeout().toMillis()
+        && new GroupView(state, campaign)
+            .listGroups().stream()
+                .flatMap(group -> group.decisions().stream())
+                .anyMatch(
+                    decision ->
+                        decision.status() == ExitStatus.FAILED
+                            && (failOn.isEmpty() || failOn.contains(decision.failOn())));
   }
 
   static boolean issuesSeeds(FarmState state, CampaignRecord campaign) {

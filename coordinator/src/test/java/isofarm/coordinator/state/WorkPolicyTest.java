@@ -4,6 +4,7 @@ import static isofarm.coordinator.state.FarmDriver.SEED_OUTCOME;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import isofarm.api.campaign.CampaignState;
+import isofarm.api.campaign.GroupEdit;
 import isofarm.api.campaign.Identifier;
 import isofarm.api.report.CampaignSummary;
 import isofarm.api.work.LeaseRequest;
@@ -140,6 +141,29 @@ class WorkPolicyTest {
     runWorkers(31, "a");
 
     assertVerdict(id, 3, "of the 1000 required seeds completed");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, DRAINING", "true, FUZZING"})
+  void campaignThatHasFailedIsExtendedForAtMostItsDrainTimeout(
+      boolean isMuted, CampaignState expected) {
+    String id =
+        farm.submitCampaign(
+            createCampaign(10, null).withFloor(Duration.ofHours(5), null),
+            farm.createHash(),
+            false);
+    farm.labelFinding(id, farm.publishCase(id, "key", "cause"));
+    if (isMuted) {
+      farm.apply(
+          new Command.EditGroup(farm.getReport(id).groups().get(0).id(), new GroupEdit.Mute(true)),
+          Identifier.class);
+    }
+    runWorkers(1805, "a");
+    assertThat(farm.getSummary(id).state()).isEqualTo(CampaignState.FUZZING);
+
+    runWorkers(5, "a");
+
+    assertThat(farm.getSummary(id).state()).isEqualTo(expected);
   }
 
   @Test
