@@ -1,6 +1,8 @@
 """A RESP server that stores nothing, and fails in the way that its mode names.
 
 Usage: error_server.py PORT MODE
+
+The modes "close VERB,... RATE" and "unknown COMMIT RATE" fail that share of the statements.
 """
 
 import itertools
@@ -27,7 +29,6 @@ commit_numbers = itertools.count(1)
 delete_numbers = itertools.count()
 valid_threads = set()
 mutex = threading.Lock()
-random.seed(1)
 if MODE.endswith("-after-warning"):
     print("cannot write /d/statistics: No space left on device", flush=True)
 
@@ -59,8 +60,10 @@ def answer_request(verb, key, write_count):
         return "-ERR too large"
     if MODE == "garbage" and verb == "GET":
         return "$1000000\r\n" + "g" * 1000000
-    if MODE == "close-at-random" and verb in ("PUT", "DELETE", "COMMIT"):
-        return None if random.random() < 0.1 else "+OK"
+    if MODE.startswith(("close ", "unknown ")):
+        outcome, verbs, rate = MODE.split()
+        if verb in verbs.split(",") and random.random() < float(rate):
+            return None if outcome == "close" else "-UNKNOWN timeout"
     if MODE.startswith("id-") and commit_number and (write_count > 1 or MODE == "id-ERR"):
         return f"-{MODE[3:]} commit failed ({1000 + commit_number})"
     if MODE == "crash-after-warning" and commit_number == 2:
@@ -72,7 +75,7 @@ def answer_request(verb, key, write_count):
         time.sleep(0.002 * write_count)
     if (
         (MODE == "multi-key-unknown" and commit_number and write_count > 1)
-        or (MODE == "third-unknown" and commit_number % 3 == 2)
+        or (MODE == "rare-unknown" and commit_number % 21 == 2)
         or (MODE == "outage" and commit_number > 1)
     ):
         return "-UNKNOWN no record 17"

@@ -7,14 +7,13 @@ import isofarm.history.step.Reply;
 import isofarm.history.step.Verb;
 import isofarm.target.ErrorTexts;
 import isofarm.target.Instance;
-import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Counts the errors of valid statements, other than aborts, and collects the distinct ones in the
@@ -25,37 +24,39 @@ final class ErrorReplyLog {
   private static final int MAX_FAILURE_COUNT = 16;
 
   private static final int MAX_CODE_COUNT = 3;
-  private static final long MIN_IDLE_TIMEOUT_NANOS = 100_000_000;
 
   private final Map<TargetFailure, Integer> stepCountsByFailure = new LinkedHashMap<>();
 
   /** A target may refuse an isolation level, unless it has accepted that level before. */
   private final Set<String> acceptedLevels = new HashSet<>();
 
-  private final Map<TargetFailure, UnknownOutcome> unknownOutcomes = new LinkedHashMap<>();
+  private final UnknownOutcomeLog unknownOutcomes;
   private final Map<String, Long> countsByText = new TreeMap<>();
-  private final Map<Verb, Long> closedCountsByVerb = new EnumMap<>(Verb.class);
   private final Map<String, Set<String>> codedTextsByTemplate = new TreeMap<>();
   private final Instance instance;
   private final LimitCheck limits;
+  private @Nullable String undeclaredLimit;
 
   ErrorReplyLog(Instance instance, LimitCheck limits) {
     this.instance = instance;
     this.limits = limits;
+    unknownOutcomes = new UnknownOutcomeLog(instance.getUnknownOutcomeRates());
   }
 
   void recordReply(Session session, Reply reply, int stepCount) {
     Verb verb = session.state.getStatementVerb();
-    if (!(reply instanceof Reply.Failure error)) {
-      if (verb == Verb.BEGIN) {
-        acceptedLevels.add(session.statement.first());
-      }
-    } else if (session.isRequestValid
-        && !Reply.isAborted(error)
-        && !session.isClosedByClient
-        && !session.isKilled
-        && !session.overlapsFault
-        && (verb != Verb.BEGIN || acceptedLevels.contains(session.statement.first()))) {
+    if (verb == Verb.BEGIN && !(reply instanceof Reply.Failure)) {
+      acceptedLevels.add(session.statement.first());
+    }
+    if (!session.isRequestValid
+        || session.isClosedByClient
+        || session.isKilled
+        || session.overlapsFault) {
+      return;
+    }
+    if (!(reply instanceof Reply.Failure error) || Reply.isAborted(error)) {
+      unknownOutcomes.recordAnswer(session);
+    } else if (verb != Verb.BEGIN || acceptedLevels.contains(session.statement.first())) {
       recordError(session, error, stepCount);
     }
   }
@@ -70,40 +71,39 @@ final class ErrorReplyLog {
         || countsByText.containsKey(text)) {
       countsByText.merge(text, 1L, Long::sum);
     }
-    boolean followsIdleTime =
-        isClosed
-            && session.idleStartNanos != 0
-            && session.releaseNanos - session.idleStartNanos >= MIN_IDLE_TIMEOUT_NANOS;
-    if (isClosed && !followsIdleTime) {
-      closedCountsByVerb.merge(verb, 1L, Long::sum);
-    }
     TargetFailure failure =
         new TargetFailure.ErrorReply(
             isClosed
                 ? "the target closed the connection at a valid " + EnumNames.formatName(verb)
                 : "the target answered a valid statement with -" + text);
-    boolean isUnknown = isTransactionOutcome(verb, error);
-    Set<TargetFailure> recorded =
-        isUnknown ? unknownOutcomes.keySet() : stepCountsByFailure.keySet();
-    if (recorded.size() >= MAX_FAILURE_COUNT
-        || recorded.contains(failure)
-        || limits.explainsError(session, error.text())) {
+    if (stepCountsByFailure.size() >= MAX_FAILURE_COUNT) {
       return;
     }
-    instance.checkDiskSpace(error.text());
-    if (isUnknown) {
-      unknownOutcomes.put(
-          failure,
-          new UnknownOutcome(
-              failure,
-              session.stepIndex,
-              stepCount,
-              followsIdleTime
-                  ? TimeUnit.NANOSECONDS.toMillis(session.releaseNanos - session.idleStartNanos)
-                  : 0));
-    } else {
+    boolean isNew = !stepCountsByFailure.containsKey(failure);
+    if (isNew) {
+      if (limits.explainsError(session, error.text())) {
+        if (undeclaredLimit == null && verb != Verb.BEGIN && !limits.hasDeclaredSizes()) {
+          undeclaredLimit = text;
+        }
+        return;
+      }
+      instance.checkDiskSpace(error.text());
+    }
+    if (isTransactionOutcome(verb, error)) {
+      unknownOutcomes.recordOutcome(session, failure, isClosed, stepCount);
+    } else if (isNew) {
       instance.checkInterruptions();
       addFailure(failure, stepCount);
+    }
+  }
+
+  /** Adds the failures of {@link UnknownOutcomeLog#confirmOutcomes}. */
+  void confirmUnknownOutcomes() {
+    for (UnknownOutcome outcome : unknownOutcomes.confirmOutcomes()) {
+      if (!stepCountsByFailure.containsKey(outcome.failure())) {
+        instance.checkInterruptions();
+        addFailure(outcome.failure(), outcome.stepCount());
+      }
     }
   }
 
@@ -134,15 +134,22 @@ final class ErrorReplyLog {
   }
 
   void addFailure(TargetFailure failure, int stepCount) {
-    stepCountsByFailure.put(failure, stepCount);
+    stepCountsByFailure.putIfAbsent(failure, stepCount);
   }
 
   List<UnknownOutcome> listUnknownOutcomes() {
-    return List.copyOf(unknownOutcomes.values());
+    return unknownOutcomes.listOutcomes();
   }
 
-  long countClosedConnections(Verb verb) {
-    return closedCountsByVerb.getOrDefault(verb, 0L);
+  /** A dying process can close a connection and still answer the next health check. */
+  void removeClosedConnections() {
+    unknownOutcomes.listOutcomes().stream()
+        .filter(UnknownOutcome::isClosed)
+        .forEach(outcome -> stepCountsByFailure.remove(outcome.failure()));
+  }
+
+  @Nullable String getUndeclaredLimit() {
+    return undeclaredLimit;
   }
 
   Map<String, Long> copyCountsByText() {

@@ -133,6 +133,9 @@ public final class Executor {
     instance.checkDiskSpace(exception.getFailure().cause());
     instance.checkInterruptions();
     terminalFailure = exception.getFailure();
+    if (terminalFailure instanceof TargetFailure.Crash) {
+      errorReplies.removeClosedConnections();
+    }
     isFinished = true;
   }
 
@@ -267,7 +270,7 @@ public final class Executor {
         : listFailures().stream().findFirst().orElse(null);
   }
 
-  /** Returns the unknown outcomes outside a fault, none of which is a failure yet. */
+  /** Returns the first unknown outcome of each text outside a fault. */
   public List<UnknownOutcome> listUnknownOutcomes() {
     return errorReplies.listUnknownOutcomes();
   }
@@ -301,12 +304,9 @@ public final class Executor {
     return errorReplies.copyCountsByText();
   }
 
-  /**
-   * Returns at how many valid statements of {@code verb} the target closed the connection outside a
-   * fault.
-   */
-  public long countClosedConnections(Verb verb) {
-    return errorReplies.countClosedConnections(verb);
+  /** Returns the first error that names a limit although {@code target.limits} declares no size. */
+  public @Nullable String getUndeclaredLimit() {
+    return errorReplies.getUndeclaredLimit();
   }
 
   /** Returns whether a fault is active, or a node has yet to recover from one. */
@@ -526,6 +526,7 @@ public final class Executor {
     if (hasLostConnection) {
       checkHealth();
     }
+    errorReplies.confirmUnknownOutcomes();
   }
 
   private void recordReply(Session session, Reply reply) {

@@ -23,8 +23,8 @@ import java.util.stream.Stream;
 final class LimitCheck {
   /**
    * The sizes of a small transaction. If {@code target.limits} declares no size, a target may
-   * refuse a larger one, with an error that names a limit. A target that refuses a small one is
-   * broken.
+   * refuse a larger one, with an error that names a limit; the user must then declare it. A target
+   * that refuses a small one is broken.
    */
   private static final Map<Limit, Long> SMALL_TRANSACTION =
       Map.of(
@@ -49,6 +49,10 @@ final class LimitCheck {
     declaredSizes.keySet().removeAll(Set.of(Limit.CONNECTIONS, Limit.OPEN_TRANSACTIONS));
     this.sessions = sessions;
     this.stepSupplier = stepSupplier;
+  }
+
+  boolean hasDeclaredSizes() {
+    return !declaredSizes.isEmpty();
   }
 
   /** Returns whether a limit explains {@code errorText}, the latest reply of {@code session}. */

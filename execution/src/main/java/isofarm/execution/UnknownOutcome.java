@@ -1,15 +1,22 @@
 package isofarm.execution;
 
 import isofarm.history.proof.TargetFailure;
+import isofarm.history.step.Verb;
 
 /**
- * The first commit with an unknown outcome, or the first connection that the target closed, with
- * one text and outside a fault. A correct target may do either by chance.
+ * A commit with an unknown outcome, or a connection that the target closed, outside a fault. A
+ * correct target may rarely do either.
  *
- * @param failure what the outcome is reported as, if it replays
+ * @param failure what the outcome is reported as, if it is too frequent
+ * @param isClosed whether the target closed the connection, instead of answering {@code -UNKNOWN}
  * @param stepCount the number of steps released when step {@code stepIndex} got its reply
  * @param idleMillis how long the closed connection had been idle; 0 if too short for an idle
  *     timeout
  */
 public record UnknownOutcome(
-    TargetFailure failure, int stepIndex, int stepCount, long idleMillis) {}
+    TargetFailure failure,
+    Verb verb,
+    boolean isClosed,
+    int stepIndex,
+    int stepCount,
+    long idleMillis) {}

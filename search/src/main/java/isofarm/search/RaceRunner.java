@@ -265,7 +265,7 @@ final class RaceRunner {
         sightingCount,
         tally
             .summarizeCounts(new RunEvidence(Map.of(), List.copyOf(violatedModels), Map.of()))
-            .withErrorCounts(blocks.getExecutor().getErrorCounts()),
+            .withErrors(blocks.getExecutor().getErrorCounts(), blocks.getExecutor().getUndeclaredLimit()),
         RunFeedback.forRaceRun(blocks.getRaceCounts().showsSerialTarget()),
         blocks.getExecutor().getFailure(),
         instance.readLog(),

@@ -207,7 +207,7 @@ public final class SeedRunner {
         reportedSightings.size(),
         generator
             .summarizeCounts(HistorySurvey.surveySteps(steps, violatedModels))
-            .withErrorCounts(executor.getErrorCounts()),
+            .withErrors(executor.getErrorCounts(), executor.getUndeclaredLimit()),
         generator.createFeedback(
             startTime,
             runTime != null

@@ -30,6 +30,7 @@ public final class Instance implements AutoCloseable {
   private final Driver driver;
   private final @Nullable Deployment deployment;
   private boolean isResetForbidden;
+  private UnknownOutcomeRates unknownOutcomeRates = new UnknownOutcomeRates();
 
   /** The target became ready despite these lines, so they explain no failure. */
   private final List<String> harmlessLogLines;
@@ -94,6 +95,15 @@ public final class Instance implements AutoCloseable {
 
   public TargetInfo getInfo() {
     return driver.getInfo();
+  }
+
+  /** Returns the rates of all instances of this build. */
+  public UnknownOutcomeRates getUnknownOutcomeRates() {
+    return unknownOutcomeRates;
+  }
+
+  void setUnknownOutcomeRates(UnknownOutcomeRates rates) {
+    unknownOutcomeRates = rates;
   }
 
   /** Protects the keys of an attached server from {@link #resetData}. */

@@ -17,6 +17,7 @@ public final class Target implements AutoCloseable {
   private final Runnable cleanup;
   private final InstanceLimit instanceLimit;
   private final AtomicReference<Duration> startTime;
+  private final UnknownOutcomeRates unknownOutcomeRates;
 
   /** Creates a target that runs {@code cleanup} when it is closed. */
   public Target(TargetSpec spec, InstanceFactory factory, Runnable cleanup) {
@@ -29,7 +30,7 @@ public final class Target implements AutoCloseable {
       Function<TargetSpec, InstanceFactory> factories,
       Runnable cleanup,
       InstanceLimit instanceLimit) {
-    this(spec, factories, cleanup, instanceLimit, new AtomicReference<>(Duration.ZERO));
+    this(spec, factories, cleanup, instanceLimit, new AtomicReference<>(Duration.ZERO), new UnknownOutcomeRates());
   }
 
   private Target(
@@ -37,17 +38,18 @@ public final class Target implements AutoCloseable {
       Function<TargetSpec, InstanceFactory> factories,
       Runnable cleanup,
       InstanceLimit instanceLimit,
-      AtomicReference<Duration> startTime) {
+      AtomicReference<Duration> startTime, UnknownOutcomeRates unknownOutcomeRates) {
     this.spec = spec;
     this.factories = factories;
     this.startTime = startTime;
+    this.unknownOutcomeRates = unknownOutcomeRates;
     this.cleanup = cleanup;
     this.instanceLimit = instanceLimit;
   }
 
   /** Returns this target under {@code limit}, which other targets may share. */
   public Target withInstanceLimit(InstanceLimit limit) {
-    return new Target(spec, factories, cleanup, limit);
+    return new Target(spec, factories, cleanup, limit, startTime, unknownOutcomeRates);
   }
 
   /**
@@ -55,7 +57,7 @@ public final class Target implements AutoCloseable {
    * closes.
    */
   public Target withSettingsOf(TargetSpec recorded) {
-    return new Target(spec.withSettingsOf(recorded), factories, () -> {}, instanceLimit, startTime);
+    return new Target(spec.withSettingsOf(recorded), factories, () -> {}, instanceLimit, startTime, unknownOutcomeRates);
   }
 
   /** Returns a view whose instances are sandboxed. They stop when this target closes. */
@@ -87,6 +89,7 @@ public final class Target implements AutoCloseable {
     long startNanos = System.nanoTime();
     Instance instance = factories.apply(spec).startInstance(seed);
     startTime.set(Duration.ofNanos(System.nanoTime() - startNanos));
+    instance.setUnknownOutcomeRates(unknownOutcomeRates);
     return instance;
   }
 

@@ -79,6 +79,11 @@ final class RunOutput {
     if (result.sightingCount() > 0) {
       return ExitCodes.ANOMALY;
     }
+    Optional<String> undeclaredLimit = statistics.describeUndeclaredLimit();
+    if (undeclaredLimit.isPresent()) {
+      System.err.println("isofarm: " + undeclaredLimit.get());
+      return ExitCodes.INVALID_INPUT;
+    }
     return result.failure() != null || deficit.isPresent()
         ? ExitCodes.INCONCLUSIVE
         : ExitCodes.NO_ANOMALY;

@@ -9,6 +9,7 @@ import isofarm.history.step.RaceBlock;
 import isofarm.history.step.Step;
 import isofarm.target.Instance;
 import isofarm.target.ThreadScheduler;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -104,19 +105,20 @@ public final class BlockRunner implements AutoCloseable {
       previousSteps = steps;
     }
     latestStartIndex = executor.getStepCount();
-    int earlierFailureCount = executor.listFailures().size();
+    List<TargetFailure> earlierFailures = executor.listFailures();
     // A connection cannot be opened while a thread is suspended.
     executor.openSessions(source.startRepetition(steps, observer));
     executor.executeAllSteps();
     List<Step> recorded =
         source.restoreSteps(executor.getSteps().subList(latestStartIndex, executor.getStepCount()));
-    List<TargetFailure> failures = executor.listFailures();
+    List<TargetFailure> failures = new ArrayList<>(executor.listFailures());
+    failures.removeAll(earlierFailures);
     Replay replay =
         new Replay(
             recorded,
             Arrays.copyOf(source.buildSourceIndexes(), recorded.size()),
             -1,
-            failures.subList(earlierFailureCount, failures.size()),
+            failures,
             !executor.hasTerminalFailure(),
             "");
     timer.endRepetition(Traces.hashReplies(replay));

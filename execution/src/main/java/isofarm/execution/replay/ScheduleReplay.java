@@ -110,7 +110,7 @@ public final class ScheduleReplay {
     }
 
     executor.checkRefusedCommits();
-    UnknownOutcomeCheck.checkReplay(instance, executor, schedule, sourceIndexes);
+    UnknownOutcomeCheck.checkReplay(instance, executor, schedule);
     return new Replay(
         steps,
         sourceIndexes,

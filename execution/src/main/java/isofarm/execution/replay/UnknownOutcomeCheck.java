@@ -8,6 +8,7 @@ import isofarm.history.step.Reply;
 import isofarm.history.step.Step;
 import isofarm.history.step.Verb;
 import isofarm.target.Instance;
+import isofarm.target.UnknownOutcomeRates;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -15,59 +16,39 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
+import java.util.function.Predicate;
 
 /**
- * Decides which {@link UnknownOutcome}s of an ended run are failures: those that replay. It repeats
- * the steps before each on the same instance, with new sessions and keys, until Wald's sequential
- * test tells a defect from chance (journal/target-failures.md).
+ * Repeats the steps before the {@link UnknownOutcome}s of an ended run, on the same instance with
+ * new sessions and keys. An outcome is a failure if it recurs at its step, however rare that step is
+ * in the workload, or if the repetitions show its {@link UnknownOutcomeRates rate} to be excessive
+ * (journal/bug-known-14.md).
  *
  * <p>A repetition is a hit if the same step is the first to have the outcome. An outage that fails
  * every statement therefore gives misses, and so does a connection that an idle timeout has closed.
  */
 public final class UnknownOutcomeCheck {
-  /** The hit rate of a defect, which is P3's, and the highest that counts as chance. */
-  private static final double DEFECT_RATE = 0.9;
+  /** The highest hit rate that counts as chance. */
+  private static final double CHANCE_HIT_RATE = 0.25;
 
-  private static final double CHANCE_RATE = 0.5;
+  /** By how many misses may exceed hits in a replay. A run allows none, since others follow. */
+  private static final int REPLAY_MISS_ALLOWANCE = 2;
 
-  /**
-   * The shares of one verb's statements at which a defect and chance close the connection. The test
-   * separates them at 13%.
-   */
-  private static final double DEFECT_CLOSE_RATE = 0.25;
+  /** Bounds the repetitions that only collect further outcomes. */
+  private static final int MAX_SAMPLED_STEP_COUNT = 10_000;
 
-  private static final double CHANCE_CLOSE_RATE = 0.05;
-
-  /**
-   * The share for a defect that spares the other verbs. The test separates it from chance at 7%.
-   */
-  private static final double SINGLE_VERB_CLOSE_RATE = 0.1;
-
-  /** Bounds the evidence of one repetition, so that a brief outage cannot decide the test. */
-  private static final double MAX_REPETITION_RATIO = 3;
-
-  /** The likelihood ratio at which the test of a share rejects a defect. */
-  private static final double MIN_CLOSE_RATIO = 0.01;
+  /** From this number of outcomes on, a build's rates are known without repetitions. */
+  private static final int SUFFICIENT_OUTCOME_COUNT = 200;
 
   /** Two rounds of the generator, so that the steps include those that wrote the round's rows. */
   private static final int SLICE_STEP_COUNT = 200;
-
-  /** The likelihood ratios at which the test rejects and accepts a defect. */
-  private record Bounds(double lower, double upper) {}
-
-  /** A night has up to a million runs. A miss may end the test early, since other runs follow. */
-  private static final Bounds RUN_BOUNDS = new Bounds(1, 1e6);
-
-  /** The outcome has passed the test of a run and has recurred, so three more hits suffice. */
-  private static final Bounds REPLAY_BOUNDS = new Bounds(0.01, 5);
 
   /** Steps to repeat, and the index of each in the run. */
   private record Slice(List<Step> steps, List<Integer> runIndexes, int endIndex) {}
 
   private final Instance instance;
   private final Executor executor;
-  private final Bounds bounds;
+  private final UnknownOutcomeRates rates;
   private final Runnable progressListener;
   private Executor latestExecutor;
 
@@ -75,10 +56,10 @@ public final class UnknownOutcomeCheck {
   private long survivedIdleMillis;
 
   private UnknownOutcomeCheck(
-      Instance instance, Executor executor, Bounds bounds, Runnable progressListener) {
+      Instance instance, Executor executor, Runnable progressListener) {
     this.instance = instance;
     this.executor = executor;
-    this.bounds = bounds;
+    rates = instance.getUnknownOutcomeRates();
     this.progressListener = progressListener;
     latestExecutor = executor;
   }
@@ -90,16 +71,17 @@ public final class UnknownOutcomeCheck {
   public static void checkRun(Instance instance, Executor executor, Runnable progressListener)
       throws InterruptedException {
     UnknownOutcomeCheck check =
-        new UnknownOutcomeCheck(instance, executor, RUN_BOUNDS, progressListener);
+        new UnknownOutcomeCheck(instance, executor, progressListener);
     List<UnknownOutcome> outcomes = new ArrayList<>(executor.listUnknownOutcomes());
     if (executor.hasUnansweredBatch()) {
       // Single statements show which step of the batch closed its connection.
-      outcomes.addAll(
-          check.repeatSlice(
-              check.createSlice(executor.getStepCount() - 1, executor.getStepCount())));
+      Slice slice = check.createSlice(executor.getStepCount() - 1, executor.getStepCount());
+      outcomes.addAll(check.sampleSlice(slice, repeated -> !repeated.isEmpty()));
     }
     for (UnknownOutcome outcome : outcomes) {
-      check.checkOutcome(outcome);
+      if (check.isFailure(outcome) || check.recursAtItsStep(outcome, 0)) {
+        executor.addFailure(outcome.failure(), outcome.stepCount());
+      }
     }
     if (!executor.hasTerminalFailure()
         && check.latestExecutor.getFailure() instanceof TargetFailure.Crash crash) {
@@ -107,37 +89,77 @@ public final class UnknownOutcomeCheck {
     }
   }
 
-  /** Like {@link #checkRun}, for those outcomes of a replay that its recording has too. */
-  static void checkReplay(
-      Instance instance, Executor executor, List<Step> schedule, int[] sourceIndexes)
+  /**
+   * Like {@link #checkRun}, for those outcomes of a replay that its recording has too. The process
+   * may not have fuzzed this build, so the repetitions also measure its rates.
+   */
+  static void checkReplay(Instance instance, Executor executor, List<Step> schedule)
       throws InterruptedException {
     UnknownOutcomeCheck check =
-        new UnknownOutcomeCheck(instance, executor, REPLAY_BOUNDS, () -> {});
+        new UnknownOutcomeCheck(instance, executor, () -> {});
     for (UnknownOutcome outcome : executor.listUnknownOutcomes()) {
-      int sourceIndex = sourceIndexes[outcome.stepIndex()];
-      Reply recorded =
-          sourceIndex == ScheduleSource.ADDED_STEP ? Reply.OK : schedule.get(sourceIndex).reply();
-      if (Reply.isUnknown(recorded) || recorded.equals(Reply.CLOSED)) {
-        check.checkOutcome(outcome);
+      boolean isRecorded =
+          schedule.stream()
+              .anyMatch(
+                  step ->
+                      step.hasVerb(outcome.verb())
+                          && (outcome.isClosed()
+                              ? step.reply().equals(Reply.CLOSED)
+                              : Reply.isUnknown(step.reply())));
+      if (check.isFailure(outcome)
+          || (isRecorded
+              && (check.recursAtItsStep(outcome, REPLAY_MISS_ALLOWANCE)
+                  || check.measuresExcessiveRate(outcome)))) {
+        executor.addFailure(outcome.failure(), outcome.stepCount());
       }
     }
   }
 
-  private void checkOutcome(UnknownOutcome outcome) throws InterruptedException {
+  /** Returns whether {@code outcome} is a failure without further repetitions. */
+  private boolean isFailure(UnknownOutcome outcome) {
+    return executor.listFailures().contains(outcome.failure())
+        || (outcome.idleMillis() == 0
+            && !executor.hasTerminalFailure()
+            && rates.isExcessive(outcome.verb(), outcome.isClosed()));
+  }
+
+  private boolean recursAtItsStep(UnknownOutcome outcome, int missAllowance)
+      throws InterruptedException {
     Slice slice = createSlice(outcome.stepIndex(), outcome.stepCount());
     survivedIdleMillis = 0;
-    double ratio = 1;
-    while (bounds.lower() <= ratio && ratio < bounds.upper()) {
-      ratio *=
-          repeatOutcome(slice, outcome)
-              ? DEFECT_RATE / CHANCE_RATE
-              : (1 - DEFECT_RATE) / (1 - CHANCE_RATE);
+    int hitCount = 0;
+    for (int count = 1; count - 1 - hitCount <= hitCount + missAllowance; count++) {
+      hitCount += repeatOutcome(slice, outcome) ? 1 : 0;
+      if (UnknownOutcomeRates.exceedsRate(hitCount, count, CHANCE_HIT_RATE)) {
+        return true;
+      }
     }
-    if (ratio >= bounds.upper()
-        || closesManyConnections(
-            slice, executor.getSteps().get(outcome.stepIndex()).request().verb())) {
-      executor.addFailure(outcome.failure(), outcome.stepCount());
+    return false;
+  }
+
+  private boolean measuresExcessiveRate(UnknownOutcome outcome) throws InterruptedException {
+    if (outcome.idleMillis() == 0 && rates.getOutcomeCount() < SUFFICIENT_OUTCOME_COUNT) {
+      var unused =
+          sampleSlice(
+              createSlice(outcome.stepIndex(), outcome.stepCount()),
+              repeated ->
+                  isFailure(outcome) || rates.getOutcomeCount() >= SUFFICIENT_OUTCOME_COUNT);
     }
+    return isFailure(outcome);
+  }
+
+  /** Repeats {@code slice} until {@code isLast} accepts a repetition's outcomes, and returns them. */
+  private List<UnknownOutcome> sampleSlice(Slice slice, Predicate<List<UnknownOutcome>> isLast)
+      throws InterruptedException {
+    for (int stepCount = 0;
+        stepCount < MAX_SAMPLED_STEP_COUNT && canRepeat();
+        stepCount += slice.steps().size()) {
+      List<UnknownOutcome> outcomes = repeatSlice(slice);
+      if (isLast.test(outcomes)) {
+        return outcomes;
+      }
+    }
+    return List.of();
   }
 
   /** Repeats {@code slice} once, and returns whether that is a hit. */
@@ -171,55 +193,6 @@ public final class UnknownOutcomeCheck {
     }
     survivedIdleMillis = idleMillis;
     return true;
-  }
-
-  /**
-   * Tests the share of {@code verb} at which the target closes the connection, at whichever step.
-   * That is no evidence for COMMIT, whose outcome may be unknown, or for BEGIN, which meets idle
-   * timeouts and outages.
-   */
-  private boolean closesManyConnections(Slice slice, Verb verb) throws InterruptedException {
-    if (!verb.isOperation()
-        || (!executor.hasUnansweredBatch()
-            && executor.countClosedConnections(verb)
-                < CHANCE_CLOSE_RATE * countStatements(executor, verb))) {
-      return false;
-    }
-    return exceedsChanceCloseRate(slice, verb, DEFECT_CLOSE_RATE, false)
-        || exceedsChanceCloseRate(slice, verb, SINGLE_VERB_CLOSE_RATE, true);
-  }
-
-  /** With {@code sparesOtherVerbs}, a connection that closes at another verb rejects the defect. */
-  private boolean exceedsChanceCloseRate(
-      Slice slice, Verb verb, double defectRate, boolean sparesOtherVerbs)
-      throws InterruptedException {
-    double ratio = 1;
-    while (MIN_CLOSE_RATIO <= ratio && ratio < bounds.upper()) {
-      var unused = repeatSlice(slice);
-      long statementCount = countStatements(latestExecutor, verb);
-      if (statementCount == 0
-          || !canRepeat()
-          || (sparesOtherVerbs
-              && Stream.of(Verb.values())
-                  .anyMatch(
-                      other ->
-                          other != verb && latestExecutor.countClosedConnections(other) > 0))) {
-        return false;
-      }
-      long closedCount = latestExecutor.countClosedConnections(verb);
-      ratio *=
-          Math.min(
-              MAX_REPETITION_RATIO,
-              Math.exp(
-                  closedCount * Math.log(defectRate / CHANCE_CLOSE_RATE)
-                      + (statementCount - closedCount)
-                          * Math.log((1 - defectRate) / (1 - CHANCE_CLOSE_RATE))));
-    }
-    return ratio >= bounds.upper();
-  }
-
-  private static long countStatements(Executor run, Verb verb) {
-    return run.getSteps().stream().filter(step -> step.hasVerb(verb)).count();
   }
 
   private boolean canRepeat() {
@@ -280,6 +253,7 @@ public final class UnknownOutcomeCheck {
             outcome ->
                 new UnknownOutcome(
                     outcome.failure(),
+ outcome.verb(), outcome.isClosed(),
                     slice.runIndexes().get(sliceIndexes[outcome.stepIndex()]),
                     slice.endIndex(),
                     outcome.idleMillis()))

@@ -30,7 +30,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which errors, unknown outcomes and delays are failures of the target. */
 @Timeout(120)
@@ -76,7 +75,7 @@ class ErrorClassificationTest {
   @CsvSource({
     "multi-key-unknown, UNKNOWN no record ?, the target answered a valid statement with -UNKNOWN no record ?",
     "close-at-delete, CLOSED at DELETE, the target closed the connection at a valid delete",
-    "third-unknown, UNKNOWN no record ?,",
+    "rare-unknown, UNKNOWN no record ?,",
     "outage, UNKNOWN no record ?,"
   })
   void unknownOutcomeIsCountedAndFailsOnlyIfItReplays(String mode, String text, String cause)
@@ -89,7 +88,7 @@ class ErrorClassificationTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"multi-key-unknown, 1", "third-unknown, 0"})
+  @CsvSource({"multi-key-unknown, 1", "rare-unknown, 0"})
   void recordedOutcomeMustRecurToReproduce(String mode, int failureCount) throws Exception {
     startServer(mode, "");
     List<Step> schedule = TestTargets.parseSteps(TWO_COMMITS + " -> -UNKNOWN no record 17");
@@ -103,6 +102,7 @@ class ErrorClassificationTest {
     startServer("idle-timeout", "");
     Executor executor = executeRun("1 BEGIN\n0 sleep 1500\n1 PUT x 1\n2 BEGIN", Map.of());
     assertThat(executor.getErrorCounts()).containsOnlyKeys("CLOSED at PUT");
+    assertThat(instance.getUnknownOutcomeRates().getOutcomeCount()).isZero();
     assertThat(executor.listFailures()).isEmpty();
   }
 
@@ -172,23 +172,15 @@ class ErrorClassificationTest {
             new TargetFailure.ErrorReply("the target closed the connection at a valid delete"));
   }
 
-  /** A correct target with noise gives the same replies. */
-  @Test
-  @ExpectedToFail(value = "known-14", withExceptions = AssertionError.class)
-  void connectionThatClosesAtFewDeletesIsFailure() throws Exception {
-    startServer("close-every-25", "");
+  @ParameterizedTest
+  @CsvSource({"'', ERR too many leaked pages", "'limits: {transaction_writes: 29}',"})
+  void refusalOfALargeTransactionNeedsADeclaredLimit(String targetKeys, String undeclaredLimit)
+      throws Exception {
+    startServer("COMMIT -ERR too many leaked pages", targetKeys);
 
-    assertThat(executeRun(TWO_COMMITS, Map.of()).listFailures()).isNotEmpty();
-  }
+    Executor executor = executeRun(formatTransaction("PUT k%d 1", 30), Map.of());
 
-  /** A correct target with an undeclared limit gives the same replies. */
-  @Test
-  @ExpectedToFail(value = "known-14", withExceptions = AssertionError.class)
-  void defectThatNamesALimitInALargeTransactionIsFailure() throws Exception {
-    startServer("COMMIT -ERR too many leaked pages", "");
-
-    assertThat(executeRun(formatTransaction("PUT k%d 1", 30), Map.of()).listFailures())
-        .isNotEmpty();
+    assertThat(executor.getUndeclaredLimit()).isEqualTo(undeclaredLimit);
   }
 
   @Test
@@ -226,27 +218,67 @@ class ErrorClassificationTest {
         .collect(Collectors.joining("\n", "1 BEGIN\n", "\n1 SCAN a z\n1 COMMIT"));
   }
 
+  /** Each run is too short to decide the lower rates alone. */
   @ParameterizedTest
-  @CsvSource({"close-every-3, 1", "close-every-20, 0"})
-  void connectionThatClosesAtManyOperationsIsFailure(String mode, int failureCount)
-      throws Exception {
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          close DELETE 0.33                     | closed the connection at a valid delete
+          close DELETE 0.1                      | closed the connection at a valid delete
+          close DELETE 0.04                     | closed the connection at a valid delete
+          close COMMIT 0.3                      | closed the connection at a valid commit
+          close BEGIN 0.1                       | closed the connection at a valid begin
+          close BEGIN,GET,PUT,DELETE,COMMIT 0.1 | closed the connection at a valid
+          unknown COMMIT 0.3                    | answered a valid statement with -UNKNOWN
+          """)
+  void frequentUnknownOutcomeIsFailure(String mode, String cause) throws Exception {
     startServer(mode, "");
 
-    assertThat(executeRun(TWO_COMMITS, Map.of()).listFailures()).hasSize(failureCount);
+    assertThat(executeRunsUntilFailure(40))
+        .isNotEmpty()
+        .allSatisfy(failure -> assertThat(failure.cause()).contains(cause));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"close BEGIN,GET,PUT,DELETE,COMMIT 0.01", "unknown COMMIT 0.1"})
+  void toleratedRateOfUnknownOutcomesIsNoFailure(String mode) throws Exception {
+    startServer(mode, "");
+
+    assertThat(executeRunsUntilFailure(40)).isEmpty();
+    assertThat(instance.getUnknownOutcomeRates().getOutcomeCount()).isGreaterThan(50);
+  }
+
+  private List<TargetFailure> executeRunsUntilFailure(int runCount) throws InterruptedException {
+    String transactions = "1 BEGIN\n1 GET x\n1 PUT x 1\n1 DELETE y\n1 COMMIT\n".repeat(50).strip();
+    for (int run = 0; run < runCount; run++) {
+      Executor executor = executeRun(transactions, Map.of());
+      if (!executor.listFailures().isEmpty()) {
+        return executor.listFailures();
+      }
+      instance.close();
+      instance = target.startInstance();
+    }
+    return List.of();
   }
 
   @Test
-  void connectionThatClosesAtATenthOfAllStatementsIsNoFailure() throws Exception {
-    startServer("close-at-random", "");
-    String lines =
-        IntStream.rangeClosed(1, 30)
-            .mapToObj("%1$d BEGIN\n%1$d PUT x 1\n%1$d DELETE y\n%1$d COMMIT"::formatted)
-            .collect(Collectors.joining("\n"));
+  void replayInANewProcessMeasuresTheRateOfARecordedOutcome() throws Exception {
+    startServer("close-every-25", "");
+    List<Step> schedule = TestTargets.parseSteps("1 BEGIN\n1 DELETE x -> -CLOSED");
 
-    Executor executor = executeRun(lines, Map.of());
+    assertThat(ScheduleReplay.replaySchedule(instance, schedule, ReplayObserver.NONE).failures())
+        .containsExactly(
+            new TargetFailure.ErrorReply("the target closed the connection at a valid delete"));
+  }
 
-    assertThat(executor.getErrorCounts()).containsKeys("CLOSED at PUT", "CLOSED at COMMIT");
-    assertThat(executor.listFailures()).isEmpty();
+  @Test
+  void connectionsThatACrashClosesAreNotCounted() throws Exception {
+    startServer("crash-after-warning", "");
+
+    executeRun(TWO_COMMITS, Map.of());
+
+    assertThat(instance.getUnknownOutcomeRates().getOutcomeCount()).isZero();
   }
 
   @Test
@@ -306,13 +338,6 @@ class ErrorClassificationTest {
     assertThat(executor.listFailures())
         .containsExactly(
             new TargetFailure.ErrorReply("the target closed the connection at a valid put"));
-  }
-
-  @Test
-  void connectionThatClosesAtEveryTenthDeleteIsFailure() throws Exception {
-    startServer("close-every-10", "");
-
-    assertThat(executeRun(TWO_COMMITS, Map.of()).listFailures()).isNotEmpty();
   }
 
   @Test

@@ -1,9 +1,12 @@
 package isofarm.history.run;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import isofarm.history.step.Verb;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Summable counts of one or more runs.
@@ -15,6 +18,7 @@ import java.util.TreeMap;
  * @param blockedCount steps that had no reply when the next was released
  * @param verbCounts the released steps by verb, which shows the features exercised
  * @param errorCounts the most frequent errors and unknown outcomes outside faults, by masked text
+ * @param undeclaredLimit an error that names a limit although {@code target.limits} declares no size
  */
 public record RunStatistics(
     long statementCount,
@@ -27,7 +31,8 @@ public record RunStatistics(
     long blockedCount,
     Map<Verb, Long> verbCounts,
     RunEvidence evidence,
-    Map<String, Long> errorCounts) {
+    Map<String, Long> errorCounts,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String undeclaredLimit) {
   public static final int MAX_ERROR_TEXT_COUNT = 16;
 
   public static final RunStatistics ZERO =
@@ -62,10 +67,10 @@ public record RunStatistics(
         blockedCount,
         verbCounts,
         evidence,
-        Map.of());
+        Map.of(), null);
   }
 
-  public RunStatistics withErrorCounts(Map<String, Long> counts) {
+  public RunStatistics withErrors(Map<String, Long> counts, @Nullable String limitError) {
     Map<String, Long> mostFrequent = new TreeMap<>();
     counts.entrySet().stream()
         .sorted(Map.Entry.<String, Long>comparingByValue().reversed())
@@ -82,7 +87,21 @@ public record RunStatistics(
         blockedCount,
         verbCounts,
         evidence,
-        mostFrequent);
+        mostFrequent, limitError);
+  }
+
+  /**
+   * Returns why the campaign file is invalid, if the target refused work beyond a limit that it does
+   * not declare. A defect could give the same error, so only the user can decide.
+   */
+  public Optional<String> describeUndeclaredLimit() {
+    return Optional.ofNullable(undeclaredLimit)
+        .map(
+            text ->
+                "the target answered a large transaction with -"
+                    + text
+                    + ", but target.limits declares no size or time. Declare the target's limits;"
+                    + " an error within them is a failure");
   }
 
   static <K> Map<K, Long> mergeCounts(Map<K, Long> first, Map<K, Long> second) {
@@ -104,7 +123,7 @@ public record RunStatistics(
             blockedCount + other.blockedCount,
             mergeCounts(verbCounts, other.verbCounts),
             evidence.addEvidence(other.evidence))
-        .withErrorCounts(mergeCounts(errorCounts, other.errorCounts));
+        .withErrors(mergeCounts(errorCounts, other.errorCounts), undeclaredLimit != null ? undeclaredLimit : other.undeclaredLimit);
   }
 
   /** Returns the effective count of an operation verb, and the released count of another. */
