@@ -3,6 +3,7 @@ package isofarm.history.proof;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
 /** A failure that the executor observes directly, under every model. */
@@ -29,9 +30,47 @@ public sealed interface TargetFailure extends Failure {
     return false;
   }
 
-  /** The process exited, or refuses connections. */
+  /**
+   * The process exited, refuses connections, or printed the report of a sanitizer.
+   *
+   * @param cause that event, and then what the target's report says, if it printed one
+   */
   record Crash(String cause) implements TargetFailure {
     public static final String NAME = "crash";
+    public static final String SANITIZER_PREFIX = "the target printed a report of ";
+
+    private static final String SUMMARY_PREFIX = ": ";
+    private static final String CALLER_PREFIX = ", called from ";
+
+    /** {@code event} has no colon, and {@code caller} may be empty. */
+    public static Crash fromReport(String event, String summary, String caller) {
+      return new Crash(
+          event + SUMMARY_PREFIX + summary + (caller.isEmpty() ? "" : CALLER_PREFIX + caller));
+    }
+
+    /** Returns the message and the function of the target's report, which identify a defect. */
+    public Optional<String> findSummary() {
+      int start = cause.indexOf(SUMMARY_PREFIX);
+      int end = cause.lastIndexOf(CALLER_PREFIX);
+      return start < 0
+          ? Optional.empty()
+          : Optional.of(
+              cause.substring(start + SUMMARY_PREFIX.length(), end > start ? end : cause.length()));
+    }
+
+    /** The process may have gone on running after such a report. */
+    public boolean hasSanitizerReport() {
+      return cause.startsWith(SANITIZER_PREFIX);
+    }
+
+    /**
+     * Returns whether this crash can be {@code stored}, which lacks a report. Formats 1 to 4 stored
+     * none.
+     */
+    public boolean addsReportTo(Crash stored) {
+      return stored.findSummary().isEmpty()
+          && (cause.startsWith(stored.cause() + SUMMARY_PREFIX) || hasSanitizerReport());
+    }
 
     @JsonProperty
     @Override

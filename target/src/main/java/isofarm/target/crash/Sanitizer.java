@@ -1,0 +1,101 @@
+package isofarm.target.crash;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** The tools whose reports are failures even if the process goes on running. */
+enum Sanitizer implements ReportFormat {
+  ADDRESS("AddressSanitizer", "==ERROR: AddressSanitizer: ", "SUMMARY: .*", Set.of(1, 134)),
+  MEMORY("MemorySanitizer", "==WARNING: MemorySanitizer: ", "SUMMARY: .*", Set.of(1, 77, 134)),
+  THREAD("ThreadSanitizer", "WARNING: ThreadSanitizer: ", "SUMMARY: .*", Set.of(66)),
+  UNDEFINED_BEHAVIOR("UBSan", ": runtime error: ", "|SUMMARY: .*", Set.of(1, 134)),
+  GO_RACE("Go's race detector", "WARNING: DATA RACE", "={18}", Set.of(66));
+
+  /** AddressSanitizer ends with a dump of its shadow memory. */
+  private static final int MAX_LATER_LINE_COUNT = 30;
+
+  private static final Pattern SOURCE_LOCATION =
+      Pattern.compile("([^\\s/:]+\\.(?:[cChH]|cc|hh|[chit]pp|[ch]xx|in[cl]|ic|tcc|def|[yl]|yy)):\\d+(?::\\d+)?: runtime error: ");
+
+  /** The rest of a first line describes the address. */
+  private static final Pattern ERROR_NAME = Pattern.compile("(.*?)(?: on | \\(|: | 0x|$)");
+
+  private static final Pattern ACCESS =
+      Pattern.compile("(?i) *(?:previous )?(?:atomic )?(?:read|write) (?:of size|at 0x).*");
+
+  final String toolName;
+  private final String marker;
+  private final Pattern lastLine;
+
+  /** The exit codes with which the tool halts a process. */
+  private final Set<Integer> exitCodes;
+
+  Sanitizer(String toolName, String marker, String lastLine, Set<Integer> exitCodes) {
+    this.toolName = toolName;
+    this.marker = marker;
+    this.lastLine = Pattern.compile(lastLine);
+    this.exitCodes = exitCodes;
+  }
+
+  /** An unfinished line of the target can precede a report. */
+  @Override
+  public boolean isFirstLine(String line) {
+    return switch (this) {
+      // Go's recovered panics, which a server may log, also contain the marker.
+      case UNDEFINED_BEHAVIOR ->
+          line.contains(marker) && SOURCE_LOCATION.matcher(line).find();
+      case GO_RACE -> line.endsWith(marker);
+      default -> line.contains(marker);
+    };
+  }
+
+  boolean isLastLine(String line) {
+    return lastLine.matcher(line).matches();
+  }
+
+  @Override
+  public Optional<CrashReport> parseReport(List<String> lines) {
+    String firstLine = lines.get(0);
+    String message = firstLine.replaceFirst(".*?" + Pattern.quote(marker), "");
+    Matcher errorName = ERROR_NAME.matcher(message);
+    if (this == GO_RACE) {
+      message = "data race";
+    } else if (this != UNDEFINED_BEHAVIOR && errorName.lookingAt()) {
+      message = errorName.group(1);
+    }
+    message = CrashReport.maskValues(message);
+    List<List<String>> accesses = new ArrayList<>();
+    for (int index = 0; index < lines.size(); index++) {
+      if (ACCESS.matcher(lines.get(index)).matches()) {
+        accesses.add(listFunctions(lines.subList(index, lines.size())));
+      }
+    }
+    if (accesses.size() > 1) {
+      return Optional.of(CrashReport.fromAccesses(message, accesses));
+    }
+    List<String> functions = listFunctions(lines);
+    Matcher location = SOURCE_LOCATION.matcher(firstLine);
+    return Optional.of(
+        CrashReport.fromStack(
+            message,
+            functions.isEmpty() && location.find() ? List.of(location.group(1)) : functions));
+  }
+
+  /** Returns the target's functions in the first stack of {@code lines}. */
+  private List<String> listFunctions(List<String> lines) {
+    List<String> stack = lines.stream().takeWhile(line -> !line.isBlank()).toList();
+    return this == GO_RACE
+        ? GoFormat.listOwnFunctions(stack)
+        : NativeFrames.listOwnFunctions(
+            stack.stream().map(NativeFrames::parseFrame).flatMap(Optional::stream).toList());
+  }
+
+  @Override
+  public boolean explainsExit(int exitCode, long laterLineCount) {
+    return exitCodes.contains(exitCode) && laterLineCount <= MAX_LATER_LINE_COUNT;
+  }
+}
