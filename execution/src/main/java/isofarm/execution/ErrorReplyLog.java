@@ -1,6 +1,5 @@
 package isofarm.execution;
 
-import isofarm.base.EnumNames;
 import isofarm.history.proof.TargetFailure;
 import isofarm.history.run.RunStatistics;
 import isofarm.history.step.Reply;
@@ -72,10 +71,7 @@ final class ErrorReplyLog {
       countsByText.merge(text, 1L, Long::sum);
     }
     TargetFailure failure =
-        new TargetFailure.ErrorReply(
-            isClosed
-                ? "the target closed the connection at a valid " + EnumNames.formatName(verb)
-                : "the target answered a valid statement with -" + text);
+        isClosed ? TargetFailure.ErrorReply.forClosedConnection(verb) : new TargetFailure.ErrorReply("the target answered a valid statement with -" + text);
     if (stepCountsByFailure.size() >= MAX_FAILURE_COUNT) {
       return;
     }

@@ -70,6 +70,7 @@ public final class Executor {
   private @Nullable RaceTimer raceTimer;
 
   private int consecutiveStallCount;
+  private int sanitizerReportCount;
 
   private boolean isFinished;
   private @Nullable TargetFailure terminalFailure;
@@ -215,7 +216,20 @@ public final class Executor {
     if (batches.isUnanswered() && !wasFinished) {
       addSteps(batches.listUnansweredSteps());
     }
+    instance.awaitOutput();
+    recordSanitizerReports();
     return !isFinished;
+  }
+
+  /** The run continues after a report, so that a frequent one hides no other bug. */
+  private void recordSanitizerReports() {
+    List<TargetFailure.Crash> reports = instance.listSanitizerReports();
+    // The steps of a batch are recorded one by one, and any of them may have caused the report.
+    if (reports.size() > sanitizerReportCount && (isFinished || !batches.hasReplies())) {
+      sanitizerReportCount = reports.size();
+      instance.checkInterruptions();
+      reports.forEach(report -> errorReplies.addFailure(report, steps.getSize()));
+    }
   }
 
   public AdaptiveTimeout getAdaptiveTimeout() {
@@ -244,7 +258,7 @@ public final class Executor {
   }
 
   /**
-   * Returns each distinct error reply so far, and then the crash, hang or malformed reply that
+   * Returns each distinct error reply and sanitizer report so far, and then the crash, hang or malformed reply that
    * ended the run, if any. The run continues after a well-formed error reply, so that a frequent
    * one hides no other bug.
    */
@@ -258,6 +272,7 @@ public final class Executor {
   public Map<TargetFailure, Integer> getStepCountsByFailure() {
     Map<TargetFailure, Integer> stepCounts = errorReplies.copyStepCountsByFailure();
     if (terminalFailure != null) {
+      stepCounts.remove(terminalFailure);
       stepCounts.put(terminalFailure, steps.getSize());
     }
     return stepCounts;
@@ -527,6 +542,7 @@ public final class Executor {
       checkHealth();
     }
     errorReplies.confirmUnknownOutcomes();
+    recordSanitizerReports();
   }
 
   private void recordReply(Session session, Reply reply) {

@@ -43,7 +43,10 @@ final class Session {
   boolean isRaced;
   long releaseNanos;
 
-  /** When the latest reply arrived that the database itself must have sent; 0 before the first. */
+  /**
+   * The release of the latest statement that the database itself must have answered; 0 before the
+   * first. The database's idle time starts no earlier, however late its reply was read.
+   */
   long idleStartNanos;
 
   /** The reply to the latest step, from its arrival until it is recorded at quiescence. */

@@ -147,7 +147,7 @@ final class Sessions implements ReplyConsumer {
     Verb verb = session.state.getStatementVerb();
     // A driver may answer BEGIN without its server.
     if (!session.state.isClosed() && (verb != Verb.BEGIN || session.idleStartNanos == 0)) {
-      session.idleStartNanos = clock.getNanos();
+      session.idleStartNanos = session.releaseNanos;
     }
     session.needsRollback =
         reply instanceof Reply.Failure error

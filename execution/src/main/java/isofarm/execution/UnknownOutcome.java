@@ -1,7 +1,9 @@
 package isofarm.execution;
 
 import isofarm.history.proof.TargetFailure;
+import isofarm.history.step.Step;
 import isofarm.history.step.Verb;
+import java.util.List;
 
 /**
  * A commit with an unknown outcome, or a connection that the target closed, outside a fault. A
@@ -19,4 +21,10 @@ public record UnknownOutcome(
     boolean isClosed,
     int stepIndex,
     int stepCount,
-    long idleMillis) {}
+    long idleMillis) {
+  /** Returns whether a recorded step of {@code schedule} has an outcome of this kind. */
+  public boolean isRecordedIn(List<Step> schedule) {
+    return failure instanceof TargetFailure.ErrorReply error
+        && schedule.stream().anyMatch(error::isUnknownOutcomeOf);
+  }
+}

@@ -371,7 +371,7 @@ public final class Shrinker {
       return reducedMasked.isPresent() ? reducedMasked : reduced;
     }
     Optional<Recording> serial =
-        reduced.isPresent() && reduced.get().isRepeated()
+        reduced.isPresent() && reduced.get().isRepeatedRace()
             ? RacePasses.findSerialFailure(context, reduced.get())
             : Optional.empty();
     Optional<Recording> reducedSerial =

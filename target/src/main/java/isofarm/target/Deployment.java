@@ -2,6 +2,7 @@ package isofarm.target;
 
 import isofarm.base.InconclusiveException;
 import isofarm.config.TargetSpec;
+import isofarm.history.proof.TargetFailure;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -100,6 +101,12 @@ public interface Deployment extends FaultController, AutoCloseable {
 
   /** Makes {@code note} precede what each node logs from now on, until the next call. */
   void markLogs(String note);
+
+  /** Waits until {@link #getSanitizerReports} covers what the nodes have begun to print. */
+  void awaitOutput() throws InterruptedException;
+
+  /** Returns the distinct reports of all starts of {@code node}. Called after each statement. */
+  List<TargetFailure.Crash> getSanitizerReports(int node);
 
   /** Returns the end of the standard output and standard error of {@code node}. */
   String readNodeLog(int node);

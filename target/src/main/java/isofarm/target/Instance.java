@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import isofarm.base.InconclusiveException;
 import isofarm.base.InvalidInputException;
 import isofarm.config.Limit;
+import isofarm.history.proof.TargetFailure;
 import isofarm.target.routing.RoutingDriver;
 import isofarm.target.thread.NativeThreadScheduler;
 import java.nio.file.Path;
@@ -16,6 +17,7 @@ import java.util.OptionalInt;
 import java.util.function.IntUnaryOperator;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One running database: its sessions and its nodes. One thread uses an instance at a time. */
@@ -133,6 +135,26 @@ public final class Instance implements AutoCloseable {
   /** Returns the log for steps whose node i is node {@code nodeMapping(i)} of this instance. */
   public String readLog(IntUnaryOperator nodeMapping) {
     return deployment == null ? "" : deployment.readLog(nodeMapping);
+  }
+
+  /** See {@link Deployment#awaitOutput}. */
+  public void awaitOutput() throws InterruptedException {
+    if (deployment != null) {
+      deployment.awaitOutput();
+    }
+  }
+
+  /**
+   * Returns the reports that sanitizers have printed. A process prints each only once, so an instance
+   * with one must not be reused.
+   */
+  public List<TargetFailure.Crash> listSanitizerReports() {
+    List<TargetFailure.Crash> reports = List.of();
+    for (int node = 1; deployment != null && node <= deployment.getNodeCount(); node++) {
+      List<TargetFailure.Crash> added = deployment.getSanitizerReports(node);
+      reports = added.isEmpty() ? reports : Stream.concat(reports.stream(), added.stream()).toList();
+    }
+    return reports;
   }
 
   /** Returns the directory with the files of node 1, or null for an attached server. */

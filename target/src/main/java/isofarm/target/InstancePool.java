@@ -147,7 +147,7 @@ public final class InstancePool implements AutoCloseable {
   private boolean resetOrDiscard(Instance instance) throws InterruptedException {
     boolean isReset = false;
     try {
-      isReset = instance.resetData();
+      isReset = instance.listSanitizerReports().isEmpty() && instance.resetData();
     } catch (TargetFailureException e) {
       LOGGER.debug("replacing an instance that failed during its reset", e);
     } finally {

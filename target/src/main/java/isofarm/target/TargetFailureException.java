@@ -7,6 +7,8 @@ import java.time.Duration;
 
 /** Thrown by an {@link Instance} that cannot be used any further. */
 public final class TargetFailureException extends InconclusiveException {
+  public static final TargetFailure.Crash REFUSED_CONNECTION = new TargetFailure.Crash("the target stopped accepting connections");
+
   private static final long serialVersionUID = 1;
 
   private final transient TargetFailure failure;
@@ -26,8 +28,7 @@ public final class TargetFailureException extends InconclusiveException {
 
   /** Returns the failure of a target that refuses connections and has no known exit code. */
   public static TargetFailureException forRefusedConnection() {
-    return new TargetFailureException(
-        new TargetFailure.Crash("the target stopped accepting connections"));
+    return new TargetFailureException(REFUSED_CONNECTION);
   }
 
   public TargetFailure getFailure() {

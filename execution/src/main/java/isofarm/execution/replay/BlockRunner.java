@@ -51,7 +51,7 @@ public final class BlockRunner implements AutoCloseable {
     RepetitionSource source = new RepetitionSource();
     try (BlockRunner runner = new BlockRunner(instance, source, source, block.coreCount() == 1)) {
       Executor executor = runner.executor;
-      boolean endsAtError = Traces.hasErrorReply(block.steps());
+      boolean endsAtError = Traces.hasErrorReply(block.steps()) || !block.hasRace();
       // The first repetition alone meets a new store. A race in it would make Clear look needless.
       List<Step> serialSteps = RaceBlock.markRace(block.steps(), 0, 0);
       int index = 0;
@@ -64,7 +64,7 @@ public final class BlockRunner implements AutoCloseable {
             Traces.hashTrace(replay.steps()) + replay.failures().hashCode(),
             new Repetitions.Trace(replay, 1),
             (first, second) -> new Repetitions.Trace(first.replay(), first.count() + 1));
-      } while (++index < block.count()
+      } while ((++index < block.count() || UnknownOutcomeCheck.needsRepetitions(instance, executor, block.steps()))
           && !executor.hasTerminalFailure()
           && !(endsAtError && executor.getFailure() != null));
       List<Repetitions.Trace> rarestFirst =

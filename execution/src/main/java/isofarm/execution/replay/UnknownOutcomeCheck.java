@@ -37,6 +37,8 @@ public final class UnknownOutcomeCheck {
   /** Bounds the repetitions that only collect further outcomes. */
   private static final int MAX_SAMPLED_STEP_COUNT = 10_000;
 
+  private static final int MAX_BLOCK_STEP_COUNT = 500_000;
+
   /** From this number of outcomes on, a build's rates are known without repetitions. */
   private static final int SUFFICIENT_OUTCOME_COUNT = 200;
 
@@ -98,21 +100,28 @@ public final class UnknownOutcomeCheck {
     UnknownOutcomeCheck check =
         new UnknownOutcomeCheck(instance, executor, () -> {});
     for (UnknownOutcome outcome : executor.listUnknownOutcomes()) {
-      boolean isRecorded =
-          schedule.stream()
-              .anyMatch(
-                  step ->
-                      step.hasVerb(outcome.verb())
-                          && (outcome.isClosed()
-                              ? step.reply().equals(Reply.CLOSED)
-                              : Reply.isUnknown(step.reply())));
       if (check.isFailure(outcome)
-          || (isRecorded
+          || (outcome.isRecordedIn(schedule)
               && (check.recursAtItsStep(outcome, REPLAY_MISS_ALLOWANCE)
                   || check.measuresExcessiveRate(outcome)))) {
         executor.addFailure(outcome.failure(), outcome.stepCount());
       }
     }
+  }
+
+  /**
+   * Returns whether a block of {@code steps} needs further repetitions, because its recorded outcome
+   * has recurred and may yet prove too frequent.
+   */
+  static boolean needsRepetitions(Instance instance, Executor executor, List<Step> steps) {
+    return instance.getUnknownOutcomeRates().getOutcomeCount() < SUFFICIENT_OUTCOME_COUNT
+        && executor.getStepCount() < MAX_BLOCK_STEP_COUNT
+        && executor.listUnknownOutcomes().stream()
+            .anyMatch(
+                outcome ->
+                    outcome.idleMillis() == 0
+                        && outcome.isRecordedIn(steps)
+                        && !executor.listFailures().contains(outcome.failure()));
   }
 
   /** Returns whether {@code outcome} is a failure without further repetitions. */

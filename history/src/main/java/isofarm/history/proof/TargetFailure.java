@@ -2,6 +2,10 @@ package isofarm.history.proof;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import isofarm.base.EnumNames;
+import isofarm.history.step.Reply;
+import isofarm.history.step.Step;
+import isofarm.history.step.Verb;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -93,6 +97,21 @@ public sealed interface TargetFailure extends Failure {
   /** A valid statement got {@code -ERR} or a malformed reply. */
   record ErrorReply(String cause) implements TargetFailure {
     public static final String NAME = "error-reply";
+
+    public static ErrorReply forClosedConnection(Verb verb) {
+      return new ErrorReply(
+          "the target closed the connection at a valid " + EnumNames.formatName(verb));
+    }
+
+    /** Returns whether this failure is the closed connection or unknown commit of {@code step}. */
+    public boolean isUnknownOutcomeOf(Step step) {
+      return step.isRequest()
+          && (step.reply().equals(Reply.CLOSED)
+              ? equals(forClosedConnection(step.request().verb()))
+              : step.hasVerb(Verb.COMMIT)
+                  && Reply.isUnknown(step.reply())
+                  && cause.contains(" with -UNKNOWN"));
+    }
 
     @JsonProperty
     @Override

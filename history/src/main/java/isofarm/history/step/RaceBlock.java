@@ -53,6 +53,11 @@ public record RaceBlock(List<Step> steps, Action.Repeat repeat) {
     return expanded;
   }
 
+  /** A block without a race repeats a statement that fails by chance. */
+  public boolean hasRace() {
+    return findOuterIndex() < steps.size();
+  }
+
   /** Returns the index of the outer statement, or the step count if no step races. */
   public int findOuterIndex() {
     return (int) steps.stream().takeWhile(step -> !step.raced()).count();

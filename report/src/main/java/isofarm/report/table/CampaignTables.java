@@ -16,7 +16,6 @@ import isofarm.api.report.GroupSummary;
 import isofarm.api.report.ProgressSample;
 import isofarm.api.report.SeedCounts;
 import isofarm.api.report.TargetFailureSummary;
-import isofarm.base.Texts;
 import isofarm.config.ConsistencyModel;
 import isofarm.history.run.RunStatistics;
 import isofarm.history.step.Verb;
@@ -31,8 +30,6 @@ import java.util.stream.Stream;
 
 /** The tables and facts of one campaign's report. */
 public final class CampaignTables {
-  private static final int LOG_LINE_LIMIT = 120;
-
   private CampaignTables() {}
 
   /**
@@ -106,7 +103,7 @@ public final class CampaignTables {
   private static Table tabulateFailures(CampaignReport report) {
     return new Table(
             "Target failures",
-            List.of("Runs", "First seed", "Host", "Cause", "Last log line"),
+            List.of("Runs", "First seed", "Host", "Cause"),
             report.targetFailures().stream().map(CampaignTables::formatFailure).toList())
         .removeEmptyColumns();
   }
@@ -340,13 +337,10 @@ public final class CampaignTables {
   }
 
   private static List<Cell> formatFailure(TargetFailureSummary failure) {
-    String log = failure.log().strip();
-    String lastLine = log.substring(log.lastIndexOf('\n') + 1).strip();
     return List.of(
         Cell.ofCount(failure.count()),
         Cell.ofNumber(Long.toString(failure.seed())),
         Cell.ofText(failure.host()),
-        Cell.ofFirstLine(failure.cause()),
-        Cell.ofText(Texts.keepHead(lastLine, LOG_LINE_LIMIT)));
+        Cell.ofFirstLine(failure.cause()));
   }
 }

@@ -26,6 +26,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -91,10 +92,10 @@ public final class CauseFormatter {
       // The effect of a race depends on the statements that follow it.
       return new Cause(
           (failure instanceof Anomaly ? INTERMEDIATE_KEY : formatFailureKey(failure))
-              + joinNames(keyConditions),
+              + (findCrashSummary(failure).isPresent() ? "" : joinNames(keyConditions)),
           variant,
-          formatTitle(failure.anomaly().replace('-', ' '), conditions),
-          describeConditions(conditions) + " In either order, the statements do not fail.",
+          formatTitle(nameFailure(failure), conditions),
+          result.symptom().recording().isRepeatedRace() ? describeConditions(conditions) + " In either order, the statements do not fail." : "It occurs in a share of the repetitions of one transaction.",
           conditionNames);
     } else if (phenomenon == null) {
       String sentence =
@@ -103,11 +104,11 @@ public final class CauseFormatter {
               : "The history violates the model";
       return new Cause(
           formatFailureKey(failure)
-              + (failure instanceof TargetFailure.ErrorReply
+              + (failure instanceof TargetFailure.ErrorReply || findCrashSummary(failure).isPresent()
                   ? ""
                   : joinNames(selectFirstConditions(keyConditions))),
           variant,
-          formatTitle(failure.anomaly().replace('-', ' '), conditions),
+          formatTitle(nameFailure(failure), conditions),
           sentence + ". " + describeConditions(conditions),
           conditionNames);
     }
@@ -119,12 +120,33 @@ public final class CauseFormatter {
         conditionNames);
   }
 
+  private static Optional<String> findCrashSummary(Failure failure) {
+    return failure instanceof TargetFailure.Crash crash ? crash.findSummary() : Optional.empty();
+  }
+
+  /** Returns the start of a title, which ends at the first semicolon. */
+  private static String nameFailure(Failure failure) {
+    if (failure instanceof TargetFailure.Crash crash && crash.findSummary().isPresent()) {
+      return (crash.hasSanitizerReport() ? "" : "crash: ")
+          + crash.findSummary().get().replace(';', ',');
+    }
+    return Stream.of(Verb.values())
+        .filter(verb -> failure.equals(TargetFailure.ErrorReply.forClosedConnection(verb)))
+        .map(verb -> "closed connection at " + verb)
+        .findFirst()
+        .orElse(failure.anomaly().replace('-', ' '));
+  }
+
   /** Names a failure that no phenomenon explains, such as a crash. */
   static String formatFailureKey(Failure failure) {
     if (failure instanceof TargetFailure.ErrorReply error) {
       return error.anomaly()
           + ":"
           + Integer.toHexString(VERB_NAME.matcher(error.cause()).replaceAll("").hashCode());
+    }
+    Optional<String> summary = findCrashSummary(failure);
+    if (summary.isPresent()) {
+      return failure.anomaly() + ":" + Integer.toHexString(summary.get().hashCode());
     }
     return failure.proof().cycle().isEmpty() && !failure.anomaly().equals("no-valid-order")
         ? failure.anomaly()
@@ -162,7 +184,7 @@ public final class CauseFormatter {
    * Returns {@code cause} with a title that also names {@code failure}, the anomaly of its case.
    */
   public static Cause addAnomalyName(Cause cause, Failure failure) {
-    String name = failure.anomaly().replace('-', ' ');
+    String name = nameFailure(failure);
     String head = cause.title().split(";", 2)[0];
     return head.contains(name) || head.contains(PROOF_INFIX)
         ? cause
@@ -180,7 +202,7 @@ public final class CauseFormatter {
     return new Cause(
         failure instanceof TargetFailure ? formatFailureKey(failure) : "not-reproduced",
         failure.anomaly() + "+not-reproduced",
-        failure.anomaly().replace('-', ' ') + "; trigger unknown",
+        nameFailure(failure) + "; trigger unknown",
         "Replays did not show this failure often enough to find what it needs.");
   }
 
@@ -240,7 +262,10 @@ public final class CauseFormatter {
     Phenomenon phenomenon = own.symptom().phenomenon();
     Failure failure = reduced.failure();
     String symptom = phenomenon == null ? failure.anomaly() : EnumNames.formatName(phenomenon);
-    if (phenomenon == Phenomenon.CYCLE) {
+    if (failure instanceof TargetFailure.Crash crash && crash.findSummary().isPresent()) {
+      // The key omits the caller, which can belong to another bug.
+      symptom += ":" + Integer.toHexString(crash.cause().hashCode());
+    } else if (phenomenon == Phenomenon.CYCLE) {
       symptom = nameCycle(own.symptom().locateCore().core()).replace(' ', '-');
     }
     List<Verb> citedVerbs = failure.proof().listEvidence().stream().map(Observation::verb).toList();

@@ -24,6 +24,10 @@ public record Recording(Schedule schedule, Failure failure) {
     return RaceBlock.isRepeated(schedule.getSteps());
   }
 
+  public boolean isRepeatedRace() {
+    return RaceBlock.fromSchedule(schedule.getSteps()).filter(RaceBlock::hasRace).isPresent();
+  }
+
   /** Returns whether a reproduction costs a start, a timeout or a long sleep, in every mode. */
   public boolean isCostly() {
     return TargetFailure.FATAL_NAMES.contains(failure.anomaly())

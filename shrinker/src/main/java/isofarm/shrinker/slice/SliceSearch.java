@@ -4,6 +4,10 @@ import isofarm.history.proof.Anomaly;
 import isofarm.history.proof.TargetFailure;
 import isofarm.history.run.ReplayMode;
 import isofarm.history.step.Action;
+import isofarm.history.step.RaceBlock;
+import isofarm.history.step.Step;
+import isofarm.history.step.Verb;
+import isofarm.history.step.Action;
 import isofarm.shim.Feature;
 import isofarm.shrinker.reduction.RacePasses;
 import isofarm.shrinker.reduction.RepeatCounts;
@@ -20,7 +24,9 @@ import isofarm.shrinker.trial.FailureMatcher.Criterion;
 import isofarm.shrinker.trial.Trial;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
@@ -90,9 +96,11 @@ public final class SliceSearch {
   /** Returns the first result of the continuation. Races and faults choose their own modes. */
   public Optional<Recording> searchSlices(List<ReplayMode> modes) throws InterruptedException {
     if (finding.isRepeated()) {
-      return searchRaceBlock();
+      return searchBlock(finding);
     }
-    Optional<Recording> result = searchOwnProof(modes);
+    Optional<Recording> block = repeatUnknownOutcome();
+    Optional<Recording> result = block.isEmpty() ? block : searchBlock(block.get());
+    result = result.isPresent() ? result : searchOwnProof(modes);
     return result.isPresent() || context.effort() == 0
         ? result
         : runStages(
@@ -117,14 +125,42 @@ public final class SliceSearch {
     }
   }
 
-  private Optional<Recording> searchRaceBlock() throws InterruptedException {
-    Optional<Recording> plain = RacePasses.findDeterministicForm(context, finding);
+  /**
+   * Returns the transaction of a closed connection or unknown commit as a block. Such a failure
+   * often strikes a small share of the statements, and no single execution then reproduces it.
+   */
+  private Optional<Recording> repeatUnknownOutcome() {
+    List<Step> steps = finding.schedule().getSteps();
+    if (!(finding.failure() instanceof TargetFailure.ErrorReply error)) {
+      return Optional.empty();
+    }
+    int lastIndex = steps.size() - 1;
+    while (lastIndex >= 0 && !error.isUnknownOutcomeOf(steps.get(lastIndex))) {
+      lastIndex--;
+    }
+    Deque<Step> transaction = new ArrayDeque<>();
+    for (int index = lastIndex; index >= 0; index--) {
+      Step step = steps.get(index);
+      if (step.session() == steps.get(lastIndex).session() && !step.hasVerb(Verb.RESUME)) {
+        transaction.addFirst(new Step(1, step.action(), step.reply(), 0));
+        if (step.hasVerb(Verb.BEGIN) || step.hasVerb(Verb.MAINTAIN)) {
+          RaceBlock block = new RaceBlock(List.copyOf(transaction), new Action.Repeat(1, 1, 0));
+          return Optional.of(new Recording(Schedule.fromSteps(block.toSchedule()), error))
+              .filter(each -> each.schedule().isShort());
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  private Optional<Recording> searchBlock(Recording start) throws InterruptedException {
+    Optional<Recording> plain = RacePasses.findDeterministicForm(context, start);
     Optional<Recording> reducedPlain =
         plain.isEmpty() ? plain : resumeFrom(new FailingSlice(plain.get(), ReplayMode.ACCELERATED));
     if (reducedPlain.isPresent()) {
       return reducedPlain;
     }
-    Optional<Recording> block = RepeatCounts.sizeForReduction(context, finding);
+    Optional<Recording> block = RepeatCounts.sizeForReduction(context, start);
     if (block.isEmpty() || !context.passesOnBaseline(block.get())) {
       return Optional.empty();
     }

@@ -35,7 +35,7 @@ public record FailureMatcher(ConsistencyModel model, Recording reference, Criter
     /** Any anomaly that cites one of the reference's keys, or else the signature. */
     SAME_KEY,
     /**
-     * Any anomaly for an anomaly, and the same text for an error reply. The text of a crash or a
+     * Any anomaly for an anomaly, and the same text for an error reply or a crash report. The text of another crash or a
      * hang depends on the statement that meets it, so it may differ.
      */
     SAME_KIND,
@@ -98,6 +98,7 @@ public record FailureMatcher(ConsistencyModel model, Recording reference, Criter
     boolean isAnomalyExpected = reference.failure() instanceof Anomaly;
     return failures.stream()
         .map(failure -> VaryingErrorText.applyWildcards(reference.failure(), failure))
+        .map(failure -> addsCrashReport(failure) ? reference.failure() : failure)
         .filter(failure -> isMatch(recorded, failure))
         .sorted(
             Comparator.comparing(
@@ -122,10 +123,17 @@ public record FailureMatcher(ConsistencyModel model, Recording reference, Criter
               : hasReferenceSignature(failure);
       case SAME_KIND ->
           failure instanceof TargetFailure.ErrorReply
+                  || (failure instanceof TargetFailure.Crash crash && crash.findSummary().isPresent())
               ? hasReferenceSignature(failure)
               : failure.getClass() == reference.failure().getClass();
       case ANY -> true;
     };
+  }
+
+  private boolean addsCrashReport(Failure failure) {
+    return failure instanceof TargetFailure.Crash crash
+        && reference.failure() instanceof TargetFailure.Crash stored
+        && crash.addsReportTo(stored);
   }
 
   private boolean hasReferenceSignature(Failure failure) {

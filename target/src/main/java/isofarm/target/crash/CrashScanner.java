@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import isofarm.history.proof.TargetFailure.Crash;
 import java.io.ByteArrayOutputStream;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -113,6 +114,15 @@ public final class CrashScanner {
   /** Returns whether a sanitizer has yet to print the rest of a report. */
   public boolean isInSanitizerReport() {
     return openSection != null && openSection.format() instanceof Sanitizer;
+  }
+
+  /**
+   * Returns how long the rest of a sanitizer's report may take, while it reads debugging information.
+   * Without a stack trace, UBSan's first line is also its last.
+   */
+  public Duration getReportTimeout() {
+    return Duration.ofSeconds(
+        openSection != null && openSection.format() == Sanitizer.UNDEFINED_BEHAVIOR ? 1 : 10);
   }
 
   /** Takes the lines so far as all of the latest report. */

@@ -2,27 +2,45 @@ package isofarm.target.process;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import isofarm.base.Texts;
+import isofarm.history.proof.TargetFailure.Crash;
 import isofarm.target.DaemonThreadFactory;
+import isofarm.target.crash.CrashScanner;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.UnaryOperator;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
-/** Drains a process's output, so that it never blocks on a full pipe, and keeps the end. */
-public final class LogTail {
+/** Drains a process's output, so that it never blocks on a full pipe, and keeps the end and the crash reports. */
+final class LogTail {
   static final int CAPACITY = 32 << 10;
   private static final int MAX_PARTIAL_LINE_BYTES = 8 << 10;
   private static final long END_OF_STREAM_TIMEOUT_MILLIS = 500;
 
+  private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(10);
+  private static final int MAX_REPEATED_REPORT_LENGTH = 6 << 10;
+
   private final byte[] ring = new byte[CAPACITY];
   private volatile CountDownLatch endOfStream = new CountDownLatch(0);
   private final AtomicReference<@Nullable String> pendingNote = new AtomicReference<>();
+  private final CrashScanner scanner;
+  private volatile List<Crash> sanitizerReports = List.of();
+  private @Nullable InputStream openStream;
   private long byteCount;
 
-  void followStream(InputStream stream) {
+  LogTail(UnaryOperator<String> secretMask) {
+    scanner = new CrashScanner(secretMask);
+  }
+
+  synchronized void followStream(InputStream stream) {
+    openStream = stream;
     CountDownLatch end = new CountDownLatch(1);
     endOfStream = end;
     new DaemonThreadFactory("target-log").newThread(() -> drainStream(stream, end)).start();
@@ -31,20 +49,92 @@ public final class LogTail {
   private void drainStream(InputStream stream, CountDownLatch end) {
     byte[] chunk = new byte[8 << 10];
     try (stream) {
-      for (int length = stream.read(chunk); length >= 0; length = stream.read(chunk)) {
-        appendOutput(chunk, length);
+      // Only this one byte is ever in neither the pipe nor the log, which awaitOutput relies on.
+      while (stream.read(chunk, 0, 1) > 0) {
+        appendOutput(stream, chunk);
       }
     } catch (IOException e) {
       appendNote("[cannot read the log: " + e.getMessage() + "]");
     } finally {
+      forgetStream(stream);
       end.countDown();
     }
   }
 
-  /** Appends the first {@code length} of {@code bytes}, which the process has written. */
-  public void appendOutput(byte[] bytes, int length) {
+  private synchronized void appendOutput(InputStream stream, byte[] chunk) throws IOException {
+    int length = 1 + stream.readNBytes(chunk, 1, Math.min(stream.available(), chunk.length - 1));
     appendPendingNote();
-    appendBytes(bytes, length);
+    appendBytes(chunk, length);
+    scanner.acceptOutput(chunk, length);
+    sanitizerReports = scanner.getSanitizerReports();
+    notifyAll();
+  }
+
+  private synchronized void forgetStream(InputStream stream) {
+    if (stream.equals(openStream)) {
+      openStream = null;
+    }
+    notifyAll();
+  }
+
+  /** Waits for the output that the process has written so far, and for the rest of a report. */
+  synchronized void awaitOutput(boolean isRunning) throws InterruptedException {
+    long endCount = byteCount + countUnreadBytes();
+    awaitCondition(() -> byteCount >= endCount, DRAIN_TIMEOUT);
+    if (isRunning) {
+      awaitCondition(() -> !scanner.isInSanitizerReport(), scanner.getReportTimeout());
+    }
+    if (scanner.isInSanitizerReport() && (isRunning || openStream == null)) {
+      scanner.endReport();
+      sanitizerReports = scanner.getSanitizerReports();
+    }
+  }
+
+  private synchronized void awaitCondition(BooleanSupplier condition, Duration timeout)
+      throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    while (openStream != null && !condition.getAsBoolean() && deadlineNanos - System.nanoTime() > 0) {
+      TimeUnit.NANOSECONDS.timedWait(this, deadlineNanos - System.nanoTime());
+    }
+  }
+
+  private int countUnreadBytes() {
+    try {
+      return openStream == null ? 0 : openStream.available();
+    } catch (IOException e) {
+      return 0; // The stream has just ended.
+    }
+  }
+
+  List<Crash> getSanitizerReports() {
+    return sanitizerReports;
+  }
+
+  /** See {@link CrashScanner#explainCrash}. */
+  synchronized Crash explainCrash(Crash crash, int exitCode) throws InterruptedException {
+    awaitOutput(exitCode < 0);
+    Crash explained = scanner.explainCrash(crash, exitCode);
+    sanitizerReports = scanner.getSanitizerReports();
+    return explained;
+  }
+
+  synchronized void discardExitReport() {
+    scanner.discardExitReport();
+  }
+
+  /** Returns {@code text}, the masked log, and then the reports that are not near its end. */
+  synchronized String appendReports(String text) {
+    StringBuilder result = new StringBuilder(text);
+    String end = text.substring(Math.max(0, text.length() - 2 * MAX_REPEATED_REPORT_LENGTH));
+    for (String report : scanner.listReportTexts()) {
+      if (!end.contains(report.lines().findFirst().orElse(""))) {
+        result
+            .append("\n[an earlier report]\n")
+            .append(Texts.keepHead(report, MAX_REPEATED_REPORT_LENGTH))
+            .append('\n');
+      }
+    }
+    return result.toString();
   }
 
   /** Makes {@code note} precede the next line of output, unless a later call replaces it first. */

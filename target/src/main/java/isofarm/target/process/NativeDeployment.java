@@ -4,6 +4,7 @@ import isofarm.base.EnumNames;
 import isofarm.base.InconclusiveException;
 import isofarm.config.FaultType;
 import isofarm.config.TargetSpec;
+import isofarm.history.proof.TargetFailure;
 import isofarm.target.DaemonThreadFactory;
 import isofarm.target.Deployment;
 import isofarm.target.NodeState;
@@ -469,6 +470,18 @@ public final class NativeDeployment implements Deployment {
         .flatMap(process -> process.getKnownProcesses().stream())
         .mapToLong(ProcessStatus::readMemoryBytes)
         .sum();
+  }
+
+  @Override
+  public void awaitOutput() throws InterruptedException {
+    for (int node = 1; node <= getNodeCount(); node++) {
+      getProcess(node).awaitOutput();
+    }
+  }
+
+  @Override
+  public List<TargetFailure.Crash> getSanitizerReports(int node) {
+    return getProcess(node).getSanitizerReports();
   }
 
   @Override

@@ -11,6 +11,7 @@ import isofarm.target.NodeState;
 import isofarm.target.Server;
 import isofarm.target.TargetFailureException;
 import isofarm.target.Transport;
+import isofarm.target.crash.CrashScanner;
 import isofarm.target.disk.Disk;
 import isofarm.target.host.NativeTransport;
 import isofarm.target.syscall.Supervisor;
@@ -68,7 +69,7 @@ public final class TargetProcess implements Server, AutoCloseable {
   private final Placeholders placeholders = new Placeholders();
   private final DirectoryInitializer initializer;
   private final ProcessBuilder builder = new ProcessBuilder(SETSID, "--");
-  private final LogTail log = new LogTail();
+  private final LogTail log = new LogTail(this::maskSecrets);
   private final TemporaryDirectory temporaryDirectory;
   private final PortHolder portHolder = new PortHolder();
   private final SharedMemory sharedMemory = new SharedMemory();
@@ -132,6 +133,7 @@ public final class TargetProcess implements Server, AutoCloseable {
     if (!launcher.getSpec().env().containsKey("TMPDIR")) {
       temporaryDirectory.addToEnvironment(builder.environment());
     }
+    CrashScanner.addToEnvironment(builder.environment());
     disk = new Disk(getDataDirectory().toRealPath(), faults.contains(FaultType.POWER_LOSS));
     if (faults.stream().anyMatch(FaultType::isDiskFault)) {
       supervisor.addHandler(disk);
@@ -239,6 +241,8 @@ public final class TargetProcess implements Server, AutoCloseable {
     }
     wasReady = false;
     isRestart = true;
+    log.awaitOutput(false);
+    log.discardExitReport();
     log.appendNote(Deployment.RESTART_NOTE);
     portHolder.releasePorts();
     spawnProcess();
@@ -314,6 +318,7 @@ public final class TargetProcess implements Server, AutoCloseable {
 
   void markReady() {
     wasReady = true;
+    log.discardExitReport();
     finishStart();
   }
 
@@ -386,7 +391,15 @@ public final class TargetProcess implements Server, AutoCloseable {
     if (!getProcess().isAlive()) {
       log.awaitEndOfStream();
     }
-    return launcher.maskSecrets(TemporaryDirectory.removeNotices(log.readText()));
+    return log.appendReports(launcher.maskSecrets(TemporaryDirectory.removeNotices(log.readText())));
+  }
+
+  void awaitOutput() throws InterruptedException {
+    log.awaitOutput(state == NodeState.RUNNING);
+  }
+
+  List<TargetFailure.Crash> getSanitizerReports() {
+    return log.getSanitizerReports();
   }
 
   /** Returns whether the command runs, or has succeeded and left a server in the background. */
@@ -408,9 +421,11 @@ public final class TargetProcess implements Server, AutoCloseable {
     if (exitCode.isPresent() && STOP_EXIT_CODES.contains(exitCode.getAsInt())) {
       launcher.awaitOwnStop();
     }
-    return exitCode.isPresent()
-        ? new TargetFailureException(new TargetFailure.Crash("the target " + describeExit()))
-        : TargetFailureException.forRefusedConnection();
+    TargetFailure.Crash crash =
+        exitCode.isPresent()
+            ? new TargetFailure.Crash("the target " + describeExit())
+            : TargetFailureException.REFUSED_CONNECTION;
+    return new TargetFailureException(log.explainCrash(crash, exitCode.orElse(-1)));
   }
 
   String describeExit() {

@@ -7,7 +7,7 @@ import org.junit.jupiter.api.Test;
 class LogTailTest {
   @Test
   void lineThatTheCapacityCutsIsOmitted() {
-    LogTail log = new LogTail();
+    LogTail log = new LogTail(text -> text);
 
     log.appendNote("secret-value\n" + "x".repeat(LogTail.CAPACITY - 8));
 
