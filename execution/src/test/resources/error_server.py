@@ -3,6 +3,7 @@
 Usage: error_server.py PORT MODE
 
 The modes "close VERB,... RATE" and "unknown COMMIT RATE" fail that share of the statements.
+The mode "report" takes a FILE to print at the first DELETE, and an EXIT_CODE, or 0 to go on.
 """
 
 import itertools
@@ -44,6 +45,11 @@ def answer_request(verb, key, write_count):
         return None
     if MODE.startswith("close-every-") and verb == "DELETE":
         return None if next(delete_numbers) % int(MODE.split("-")[2]) == 0 else "+OK"
+    if MODE == "report" and verb == "DELETE" and next(delete_numbers) == 0:
+        with open(sys.argv[3], encoding="utf-8") as report:
+            print(report.read(), "\n\tlater output" * 10000, file=sys.stderr, flush=True)
+        if sys.argv[4] != "0":
+            os._exit(int(sys.argv[4]))
     if MODE == "crash-after-unknown" and commit_number:
         return "-UNKNOWN" if commit_number < 3 else os._exit(5)
     if MODE == "idle-timeout-with-waits" and verb == "GET":

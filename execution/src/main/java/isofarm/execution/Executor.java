@@ -232,10 +232,6 @@ public final class Executor {
     }
   }
 
-  public AdaptiveTimeout getAdaptiveTimeout() {
-    return timeout;
-  }
-
   public int getStepCount() {
     return steps.getSize();
   }
@@ -295,22 +291,12 @@ public final class Executor {
     errorReplies.addFailure(failure, stepCount);
   }
 
-  /** Appends {@code laterSteps} of another executor, with which {@code failure} ends the run. */
-  public void addFailedSteps(List<Step> laterSteps, TargetFailure failure) {
-    addSteps(laterSteps);
-    terminalFailure = failure;
-  }
-
   private void addSteps(List<Step> executedSteps) {
     for (Step step : executedSteps) {
       steps.reserveStep();
       steps.setStep(steps.getSize() - 1, step);
     }
-    reserveSessions(executedSteps);
-  }
-
-  /** Makes {@link #closeSessions} cover the sessions that {@code executedSteps} have connected. */
-  public void reserveSessions(List<Step> executedSteps) {
+    // closeSessions must cover the sessions that these steps have connected.
     executedSteps.forEach(step -> sessions.getSession(step.session()));
   }
 
@@ -514,11 +500,11 @@ public final class Executor {
       throw TargetFailureException.forTimeout(
           latest.request.verb().name(), driver.getStatementTimeout());
     }
-    // Any of the waiters may be deadlocked, so all but the earliest are cancelled. A sole waiter is
-    // too.
-    do {
-      sessions.closeSession(waiters.get(waiters.size() - 1));
-    } while (waiters.size() > 1);
+    for (Session victim : StallVictims.chooseVictims(waiters, getSteps())) {
+      if (victim.isOutstanding) {
+        sessions.closeSession(victim);
+      }
+    }
   }
 
   private void settleTarget(@Nullable Session released) throws InterruptedException {

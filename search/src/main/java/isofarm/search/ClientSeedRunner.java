@@ -2,7 +2,6 @@ package isofarm.search;
 
 import isofarm.base.InconclusiveException;
 import isofarm.base.InvalidInputException;
-import isofarm.base.UnattributedFailureException;
 import isofarm.checker.Checker;
 import isofarm.config.Campaign;
 import isofarm.config.ConsistencyModel;
@@ -54,9 +53,6 @@ public final class ClientSeedRunner {
             new ClientProgram(command, campaign, seed, parameters.sessionCount(), proxy)) {
       RunResult result =
           SeedRunner.runClients(instance, startTime, campaign.model(), proxy, timeLimit, listener);
-      if (result.unexplainedWait() != null) {
-        throw new UnattributedFailureException(result.unexplainedWait());
-      }
       program.checkExit(result.sightingCount() > 0);
       // Without this, a campaign that can check nothing would pass.
       String problem =

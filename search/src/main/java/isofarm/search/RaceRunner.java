@@ -268,7 +268,6 @@ final class RaceRunner {
             .withErrors(blocks.getExecutor().getErrorCounts(), blocks.getExecutor().getUndeclaredLimit()),
         RunFeedback.forRaceRun(blocks.getRaceCounts().showsSerialTarget()),
         blocks.getExecutor().getFailure(),
-        instance.readLog(),
-        /* unexplainedWait= */ null);
+        instance.readLog());
   }
 }

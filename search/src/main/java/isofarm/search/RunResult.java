@@ -16,7 +16,6 @@ import org.jspecify.annotations.Nullable;
  *     later steps make ambiguous
  * @param failure the failure that ended the run, or else its first error reply, or else null
  * @param targetLog the end of the target's log
- * @param unexplainedWait a message about a cancelled statement that may have hung, or null
  */
 public record RunResult(
     List<Step> steps,
@@ -25,5 +24,4 @@ public record RunResult(
     RunStatistics statistics,
     RunFeedback feedback,
     @Nullable TargetFailure failure,
-    String targetLog,
-    @Nullable String unexplainedWait) {}
+    String targetLog) {}

@@ -9,7 +9,6 @@ import isofarm.checker.recovery.SuspectedWrite;
 import isofarm.config.Campaign;
 import isofarm.config.ConsistencyModel;
 import isofarm.execution.Executor;
-import isofarm.execution.replay.CancellationCheck;
 import isofarm.execution.replay.UnknownOutcomeCheck;
 import isofarm.history.proof.Anomaly;
 import isofarm.history.proof.Failure;
@@ -169,7 +168,6 @@ public final class SeedRunner {
     long startNanos = TimeSource.SYSTEM.getNanos();
     CheckedPrefix checked = null;
     Duration runTime = null;
-    String unexplainedWait = null;
     try {
       executeRun(timeLimit, plannedOperationCount);
       executor.finishBatch();
@@ -178,14 +176,12 @@ public final class SeedRunner {
       runTime = Duration.ofNanos(TimeSource.SYSTEM.getNanos() - startNanos);
       auditWrites(checked);
       executor.checkRefusedCommits();
-      Runnable progressListener =
+      UnknownOutcomeCheck.checkRun(
+          instance,
+          executor,
           () -> {
             var unused = listener.acceptProgress(generator.summarizeCounts());
-          };
-      if (proxy != null) {
-        unexplainedWait = CancellationCheck.checkRun(instance, executor, progressListener);
-      }
-      UnknownOutcomeCheck.checkRun(instance, executor, progressListener);
+          });
       reportTargetFailures(executor.getSteps());
     } catch (InconclusiveException e) {
       // The steps since the latest check precede the cause, so their failures count.
@@ -214,8 +210,7 @@ public final class SeedRunner {
                 ? runTime
                 : Duration.ofNanos(TimeSource.SYSTEM.getNanos() - startNanos)),
         executor.getFailure(),
-        instance.readLog(),
-        reportedSightings.isEmpty() ? unexplainedWait : null);
+        instance.readLog());
   }
 
   private void executeRun(Duration timeLimit, int plannedOperationCount)

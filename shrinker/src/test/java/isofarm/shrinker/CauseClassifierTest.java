@@ -238,6 +238,25 @@ class CauseClassifierTest {
   }
 
   @Test
+  void crashesWithAReportAreSeparatedByItsMessageAndFunction() throws Exception {
+    String exit = "the target exited with code 2";
+    TargetFailure panic = TargetFailure.Crash.fromReport(exit, "nil pointer in get", "serve");
+    Cause cause = classifyFailure(panic, Verb.DELETE);
+
+    assertThat(cause.title()).isEqualTo("crash: nil pointer in get; needs a delete");
+    assertThat(classifyFailure(panic, Verb.SCAN).key()).isEqualTo(cause.key());
+    Cause otherCaller =
+        classifyFailure(
+            TargetFailure.Crash.fromReport(exit, "nil pointer in get", "append"), Verb.DELETE);
+    assertThat(otherCaller.key()).isEqualTo(cause.key());
+    assertThat(otherCaller.variant()).isNotEqualTo(cause.variant());
+    for (String summary : List.of("nil pointer in put", "bad index in get")) {
+      TargetFailure other = TargetFailure.Crash.fromReport(exit, summary, "serve");
+      assertThat(classifyFailure(other, Verb.DELETE).key()).isNotEqualTo(cause.key());
+    }
+  }
+
+  @Test
   void crashUnderPlainTransactionsGetsNoNeed() throws Exception {
     assertThat(classifyFailure(new TargetFailure.Crash("exit code 134"), Verb.COMMIT).key())
         .isEqualTo("crash");

@@ -24,11 +24,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The proxy's verdict and recording with idle clients, reconnections and signals. */
 class ProxyVerdictIT {
   private static final String BEGIN = "BEGIN serializable";
+
+  /** What {@link Connection#callCommands} returns at the end of the stream. */
+  private static final String CLOSED = "null";
 
   @TempDir Path directory;
 
@@ -179,11 +181,10 @@ class ProxyVerdictIT {
   }
 
   @Test
-  void cancelledStatementThatWaitsForNoLockInItsRepetitionIsInconclusive() throws Exception {
+  void statementThatStaysBlockedWithoutAnIdleTransactionIsHang() throws Exception {
     try (IsofarmProcess proxy = startProxy("locking=1", "hang_once=z")) {
       abandonStatement(proxy, "PUT z 2");
-      assertPossibleHang(proxy);
-      assertThat(directory.resolve("out/schedule.jsonl")).content().contains("disconnect");
+      assertExit(proxy, 1, "hang");
     }
   }
 
@@ -191,16 +192,15 @@ class ProxyVerdictIT {
   void slowEarlierStatementDoesNotHideHang() throws Exception {
     try (IsofarmProcess proxy = startProxy("locking=1", "hang_once=z", "delay=1.5")) {
       abandonStatement(proxy, "PUT z 2", "GET slow");
-      assertPossibleHang(proxy);
+      assertExit(proxy, 1, "hang");
     }
   }
 
   @Test
-  @ExpectedToFail(value = "proxy-cancels-hang", withExceptions = AssertionError.class)
   void intermittentHangOnTheKeyOfAnOpenTransactionDoesNotPass() throws Exception {
     try (IsofarmProcess proxy = startProxy("locking=1", "hang_once=x", "hang_verb=GET")) {
       abandonStatement(proxy, "GET x");
-      assertThat(proxy.waitForExit().exitCode()).isNotZero();
+      assertExit(proxy, 1, "hang");
     }
   }
 
@@ -219,7 +219,8 @@ class ProxyVerdictIT {
       while (!tryWrite(proxy, "PUT y " + (attemptCount + 2))) {
         assertThat(++attemptCount).isLessThan(40);
       }
-      assertThat(holder.callCommands("COMMIT")).isEqualTo("+OK");
+      assertThat(holder.callCommands("COMMIT")).startsWith("-ABORTED idle");
+      assertThat(holder.callCommands(BEGIN, "PUT x retried", "COMMIT")).isEqualTo("+OK");
       proxy.getHandle().destroy();
 
       assertExit(proxy, 0, " 0 sightings");
@@ -250,12 +251,10 @@ class ProxyVerdictIT {
       }
       assertThat(reader.callCommands(BEGIN, "GET z", endRequest)).isEqualTo("+OK");
       try (Connection writer = new Connection(proxy)) {
-        assertThat(writer.callCommands(BEGIN, "PUT y 2", "COMMIT")).isEqualTo("+OK");
+        assertThat(writer.callCommands(BEGIN, "PUT y 2")).isEqualTo(CLOSED);
       }
-      assertThat(holder.callCommands("COMMIT")).isEqualTo("+OK");
-      proxy.getHandle().destroy();
 
-      assertPossibleHang(proxy);
+      assertExit(proxy, 1, "hang");
     }
   }
 
@@ -271,22 +270,14 @@ class ProxyVerdictIT {
         releaseHeldStatements(holder);
       }
       assertThat(holder.callCommands("GET z")).isEqualTo("$-1");
-      assertThat(writer.callCommands(BEGIN, "PUT y 2", "COMMIT")).isEqualTo("+OK");
-      assertThat(holder.callCommands("COMMIT")).isEqualTo("+OK");
-      proxy.getHandle().destroy();
+      assertThat(writer.callCommands(BEGIN, "PUT y 2")).isEqualTo(CLOSED);
 
-      assertPossibleHang(proxy);
+      assertExit(proxy, 1, "hang");
     }
   }
 
-  private static void assertPossibleHang(IsofarmProcess proxy) throws Exception {
-    Result result = proxy.waitForExit();
-    assertThat(result.exitCode()).isEqualTo(3);
-    assertThat(result.stderr()).contains("may have hung");
-  }
-
   @Test
-  void repetitionGrantsPageLocksInTheOrderOfTheRun() throws Exception {
+  void waitForAPageLockIsNoHang() throws Exception {
     try (IsofarmProcess proxy = startProxy("locking=1", "page_locks=1");
         Connection idle = new Connection(proxy);
         Connection holder = new Connection(proxy);
@@ -307,7 +298,7 @@ class ProxyVerdictIT {
       }
       assertThat(overtaken.reader.readLine()).isEqualTo("+OK");
       assertThat(overtaken.callCommands("COMMIT")).isEqualTo("+OK");
-      assertThat(idle.callCommands("COMMIT")).isEqualTo("+OK");
+      assertThat(idle.callCommands("COMMIT")).startsWith("-ABORTED idle");
       proxy.getHandle().destroy();
 
       assertExit(proxy, 0, " 0 sightings");
@@ -315,14 +306,14 @@ class ProxyVerdictIT {
   }
 
   @Test
-  void waitForAKeyOfAnOpenTransactionNeedNotRecur() throws Exception {
+  void waitThatWouldNotRecurIsNoHang() throws Exception {
     try (IsofarmProcess proxy = startProxy("locking=1", "wait_once=x")) {
       abandonStatement(proxy, "PUT x 2");
       assertExit(proxy, 0, "");
     }
   }
 
-  /** Makes the proxy cancel {@code blockedRequest} of a disconnected client, and stops it. */
+  /** Lets a client wait behind {@code blockedRequest} of a disconnected one, and ends the run. */
   private static void abandonStatement(
       IsofarmProcess proxy, String blockedRequest, String... earlierRequests) throws IOException {
     try (Connection holder = new Connection(proxy);
@@ -334,9 +325,11 @@ class ProxyVerdictIT {
         waiter.sendRequest(blockedRequest);
       }
 
-      assertThat(successor.callCommands(BEGIN, "PUT y 2", "COMMIT")).isEqualTo("+OK");
-      assertThat(holder.callCommands("COMMIT")).isEqualTo("+OK");
-      proxy.getHandle().destroy();
+      if (!successor.callCommands(BEGIN, "PUT y 2").equals(CLOSED)) {
+        assertThat(successor.callCommands("COMMIT")).isEqualTo("+OK");
+        assertThat(holder.callCommands("COMMIT")).startsWith("-ABORTED idle");
+        proxy.getHandle().destroy();
+      }
     }
   }
 
@@ -373,9 +366,11 @@ class ProxyVerdictIT {
         blockWaiter(holder, waiter);
       }
       Thread.sleep(4000);
-      assertThat(reader.callCommands(BEGIN, "GET slow", "COMMIT")).isEqualTo("+OK");
-      assertThat(holder.callCommands("COMMIT")).isEqualTo("+OK");
-      proxy.getHandle().destroy();
+      if (!reader.callCommands(BEGIN, "GET slow").equals(CLOSED)) {
+        assertThat(reader.callCommands("COMMIT")).isEqualTo("+OK");
+        assertThat(holder.callCommands("COMMIT")).isEqualTo("+OK");
+        proxy.getHandle().destroy();
+      }
 
       assertExit(proxy, 1, "hang");
     }

@@ -160,10 +160,7 @@ public final class ProxyCommand implements Callable<Integer> {
 
   private static int reportRun(RunOutput output, RunResult result, ConsistencyModel model)
       throws IOException {
-    int verdict = output.reportRun(result, null);
-    if (result.unexplainedWait() != null) {
-      throw new InconclusiveException(result.unexplainedWait());
-    }
+    int verdict = output.reportRun(result);
     String problem = ClientSeedRunner.describeUncheckedKeys(result, model);
     if (problem == null) {
       return verdict;

@@ -105,8 +105,7 @@ final class ProxyRunListener implements RunListener {
         result.statistics(),
         result.feedback(),
         result.failure(),
-        result.targetLog(),
-        result.unexplainedWait());
+        result.targetLog());
   }
 
   /**

@@ -13,6 +13,8 @@ import java.util.Set;
 /** A failure that the executor observes directly, under every model. */
 @JsonIgnoreProperties(value = "anomaly", allowGetters = true)
 public sealed interface TargetFailure extends Failure {
+  Set<String> NAMES = Set.of(Crash.NAME, Hang.NAME, ErrorReply.NAME);
+
   /** The names of the failures that end a run. */
   Set<String> FATAL_NAMES = Set.of(Crash.NAME, Hang.NAME);
 

@@ -42,6 +42,9 @@ final class Client {
   /** Whether a statement of the open transaction returned -ERR, so that only ROLLBACK is valid. */
   boolean mustRollBack;
 
+  /** Whether the proxy has rolled the transaction back, which the client has yet to learn. */
+  boolean isAborted;
+
   private long idleTimeoutNanos;
   private long idleDeadlineNanos;
   private boolean isIdle;

@@ -97,9 +97,10 @@ public final class ProxySource implements StatementSource, AutoCloseable {
   @Override
   public @Nullable Release chooseRelease() {
     pollClients(0);
-    Client abandoned = findAbandonedWaiter();
-    if (abandoned != null) {
-      return new Release(abandoned.session, new Action.Disconnect());
+    Client holder = findIdleHolder();
+    if (holder != null) {
+      router.abortTransaction(holder);
+      return releaseRequest(holder);
     }
     List<Client> runnableClients = listRunnableClients();
     if (runnableClients.isEmpty()) {
@@ -117,6 +118,10 @@ public final class ProxySource implements StatementSource, AutoCloseable {
       client.state.acceptReply(Reply.CLOSED);
       return new Release(client.session, new Action.Disconnect());
     }
+    return releaseRequest(client);
+  }
+
+  private Release releaseRequest(Client client) {
     Release release = new Release(client.session, client.heldRequests.removeFirst());
     client.isOutstanding = true;
     client.progressNanos = System.nanoTime();
@@ -127,16 +132,16 @@ public final class ProxySource implements StatementSource, AutoCloseable {
   }
 
   /**
-   * Returns the oldest disconnected client whose statement has waited for {@code statement_timeout}
-   * beside a transaction that was idle as long, if another statement, which may need its locks, has
-   * waited as long, and a connected client waits now. Otherwise the statement stays outstanding, so
-   * that a client with a short timeout does not hide a hang.
+   * Returns the client whose transaction has been idle longest, and for {@code statement_timeout}, if
+   * it may keep a connected client from the locks of a disconnected one: the statement of the latter
+   * and another have waited as long, and a connected client waits now. To cancel the disconnected
+   * client's statement instead would hide its hang.
    */
-  private @Nullable Client findAbandonedWaiter() {
+  private @Nullable Client findIdleHolder() {
     long limitNanos = System.nanoTime() - instance.getDriver().getStatementTimeout().toNanos();
-    Client waiter = null;
+    Client holder = null;
     int longWaitCount = 0;
-    boolean hasIdleTransaction = false;
+    boolean hasAbandonedWaiter = false;
     boolean hasConnectedWaiter = false;
     for (Client client : clients) {
       boolean isConnected = !client.socket.isDisconnected();
@@ -145,17 +150,18 @@ public final class ProxySource implements StatementSource, AutoCloseable {
         continue;
       }
       longWaitCount += client.isOutstanding ? 1 : 0;
-      if (isConnected) {
-        hasIdleTransaction |=
-            client.session != Client.UNNUMBERED
-                && !client.isWaiting()
-                && client.state.isInTransaction();
-      } else if (client.isOutstanding
-          && (waiter == null || client.progressNanos - waiter.progressNanos < 0)) {
-        waiter = client;
+      hasAbandonedWaiter |= !isConnected && client.isOutstanding;
+      boolean isIdleHolder =
+          isConnected
+              && client.session != Client.UNNUMBERED
+              && !client.isWaiting()
+              && !client.isAborted
+              && client.state.isInTransaction();
+      if (isIdleHolder && (holder == null || client.progressNanos - holder.progressNanos < 0)) {
+        holder = client;
       }
     }
-    return hasIdleTransaction && hasConnectedWaiter && longWaitCount > 1 ? waiter : null;
+    return hasAbandonedWaiter && hasConnectedWaiter && longWaitCount > 1 ? holder : null;
   }
 
   private void pollClients(long timeoutMillis) {
@@ -167,7 +173,7 @@ public final class ProxySource implements StatementSource, AutoCloseable {
     for (Iterator<Client> iterator = clients.iterator(); iterator.hasNext(); ) {
       Client client = iterator.next();
       router.routeRequests(client);
-      if (!client.isWaiting() && client.socket.isDisconnected()) {
+      if (!client.isWaiting() && !client.isOutstanding && client.socket.isDisconnected()) {
         iterator.remove();
         removeClient(client);
       }

@@ -32,6 +32,9 @@ final class RequestRouter {
   /** The proxy's clients see no lock waits, and removing keys would invalidate the history. */
   private static final Set<Feature> HIDDEN_FEATURES = EnumSet.of(Feature.WAITS, Feature.RESET);
 
+  private static final Reply IDLE_ABORT =
+      new Reply.Failure("ABORTED idle for statement_timeout while other statements were blocked");
+
   private final RespEncoder encoder = new RespEncoder();
   private final TargetInfo info;
   private final IsolationLevel isolation;
@@ -57,6 +60,19 @@ final class RequestRouter {
       sendReply(client, createError("protocol error: " + e.getMessage()));
       client.socket.closeChannel();
       holdCleanup(client);
+    }
+  }
+
+  /** Holds a ROLLBACK for the idle transaction of {@code client}, whose reply is not forwarded. */
+  void abortTransaction(Client client) {
+    if (client.state.isPaused()) {
+      // Only a disconnection cancels a paused statement.
+      client.socket.closeChannel();
+      holdCleanup(client);
+    } else {
+      client.heldRequests.add(Request.ROLLBACK);
+      client.earlyReplyCount++;
+      client.isAborted = true;
     }
   }
 
@@ -93,6 +109,16 @@ final class RequestRouter {
     String problem = findProblem(client, request);
     if (problem != null) {
       sendReply(client, createError(problem));
+      return;
+    }
+    if (client.isAborted && verb != Verb.YIELDS) {
+      client.isAborted = false;
+      Reply reply = verb == Verb.ROLLBACK ? Reply.OK : IDLE_ABORT;
+      client.state.acceptRequest(request);
+      client.state.acceptReply(reply);
+      client.mustRollBack = false;
+      client.restartIdleTimeout();
+      sendReply(client, reply);
       return;
     }
     client.heldRequests.add(verb == Verb.YIELDS ? Request.YIELDS_ON : request);
@@ -172,7 +198,8 @@ final class RequestRouter {
         client.earlyReplyCount++;
         client.heldRequests.addFirst(Request.RESUME);
       }
-      if (!(reply instanceof Reply.Failure)) {
+      if (!(reply instanceof Reply.Failure)
+          || (request.verb() == Verb.ROLLBACK && !reply.equals(Reply.CLOSED))) {
         return;
       }
       // The statement that the client waits for fails in place of the acknowledged one.

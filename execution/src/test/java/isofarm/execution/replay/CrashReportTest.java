@@ -1,0 +1,99 @@
+package isofarm.execution.replay;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import isofarm.config.CampaignFile;
+import isofarm.execution.TestTargets;
+import isofarm.history.proof.TargetFailure;
+import isofarm.history.run.ReplayMode;
+import isofarm.target.InstancePool;
+import isofarm.target.Target;
+import isofarm.target.Targets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Reports that the target prints, in replays on fresh and reused instances. */
+@Timeout(60)
+class CrashReportTest {
+  private static final Path REPORTS =
+      Path.of("../target/src/test/resources/crashes").toAbsolutePath();
+  private static final String DELETION = "1 BEGIN\n1 DELETE x\n1 COMMIT";
+
+  @TempDir Path directory;
+  private Target target;
+  private InstancePool pool;
+  private LocalReplayer replayer;
+
+  /** The server prints {@code reportName} at its first DELETE, and exits unless the code is 0. */
+  private void openServer(String reportName, int exitCode) throws Exception {
+    Path script = Path.of(getClass().getResource("/error_server.py").toURI());
+    String text =
+        "target: {command: [python3, -S, '%s', '{port}', report, '%s', '%d']}\nisolation: serializable"
+            .formatted(script, REPORTS.resolve(reportName + ".txt"), exitCode);
+    target =
+        Targets.openTarget(
+            CampaignFile.readCampaign(Files.writeString(directory.resolve("c.yaml"), text))
+                .target(),
+            directory);
+    pool = new InstancePool(target, 0);
+    replayer = new LocalReplayer(pool, 1);
+  }
+
+  @AfterEach
+  void closeServer() {
+    replayer.close();
+    pool.close();
+    target.close();
+  }
+
+  private Replay replaySteps(String lines) throws InterruptedException {
+    return replayer.runReplay(TestTargets.parseSteps(lines), ReplayMode.ACCELERATED);
+  }
+
+  @Test
+  void reportThatAProcessPrintsOnceFailsEachReplayThatCausesIt() throws Exception {
+    openServer("go-race-1", 0);
+
+    for (int round = 0; round < 3; round++) {
+      assertThat(replaySteps("1 BEGIN\n1 PUT x 1\n1 COMMIT").failures()).isEmpty();
+      Replay replay = replaySteps(DELETION);
+      assertThat(replay.failures())
+          .containsExactly(
+              new TargetFailure.Crash(
+                  "the target printed a report of Go's race detector: data race between"
+                      + " main.Txn.get and main.Txn.modify"));
+      assertThat(replay.isComplete()).isTrue();
+      assertThat(replay.targetLog()).contains("WARNING: DATA RACE");
+    }
+  }
+
+  @Test
+  void exitAfterASanitizerReportIsOneFailure() throws Exception {
+    openServer("c-asan-freed-8", 1);
+
+    Replay replay = replaySteps(DELETION);
+
+    assertThat(replay.failures())
+        .extracting(TargetFailure::cause)
+        .containsExactly(
+            "the target printed a report of AddressSanitizer: heap-use-after-free in read_page,"
+                + " called from main");
+    assertThat(replay.isComplete()).isFalse();
+  }
+
+  @Test
+  void crashNamesItsPanicDespiteLaterOutput() throws Exception {
+    openServer("go-nil-2", 2);
+
+    Replay replay = replaySteps(DELETION);
+
+    assertThat(replay.failure().cause())
+        .startsWith("the target exited with code 2: invalid memory address")
+        .contains("in main.Txn.get");
+    assertThat(replay.targetLog()).contains("panic: runtime error");
+  }
+}
