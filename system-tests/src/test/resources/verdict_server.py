@@ -165,6 +165,8 @@ class Session(socketserver.StreamRequestHandler):
                     reply = self.answer_request(verb, arguments)
                     if verb in (b"COMMIT", *WRITE_VERBS) and draw_behavior("drop_connection"):
                         return
+                    if verb not in (b"PING", b"BUILD", b"FEATURES", b"RESET") and draw_behavior("drop_any_connection"):
+                        return
                 self.wfile.write(reply)
         except ConnectionError:
             return

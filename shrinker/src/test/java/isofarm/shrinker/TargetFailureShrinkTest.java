@@ -2,6 +2,13 @@ package isofarm.shrinker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import isofarm.config.ConsistencyModel;
+import isofarm.shrinker.schedule.Recording;
+import isofarm.shrinker.schedule.Schedule;
+import isofarm.shrinker.trial.FailureMatcher;
+import isofarm.shrinker.trial.FailureMatcher.Criterion;
+import java.util.Optional;
+import org.junit.jupiter.params.provider.CsvSource;
 import isofarm.execution.replay.Replay;
 import isofarm.execution.replay.Replayer;
 import isofarm.history.finding.Counterexample;
@@ -55,6 +62,30 @@ class TargetFailureShrinkTest {
           }
           return correct.replaySchedule(schedule, mode).join();
         });
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "exit code 2, exit code 2: nil pointer in get, true",
+    "exit code 1, the target printed a report of AddressSanitizer: SEGV in get, true",
+    "exit code 1, exit code 2: nil pointer in get, false",
+    "exit code 1, the target printed a report of UBSan: overflow in get, false",
+    "exit code 2: nil pointer in get, exit code 2: nil pointer in put, false"
+  })
+  void crashThatWasStoredWithoutAReportReproducesWithOne(
+      String storedCause, String replayedCause, boolean isReproduced) {
+    Schedule schedule =
+        Schedule.fromSteps(Scripts.parseScript("1 DELETE k; 1 DELETE k", correct.getIsolation()));
+    TargetFailure replayed = new TargetFailure.Crash(replayedCause);
+    Replay replay =
+        failAtSecondDelete(replayed).replaySchedule(schedule.getSteps(), ReplayMode.FRESH).join();
+    Recording stored = new Recording(schedule, new TargetFailure.Crash(storedCause));
+
+    assertThat(
+            new FailureMatcher(ConsistencyModel.SERIALIZABLE, stored, Criterion.SIGNATURE)
+                .matchReplay(schedule, replay)
+                .map(Recording::failure))
+        .isEqualTo(isReproduced ? Optional.of(replayed) : Optional.empty());
   }
 
   static Stream<Arguments> listFailures() {

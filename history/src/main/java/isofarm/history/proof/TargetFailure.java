@@ -71,11 +71,11 @@ public sealed interface TargetFailure extends Failure {
 
     /**
      * Returns whether this crash can be {@code stored}, which lacks a report. Formats 1 to 4 stored
-     * none.
+     * none. Of the sanitizers, only AddressSanitizer ends the process by default.
      */
     public boolean addsReportTo(Crash stored) {
       return stored.findSummary().isEmpty()
-          && (cause.startsWith(stored.cause() + SUMMARY_PREFIX) || hasSanitizerReport());
+          && (cause.startsWith(stored.cause() + SUMMARY_PREFIX) || cause.startsWith(SANITIZER_PREFIX + "AddressSanitizer"));
     }
 
     @JsonProperty

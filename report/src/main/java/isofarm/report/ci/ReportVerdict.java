@@ -116,6 +116,11 @@ public record ReportVerdict(Outcome outcome, String reason) {
           isInvalid ? Outcome.INVALID_INPUT : Outcome.INCONCLUSIVE,
           "The campaign failed: " + summary.failure().cause());
     }
+    Optional<String> undeclaredLimit = summary.totals().statistics().describeUndeclaredLimit();
+    if (undeclaredLimit.isPresent()) {
+      return new ReportVerdict(
+          Outcome.INVALID_INPUT, "The campaign file is incomplete: " + undeclaredLimit.get() + ".");
+    }
     return findIncompleteRun(summary)
         .or(() -> findUndecidedGroups(report, failOn))
         .or(() -> findLostSightings(report))

@@ -98,7 +98,6 @@ public record FailureMatcher(ConsistencyModel model, Recording reference, Criter
     boolean isAnomalyExpected = reference.failure() instanceof Anomaly;
     return failures.stream()
         .map(failure -> VaryingErrorText.applyWildcards(reference.failure(), failure))
-        .map(failure -> addsCrashReport(failure) ? reference.failure() : failure)
         .filter(failure -> isMatch(recorded, failure))
         .sorted(
             Comparator.comparing(
@@ -137,7 +136,7 @@ public record FailureMatcher(ConsistencyModel model, Recording reference, Criter
   }
 
   private boolean hasReferenceSignature(Failure failure) {
-    return failure.signature().equals(reference.failure().signature());
+    return failure.signature().equals(reference.failure().signature()) || addsCrashReport(failure);
   }
 
   /**

@@ -11,7 +11,7 @@ enum Behavior {
   MANY_WRITERS_ABORT(Kind.CORRECT, "abort_writer 0.4"),
   SOME_OUTCOMES_UNKNOWN(Kind.CORRECT, "hide_outcome 0.03"),
   SOME_COMMITS_DELAYED(Kind.CORRECT, "delay_commit 0.03"),
-  SOME_CONNECTIONS_DROP(Kind.CORRECT, "drop_connection 0.005"),
+  SOME_CONNECTIONS_DROP(Kind.CORRECT, "drop_any_connection 0.005"),
 
   WRITE_LIMIT(Kind.CORRECT, "limit_writes 1"),
   CONNECTION_LIMIT(Kind.CORRECT, "limit_connections 1"),
