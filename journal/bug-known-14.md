@@ -22,3 +22,45 @@
 | a harmless full-disk line that first appears after the start, and a crash | The run is inconclusive. Free space is no evidence, since other instances free theirs at once |
 | the recovery probe's writes hide a counter that recovery set back | 60% of the outages read the acknowledged keys, and write new ones, before the probe that ends them |
 | a write that is refused only at `COMMIT` after a restart | Fixed. A commit outside the history would be a false anomaly, so each `RefusedKey` is overwritten after the last step of a run or replay. The test is `FaultReplayTest.keyThatIsRefusedAtCommitAfterRecoveryIsHang` |
+
+## Pooled rates
+
+The fix above left two false passes with default settings. An assertion that closed the connection at 9,595 of 31,980 commits gave exit code 0,
+and so did one at 972 of 25,028 deletes. Each run decided alone, with two hand-written sequential tests that excluded `COMMIT` and ignored
+rates under 5%. The table's "no fix" was wrong for both: a single run cannot tell them from noise, but the counts of all runs can.
+
+| option | result |
+| --- | --- |
+| every closed connection outside a fault is a failure | not built. It is the simplest reading of the protocol, but an election on an overloaded machine would fail a correct cluster, and the manual had promised that chance is tolerated |
+| sum the counts in the coordinator | not built. The verdict would have no finding to shrink, and a replay on a developer's machine would need a second rule |
+| a third sequential test, for commits | not built. Each run would still start from nothing |
+| **one tally for each build in each process, which every executor feeds** | chosen. Races, the proxy, replays and shrinking all use the same rule, and both sequential tests are gone |
+
+A worker's tally loses nothing against the farm's: the lowest rate that counts, 0.01%, needs about a million statements.
+
+One bound, Chernoff's at 1e-9, serves all four tests: the cap on closes, the comparison of two verbs, the cap on unknown commits, and the
+recurrence at one step. The thresholds are judgments. A target that closes up to 1% of *all* statements' connections alike passes, because its
+replies equal those of the stand-in's `--dropped-connections`, which counts as correct. So does one with up to 10% unknown commits.
+
+Three things would have biased the counts against correct targets:
+
+- **Crashes** close connections. An outcome is counted only after the next health check, and a run that ends in a crash drops these failures.
+- **Outages** fail many statements in a row. Such a series counts once for each verb.
+- **Idle timeouts.** A fixed 100 ms would exempt every statement of a slow target. A statement is left out, answered or not, only if its idle time
+  also exceeds the mean that connections have survived, which any timeout does.
+
+### Getting a case
+
+The first version treated the outcome like `-ERR`. At 30% of the commits that gave a flaky case, 5 of 10. At 4% of the deletes the campaign exited
+with 1 but had published nothing after 5 minutes of drain: the reduction reached one operation, and the publication then spent its time on a
+schedule that fails once in 25 starts. Repeating such a schedule silently inside the replay was rejected, since a recorded `-CLOSED` also marks
+every statement that a crash left unanswered, and the label would not hold for a plain client.
+
+Race blocks already had what was needed: an explicit repeat count, sized from the measured rate. The shrinker now first tries the failing
+transaction as a block without a race. The same campaign then published `BEGIN; DELETE` with 220 repetitions after 17 s, 20 of 20. A new process
+has an empty tally, so a block goes on repeating while its recorded outcome has recurred and is still undecided.
+
+### Undeclared limits
+
+An error that names a limit in a large transaction can be a correct refusal or a leak, and only the user knows which. It now gives exit code 2.
+To throw at the first such error was rejected, because the rest of the night would find no other bug. The run's statistics carry the text instead.

@@ -22,3 +22,14 @@
 - **Third review:** The first of these fixes gave exit code 3 on a correct server with page locks. The repetition now releases the statements that
   were still blocked after those that had replied (`repetitionGrantsPageLocksInTheOrderOfTheRun`).
 - **Open:** `intermittentHangOnTheKeyOfAnOpenTransactionDoesNotPass` is expected to fail: every reply equals that of a correct, locking server.
+
+## Replacement
+
+Three reviews each added a special case to `CancellationCheck`, and the last hole had "no fix": once a statement is cancelled, nothing shows whether
+it hung. The mistake was to cancel it. The proxy now rolls back the idle transaction that may hold the lock, and answers its client with `-ABORTED`,
+which the protocol allows at any statement. A lock wait then ends, and a statement that stays blocked is a hang with exit code 1, where it was 3 or 0.
+`CancellationCheck` and the inconclusive outcome are deleted. The cost is that an idle client loses its transaction.
+
+Three tests still exited with 0 at first. With every transaction blocked, the executor suspects a deadlock and cancelled all waiters but the earliest,
+and the hung statement happened to be the latest. That could hide a hang in ordinary fuzzing too. `StallVictims` now keeps the waiter whose key no
+other waiter holds. Any survivor is safe for a correct target, since it has no holder left.

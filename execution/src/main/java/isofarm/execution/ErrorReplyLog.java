@@ -71,7 +71,9 @@ final class ErrorReplyLog {
       countsByText.merge(text, 1L, Long::sum);
     }
     TargetFailure failure =
-        isClosed ? TargetFailure.ErrorReply.forClosedConnection(verb) : new TargetFailure.ErrorReply("the target answered a valid statement with -" + text);
+        isClosed
+            ? TargetFailure.ErrorReply.forClosedConnection(verb)
+            : new TargetFailure.ErrorReply("the target answered a valid statement with -" + text);
     if (stepCountsByFailure.size() >= MAX_FAILURE_COUNT) {
       return;
     }

@@ -49,7 +49,6 @@ public final class Executor {
   private final Driver driver;
   private final StatementSource source;
   private final Sessions sessions;
-  private final AdaptiveTimeout timeout;
   private final StallTimer stallTimer;
   private final BatchSender batches;
   private final QuiescenceDetector detector;
@@ -85,7 +84,6 @@ public final class Executor {
     driver = instance.getDriver();
     clock = driver.getClock();
     this.source = source;
-    this.timeout = timeout;
     sessions = new Sessions(driver);
     stallTimer = new StallTimer(sessions);
     batches = new BatchSender(driver, source);
@@ -254,9 +252,9 @@ public final class Executor {
   }
 
   /**
-   * Returns each distinct error reply and sanitizer report so far, and then the crash, hang or malformed reply that
-   * ended the run, if any. The run continues after a well-formed error reply, so that a frequent
-   * one hides no other bug.
+   * Returns each distinct error reply and sanitizer report so far, and then the crash, hang or
+   * malformed reply that ended the run, if any. The run continues after a well-formed error reply,
+   * so that a frequent one hides no other bug.
    */
   public List<TargetFailure> listFailures() {
     return List.copyOf(getStepCountsByFailure().keySet());

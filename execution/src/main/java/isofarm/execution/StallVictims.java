@@ -11,8 +11,8 @@ final class StallVictims {
   private StallVictims() {}
 
   /**
-   * Returns all {@code waiters} but one, latest first, or a sole waiter. A cancellation would hide a
-   * hang, so the survivor is the earliest whose key no other waiter holds, or else the earliest.
+   * Returns all {@code waiters} but one, latest first, or a sole waiter. A cancellation would hide
+   * a hang, so the survivor is the earliest whose key no other waiter holds, or else the earliest.
    */
   static List<Session> chooseVictims(List<Session> waiters, List<Step> steps) {
     List<Session> victims = new ArrayList<>(waiters);

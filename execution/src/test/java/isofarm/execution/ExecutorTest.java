@@ -195,7 +195,7 @@ class ExecutorTest {
         executeRun(
             createStandinSpec("--engine locking --dropped-connections 5"), createSource(300));
 
-    assertThat(executor.getFailure()).isNull();
+    assertThat(executor.hasTerminalFailure()).isFalse();
     assertThat(executor.getSteps())
         .anyMatch(step -> step.reply().equals(Reply.CLOSED))
         .anyMatch(step -> step.session() > 8);

@@ -265,7 +265,8 @@ final class RaceRunner {
         sightingCount,
         tally
             .summarizeCounts(new RunEvidence(Map.of(), List.copyOf(violatedModels), Map.of()))
-            .withErrors(blocks.getExecutor().getErrorCounts(), blocks.getExecutor().getUndeclaredLimit()),
+            .withErrors(
+                blocks.getExecutor().getErrorCounts(), blocks.getExecutor().getUndeclaredLimit()),
         RunFeedback.forRaceRun(blocks.getRaceCounts().showsSerialTarget()),
         blocks.getExecutor().getFailure(),
         instance.readLog());

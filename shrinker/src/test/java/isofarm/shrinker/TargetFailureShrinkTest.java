@@ -3,12 +3,6 @@ package isofarm.shrinker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import isofarm.config.ConsistencyModel;
-import isofarm.shrinker.schedule.Recording;
-import isofarm.shrinker.schedule.Schedule;
-import isofarm.shrinker.trial.FailureMatcher;
-import isofarm.shrinker.trial.FailureMatcher.Criterion;
-import java.util.Optional;
-import org.junit.jupiter.params.provider.CsvSource;
 import isofarm.execution.replay.Replay;
 import isofarm.execution.replay.Replayer;
 import isofarm.history.finding.Counterexample;
@@ -18,15 +12,21 @@ import isofarm.history.run.ReplayMode;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Step;
 import isofarm.history.step.Verb;
+import isofarm.shrinker.schedule.Recording;
+import isofarm.shrinker.schedule.Schedule;
+import isofarm.shrinker.trial.FailureMatcher;
+import isofarm.shrinker.trial.FailureMatcher.Criterion;
 import isofarm.standin.engine.Bug;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Crashes, hangs and error replies take the same path as anomalies. */

@@ -145,14 +145,15 @@ public final class Instance implements AutoCloseable {
   }
 
   /**
-   * Returns the reports that sanitizers have printed. A process prints each only once, so an instance
-   * with one must not be reused.
+   * Returns the reports that sanitizers have printed. A process prints each only once, so an
+   * instance with one must not be reused.
    */
   public List<TargetFailure.Crash> listSanitizerReports() {
     List<TargetFailure.Crash> reports = List.of();
     for (int node = 1; deployment != null && node <= deployment.getNodeCount(); node++) {
       List<TargetFailure.Crash> added = deployment.getSanitizerReports(node);
-      reports = added.isEmpty() ? reports : Stream.concat(reports.stream(), added.stream()).toList();
+      reports =
+          added.isEmpty() ? reports : Stream.concat(reports.stream(), added.stream()).toList();
     }
     return reports;
   }

@@ -30,7 +30,13 @@ public final class Target implements AutoCloseable {
       Function<TargetSpec, InstanceFactory> factories,
       Runnable cleanup,
       InstanceLimit instanceLimit) {
-    this(spec, factories, cleanup, instanceLimit, new AtomicReference<>(Duration.ZERO), new UnknownOutcomeRates());
+    this(
+        spec,
+        factories,
+        cleanup,
+        instanceLimit,
+        new AtomicReference<>(Duration.ZERO),
+        new UnknownOutcomeRates());
   }
 
   private Target(
@@ -38,7 +44,8 @@ public final class Target implements AutoCloseable {
       Function<TargetSpec, InstanceFactory> factories,
       Runnable cleanup,
       InstanceLimit instanceLimit,
-      AtomicReference<Duration> startTime, UnknownOutcomeRates unknownOutcomeRates) {
+      AtomicReference<Duration> startTime,
+      UnknownOutcomeRates unknownOutcomeRates) {
     this.spec = spec;
     this.factories = factories;
     this.startTime = startTime;
@@ -57,7 +64,13 @@ public final class Target implements AutoCloseable {
    * closes.
    */
   public Target withSettingsOf(TargetSpec recorded) {
-    return new Target(spec.withSettingsOf(recorded), factories, () -> {}, instanceLimit, startTime, unknownOutcomeRates);
+    return new Target(
+        spec.withSettingsOf(recorded),
+        factories,
+        () -> {},
+        instanceLimit,
+        startTime,
+        unknownOutcomeRates);
   }
 
   /** Returns a view whose instances are sandboxed. They stop when this target closes. */

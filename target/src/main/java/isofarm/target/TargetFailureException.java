@@ -7,7 +7,8 @@ import java.time.Duration;
 
 /** Thrown by an {@link Instance} that cannot be used any further. */
 public final class TargetFailureException extends InconclusiveException {
-  public static final TargetFailure.Crash REFUSED_CONNECTION = new TargetFailure.Crash("the target stopped accepting connections");
+  public static final TargetFailure.Crash REFUSED_CONNECTION =
+      new TargetFailure.Crash("the target stopped accepting connections");
 
   private static final long serialVersionUID = 1;
 

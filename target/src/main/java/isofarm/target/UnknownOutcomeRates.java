@@ -64,7 +64,8 @@ public final class UnknownOutcomeRates {
     return exceedsRate(closedCount, statementCount, MAX_CLOSE_RATE)
         || (exceedsRate(closedCount, statementCount, NEGLIGIBLE_CLOSE_RATE)
             && REFERENCE_VERBS.stream()
-                .anyMatch(other -> other != verb && exceedsVerb(closedCount, statementCount, other)));
+                .anyMatch(
+                    other -> other != verb && exceedsVerb(closedCount, statementCount, other)));
   }
 
   /** Given their sum, the closed connections of two verbs divide binomially. */

@@ -1,6 +1,5 @@
 package isofarm.cli.command;
 
-import isofarm.base.InconclusiveException;
 import isofarm.base.InvalidInputException;
 import isofarm.cli.CommandRunner;
 import isofarm.cli.ExitCodes;

@@ -64,7 +64,8 @@ public final class BlockRunner implements AutoCloseable {
             Traces.hashTrace(replay.steps()) + replay.failures().hashCode(),
             new Repetitions.Trace(replay, 1),
             (first, second) -> new Repetitions.Trace(first.replay(), first.count() + 1));
-      } while ((++index < block.count() || UnknownOutcomeCheck.needsRepetitions(instance, executor, block.steps()))
+      } while ((++index < block.count()
+              || UnknownOutcomeCheck.needsRepetitions(instance, executor, block.steps()))
           && !executor.hasTerminalFailure()
           && !(endsAtError && executor.getFailure() != null));
       List<Repetitions.Trace> rarestFirst =

@@ -20,9 +20,9 @@ import java.util.function.Predicate;
 
 /**
  * Repeats the steps before the {@link UnknownOutcome}s of an ended run, on the same instance with
- * new sessions and keys. An outcome is a failure if it recurs at its step, however rare that step is
- * in the workload, or if the repetitions show its {@link UnknownOutcomeRates rate} to be excessive
- * (journal/bug-known-14.md).
+ * new sessions and keys. An outcome is a failure if it recurs at its step, however rare that step
+ * is in the workload, or if the repetitions show its {@link UnknownOutcomeRates rate} to be
+ * excessive (journal/bug-known-14.md).
  *
  * <p>A repetition is a hit if the same step is the first to have the outcome. An outage that fails
  * every statement therefore gives misses, and so does a connection that an idle timeout has closed.
@@ -57,8 +57,7 @@ public final class UnknownOutcomeCheck {
   /** The longest idle time that a connection of a probe has survived. */
   private long survivedIdleMillis;
 
-  private UnknownOutcomeCheck(
-      Instance instance, Executor executor, Runnable progressListener) {
+  private UnknownOutcomeCheck(Instance instance, Executor executor, Runnable progressListener) {
     this.instance = instance;
     this.executor = executor;
     rates = instance.getUnknownOutcomeRates();
@@ -72,8 +71,7 @@ public final class UnknownOutcomeCheck {
    */
   public static void checkRun(Instance instance, Executor executor, Runnable progressListener)
       throws InterruptedException {
-    UnknownOutcomeCheck check =
-        new UnknownOutcomeCheck(instance, executor, progressListener);
+    UnknownOutcomeCheck check = new UnknownOutcomeCheck(instance, executor, progressListener);
     List<UnknownOutcome> outcomes = new ArrayList<>(executor.listUnknownOutcomes());
     if (executor.hasUnansweredBatch()) {
       // Single statements show which step of the batch closed its connection.
@@ -97,8 +95,7 @@ public final class UnknownOutcomeCheck {
    */
   static void checkReplay(Instance instance, Executor executor, List<Step> schedule)
       throws InterruptedException {
-    UnknownOutcomeCheck check =
-        new UnknownOutcomeCheck(instance, executor, () -> {});
+    UnknownOutcomeCheck check = new UnknownOutcomeCheck(instance, executor, () -> {});
     for (UnknownOutcome outcome : executor.listUnknownOutcomes()) {
       if (check.isFailure(outcome)
           || (outcome.isRecordedIn(schedule)
@@ -110,8 +107,8 @@ public final class UnknownOutcomeCheck {
   }
 
   /**
-   * Returns whether a block of {@code steps} needs further repetitions, because its recorded outcome
-   * has recurred and may yet prove too frequent.
+   * Returns whether a block of {@code steps} needs further repetitions, because its recorded
+   * outcome has recurred and may yet prove too frequent.
    */
   static boolean needsRepetitions(Instance instance, Executor executor, List<Step> steps) {
     return instance.getUnknownOutcomeRates().getOutcomeCount() < SUFFICIENT_OUTCOME_COUNT
@@ -157,7 +154,9 @@ public final class UnknownOutcomeCheck {
     return isFailure(outcome);
   }
 
-  /** Repeats {@code slice} until {@code isLast} accepts a repetition's outcomes, and returns them. */
+  /**
+   * Repeats {@code slice} until {@code isLast} accepts a repetition's outcomes, and returns them.
+   */
   private List<UnknownOutcome> sampleSlice(Slice slice, Predicate<List<UnknownOutcome>> isLast)
       throws InterruptedException {
     for (int stepCount = 0;
@@ -262,7 +261,8 @@ public final class UnknownOutcomeCheck {
             outcome ->
                 new UnknownOutcome(
                     outcome.failure(),
- outcome.verb(), outcome.isClosed(),
+                    outcome.verb(),
+                    outcome.isClosed(),
                     slice.runIndexes().get(sliceIndexes[outcome.stepIndex()]),
                     slice.endIndex(),
                     outcome.idleMillis()))

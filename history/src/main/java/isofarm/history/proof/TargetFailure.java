@@ -75,7 +75,8 @@ public sealed interface TargetFailure extends Failure {
      */
     public boolean addsReportTo(Crash stored) {
       return stored.findSummary().isEmpty()
-          && (cause.startsWith(stored.cause() + SUMMARY_PREFIX) || cause.startsWith(SANITIZER_PREFIX + "AddressSanitizer"));
+          && (cause.startsWith(stored.cause() + SUMMARY_PREFIX)
+              || cause.startsWith(SANITIZER_PREFIX + "AddressSanitizer"));
     }
 
     @JsonProperty

@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param blockedCount steps that had no reply when the next was released
  * @param verbCounts the released steps by verb, which shows the features exercised
  * @param errorCounts the most frequent errors and unknown outcomes outside faults, by masked text
- * @param undeclaredLimit an error that names a limit although {@code target.limits} declares no size
+ * @param undeclaredLimit an error that names a limit although {@code target.limits} declares no
+ *     size
  */
 public record RunStatistics(
     long statementCount,
@@ -67,7 +68,8 @@ public record RunStatistics(
         blockedCount,
         verbCounts,
         evidence,
-        Map.of(), null);
+        Map.of(),
+        null);
   }
 
   public RunStatistics withErrors(Map<String, Long> counts, @Nullable String limitError) {
@@ -87,12 +89,13 @@ public record RunStatistics(
         blockedCount,
         verbCounts,
         evidence,
-        mostFrequent, limitError);
+        mostFrequent,
+        limitError);
   }
 
   /**
-   * Returns why the campaign file is invalid, if the target refused work beyond a limit that it does
-   * not declare. A defect could give the same error, so only the user can decide.
+   * Returns why the campaign file is invalid, if the target refused work beyond a limit that it
+   * does not declare. A defect could give the same error, so only the user can decide.
    */
   public Optional<String> describeUndeclaredLimit() {
     return Optional.ofNullable(undeclaredLimit)
@@ -123,7 +126,9 @@ public record RunStatistics(
             blockedCount + other.blockedCount,
             mergeCounts(verbCounts, other.verbCounts),
             evidence.addEvidence(other.evidence))
-        .withErrors(mergeCounts(errorCounts, other.errorCounts), undeclaredLimit != null ? undeclaredLimit : other.undeclaredLimit);
+        .withErrors(
+            mergeCounts(errorCounts, other.errorCounts),
+            undeclaredLimit != null ? undeclaredLimit : other.undeclaredLimit);
   }
 
   /** Returns the effective count of an operation verb, and the released count of another. */

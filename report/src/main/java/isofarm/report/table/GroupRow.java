@@ -2,7 +2,6 @@ package isofarm.report.table;
 
 import static java.util.stream.Collectors.toMap;
 
-import isofarm.history.proof.TargetFailure;
 import isofarm.api.finding.ScheduleSize;
 import isofarm.api.report.BuildSummary;
 import isofarm.api.report.CampaignReport;
@@ -12,6 +11,7 @@ import isofarm.api.report.GroupSummary;
 import isofarm.api.report.RetestSummary;
 import isofarm.history.finding.CaseVerdict;
 import isofarm.history.finding.Label;
+import isofarm.history.proof.TargetFailure;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -76,7 +76,8 @@ public record GroupRow(GroupSummary group, List<CaseSummary> cases) {
   /** Says why the title does not name the anomaly of {@code summary}; empty if it does. */
   public String explainTitle(CaseSummary summary) {
     String symptom = group.title().split(";", 2)[0];
-    return symptom.replace('-', ' ').contains(summary.anomaly().replace('-', ' ')) || TargetFailure.NAMES.contains(summary.anomaly())
+    return symptom.replace('-', ' ').contains(summary.anomaly().replace('-', ' '))
+            || TargetFailure.NAMES.contains(summary.anomaly())
         ? ""
         : "The group is named after the first thing that goes wrong (%s). The proof of this case shows the anomaly that follows from it (%s)."
             .formatted(symptom, summary.anomaly());

@@ -132,10 +132,10 @@ public final class ProxySource implements StatementSource, AutoCloseable {
   }
 
   /**
-   * Returns the client whose transaction has been idle longest, and for {@code statement_timeout}, if
-   * it may keep a connected client from the locks of a disconnected one: the statement of the latter
-   * and another have waited as long, and a connected client waits now. To cancel the disconnected
-   * client's statement instead would hide its hang.
+   * Returns the client whose transaction has been idle longest, and for {@code statement_timeout},
+   * if it may keep a connected client from the locks of a disconnected one: the statement of the
+   * latter and another have waited as long, and a connected client waits now. To cancel the
+   * disconnected client's statement instead would hide its hang.
    */
   private @Nullable Client findIdleHolder() {
     long limitNanos = System.nanoTime() - instance.getDriver().getStatementTimeout().toNanos();

@@ -95,7 +95,9 @@ public final class CauseFormatter {
               + (findCrashSummary(failure).isPresent() ? "" : joinNames(keyConditions)),
           variant,
           formatTitle(nameFailure(failure), conditions),
-          result.symptom().recording().isRepeatedRace() ? describeConditions(conditions) + " In either order, the statements do not fail." : "It occurs in a share of the repetitions of one transaction.",
+          result.symptom().recording().isRepeatedRace()
+              ? describeConditions(conditions) + " In either order, the statements do not fail."
+              : "It occurs in a share of the repetitions of one transaction.",
           conditionNames);
     } else if (phenomenon == null) {
       String sentence =
@@ -104,7 +106,8 @@ public final class CauseFormatter {
               : "The history violates the model";
       return new Cause(
           formatFailureKey(failure)
-              + (failure instanceof TargetFailure.ErrorReply || findCrashSummary(failure).isPresent()
+              + (failure instanceof TargetFailure.ErrorReply
+                      || findCrashSummary(failure).isPresent()
                   ? ""
                   : joinNames(selectFirstConditions(keyConditions))),
           variant,

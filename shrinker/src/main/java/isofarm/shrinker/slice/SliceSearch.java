@@ -7,7 +7,6 @@ import isofarm.history.step.Action;
 import isofarm.history.step.RaceBlock;
 import isofarm.history.step.Step;
 import isofarm.history.step.Verb;
-import isofarm.history.step.Action;
 import isofarm.shim.Feature;
 import isofarm.shrinker.reduction.RacePasses;
 import isofarm.shrinker.reduction.RepeatCounts;

@@ -35,8 +35,8 @@ public record FailureMatcher(ConsistencyModel model, Recording reference, Criter
     /** Any anomaly that cites one of the reference's keys, or else the signature. */
     SAME_KEY,
     /**
-     * Any anomaly for an anomaly, and the same text for an error reply or a crash report. The text of another crash or a
-     * hang depends on the statement that meets it, so it may differ.
+     * Any anomaly for an anomaly, and the same text for an error reply or a crash report. The text
+     * of another crash or a hang depends on the statement that meets it, so it may differ.
      */
     SAME_KIND,
     /** Any failure. This is the criterion of 1-minimality. */
@@ -122,7 +122,8 @@ public record FailureMatcher(ConsistencyModel model, Recording reference, Criter
               : hasReferenceSignature(failure);
       case SAME_KIND ->
           failure instanceof TargetFailure.ErrorReply
-                  || (failure instanceof TargetFailure.Crash crash && crash.findSummary().isPresent())
+                  || (failure instanceof TargetFailure.Crash crash
+                      && crash.findSummary().isPresent())
               ? hasReferenceSignature(failure)
               : failure.getClass() == reference.failure().getClass();
       case ANY -> true;

@@ -114,6 +114,9 @@ final class NightRunner {
             .putObject("target")
             .put("statement_timeout", "3s")
             .putPOJO("command", Builds.createCommand(directory.resolve("starts")));
+    if (night.behaviors().contains(Behavior.WRITE_LIMIT)) {
+      target.putObject("limits").put("transaction_writes", 30);
+    }
     if (usesBundle) {
       target.put("bundle", "bundle");
     }

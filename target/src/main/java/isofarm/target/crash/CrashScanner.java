@@ -117,8 +117,8 @@ public final class CrashScanner {
   }
 
   /**
-   * Returns how long the rest of a sanitizer's report may take, while it reads debugging information.
-   * Without a stack trace, UBSan's first line is also its last.
+   * Returns how long the rest of a sanitizer's report may take, while it reads debugging
+   * information. Without a stack trace, UBSan's first line is also its last.
    */
   public Duration getReportTimeout() {
     return Duration.ofSeconds(
@@ -186,8 +186,7 @@ public final class CrashScanner {
         ? formatSanitizerReport(sanitizer, latest.report())
         : latest
             .report()
-            .toCrash(
-                crash.cause(), Signal.fromExitCode(exitCode).map(Signal::name).orElse("exit"));
+            .toCrash(crash.cause(), Signal.fromExitCode(exitCode).map(Signal::name).orElse("exit"));
   }
 
   /** Returns the text of each sanitizer's report, and then of the latest other one. */

@@ -26,7 +26,8 @@ final class JvmFormat implements ReportFormat {
   private static final String FATAL_ERROR = "# A fatal error has been detected by the Java Runtime";
   private static final Pattern FATAL_MESSAGE = Pattern.compile("#  (\\w[^(]*?) \\(.*");
   private static final Pattern PROBLEMATIC_FRAME =
-      Pattern.compile("# [CVJjv] +(?:\\[.*?] +|\\d+%? +c\\d )?(\\S.*?)(?:\\(.*|\\+0x\\w+])?(?:\\+0x\\w+)?");
+      Pattern.compile(
+          "# [CVJjv] +(?:\\[.*?] +|\\d+%? +c\\d )?(\\S.*?)(?:\\(.*|\\+0x\\w+])?(?:\\+0x\\w+)?");
 
   @Override
   public boolean isFirstLine(String line) {

@@ -13,7 +13,8 @@ final class NativeFrames {
       List.of(
           Pattern.compile(
               "\\s*#\\d+ +(?:0x\\p{XDigit}+ +)?(?:in )?(?!/)(?<name>.*?) ?(?<file>(?:\\S+ )?\\(\\S+\\+0x\\w+\\).*|\\S+)"),
-          Pattern.compile("(?:#\\d+ +)?(?<file>[^\\s(]+)\\((?<name>.*)\\+0x\\w+\\) ?\\[0x\\w+\\].*"),
+          Pattern.compile(
+              "(?:#\\d+ +)?(?<file>[^\\s(]+)\\((?<name>.*)\\+0x\\w+\\) ?\\[0x\\w+\\].*"),
           Pattern.compile("\\s+@ +0x\\p{XDigit}+ +(?:\\d+ +)?(?<name>.*)(?<file>)"));
 
   private static final Pattern LIBRARY_FILE =

@@ -3,23 +3,25 @@ package isofarm.target.crash;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** The tools whose reports are failures even if the process goes on running. */
 enum Sanitizer implements ReportFormat {
-  ADDRESS("AddressSanitizer", "==ERROR: AddressSanitizer: ", "SUMMARY: .*", Set.of(1, 134)),
-  MEMORY("MemorySanitizer", "==WARNING: MemorySanitizer: ", "SUMMARY: .*", Set.of(1, 77, 134)),
-  THREAD("ThreadSanitizer", "WARNING: ThreadSanitizer: ", "SUMMARY: .*", Set.of(66)),
-  UNDEFINED_BEHAVIOR("UBSan", ": runtime error: ", "|SUMMARY: .*", Set.of(1, 134)),
-  GO_RACE("Go's race detector", "WARNING: DATA RACE", "={18}", Set.of(66));
+  ADDRESS("AddressSanitizer", "==ERROR: AddressSanitizer: ", "SUMMARY: .*"),
+  MEMORY("MemorySanitizer", "==WARNING: MemorySanitizer: ", "SUMMARY: .*"),
+  THREAD("ThreadSanitizer", "WARNING: ThreadSanitizer: ", "SUMMARY: .*"),
+  UNDEFINED_BEHAVIOR("UBSan", ": runtime error: ", "|SUMMARY: .*"),
+  GO_RACE("Go's race detector", "WARNING: DATA RACE", "={18}");
 
   /** AddressSanitizer ends with a dump of its shadow memory. */
   private static final int MAX_LATER_LINE_COUNT = 30;
 
+  private static final int RACE_EXIT_CODE = 66;
+
   private static final Pattern SOURCE_LOCATION =
-      Pattern.compile("([^\\s/:]+\\.(?:[cChH]|cc|hh|[chit]pp|[ch]xx|in[cl]|ic|tcc|def|[yl]|yy)):\\d+(?::\\d+)?: runtime error: ");
+      Pattern.compile(
+          "([^\\s/:]+\\.(?:[cChH]|cc|hh|[chit]pp|[ch]xx|in[cl]|ic|tcc|def|[yl]|yy)):\\d+(?::\\d+)?: runtime error: ");
 
   /** The rest of a first line describes the address. */
   private static final Pattern ERROR_NAME = Pattern.compile("(.*?)(?: on | \\(|: | 0x|$)");
@@ -31,14 +33,10 @@ enum Sanitizer implements ReportFormat {
   private final String marker;
   private final Pattern lastLine;
 
-  /** The exit codes with which the tool halts a process. */
-  private final Set<Integer> exitCodes;
-
-  Sanitizer(String toolName, String marker, String lastLine, Set<Integer> exitCodes) {
+  Sanitizer(String toolName, String marker, String lastLine) {
     this.toolName = toolName;
     this.marker = marker;
     this.lastLine = Pattern.compile(lastLine);
-    this.exitCodes = exitCodes;
   }
 
   /** An unfinished line of the target can precede a report. */
@@ -46,8 +44,7 @@ enum Sanitizer implements ReportFormat {
   public boolean isFirstLine(String line) {
     return switch (this) {
       // Go's recovered panics, which a server may log, also contain the marker.
-      case UNDEFINED_BEHAVIOR ->
-          line.contains(marker) && SOURCE_LOCATION.matcher(line).find();
+      case UNDEFINED_BEHAVIOR -> line.contains(marker) && SOURCE_LOCATION.matcher(line).find();
       case GO_RACE -> line.endsWith(marker);
       default -> line.contains(marker);
     };
@@ -96,6 +93,11 @@ enum Sanitizer implements ReportFormat {
 
   @Override
   public boolean explainsExit(int exitCode, long laterLineCount) {
-    return exitCodes.contains(exitCode) && laterLineCount <= MAX_LATER_LINE_COUNT;
+    boolean isHalt =
+        switch (this) {
+          case THREAD, GO_RACE -> exitCode == RACE_EXIT_CODE;
+          default -> exitCode == 1 || Signal.fromExitCode(exitCode).orElse(null) == Signal.SIGABRT;
+        };
+    return isHalt && laterLineCount <= MAX_LATER_LINE_COUNT;
   }
 }

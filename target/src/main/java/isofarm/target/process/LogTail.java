@@ -11,14 +11,17 @@ import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
-import java.util.function.BooleanSupplier;
-import java.util.function.UnaryOperator;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
-/** Drains a process's output, so that it never blocks on a full pipe, and keeps the end and the crash reports. */
+/**
+ * Drains a process's output, so that it never blocks on a full pipe, and keeps the end and the
+ * crash reports.
+ */
 final class LogTail {
   static final int CAPACITY = 32 << 10;
   private static final int MAX_PARTIAL_LINE_BYTES = 8 << 10;
@@ -93,7 +96,9 @@ final class LogTail {
   private synchronized void awaitCondition(BooleanSupplier condition, Duration timeout)
       throws InterruptedException {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
-    while (openStream != null && !condition.getAsBoolean() && deadlineNanos - System.nanoTime() > 0) {
+    while (openStream != null
+        && !condition.getAsBoolean()
+        && deadlineNanos - System.nanoTime() > 0) {
       TimeUnit.NANOSECONDS.timedWait(this, deadlineNanos - System.nanoTime());
     }
   }

@@ -391,7 +391,8 @@ public final class TargetProcess implements Server, AutoCloseable {
     if (!getProcess().isAlive()) {
       log.awaitEndOfStream();
     }
-    return log.appendReports(launcher.maskSecrets(TemporaryDirectory.removeNotices(log.readText())));
+    return log.appendReports(
+        launcher.maskSecrets(TemporaryDirectory.removeNotices(log.readText())));
   }
 
   void awaitOutput() throws InterruptedException {

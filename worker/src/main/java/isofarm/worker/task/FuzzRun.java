@@ -115,7 +115,9 @@ final class FuzzRun implements RunListener {
         run.statistics(),
         run.feedback(),
         sightingCounts,
-        run.failure() != null && TargetFailure.FATAL_NAMES.contains(run.failure().anomaly()) && !(run.failure() instanceof TargetFailure.Crash crash && crash.hasSanitizerReport()),
+        run.failure() != null
+            && TargetFailure.FATAL_NAMES.contains(run.failure().anomaly())
+            && !(run.failure() instanceof TargetFailure.Crash crash && crash.hasSanitizerReport()),
         replayedSightingCount,
         lacksBaseline,
         programDigest);
