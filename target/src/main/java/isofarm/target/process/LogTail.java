@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * Drains a process's output, so that it never blocks on a full pipe, and keeps the end and the
  * crash reports.
  */
-final class LogTail {
+public final class LogTail {
   static final int CAPACITY = 32 << 10;
   private static final int MAX_PARTIAL_LINE_BYTES = 8 << 10;
   private static final long END_OF_STREAM_TIMEOUT_MILLIS = 500;
@@ -38,7 +38,7 @@ final class LogTail {
   private @Nullable InputStream openStream;
   private long byteCount;
 
-  LogTail(UnaryOperator<String> secretMask) {
+  public LogTail(UnaryOperator<String> secretMask) {
     scanner = new CrashScanner(secretMask);
   }
 
@@ -54,7 +54,7 @@ final class LogTail {
     try (stream) {
       // Only this one byte is ever in neither the pipe nor the log, which awaitOutput relies on.
       while (stream.read(chunk, 0, 1) > 0) {
-        appendOutput(stream, chunk);
+        readAvailableBytes(stream, chunk);
       }
     } catch (IOException e) {
       appendNote("[cannot read the log: " + e.getMessage() + "]");
@@ -64,11 +64,17 @@ final class LogTail {
     }
   }
 
-  private synchronized void appendOutput(InputStream stream, byte[] chunk) throws IOException {
+  private synchronized void readAvailableBytes(InputStream stream, byte[] chunk)
+      throws IOException {
     int length = 1 + stream.readNBytes(chunk, 1, Math.min(stream.available(), chunk.length - 1));
+    appendOutput(chunk, length);
+  }
+
+  /** Appends the first {@code length} of {@code bytes}, which the process has written. */
+  public synchronized void appendOutput(byte[] bytes, int length) {
     appendPendingNote();
-    appendBytes(chunk, length);
-    scanner.acceptOutput(chunk, length);
+    appendBytes(bytes, length);
+    scanner.acceptOutput(bytes, length);
     sanitizerReports = scanner.getSanitizerReports();
     notifyAll();
   }
@@ -81,7 +87,7 @@ final class LogTail {
   }
 
   /** Waits for the output that the process has written so far, and for the rest of a report. */
-  synchronized void awaitOutput(boolean isRunning) throws InterruptedException {
+  public synchronized void awaitOutput(boolean isRunning) throws InterruptedException {
     long endCount = byteCount + countUnreadBytes();
     awaitCondition(() -> byteCount >= endCount, DRAIN_TIMEOUT);
     if (isRunning) {
@@ -103,6 +109,11 @@ final class LogTail {
     }
   }
 
+  /** See {@link CrashScanner#isInSanitizerReport}. */
+  public synchronized boolean isInSanitizerReport() {
+    return scanner.isInSanitizerReport();
+  }
+
   private int countUnreadBytes() {
     try {
       return openStream == null ? 0 : openStream.available();
@@ -111,24 +122,24 @@ final class LogTail {
     }
   }
 
-  List<Crash> getSanitizerReports() {
+  public List<Crash> getSanitizerReports() {
     return sanitizerReports;
   }
 
   /** See {@link CrashScanner#explainCrash}. */
-  synchronized Crash explainCrash(Crash crash, int exitCode) throws InterruptedException {
+  public synchronized Crash explainCrash(Crash crash, int exitCode) throws InterruptedException {
     awaitOutput(exitCode < 0);
     Crash explained = scanner.explainCrash(crash, exitCode);
     sanitizerReports = scanner.getSanitizerReports();
     return explained;
   }
 
-  synchronized void discardExitReport() {
+  public synchronized void discardExitReport() {
     scanner.discardExitReport();
   }
 
   /** Returns {@code text}, the masked log, and then the reports that are not near its end. */
-  synchronized String appendReports(String text) {
+  public synchronized String appendReports(String text) {
     StringBuilder result = new StringBuilder(text);
     String end = text.substring(Math.max(0, text.length() - 2 * MAX_REPEATED_REPORT_LENGTH));
     for (String report : scanner.listReportTexts()) {

@@ -4,12 +4,14 @@ import isofarm.base.Durations;
 import isofarm.base.InconclusiveException;
 import isofarm.base.InvalidInputException;
 import isofarm.config.TargetSpec;
+import isofarm.history.proof.TargetFailure;
 import isofarm.target.Deployment;
 import isofarm.target.Links;
 import isofarm.target.NodeDisk;
 import isofarm.target.NodeState;
 import isofarm.target.ServerConnector;
 import isofarm.target.TargetClock;
+import isofarm.target.crash.CrashScanner;
 import isofarm.target.process.ProcessLauncher;
 import isofarm.target.process.TemporaryDirectory;
 import java.io.IOException;
@@ -91,6 +93,7 @@ final class SandboxDeployment implements Deployment {
       new TemporaryDirectory(SandboxPlaceholders.getTemporaryDirectory(node))
           .addToEnvironment(environment);
     }
+    CrashScanner.addToEnvironment(environment);
     return new SandboxNode(
         host, words, environment, workingDirectory, placeholders.getClientPort(node));
   }
@@ -160,8 +163,12 @@ final class SandboxDeployment implements Deployment {
     long deadlineNanos = clock.getNanos() + timeout.toNanos();
     while (true) {
       try {
-        return connector.connectToServer(
-            node, Duration.ofNanos(Math.max(MAX_RETRY_NANOS, deadlineNanos - clock.getNanos())));
+        T connection =
+            connector.connectToServer(
+                node,
+                Duration.ofNanos(Math.max(MAX_RETRY_NANOS, deadlineNanos - clock.getNanos())));
+        node.getLog().discardExitReport();
+        return connection;
       } catch (IOException e) {
         clock.checkRunning();
         latestError = String.valueOf(e.getMessage());
@@ -251,6 +258,18 @@ final class SandboxDeployment implements Deployment {
   @Override
   public void markLogs(String note) {
     nodes.forEach(node -> node.getLog().setPendingNote(note));
+  }
+
+  @Override
+  public void awaitOutput() throws InterruptedException {
+    for (SandboxNode node : nodes) {
+      node.awaitOutput();
+    }
+  }
+
+  @Override
+  public List<TargetFailure.Crash> getSanitizerReports(int node) {
+    return getNode(node).getLog().getSanitizerReports();
   }
 
   @Override

@@ -33,7 +33,7 @@ final class SandboxNode implements Server {
   private final UnaryOperator<String> secretMask;
   private final List<String> command;
   private final int port;
-  private final LogTail log = new LogTail();
+  private final LogTail log = new LogTail(this::maskSecrets);
   private final Node node;
   private NodeState state = NodeState.RUNNING;
   private long startNanos;
@@ -91,6 +91,8 @@ final class SandboxNode implements Server {
 
   void changeState(NodeState newState) throws InterruptedException {
     if (newState == NodeState.RUNNING && state == NodeState.KILLED) {
+      log.awaitOutput(false);
+      log.discardExitReport();
       log.appendNote(Deployment.RESTART_NOTE);
       startCommand();
       return;
@@ -136,7 +138,15 @@ final class SandboxNode implements Server {
   }
 
   String readLog() {
-    return maskSecrets(TemporaryDirectory.removeNotices(log.readText()));
+    return log.appendReports(maskSecrets(TemporaryDirectory.removeNotices(log.readText())));
+  }
+
+  /** Lets a sanitizer finish the report that it has begun. */
+  void awaitOutput() throws InterruptedException {
+    if (state == NodeState.RUNNING && log.isInSanitizerReport()) {
+      var unused = clock.runUntil(() -> !log.isInSanitizerReport(), EXIT_DELAY.toNanos());
+      log.awaitOutput(true);
+    }
   }
 
   String describeCommandAndLog() {
@@ -155,9 +165,12 @@ final class SandboxNode implements Server {
 
   @Override
   public TargetFailureException diagnoseCrash() throws InterruptedException {
-    return clock.runUntil(this::hasExited, EXIT_DELAY.toNanos())
-        ? new TargetFailureException(new TargetFailure.Crash("the target " + describeExit()))
-        : TargetFailureException.forRefusedConnection();
+    return new TargetFailureException(
+        clock.runUntil(this::hasExited, EXIT_DELAY.toNanos())
+            ? log.explainCrash(
+                new TargetFailure.Crash("the target " + describeExit()),
+                node.getExitCode().orElseThrow())
+            : log.explainCrash(TargetFailureException.REFUSED_CONNECTION, -1));
   }
 
   @Override
