@@ -50,8 +50,9 @@ public record CaseSummary(
   public static final String MASKED_SUFFIX = "-masked";
 
   /** Archived reports of earlier releases have no {@code execution}. */
-  public CaseSummary {
-    execution = requireNonNullElse(execution, ExecutionMode.NATIVE);
+  @Override
+  public ExecutionMode execution() {
+    return requireNonNullElse(execution, ExecutionMode.NATIVE);
   }
 
   public static boolean isMaskedId(String caseId) {
