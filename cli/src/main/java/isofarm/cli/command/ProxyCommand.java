@@ -159,7 +159,7 @@ public final class ProxyCommand implements Callable<Integer> {
 
   private static int reportRun(RunOutput output, RunResult result, ConsistencyModel model)
       throws IOException {
-    int verdict = output.reportRun(result);
+    int verdict = output.reportRun(result, null);
     String problem = ClientSeedRunner.describeUncheckedKeys(result, model);
     if (problem == null) {
       return verdict;
