@@ -74,3 +74,6 @@ getcpu:
  jz 8f
  mov [rsi],eax
 8: ret
+
+cpuid_instruction:
+ cpuid

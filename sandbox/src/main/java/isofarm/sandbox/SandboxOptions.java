@@ -18,6 +18,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param cpuCount the number of processors that programs see, from 1 to 64
  * @param mounts for a guest path below /tmp, /var/tmp or /dev/shm, the host path that it shows
+ * @param usesHardwareTraps whether the processor traps rdtsc and cpuid also in generated code and
+ *     in code without an unwind table. It is off because it makes every stop two to three times as
+ *     slow in a virtual machine. Turn it on if runs differ without it; see
+ *     journal/sandbox-instructions.md.
  * @param traceFile receives a line for each event, to find where two runs diverge
  */
 public record SandboxOptions(
@@ -25,6 +29,7 @@ public record SandboxOptions(
     int cpuCount,
     Set<YieldPoint> yieldPoints,
     Map<Path, Path> mounts,
+    boolean usesHardwareTraps,
     @Nullable Path traceFile) {
   public SandboxOptions {
     if (cpuCount < 1 || cpuCount > Long.SIZE) {
@@ -41,25 +46,25 @@ public record SandboxOptions(
   }
 
   public static SandboxOptions ofSeed(long seed) {
-    return new SandboxOptions(seed, 1, Set.of(), Map.of(), null);
+    return new SandboxOptions(seed, 1, Set.of(), Map.of(), false, null);
   }
 
   public SandboxOptions withCpuCount(int cpuCount) {
-    return new SandboxOptions(seed, cpuCount, yieldPoints, mounts, traceFile);
+    return new SandboxOptions(seed, cpuCount, yieldPoints, mounts, usesHardwareTraps, traceFile);
   }
 
   /** Adds {@code points} to the yield points. */
   public SandboxOptions withYieldPoints(Set<YieldPoint> points) {
     Set<YieldPoint> union = new HashSet<>(yieldPoints);
     union.addAll(points);
-    return new SandboxOptions(seed, cpuCount, union, mounts, traceFile);
+    return new SandboxOptions(seed, cpuCount, union, mounts, usesHardwareTraps, traceFile);
   }
 
   /** Shows the host's file or directory {@code hostPath} at {@code guestPath}. */
   public SandboxOptions withMount(Path hostPath, Path guestPath) {
     Map<Path, Path> union = new HashMap<>(mounts);
     union.put(guestPath.normalize(), hostPath.toAbsolutePath());
-    return new SandboxOptions(seed, cpuCount, yieldPoints, union, traceFile);
+    return new SandboxOptions(seed, cpuCount, yieldPoints, union, usesHardwareTraps, traceFile);
   }
 
   /** Keeps those of {@code hostPaths} visible that a private directory would hide. */
@@ -74,7 +79,11 @@ public record SandboxOptions(
     return options;
   }
 
+  public SandboxOptions withHardwareTraps() {
+    return new SandboxOptions(seed, cpuCount, yieldPoints, mounts, true, traceFile);
+  }
+
   public SandboxOptions withTraceFile(Path traceFile) {
-    return new SandboxOptions(seed, cpuCount, yieldPoints, mounts, traceFile);
+    return new SandboxOptions(seed, cpuCount, yieldPoints, mounts, usesHardwareTraps, traceFile);
   }
 }

@@ -2,7 +2,6 @@ package isofarm.sandbox;
 
 import static isofarm.sandbox.linux.Registers.RIP;
 import static isofarm.sandbox.linux.Signals.SIGKILL;
-import static isofarm.sandbox.linux.Signals.SIGSEGV;
 import static isofarm.sandbox.linux.Signals.SIGSTOP;
 import static isofarm.sandbox.linux.Signals.SIGTRAP;
 import static isofarm.sandbox.linux.Syscall.PRCTL;
@@ -10,13 +9,13 @@ import static isofarm.sandbox.time.Nanos.MILLISECOND;
 import static isofarm.sandbox.time.Nanos.NO_DEADLINE;
 
 import isofarm.sandbox.call.CallDispatcher;
+import isofarm.sandbox.code.InstructionTraps;
 import isofarm.sandbox.error.SandboxException;
 import isofarm.sandbox.error.UnsupportedTargetException;
 import isofarm.sandbox.file.OutputFile;
 import isofarm.sandbox.file.VirtualFile;
 import isofarm.sandbox.guest.GuestNode;
 import isofarm.sandbox.guest.GuestThread;
-import isofarm.sandbox.guest.InstructionTraps;
 import isofarm.sandbox.guest.Machine;
 import isofarm.sandbox.guest.SharedPage;
 import isofarm.sandbox.guest.Trace;
@@ -38,6 +37,9 @@ final class Supervisor implements AutoCloseable {
   /** The longest virtual time between two evaluations of a condition while threads are runnable. */
   private static final long CONDITION_PERIOD = MILLISECOND;
 
+  /** A thread yields after this many emulated instructions, since a spin loop may contain one. */
+  private static final int MAX_EMULATION_COUNT = 200;
+
   private static final int PR_FUTEX_HASH = 78;
   private static final int PR_FUTEX_HASH_SET_SLOTS = 1;
 
@@ -45,6 +47,7 @@ final class Supervisor implements AutoCloseable {
   final Breakpoints breakpoints;
   private final CallDispatcher dispatcher;
   private final SpinDetector spinDetector;
+  private final InstructionTraps instructionTraps;
   private final BooleanSupplier isCancelled;
 
   /** What {@link #close} does, in reverse order. */
@@ -54,16 +57,17 @@ final class Supervisor implements AutoCloseable {
 
   Supervisor(SandboxOptions options, BooleanSupplier isCancelled) throws IOException {
     this.isCancelled = isCancelled;
+    instructionTraps = new InstructionTraps(options.usesHardwareTraps());
     try {
       Tracer tracer = new Tracer();
-      cleanups.push(tracer::reapTracees);
+      cleanups.push(tracer::killTracees);
       cleanups.push(new CoreAffinity()::close);
       InitProcess init = new InitProcess(tracer, options.mounts());
-      cleanups.push(init::killProcesses);
+      
       Trace trace = new Trace(options.traceFile());
       cleanups.push(trace::close);
       machine = new Machine(tracer, init, trace, options.seed(), options.cpuCount());
-      cleanups.push(machine.sharedPage::unmapFile);
+      cleanups.push(machine::unmapFiles);
       breakpoints = new Breakpoints(machine.processes, options.yieldPoints());
       spinDetector = new SpinDetector(breakpoints);
       dispatcher = new CallDispatcher(machine, breakpoints);
@@ -150,6 +154,7 @@ final class Supervisor implements AutoCloseable {
     spinDetector.resetProbes();
     machine.sharedPage.storeTime(thread.process.node.clock);
     int signal = 0;
+    int emulationCount = 0;
     while (!isCancelled.getAsBoolean()) {
       int status = thread.tracee.resumeThread(signal);
       machine.clock.setTime(machine.sharedPage.loadTime());
@@ -172,25 +177,28 @@ final class Supervisor implements AutoCloseable {
         }
         case WaitStatus.EVENT_NONE -> {
           signal = WaitStatus.getStopSignal(status);
-          if (signal == SIGTRAP && Breakpoints.passBreakpoint(thread)) {
+          if (instructionTraps.emulateInstruction(thread, signal)) {
+            machine.sharedPage.updateTime(machine.clock.getTime());
+            signal = 0;
+            emulationCount++;
+          }
+          if (emulationCount == MAX_EMULATION_COUNT
+              || (signal == SIGTRAP && Breakpoints.passBreakpoint(thread))) {
             machine.trace.recordEvent(thread, "yield", thread.tracee.registers.getValue(RIP));
             machine.scheduler.yieldTask(thread);
             return;
           }
-          signal = filterSignal(thread, signal);
+          signal = signal == 0 ? 0 : filterSignal(thread, signal);
         }
         default -> throw new UnsupportedTargetException("stopping a process with a signal");
       }
     }
   }
 
-  /** Returns the signal to deliver, or 0 for one that the sandbox has caused. */
+  /** Returns the signal to deliver, or 0 for a probe. */
   private int filterSignal(GuestThread thread, int signal) {
     if (signal == SIGSTOP) {
       spinDetector.probeThread(thread);
-      return 0;
-    } else if (signal == SIGSEGV && InstructionTraps.emulateInstruction(thread)) {
-      machine.sharedPage.updateTime(machine.clock.getTime());
       return 0;
     }
     machine.trace.recordEvent(thread, "signal", signal);
@@ -202,7 +210,7 @@ final class Supervisor implements AutoCloseable {
     thread.process.resetForExec();
     machine.processes.lockWaiters.wakeTasks();
     SharedPage.prepareProgram(thread);
-    InstructionTraps.prepareProgram(thread);
+    instructionTraps.prepareProgram(thread);
     // Resizing the private futex hash, which clone does, keeps the address space alive for a real
     // time. A killed process would then keep the flock of a mapped file. Old kernels have no hash.
     thread.executeCall(PRCTL, PR_FUTEX_HASH, PR_FUTEX_HASH_SET_SLOTS, 0, 0, 0);

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** Replaces the files under /proc and /sys, which describe the host. */
 final class HostFiles {
   private static final Pattern PROCESS_PATH =
-      Pattern.compile("/proc/(?:self|thread-self|(\\d{1,9}))(?:/task/\\d+)?/(.+)");
+      Pattern.compile("/proc/(self|thread-self|\\d{1,9})(?:/task/(\\d{1,9}))?/(.+)");
 
   /** The entries of a process's directory whose content is deterministic. */
   private static final Pattern KERNEL_ENTRY =
@@ -36,34 +36,28 @@ final class HostFiles {
   }
 
   /** Returns the path to use instead of {@code path}, or null if the file does not exist. */
-  @Nullable String findReplacement(String path) {
-    Matcher matcher = PROCESS_PATH.matcher(path);
-    if (!matcher.matches()) {
-      return createFile(path.replace('/', '-'), findMachineContent(path));
-    } else if (!KERNEL_ENTRY.matcher(matcher.group(2)).matches()) {
-      return createFile(matcher.group(2), findProcessContent(matcher.group(2)));
-    } else if (matcher.group(1) == null) {
-      return "/proc/thread-self/" + matcher.group(2);
-    }
-    // The host's /proc knows a process by its PID on the host.
-    GuestProcess process = machine.processes.findProcess(Integer.parseInt(matcher.group(1)));
-    return process == null ? null : "/proc/" + process.hostPid + "/" + matcher.group(2);
-  }
+@Nullable String findReplacement(GuestThread caller, String path) throws IOException {
+Matcher matcher = PROCESS_PATH.matcher(path);
+if (!matcher.matches()) { return createFile(path.replace('/', '-'), findMachineContent(path)); }
+String id = matcher.group(2) == null ? matcher.group(1) : matcher.group(2);
+GuestThread thread = switch (id) {
+case "self" -> caller.process.threads.get(0);
+case "thread-self" -> caller;
+default -> machine.processes.findThread(Integer.parseInt(id));
+};
+String entry = matcher.group(3);
+if (thread == null) { return null; } else if (KERNEL_ENTRY.matcher(entry).matches()) {
+// The host's /proc knows a thread by its id on the host.
+return "/proc/" + thread.tracee.hostTid + "/" + entry; }
+return entry.equals("stat") ? thread.getStateFile(machine.init).toString() : createFile("statm", entry.equals("statm") ? "1 1 1 1 0 1 0\n" : null);
+}
 
-  private @Nullable String createFile(String name, @Nullable String content) {
-    if (content == null) {
-      return null;
-    }
-    Path path = PrivateMounts.SUPERVISOR_DIRECTORY.resolve(name);
-    if (createdNames.add(name)) {
-      try {
-        Files.writeString(machine.init.getHostPath(path), content);
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
-      }
-    }
-    return path.toString();
-  }
+private @Nullable String createFile(String name, @Nullable String content) throws IOException {
+if (content == null) { return null; }
+Path path = PrivateMounts.SUPERVISOR_DIRECTORY.resolve(name);
+if (createdNames.add(name)) { Files.writeString(machine.init.getHostPath(path), content); }
+return path.toString();
+}
 
   private @Nullable String findMachineContent(String path) {
     long kibibyteCount = MachineCalls.MEMORY_SIZE / 1024;
@@ -85,11 +79,4 @@ final class HostFiles {
     };
   }
 
-  private static @Nullable String findProcessContent(String name) {
-    return switch (name) {
-      case "stat" -> "1 (guest) R" + " 1".repeat(49) + "\n";
-      case "statm" -> "1 1 1 1 0 1 0\n";
-      default -> null;
-    };
-  }
 }

@@ -11,12 +11,11 @@ import static isofarm.sandbox.linux.Errno.EBADF;
 import static isofarm.sandbox.linux.Errno.EEXIST;
 import static isofarm.sandbox.linux.Errno.EINVAL;
 import static isofarm.sandbox.linux.Errno.ENOENT;
-import static isofarm.sandbox.linux.Syscall.EPOLL_CREATE;
 import static isofarm.sandbox.linux.Syscall.EPOLL_CREATE1;
+import static isofarm.sandbox.linux.Syscall.EPOLL_CREATE;
 import static isofarm.sandbox.linux.Syscall.EPOLL_CTL;
 import static isofarm.sandbox.linux.Syscall.EPOLL_PWAIT;
 import static isofarm.sandbox.linux.Syscall.EPOLL_WAIT;
-import static isofarm.sandbox.linux.Syscall.FCNTL;
 import static isofarm.sandbox.linux.Syscall.POLL;
 import static isofarm.sandbox.linux.Syscall.PPOLL;
 import static isofarm.sandbox.linux.Syscall.PSELECT6;
@@ -30,6 +29,7 @@ import isofarm.sandbox.file.VirtualFile;
 import isofarm.sandbox.guest.GuestThread;
 import isofarm.sandbox.linux.ErrnoException;
 import isofarm.sandbox.linux.Libc;
+import isofarm.sandbox.linux.ProcFiles;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -40,7 +40,7 @@ final class PollCalls {
   private static final int EPOLL_CTL_ADD = 1;
   private static final int EPOLL_CTL_DEL = 2;
   private static final int EPOLL_CTL_MOD = 3;
-  private static final int F_GETFD = 1;
+
   private static final int POLLFD_SIZE = 8;
   private static final int MAX_DESCRIPTOR_COUNT = 1 << 20;
 
@@ -188,9 +188,9 @@ final class PollCalls {
     } else if (descriptor < 0) {
       return 0;
     }
-    return thread.executeCall(FCNTL, descriptor, F_GETFD) < 0
-        ? POLLNVAL
-        : PollEvents.addSynonyms(POLLIN | POLLOUT);
+    return ProcFiles.hasDescriptor(thread.tracee.hostTid, descriptor)
+        ? PollEvents.addSynonyms(POLLIN | POLLOUT)
+        : POLLNVAL;
   }
 
   private static long waitForFiles(GuestThread thread, List<VirtualFile> files) {

@@ -37,13 +37,17 @@ import static isofarm.sandbox.linux.Syscall.WAIT4;
 import static isofarm.sandbox.linux.Syscall.WAITID;
 import static isofarm.sandbox.time.Nanos.NO_DEADLINE;
 
+import isofarm.sandbox.code.InstructionTraps;
 import isofarm.sandbox.error.UnsupportedTargetException;
 import isofarm.sandbox.guest.GuestProcess;
 import isofarm.sandbox.guest.GuestThread;
 import isofarm.sandbox.guest.Machine;
 import isofarm.sandbox.guest.ProcessTable;
 import isofarm.sandbox.guest.SharedPage;
+import isofarm.sandbox.linux.Errno;
+import isofarm.sandbox.linux.ProcFiles;
 import isofarm.sandbox.spin.Breakpoints;
+import java.nio.file.Path;
 
 /** Threads, processes and their address spaces. */
 final class ProcessCalls {
@@ -60,6 +64,7 @@ final class ProcessCalls {
   private static final int PR_SET_TSC = 26;
   private static final int PR_FUTEX_HASH = 78;
   private static final int PROT_EXEC = 4;
+  private static final int MAP_SHARED = 1;
 
   private final Machine machine;
   private final ProcessTable processes;
@@ -206,11 +211,16 @@ final class ProcessCalls {
     thread.process.invalidateMappings();
     if (!thread.isInCall(MMAP)
         || (thread.getIntArgument(2) & PROT_EXEC) == 0
-        || !breakpoints.hasPoints()) {
+        || (thread.getIntArgument(3) & MAP_SHARED) != 0) {
       return PASS_THROUGH;
     }
     long result = thread.executeCall();
-    breakpoints.updateProcess(thread.process);
+    if (!Errno.isError(result)) {
+      Path file = ProcFiles.getPath(thread.tracee.hostTid, "fd/" + thread.getIntArgument(4));
+      InstructionTraps.patchMapping(
+          thread, file, result, thread.getArgument(1), thread.getArgument(5));
+      breakpoints.updateProcess(thread.process);
+    }
     return result;
   }
 }

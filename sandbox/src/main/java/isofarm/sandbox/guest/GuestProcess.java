@@ -45,6 +45,9 @@ public final class GuestProcess {
   /** The byte that each breakpoint has replaced, by address. */
   public final Map<Long, Integer> breakpoints = new HashMap<>();
 
+  /** The first byte of each instruction that is emulated, by address. */
+  public final Map<Long, Integer> patchedInstructions = new HashMap<>();
+
   /** The addresses in the debug registers of every thread. */
   public final List<Long> hardwareBreakpoints = new ArrayList<>();
 
@@ -74,6 +77,7 @@ public final class GuestProcess {
     groupId = parent == null ? pid : parent.groupId;
     if (parent != null) {
       breakpoints.putAll(parent.breakpoints);
+      patchedInstructions.putAll(parent.patchedInstructions);
       hardwareBreakpoints.addAll(parent.hardwareBreakpoints);
     }
   }
@@ -83,6 +87,7 @@ public final class GuestProcess {
     descriptors.closeFiles(true);
     signals.resetHandlers();
     breakpoints.clear();
+    patchedInstructions.clear();
     hardwareBreakpoints.clear();
     deleteTimers();
     invalidateMappings();

@@ -48,6 +48,8 @@ public final class GuestThread extends Task {
   private final long key;
 
   private int childCount;
+private boolean isSleeping;
+private @Nullable StateFile stateFile;
 
   GuestThread(GuestProcess process, Tracee tracee, int tid, long key) {
     super(process.node.group, process.node.choices.createSource(key));
@@ -118,7 +120,26 @@ public final class GuestThread extends Task {
     return getTime() >= deadline;
   }
 
-  long createChildKey() {
+  /** Returns the guest path of a file that shows the current state of this thread. */
+public synchronized Path getStateFile(InitProcess init) throws IOException {
+if (stateFile == null) { stateFile = new StateFile(init, tid); setSleeping(isSleeping); }
+return stateFile.guestPath;
+}
+
+/** Synchronized, because a write of the caller may wake a thread while the sandbox is closed. */
+@Override
+protected synchronized void setSleeping(boolean isSleeping) {
+this.isSleeping = isSleeping;
+if (stateFile != null) { stateFile.setState(isSleeping ? 'S' : 'R'); }
+}
+
+synchronized void deleteStateFile() {
+StateFile file = stateFile;
+stateFile = null;
+if (file != null) { file.deleteFile(); }
+}
+
+long createChildKey() {
     return Choices.combineKeys(key, childCount++);
   }
 }

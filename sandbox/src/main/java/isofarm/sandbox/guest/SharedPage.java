@@ -1,18 +1,17 @@
 package isofarm.sandbox.guest;
 
-import static isofarm.sandbox.linux.OpenFlags.O_CLOEXEC;
 import static isofarm.sandbox.linux.OpenFlags.O_RDWR;
 import static isofarm.sandbox.linux.Registers.RIP;
 import static isofarm.sandbox.linux.Registers.RSP;
 import static isofarm.sandbox.linux.Syscall.CLOSE;
 import static isofarm.sandbox.linux.Syscall.MMAP;
-import static isofarm.sandbox.linux.Syscall.MUNMAP;
 import static isofarm.sandbox.linux.Syscall.OPEN;
 
 import com.sun.jna.Pointer;
 import isofarm.sandbox.error.SandboxUnavailableException;
 import isofarm.sandbox.error.UnsupportedTargetException;
 import isofarm.sandbox.linux.Libc;
+import isofarm.sandbox.linux.MappedFile;
 import isofarm.sandbox.linux.Memory;
 import isofarm.sandbox.linux.Tracee;
 import isofarm.sandbox.namespace.InitProcess;
@@ -20,7 +19,6 @@ import isofarm.sandbox.namespace.PrivateMounts;
 import isofarm.sandbox.time.NodeClock;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -48,6 +46,9 @@ public final class SharedPage {
   /** A syscall instruction in every guest. */
   static final long SYSCALL_ADDRESS = GUEST_ADDRESS + CODE_OFFSET + 0x4e;
 
+  /** A cpuid instruction in every guest. */
+  public static final long CPUID_ADDRESS = GUEST_ADDRESS + CODE_OFFSET + 0xad;
+
   /** Memory for the arguments and results of the calls that the supervisor makes in a guest. */
   public static final long SCRATCH_ADDRESS = GUEST_ADDRESS + SCRATCH_OFFSET;
 
@@ -61,7 +62,7 @@ public final class SharedPage {
       "83ff0777448d47fe83f801763c48ff0dfcefffff7833488305e2efffff32488b05dbefffff85ff740583ff05"
           + "7507480305d3efffff31d2b900ca9a3b48f7f14889064889560831c0c3b8e40000000f05c34885f6740748c7"
           + "06000000004885ff741c4889fe31ffe894ffffff488b460831d2b9e803000048f7f14889460831c0c3574883"
-          + "ec104889e631ffe870ffffff585a5f4885ff7403488907c331c04885ff740289074885f674028906c3";
+          + "ec104889e631ffe870ffffff585a5f4885ff7403488907c331c04885ff740289074885f674028906c30fa2";
 
   private static final Map<String, Integer> FUNCTION_OFFSETS =
       Map.of("clock_gettime", 0, "gettimeofday", 0x51, "time", 0x81, "getcpu", 0x9c);
@@ -72,22 +73,17 @@ public final class SharedPage {
   private static final int SECTION_HEADER_SIZE = 64;
   private static final int SYMBOL_SIZE = 24;
 
-  private final long hostAddress;
+  private final MappedFile file;
   private final ByteBuffer mapping;
 
   SharedPage(InitProcess init) throws IOException {
     if (Libc.getauxval(AT_SYSINFO_EHDR) == 0) {
       throw new SandboxUnavailableException("the sandbox needs a kernel that provides a vDSO");
     }
-    // FileChannel.map would keep the whole tmpfs in memory until a garbage collection.
+
     Path path = Files.write(init.getHostPath(FILE), new byte[FILE_SIZE]);
-    int descriptor = Libc.open(path.toString(), O_CLOEXEC | O_RDWR);
-    hostAddress = Libc.mmap(0, FILE_SIZE, 3 /* read, write */, 1 /* MAP_SHARED */, descriptor, 0);
-    Libc.callKernel(CLOSE, descriptor, 0, 0, 0);
-    if (hostAddress == -1) {
-      throw new IOException("cannot map " + path);
-    }
-    mapping = new Pointer(hostAddress).getByteBuffer(0, FILE_SIZE).order(ByteOrder.LITTLE_ENDIAN);
+    file = new MappedFile(path, FILE_SIZE, true);
+    mapping = file.bytes;
     mapping.put(CODE_OFFSET, HexFormat.of().parseHex(CODE));
     copyVdso();
   }
@@ -185,7 +181,7 @@ public final class SharedPage {
   }
 
   /** No method may be called afterwards. */
-  public void unmapFile() {
-    Libc.callKernel(MUNMAP, hostAddress, FILE_SIZE, 0, 0);
+  void unmapFile() {
+    file.close();
   }
 }

@@ -65,9 +65,13 @@ public final class Memory {
 
   /** Like {@link #readInt}, but the bytes that are not readable are 0. */
   public int readIntOrZero(long address) {
-    tracer.data.putInt(0, 0);
-    transferBytes(address, Integer.BYTES, false);
-    return tracer.data.getInt(0);
+    return readAvailableBytes(address, Integer.BYTES).getInt(0);
+  }
+
+  /** Like {@link #readStructure} for a short length, but unreadable bytes are 0. */
+  public ByteBuffer readAvailableBytes(long address, int length) {
+    return Libc.createStructure(length)
+        .put(0, tracer.data, 0, transferBytes(address, length, false));
   }
 
   public void writeInt(long address, int value) {

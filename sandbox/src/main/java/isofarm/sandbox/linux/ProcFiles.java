@@ -24,8 +24,9 @@ public final class ProcFiles {
       return permissions.charAt(3) == 's';
     }
 
-    public boolean isExecutable() {
-      return permissions.charAt(2) == 'x';
+    /** Whether this is a private, executable mapping of a file. */
+    public boolean isFileCode() {
+      return permissions.charAt(2) == 'x' && !isShared() && path.startsWith("/");
     }
   }
 
@@ -67,6 +68,10 @@ public final class ProcFiles {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  public static boolean hasDescriptor(int hostTid, int descriptor) {
+    return Files.isSymbolicLink(getPath(hostTid, "fd/" + descriptor));
   }
 
   public static Path getPath(int hostTid, String name) {

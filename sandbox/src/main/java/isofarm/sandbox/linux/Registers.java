@@ -11,12 +11,22 @@ public final class Registers {
   public static final int ORIG_RAX = 120;
   public static final int RIP = 128;
 
+  public static final int EFLAGS = 144;
   public static final int RSP = 152;
   private static final int SIZE = 216;
   private static final int[] ARGUMENT_OFFSETS = {112, 104, 96, 56, 72, 64};
 
+  private static final int[] NUMBERED_OFFSETS = {
+    RAX, RCX, RDX, RBX, RSP, 32, 104, 112, 72, 64, 56, 48, 24, 16, 8, 0
+  };
+
   private final ByteBuffer values = Libc.allocateBuffer(SIZE);
   final long address = Libc.getAddress(values);
+
+  /** Returns the offset of the general register with {@code number} in instruction encodings. */
+  public static int getOffset(int number) {
+    return NUMBERED_OFFSETS[number];
+  }
 
   public long getValue(int offset) {
     return values.getLong(offset);

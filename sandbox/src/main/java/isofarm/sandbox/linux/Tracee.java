@@ -21,6 +21,7 @@ import java.util.concurrent.locks.LockSupport;
  */
 public final class Tracee {
   public static final int SYSCALL_OPCODE = 0x050f;
+  public static final int INT3_OPCODE = 0xcc;
   public static final int SYSCALL_LENGTH = 2;
 
   static final int PTRACE_CONT = 7;
@@ -54,6 +55,7 @@ public final class Tracee {
     this.tracer = tracer;
     this.hostTid = hostTid;
     memory = new Memory(tracer, hostTid);
+tracer.liveTids.add(hostTid);
   }
 
   /** Attaches to a child process and stops it. The kernel kills it if the tracer thread ends. */
@@ -270,9 +272,10 @@ public final class Tracee {
       result = Libc.callKernel(WAIT4, hostTid, tracer.controlAddress, Tracer.WAIT_ALL, 0);
     } while (result == -EINTR);
     if (result < 0) {
-      throw new SandboxException("wait4(" + hostTid + "): " + Libc.strerror((int) -result));
-    }
-    return tracer.control.getInt(0);
+      throw new SandboxException("wait4(" + hostTid + "): " + Libc.strerror((int) -result)); }
+int status = tracer.control.getInt(0);
+if (WaitStatus.isTermination(status)) { tracer.liveTids.remove(hostTid); }
+return status;
   }
 
   private void callPtrace(int request, long address, long data) {

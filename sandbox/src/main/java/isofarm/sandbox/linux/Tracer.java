@@ -23,9 +23,13 @@ public final class Tracer {
   final long controlAddress = Libc.getAddress(control);
   final Registers callRegisters = new Registers();
   final Watchdog watchdog = new Watchdog();
-  long stopCount;
+  
+/** The threads that have not been reaped, the oldest first. */
+final Set<Integer> liveTids = new LinkedHashSet<>();
 
-  public long getStopCount() {
+long stopCount;
+
+public long getStopCount() {
     return stopCount;
   }
 
@@ -41,14 +45,29 @@ public final class Tracer {
     }
   }
 
-  /** Waits for all children and tracees of this thread, which must have been killed. */
-  public void reapTracees() {
+  /** Kills all tracees and waits for them: the first one last, because it reaps the second. */
+  public void killTracees() {
     watchdog.stopThread();
-    while (true) {
+    List<Integer> tids = List.copyOf(liveTids);
+    if (!tids.isEmpty()) {
+      tids.subList(1, tids.size()).forEach(Tracer::killTracee);
+      reapTracees(1);
+      killTracee(tids.get(0));
+      reapTracees(0);
+    }
+  }
+
+  private static void killTracee(int tid) {
+    Libc.callKernel(TKILL, tid, SIGKILL, 0, 0);
+    // SIGKILL does not end the stop of a thread that is already exiting.
+    Libc.callKernel(PTRACE, Tracee.PTRACE_CONT, tid, 0, 0);
+  }
+
+  private void reapTracees(int remainingCount) {
+    while (liveTids.size() > remainingCount) {
       long tid = Libc.callKernel(WAIT4, -1, controlAddress, WAIT_ALL | WAIT_OWN_THREAD, 0);
       if (tid > 0 && !WaitStatus.isTermination(control.getInt(0))) {
-        Libc.callKernel(PTRACE, Tracee.PTRACE_CONT, tid, 0, 0);
-      } else if (tid < 0 && tid != -EINTR) {
+        Libc.callKernel(PTRACE, Tracee.PTRACE_CONT, tid, 0, 0); } else if (tid > 0) { liveTids.remove((int) tid); } else if (tid != -EINTR) {
         return;
       }
     }

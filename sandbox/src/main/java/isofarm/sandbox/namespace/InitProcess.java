@@ -60,8 +60,7 @@ public final class InitProcess {
   private static final String HOST_NAME = "localhost";
   private static final String DEFAULT_SEARCH_PATH = "/usr/local/bin:/usr/bin:/bin";
 
-  /** The processes whose death ends the instance: the creator of the namespaces, and init. */
-  private final List<Integer> hostPids = new ArrayList<>();
+  
 
   private final CallInjector init;
 
@@ -69,21 +68,20 @@ public final class InitProcess {
    * Creates the namespaces and their first process.
    *
    * @param mounts the host path of each guest path that is to be visible in a private directory
-   * @throws SandboxUnavailableException if the platform refuses a step, after {@link
-   *     #killProcesses}
+   * @throws SandboxUnavailableException if the platform refuses a step
    */
   public InitProcess(Tracer tracer, Map<Path, Path> mounts) {
     String step = "start the program sleep";
     try {
-      hostPids.add(spawnPlaceholder());
+      int hostPid = spawnPlaceholder();
       step = "trace a child process with ptrace";
-      CallInjector creator = new CallInjector(Tracee.seizeProcess(tracer, hostPids.get(0)));
+      CallInjector creator = new CallInjector(Tracee.seizeProcess(tracer, hostPid));
       step = "detach a process from isofarm's descriptors and signals";
       detachProcess(creator);
       step = "create the user, PID, mount and network namespaces that isolate it from the host";
       createNamespaces(creator);
       init = creator.forkProcess();
-      hostPids.add(init.tracee.hostTid);
+      
       step = "mount its private /tmp and /dev/shm";
       PrivateMounts.createMounts(init, getHostPath(Path.of("/")), new TreeMap<>(mounts));
       step = "configure its namespaces";
@@ -91,9 +89,8 @@ public final class InitProcess {
       step = "disable address space randomization";
       init.requireCall(PERSONALITY, ADDR_NO_RANDOMIZE);
       step = "install its seccomp filter";
-      installTraps();
+      installFilter();
     } catch (IOException | SandboxException e) {
-      killProcesses();
       throw new SandboxUnavailableException(
           "the sandbox cannot " + step + " (" + e.getMessage() + ")");
     }
@@ -163,8 +160,8 @@ public final class InitProcess {
     init.attemptCall(PRLIMIT64, 0, resource, init.putLongs(value, hardLimit), 0);
   }
 
-  private void installTraps() {
-    init.requireCall(PRCTL, 26 /* PR_SET_TSC */, 2 /* PR_TSC_SIGSEGV */, 0, 0, 0);
+  private void installFilter() {
+
     init.requireCall(PRCTL, 38 /* PR_SET_NO_NEW_PRIVS */, 1, 0, 0, 0);
     byte[] filter = SeccompFilter.buildProgram();
     long program = init.putLongs(filter.length / 8, init.putBytes(filter));
@@ -223,8 +220,5 @@ public final class InitProcess {
     return error;
   }
 
-  /** Kills every process of the instance. {@link Tracer#reapTracees} must follow. */
-  public void killProcesses() {
-    hostPids.forEach(hostPid -> Libc.callKernel(KILL, hostPid, SIGKILL, 0, 0));
-  }
+  
 }

@@ -94,7 +94,8 @@ public final class Scheduler {
   public void blockTask(Task task, long deadline, boolean isActivity) {
     dequeueTask(task);
     task.state = Task.State.WAITING;
-    if (deadline != NO_DEADLINE) {
+task.setSleeping(!isActivity);
+if (deadline != NO_DEADLINE) {
       task.wakeTimer = clock.addTimer(deadline, isActivity, task::wakeTask);
     }
   }
@@ -125,6 +126,7 @@ public final class Scheduler {
     cancelWaits(task);
     if (task.state == Task.State.WAITING) {
       task.state = Task.State.RUNNABLE;
+task.setSleeping(false);
       enqueueTask(task);
     }
   }

@@ -35,7 +35,10 @@ public abstract class Task {
     group.getScheduler().wakeTask(this);
   }
 
-  public final void resetYieldCount() {
+  /** Called when the task begins or ends a wait that is not an activity. */
+protected abstract void setSleeping(boolean isSleeping);
+
+public final void resetYieldCount() {
     yieldCount = 0;
   }
 }

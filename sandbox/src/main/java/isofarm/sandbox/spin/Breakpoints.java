@@ -18,7 +18,7 @@ import java.util.TreeSet;
  * code may be written at any time, so it gets one of the four debug registers.
  */
 public final class Breakpoints {
-  static final int INT3_OPCODE = 0xcc;
+
   private static final int DEBUG_REGISTER_COUNT = 4;
   private static final int DEBUG_CONTROL_REGISTER = 7;
 
@@ -35,10 +35,6 @@ public final class Breakpoints {
     return Collections.unmodifiableSet(new TreeSet<>(learnedPoints));
   }
 
-  public boolean hasPoints() {
-    return !points.isEmpty();
-  }
-
   /** Must follow execve, and each mapping of executable code from a file. */
   public void updateProcess(GuestProcess process) {
     if (points.isEmpty()) {
@@ -48,11 +44,11 @@ public final class Breakpoints {
     for (ProcFiles.Mapping mapping : ProcFiles.readMappings(tracee.hostTid)) {
       for (YieldPoint point : points) {
         long address = mapping.start() + point.offset() - mapping.offset();
-        if (isFileCode(mapping)
+        if (mapping.isFileCode()
             && mapping.containsAddress(address)
             && point.module().equals(getModule(mapping))) {
-          int originalByte = tracee.replaceCodeByte(address, INT3_OPCODE);
-          if (originalByte != INT3_OPCODE) {
+          int originalByte = tracee.replaceCodeByte(address, Tracee.INT3_OPCODE);
+          if (originalByte != Tracee.INT3_OPCODE) {
             process.breakpoints.put(address, originalByte);
           }
         }
@@ -100,7 +96,7 @@ public final class Breakpoints {
     tracee.registers.setValue(RIP, address);
     tracee.storeRegisters();
     tracee.stepInstruction();
-    tracee.replaceCodeByte(address, INT3_OPCODE);
+    tracee.replaceCodeByte(address, Tracee.INT3_OPCODE);
     return true;
   }
 
@@ -108,7 +104,7 @@ public final class Breakpoints {
   void learnPoint(GuestThread thread, long address) {
     YieldPoint point =
         ProcFiles.readMappings(thread.tracee.hostTid).stream()
-            .filter(mapping -> mapping.containsAddress(address) && isFileCode(mapping))
+            .filter(mapping -> mapping.containsAddress(address) && mapping.isFileCode())
             .map(
                 mapping ->
                     new YieldPoint(
@@ -118,10 +114,6 @@ public final class Breakpoints {
     points.add(point);
     learnedPoints.add(point);
     processes.getProcesses().forEach(this::updateProcess);
-  }
-
-  private static boolean isFileCode(ProcFiles.Mapping mapping) {
-    return mapping.isExecutable() && !mapping.isShared() && mapping.path().startsWith("/");
   }
 
   private static String getModule(ProcFiles.Mapping mapping) {

@@ -99,7 +99,7 @@ public final class SpinDetector {
       steps.add(step);
       canStep =
           !step.hasOpcode(Tracee.SYSCALL_OPCODE)
-              && !step.hasFirstByte(Breakpoints.INT3_OPCODE)
+              && !step.hasFirstByte(Tracee.INT3_OPCODE)
               && !step.hasFirstByte(PUSHF_OPCODE)
               && !thread.process.hardwareBreakpoints.contains(address)
               && tracee.stepInstruction();

@@ -1,0 +1,146 @@
+package isofarm.sandbox.code;
+
+import isofarm.sandbox.linux.MappedFile;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Finds the instructions of a program or library that must be emulated. */
+final class ElfFile {
+  /** An instruction and its offset in the file. */
+  record Site(long offset, Instruction instruction) {}
+
+  private record Section(String name, long flags, long address, int offset, int size) {
+    boolean containsCode(long start, long length) {
+      return (flags & SHF_EXECINSTR) != 0
+          && length >= 0
+          && start >= address
+          && start + length <= address + size;
+    }
+  }
+
+  private static final int MAGIC = 0x464c457f;
+  private static final long SHF_EXECINSTR = 4;
+  private static final int SECTION_HEADER_SIZE = 64;
+  private static final int MAX_CACHE_SIZE = 1000;
+
+  /** By the identity, size and modification time of a file. */
+  private static final Map<List<Object>, List<Site>> CACHE = new ConcurrentHashMap<>();
+
+  private final ByteBuffer file;
+  private final List<Section> sections = new ArrayList<>();
+  private final List<Site> sites = new ArrayList<>();
+
+  private ElfFile(ByteBuffer file) {
+    this.file = file;
+  }
+
+  /** Returns no site for a file that is unreadable or has no valid section table. */
+  static List<Site> findSites(Path path) {
+    try {
+      BasicFileAttributes attributes = Files.readAttributes(path, BasicFileAttributes.class);
+      List<Object> key =
+          List.of(attributes.fileKey(), attributes.size(), attributes.lastModifiedTime());
+      if (CACHE.size() > MAX_CACHE_SIZE) {
+        CACHE.clear();
+      }
+      return attributes.isRegularFile()
+          ? CACHE.computeIfAbsent(key, unused -> scanFile(path, attributes.size()))
+          : List.of();
+    } catch (IOException e) {
+      return List.of();
+    }
+  }
+
+  private static List<Site> scanFile(Path path, long size) {
+    try (MappedFile mapping =
+        new MappedFile(path, (int) Math.min(size, Integer.MAX_VALUE), false)) {
+      return new ElfFile(mapping.bytes).scanSections();
+    } catch (IOException | IndexOutOfBoundsException e) {
+      return List.of();
+    }
+  }
+
+  private List<Site> scanSections() {
+    if (file.getInt(0) == MAGIC) {
+      readSections();
+    }
+    // Go has no unwind table, but its linker keeps all data out of .text.
+    boolean isGo =
+        sections.stream()
+            .anyMatch(section -> section.name().matches("\\.go\\.buildinfo|.*\\.gopclntab"));
+    for (Section section : sections) {
+      if (isGo && section.name().equals(".text")) {
+        scanFunction(section.offset(), section.offset() + section.size());
+      } else if (section.name().equals(".eh_frame")) {
+        scanUnwindTable(section);
+      }
+    }
+    return sites.stream().distinct().toList();
+  }
+
+  private void readSections() {
+    int tableOffset = (int) file.getLong(0x28);
+    int namesOffset =
+        (int) file.getLong(tableOffset + SECTION_HEADER_SIZE * file.getShort(0x3e) + 24);
+    for (int index = 0; index < file.getShort(0x3c); index++) {
+      int header = tableOffset + SECTION_HEADER_SIZE * index;
+      StringBuilder name = new StringBuilder();
+      for (int position = namesOffset + file.getInt(header); file.get(position) != 0; position++) {
+        name.append((char) file.get(position));
+      }
+      sections.add(
+          new Section(
+              name.toString(),
+              file.getLong(header + 8),
+              file.getLong(header + 16),
+              (int) file.getLong(header + 24),
+              (int) file.getLong(header + 32)));
+    }
+  }
+
+  /** Assumes the relative 32-bit addresses of GCC and Clang. Others fall outside the code. */
+  private void scanUnwindTable(Section table) {
+    int end = table.offset() + table.size();
+    for (int entry = table.offset();
+        entry < end && file.getInt(entry) > 0;
+        entry += 4 + file.getInt(entry)) {
+      boolean isFunction = file.getInt(entry + 4) != 0;
+      long start = table.address() + (entry + 8 - table.offset()) + file.getInt(entry + 8);
+      int length = file.getInt(entry + 12);
+      for (Section section : sections) {
+        if (isFunction && section.containsCode(start, length)) {
+          int offset = section.offset() + (int) (start - section.address());
+          scanFunction(offset, offset + length);
+        }
+      }
+    }
+  }
+
+  private void scanFunction(int start, int end) {
+    int position = start;
+    while (position < end && !Instruction.isCandidate(file, position)) {
+      position++;
+    }
+    if (position == end) {
+      return;
+    }
+    List<Site> functionSites = new ArrayList<>();
+    for (position = start; position < end; ) {
+      Instruction instruction = Instruction.decodeInstruction(file, position);
+      if (instruction.getKind() != Instruction.Kind.OTHER) {
+        functionSites.add(new Site(position, instruction));
+      }
+      position += instruction.length();
+    }
+    if (position == end) {
+      sites.addAll(functionSites);
+    }
+  }
+}

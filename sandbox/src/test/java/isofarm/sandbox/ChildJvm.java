@@ -1,0 +1,56 @@
+package isofarm.sandbox;
+
+import static isofarm.sandbox.time.Nanos.SECOND;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The program of the JVMs that tests start, to kill them or to restrict them. */
+public final class ChildJvm {
+  private ChildJvm() {}
+
+  static List<String> createCommand(String classPath, String... arguments) {
+    List<String> command =
+        new ArrayList<>(
+            List.of(
+                System.getProperty("java.home") + "/bin/java",
+                "-XX:TieredStopAtLevel=1",
+                "-XX:-UsePerfData",
+                "-cp",
+                classPath,
+                ChildJvm.class.getName()));
+    command.addAll(List.of(arguments));
+    return command;
+  }
+
+  /** The arguments are {@code hold}, {@code probe}, or {@code run} and cases of the C programs. */
+  public static void main(String[] arguments) throws Exception {
+    switch (arguments[0]) {
+      case "hold" -> {
+        Sandbox sandbox = Sandbox.create(SandboxOptions.ofSeed(1));
+        Programs.startNode(sandbox, "sh", "-c", "sleep 7003 & wait");
+        sandbox.runFor(SECOND);
+        System.out.println("started");
+        System.in.read();
+      }
+      case "probe" -> {
+        System.out.println(Sandbox.findUnavailabilityCause().orElse("available"));
+        System.out.println(ProcessHandle.current().descendants().count() + " processes remain");
+      }
+      default -> System.out.print(runCases(List.of(arguments).subList(1, arguments.length)));
+    }
+  }
+
+  static String runCases(List<String> cases) throws Exception {
+    StringBuilder results = new StringBuilder();
+    for (String testCase : cases) {
+      String[] command = testCase.split(" ", -1);
+      try (Sandbox sandbox =
+          Sandbox.create(SandboxOptions.ofSeed(1).withSharedPaths(List.of(Path.of(command[0]))))) {
+        results.append(Programs.runCommand(sandbox, command)).append('\n');
+      }
+    }
+    return results.toString();
+  }
+}

@@ -1,0 +1,64 @@
+package isofarm.sandbox;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import isofarm.sandbox.spin.YieldPoint;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Timeout(300)
+class SpinTest {
+  @TempDir static Path directory;
+  private static String program;
+  private static SandboxOptions options;
+
+  @BeforeAll
+  static void compileProgram() throws Exception {
+    program = Programs.compileProgram(directory, "spins").toString();
+    options = SandboxOptions.ofSeed(1).withSharedPaths(List.of(directory));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "plain_loop, spins",
+    "counting_loop, spins",
+    "pause_loop, spins",
+    "untraced_call_loop, libc.so.6",
+    "library_loop, libc.so.6",
+    "generated_loop, spins[generated]"
+  })
+  void spinLoopGetsAYieldPointThatMakesItReproducible(String name, String module) throws Exception {
+    Script<Programs.Result> script = sandbox -> Programs.runCommand(sandbox, program, name);
+
+    ReproducibleRun<Programs.Result> run = Sandbox.runReproducibly(options, script);
+
+    assertThat(run.value()).isEqualTo(new Programs.Result(0, "flag = 1\n"));
+    assertThat(run.yieldPoints()).extracting(YieldPoint::module).containsExactly(module);
+    Set<YieldPoint> storedPoints =
+        Set.of(YieldPoint.parse(run.yieldPoints().iterator().next().toString()));
+    try (Sandbox sandbox = Sandbox.create(options.withYieldPoints(storedPoints))) {
+      script.run(sandbox);
+      assertThat(sandbox.getLearnedYieldPoints()).isEmpty();
+      assertThat(sandbox.getTraceHash()).isEqualTo(run.traceHash());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"time_stamp_loop", "clock_loop", "yield_loop", "computation"})
+  void otherLoopIsReproducibleWithoutAYieldPoint(String name) throws Exception {
+    Script<Programs.Result> script = sandbox -> Programs.runCommand(sandbox, program, name);
+
+    ReproducibleRun<Programs.Result> run = Sandbox.runReproducibly(options, script);
+
+    assertThat(run.value()).isEqualTo(new Programs.Result(0, "flag = 1\n"));
+    assertThat(run.yieldPoints()).isEmpty();
+    assertThat(Sandbox.runReproducibly(options, script)).isEqualTo(run);
+  }
+}

@@ -1,0 +1,96 @@
+#include "check.h"
+#include <semaphore.h>
+#include <sys/times.h>
+#include <sys/timerfd.h>
+
+static struct itimerspec create_period(long value, long interval) {
+  return (struct itimerspec){create_timespec(interval), create_timespec(value)};
+}
+
+CASE(clocks_agree) {
+  struct timeval now;
+  struct timespec value;
+  gettimeofday(&now, NULL);
+  syscall(SYS_clock_gettime, CLOCK_REALTIME, &value);
+  SHOW(labs(now.tv_sec - time(NULL)) < 100 && labs(now.tv_sec - value.tv_sec) < 100);
+  SHOW(labs(syscall(SYS_time, NULL) - time(NULL)) < 100);
+  SHOW(clock_gettime(99, &value));
+  SHOW(clock_getres(CLOCK_MONOTONIC, &value) ?: value.tv_sec);
+  for (long start = times(NULL); times(NULL) == start;) continue;
+  for (long start = get_time(CLOCK_MONOTONIC); get_time(CLOCK_MONOTONIC) < start + 5 * MILLISECOND;) continue;
+  SHOW(get_time(CLOCK_PROCESS_CPUTIME_ID) > 0);
+}
+
+CASE(sleeps_last_until_their_deadline) {
+  for (clockid_t clock = CLOCK_REALTIME; clock <= CLOCK_MONOTONIC; clock++) {
+    long deadline = get_time(clock) + 10 * MILLISECOND;
+    struct timespec request = create_timespec(deadline);
+    SHOW(clock_nanosleep(clock, TIMER_ABSTIME, &request, NULL));
+    SHOW(get_time(clock) >= deadline);
+  }
+  SHOW(nanosleep(&(struct timespec){0, 1000 * MILLISECOND}, NULL));
+}
+
+CASE(interrupted_sleep_reports_the_remainder) {
+  struct timespec remainder = {0};
+  start_interrupts(SA_RESTART);
+  SHOW(nanosleep(&(struct timespec){1000}, &remainder));
+  SHOW(remainder.tv_sec > 900);
+}
+
+CASE(alarm_and_setitimer_return_the_old_value) {
+  struct itimerval old;
+  SHOW(alarm(1000));
+  SHOW(alarm(2000) > 900);
+  setitimer(ITIMER_REAL, &(struct itimerval){{7, 0}, {3000, 0}}, &old);
+  SHOW(old.it_value.tv_sec > 1900 && old.it_value.tv_sec <= 2000);
+  getitimer(ITIMER_REAL, &old);
+  SHOW(old.it_interval.tv_sec);
+}
+
+CASE(timerfd_counts_expirations) {
+  for (clockid_t clock = CLOCK_REALTIME; clock <= CLOCK_MONOTONIC; clock++) {
+    int descriptor = timerfd_create(clock, 0);
+    long count, deadline = get_time(clock) + 10 * MILLISECOND;
+    struct itimerspec period = create_period(deadline, 0);
+    SHOW(get_events(descriptor));
+    SHOW(timerfd_settime(descriptor, TFD_TIMER_ABSTIME, &period, NULL));
+    SHOW(read(descriptor, &count, 8) + count);
+    SHOW(get_time(clock) >= deadline);
+    period = create_period(MILLISECOND, MILLISECOND);
+    timerfd_settime(descriptor, 0, &period, NULL);
+    usleep(20000);
+    SHOW(read(descriptor, &count, 8) == 8 && count >= 10);
+    SHOW(timerfd_gettime(descriptor, &period) ?: period.it_interval.tv_nsec);
+    timerfd_settime(descriptor, 0, &(struct itimerspec){0}, NULL);
+    SHOW(get_events(descriptor));
+  }
+}
+
+CASE(posix_timer_sends_its_signal_and_value) {
+  sigset_t set = block_signal(SIGRTMIN);
+  struct itimerspec period = create_period(MILLISECOND, MILLISECOND);
+  siginfo_t information;
+  timer_t timer;
+  SHOW(timer_create(CLOCK_MONOTONIC, &(struct sigevent){{42}, SIGRTMIN, SIGEV_SIGNAL}, &timer));
+  timer_settime(timer, 0, &period, NULL);
+  for (int index = 0; index < 3; index++) SHOW(sigwaitinfo(&set, &information) > 0 && information.si_code == SI_TIMER ? information.si_int : 0);
+  SHOW(timer_gettime(timer, &period) ?: period.it_interval.tv_nsec);
+  SHOW(timer_getoverrun(timer) >= 0);
+  SHOW(timer_delete(timer));
+  SHOW(timer_gettime(timer, &period));
+}
+
+static void post_semaphore(union sigval value) { sem_post(value.sival_ptr); }
+
+CASE(posix_timers_start_threads) {
+  static sem_t semaphores[2];
+  struct itimerspec period = create_period(MILLISECOND, 0);
+  timer_t timer;
+  for (int index = 0; index < 2; index++) {
+    struct sigevent event = {{.sival_ptr = semaphores + index}, .sigev_notify = SIGEV_THREAD, .sigev_notify_function = post_semaphore};
+    sem_init(semaphores + index, 0, 0);
+    SHOW(timer_create(CLOCK_REALTIME, &event, &timer) ?: timer_settime(timer, 0, &period, NULL));
+  }
+  SHOW(sem_wait(semaphores) + sem_wait(semaphores + 1));
+}
