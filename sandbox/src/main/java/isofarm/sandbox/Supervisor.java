@@ -63,7 +63,7 @@ final class Supervisor implements AutoCloseable {
       cleanups.push(tracer::killTracees);
       cleanups.push(new CoreAffinity()::close);
       InitProcess init = new InitProcess(tracer, options.mounts());
-      
+
       Trace trace = new Trace(options.traceFile());
       cleanups.push(trace::close);
       machine = new Machine(tracer, init, trace, options.seed(), options.cpuCount());

@@ -4,15 +4,15 @@ import static isofarm.sandbox.call.CallHandler.PASS_THROUGH;
 import static isofarm.sandbox.linux.OpenFlags.O_CLOEXEC;
 import static isofarm.sandbox.linux.OpenFlags.O_NONBLOCK;
 import static isofarm.sandbox.linux.Syscall.CLOSE;
+import static isofarm.sandbox.linux.Syscall.DUP;
 import static isofarm.sandbox.linux.Syscall.DUP2;
 import static isofarm.sandbox.linux.Syscall.DUP3;
-import static isofarm.sandbox.linux.Syscall.DUP;
-import static isofarm.sandbox.linux.Syscall.EVENTFD2;
 import static isofarm.sandbox.linux.Syscall.EVENTFD;
+import static isofarm.sandbox.linux.Syscall.EVENTFD2;
 import static isofarm.sandbox.linux.Syscall.FCNTL;
 import static isofarm.sandbox.linux.Syscall.IOCTL;
-import static isofarm.sandbox.linux.Syscall.PIPE2;
 import static isofarm.sandbox.linux.Syscall.PIPE;
+import static isofarm.sandbox.linux.Syscall.PIPE2;
 
 import isofarm.sandbox.error.UnsupportedTargetException;
 import isofarm.sandbox.file.DescriptorTable;

@@ -1,10 +1,9 @@
 package isofarm.sandbox.call;
 
-import isofarm.sandbox.guest.GuestProcess;
+import isofarm.sandbox.guest.GuestThread;
 import isofarm.sandbox.guest.Machine;
 import isofarm.sandbox.namespace.PrivateMounts;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;
@@ -36,28 +35,40 @@ final class HostFiles {
   }
 
   /** Returns the path to use instead of {@code path}, or null if the file does not exist. */
-@Nullable String findReplacement(GuestThread caller, String path) throws IOException {
-Matcher matcher = PROCESS_PATH.matcher(path);
-if (!matcher.matches()) { return createFile(path.replace('/', '-'), findMachineContent(path)); }
-String id = matcher.group(2) == null ? matcher.group(1) : matcher.group(2);
-GuestThread thread = switch (id) {
-case "self" -> caller.process.threads.get(0);
-case "thread-self" -> caller;
-default -> machine.processes.findThread(Integer.parseInt(id));
-};
-String entry = matcher.group(3);
-if (thread == null) { return null; } else if (KERNEL_ENTRY.matcher(entry).matches()) {
-// The host's /proc knows a thread by its id on the host.
-return "/proc/" + thread.tracee.hostTid + "/" + entry; }
-return entry.equals("stat") ? thread.getStateFile(machine.init).toString() : createFile("statm", entry.equals("statm") ? "1 1 1 1 0 1 0\n" : null);
-}
+  @Nullable String findReplacement(GuestThread caller, String path) throws IOException {
+    Matcher matcher = PROCESS_PATH.matcher(path);
+    if (!matcher.matches()) {
+      return createFile(path.replace('/', '-'), findMachineContent(path));
+    }
+    String id = matcher.group(2) == null ? matcher.group(1) : matcher.group(2);
+    GuestThread thread =
+        switch (id) {
+          case "self" -> caller.process.threads.get(0);
+          case "thread-self" -> caller;
+          default -> machine.processes.findThread(Integer.parseInt(id));
+        };
+    String entry = matcher.group(3);
+    if (thread == null) {
+      return null;
+    } else if (KERNEL_ENTRY.matcher(entry).matches()) {
+      // The host's /proc knows a thread by its id on the host.
+      return "/proc/" + thread.tracee.hostTid + "/" + entry;
+    }
+    return entry.equals("stat")
+        ? thread.getStateFile(machine.init).toString()
+        : createFile("statm", entry.equals("statm") ? "1 1 1 1 0 1 0\n" : null);
+  }
 
-private @Nullable String createFile(String name, @Nullable String content) throws IOException {
-if (content == null) { return null; }
-Path path = PrivateMounts.SUPERVISOR_DIRECTORY.resolve(name);
-if (createdNames.add(name)) { Files.writeString(machine.init.getHostPath(path), content); }
-return path.toString();
-}
+  private @Nullable String createFile(String name, @Nullable String content) throws IOException {
+    if (content == null) {
+      return null;
+    }
+    Path path = PrivateMounts.SUPERVISOR_DIRECTORY.resolve(name);
+    if (createdNames.add(name)) {
+      Files.writeString(machine.init.getHostPath(path), content);
+    }
+    return path.toString();
+  }
 
   private @Nullable String findMachineContent(String path) {
     long kibibyteCount = MachineCalls.MEMORY_SIZE / 1024;
@@ -78,5 +89,4 @@ return path.toString();
       default -> null;
     };
   }
-
 }

@@ -5,15 +5,15 @@ import static isofarm.sandbox.linux.Errno.EINVAL;
 import static isofarm.sandbox.linux.Errno.ENOENT;
 import static isofarm.sandbox.linux.Syscall.ACCESS;
 import static isofarm.sandbox.linux.Syscall.CHDIR;
-import static isofarm.sandbox.linux.Syscall.FACCESSAT2;
 import static isofarm.sandbox.linux.Syscall.FACCESSAT;
+import static isofarm.sandbox.linux.Syscall.FACCESSAT2;
 import static isofarm.sandbox.linux.Syscall.FCHDIR;
 import static isofarm.sandbox.linux.Syscall.FGETXATTR;
 import static isofarm.sandbox.linux.Syscall.FLISTXATTR;
 import static isofarm.sandbox.linux.Syscall.FSTAT;
 import static isofarm.sandbox.linux.Syscall.FSTATFS;
-import static isofarm.sandbox.linux.Syscall.GETDENTS64;
 import static isofarm.sandbox.linux.Syscall.GETDENTS;
+import static isofarm.sandbox.linux.Syscall.GETDENTS64;
 import static isofarm.sandbox.linux.Syscall.GETXATTR;
 import static isofarm.sandbox.linux.Syscall.LGETXATTR;
 import static isofarm.sandbox.linux.Syscall.LISTXATTR;
@@ -123,7 +123,8 @@ final class PathCalls {
           thread, thread.executeCall(), new RandomFile(thread.choices), flags);
     }
     return HostFiles.isHostState(path)
-        ? thread.executeCall(OPEN, putReplacement(thread, path), flags, thread.getArgument(pathIndex + 2))
+        ? thread.executeCall(
+            OPEN, putReplacement(thread, path), flags, thread.getArgument(pathIndex + 2))
         : PASS_THROUGH;
   }
 
@@ -142,8 +143,13 @@ final class PathCalls {
         : PASS_THROUGH;
   }
 
-  private long putReplacement(GuestThread thread, String path) { String replacement;
-try { replacement = hostFiles.findReplacement(thread, path); } catch (IOException e) { throw new UncheckedIOException(e); }
+  private long putReplacement(GuestThread thread, String path) {
+    String replacement;
+    try {
+      replacement = hostFiles.findReplacement(thread, path);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
     if (replacement == null || replacement.length() >= SharedPage.SCRATCH_SIZE) {
       throw new ErrnoException(ENOENT);
     }

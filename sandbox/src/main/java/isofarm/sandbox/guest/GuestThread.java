@@ -7,9 +7,12 @@ import isofarm.sandbox.file.VirtualFile;
 import isofarm.sandbox.linux.Memory;
 import isofarm.sandbox.linux.Syscall;
 import isofarm.sandbox.linux.Tracee;
+import isofarm.sandbox.namespace.InitProcess;
 import isofarm.sandbox.schedule.Choices;
 import isofarm.sandbox.schedule.Task;
 import isofarm.sandbox.time.NodeClock;
+import java.io.IOException;
+import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
 /** A traced thread, and the state of its pending system call. */
@@ -48,8 +51,8 @@ public final class GuestThread extends Task {
   private final long key;
 
   private int childCount;
-private boolean isSleeping;
-private @Nullable StateFile stateFile;
+  private boolean isSleeping;
+  private @Nullable StateFile stateFile;
 
   GuestThread(GuestProcess process, Tracee tracee, int tid, long key) {
     super(process.node.group, process.node.choices.createSource(key));
@@ -121,25 +124,32 @@ private @Nullable StateFile stateFile;
   }
 
   /** Returns the guest path of a file that shows the current state of this thread. */
-public synchronized Path getStateFile(InitProcess init) throws IOException {
-if (stateFile == null) { stateFile = new StateFile(init, tid); setSleeping(isSleeping); }
-return stateFile.guestPath;
-}
+  public synchronized Path getStateFile(InitProcess init) throws IOException {
+    if (stateFile == null) {
+      stateFile = new StateFile(init, tid);
+      setSleeping(isSleeping);
+    }
+    return stateFile.guestPath;
+  }
 
-/** Synchronized, because a write of the caller may wake a thread while the sandbox is closed. */
-@Override
-protected synchronized void setSleeping(boolean isSleeping) {
-this.isSleeping = isSleeping;
-if (stateFile != null) { stateFile.setState(isSleeping ? 'S' : 'R'); }
-}
+  /** Synchronized, because a write of the caller may wake a thread while the sandbox is closed. */
+  @Override
+  protected synchronized void setSleeping(boolean isSleeping) {
+    this.isSleeping = isSleeping;
+    if (stateFile != null) {
+      stateFile.setState(isSleeping ? 'S' : 'R');
+    }
+  }
 
-synchronized void deleteStateFile() {
-StateFile file = stateFile;
-stateFile = null;
-if (file != null) { file.deleteFile(); }
-}
+  synchronized void deleteStateFile() {
+    StateFile file = stateFile;
+    stateFile = null;
+    if (file != null) {
+      file.deleteFile();
+    }
+  }
 
-long createChildKey() {
+  long createChildKey() {
     return Choices.combineKeys(key, childCount++);
   }
 }

@@ -33,11 +33,14 @@ public final class Machine {
     this.cpuCount = cpuCount;
     choices = new Choices(seed);
     network = new Network(clock, choices);
-    sharedPage = new SharedPage(init); }
+    sharedPage = new SharedPage(init);
+  }
 
-/** Releases the supervisor's mappings, which would keep the instance's tmpfs in memory. */
-public void unmapFiles() {
-sharedPage.unmapFile();
-processes.getProcesses().forEach(process -> process.threads.forEach(GuestThread::deleteStateFile));
-}
+  /** Releases the supervisor's mappings, which would keep the instance's tmpfs in memory. */
+  public void unmapFiles() {
+    sharedPage.unmapFile();
+    processes
+        .getProcesses()
+        .forEach(process -> process.threads.forEach(GuestThread::deleteStateFile));
+  }
 }

@@ -122,7 +122,7 @@ public final class ProcessTable {
   private void removeThread(GuestThread thread) {
     scheduler.removeTask(thread);
     futexes.removeWaiter(thread);
-thread.deleteStateFile();
+    thread.deleteStateFile();
     thread.process.threads.remove(thread);
     threadsByTid.remove(thread.tid);
   }

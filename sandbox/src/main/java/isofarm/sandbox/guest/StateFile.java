@@ -4,7 +4,6 @@ import isofarm.sandbox.linux.MappedFile;
 import isofarm.sandbox.namespace.InitProcess;
 import isofarm.sandbox.namespace.PrivateMounts;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
@@ -35,6 +34,6 @@ final class StateFile {
     setState('X');
     mapping.close();
     // A failure leaves a small file in a tmpfs that ends with the instance.
-hostPath.toFile().delete();
+    hostPath.toFile().delete();
   }
 }

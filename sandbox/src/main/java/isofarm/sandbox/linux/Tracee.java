@@ -55,7 +55,7 @@ public final class Tracee {
     this.tracer = tracer;
     this.hostTid = hostTid;
     memory = new Memory(tracer, hostTid);
-tracer.liveTids.add(hostTid);
+    tracer.liveTids.add(hostTid);
   }
 
   /** Attaches to a child process and stops it. The kernel kills it if the tracer thread ends. */
@@ -272,10 +272,13 @@ tracer.liveTids.add(hostTid);
       result = Libc.callKernel(WAIT4, hostTid, tracer.controlAddress, Tracer.WAIT_ALL, 0);
     } while (result == -EINTR);
     if (result < 0) {
-      throw new SandboxException("wait4(" + hostTid + "): " + Libc.strerror((int) -result)); }
-int status = tracer.control.getInt(0);
-if (WaitStatus.isTermination(status)) { tracer.liveTids.remove(hostTid); }
-return status;
+      throw new SandboxException("wait4(" + hostTid + "): " + Libc.strerror((int) -result));
+    }
+    int status = tracer.control.getInt(0);
+    if (WaitStatus.isTermination(status)) {
+      tracer.liveTids.remove(hostTid);
+    }
+    return status;
   }
 
   private void callPtrace(int request, long address, long data) {

@@ -1,13 +1,18 @@
 package isofarm.sandbox.linux;
 
 import static isofarm.sandbox.linux.Errno.EINTR;
+import static isofarm.sandbox.linux.Signals.SIGKILL;
 import static isofarm.sandbox.linux.Syscall.PTRACE;
 import static isofarm.sandbox.linux.Syscall.RT_SIGQUEUEINFO;
 import static isofarm.sandbox.linux.Syscall.RT_TGSIGQUEUEINFO;
+import static isofarm.sandbox.linux.Syscall.TKILL;
 import static isofarm.sandbox.linux.Syscall.WAIT4;
 
 import isofarm.sandbox.error.SandboxException;
 import java.nio.ByteBuffer;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
 
 /** The buffers and the watchdog that all tracees of one tracer thread share. */
 public final class Tracer {
@@ -23,13 +28,13 @@ public final class Tracer {
   final long controlAddress = Libc.getAddress(control);
   final Registers callRegisters = new Registers();
   final Watchdog watchdog = new Watchdog();
-  
-/** The threads that have not been reaped, the oldest first. */
-final Set<Integer> liveTids = new LinkedHashSet<>();
 
-long stopCount;
+  /** The threads that have not been reaped, the oldest first. */
+  final Set<Integer> liveTids = new LinkedHashSet<>();
 
-public long getStopCount() {
+  long stopCount;
+
+  public long getStopCount() {
     return stopCount;
   }
 
@@ -67,7 +72,10 @@ public long getStopCount() {
     while (liveTids.size() > remainingCount) {
       long tid = Libc.callKernel(WAIT4, -1, controlAddress, WAIT_ALL | WAIT_OWN_THREAD, 0);
       if (tid > 0 && !WaitStatus.isTermination(control.getInt(0))) {
-        Libc.callKernel(PTRACE, Tracee.PTRACE_CONT, tid, 0, 0); } else if (tid > 0) { liveTids.remove((int) tid); } else if (tid != -EINTR) {
+        Libc.callKernel(PTRACE, Tracee.PTRACE_CONT, tid, 0, 0);
+      } else if (tid > 0) {
+        liveTids.remove((int) tid);
+      } else if (tid != -EINTR) {
         return;
       }
     }

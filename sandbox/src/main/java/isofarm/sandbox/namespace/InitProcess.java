@@ -38,7 +38,6 @@ import isofarm.sandbox.linux.Tracer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -60,8 +59,6 @@ public final class InitProcess {
   private static final String HOST_NAME = "localhost";
   private static final String DEFAULT_SEARCH_PATH = "/usr/local/bin:/usr/bin:/bin";
 
-  
-
   private final CallInjector init;
 
   /**
@@ -81,7 +78,7 @@ public final class InitProcess {
       step = "create the user, PID, mount and network namespaces that isolate it from the host";
       createNamespaces(creator);
       init = creator.forkProcess();
-      
+
       step = "mount its private /tmp and /dev/shm";
       PrivateMounts.createMounts(init, getHostPath(Path.of("/")), new TreeMap<>(mounts));
       step = "configure its namespaces";
@@ -219,6 +216,4 @@ public final class InitProcess {
     }
     return error;
   }
-
-  
 }

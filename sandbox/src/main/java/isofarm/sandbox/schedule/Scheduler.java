@@ -94,8 +94,8 @@ public final class Scheduler {
   public void blockTask(Task task, long deadline, boolean isActivity) {
     dequeueTask(task);
     task.state = Task.State.WAITING;
-task.setSleeping(!isActivity);
-if (deadline != NO_DEADLINE) {
+    task.setSleeping(!isActivity);
+    if (deadline != NO_DEADLINE) {
       task.wakeTimer = clock.addTimer(deadline, isActivity, task::wakeTask);
     }
   }
@@ -126,7 +126,7 @@ if (deadline != NO_DEADLINE) {
     cancelWaits(task);
     if (task.state == Task.State.WAITING) {
       task.state = Task.State.RUNNABLE;
-task.setSleeping(false);
+      task.setSleeping(false);
       enqueueTask(task);
     }
   }

@@ -36,9 +36,9 @@ public abstract class Task {
   }
 
   /** Called when the task begins or ends a wait that is not an activity. */
-protected abstract void setSleeping(boolean isSleeping);
+  protected abstract void setSleeping(boolean isSleeping);
 
-public final void resetYieldCount() {
+  public final void resetYieldCount() {
     yieldCount = 0;
   }
 }
