@@ -72,6 +72,30 @@ class FaultShrinkTest {
   }
 
   @Test
+  void classificationTestsEachFaultThatItNames() throws Exception {
+    Counterexample history =
+        recordAroundFaults("3 GET other; 3 COMMIT", 1, Scripts.LOST_UPDATE).counterexample();
+    Replayer needsKill = build.failWhen((schedule, mode) -> hasAction(schedule, Action.Kill.class));
+
+    Counterexample plain = build.recordFinding(Scripts.LOST_UPDATE).counterexample();
+    assertThat(build.createClassifier().classifyCounterexample(history, build))
+        .isEqualTo(build.createClassifier().classifyCounterexample(plain, build));
+    assertThat(build.createClassifier().classifyCounterexample(history, needsKill).title())
+        .isEqualTo("lost update; needs a kill");
+  }
+
+  @Test
+  void failureThatIsTooRareForExperimentsIsNotSaidToNeedItsFaults() throws Exception {
+    Counterexample history =
+        recordAroundFaults("3 GET other; 3 COMMIT", 1, Scripts.LOST_UPDATE).counterexample();
+
+    assertThat(
+            build.createClassifier().classifyCounterexample(history, build.withoutBugs()).title())
+        .isEqualTo(
+            "lost update; trigger unknown, seen with a kill and a paused node or a partition");
+  }
+
+  @Test
   void faultIsRemovedIfOnlyItsWaitForRecoveryIsNeeded() throws Exception {
     Replayer replayer =
         build.failWhen((schedule, mode) -> hasAction(schedule, Action.AwaitRecovery.class));

@@ -2,9 +2,11 @@ package isofarm.api.report;
 
 import isofarm.api.campaign.CampaignState;
 import isofarm.config.ConsistencyModel;
+import isofarm.history.finding.Cause;
 import isofarm.history.proof.TargetFailure;
 import isofarm.history.run.RunEvidence;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -41,7 +43,23 @@ public record CampaignReport(
     return evidence.effectiveCounts().isEmpty()
             || (hasAnomaly && !evidence.violatedModels().contains(summary.model()))
         ? Optional.empty()
-        : Optional.of(evidence.listStrongestModels());
+        : Optional.of(
+            evidence
+                .addEvidence(new RunEvidence(Map.of(), listModelsOfLosses(), Map.of()))
+                .listStrongestModels());
+  }
+
+  /** A run sees a lost commit as a stale read, and only its classification proves the loss. */
+  private List<ConsistencyModel> listModelsOfLosses() {
+    List<ConsistencyModel> models = List.of(ConsistencyModel.values());
+    return models.stream()
+        .filter(
+            weakest ->
+                groups.stream()
+                    .filter(group -> group.status().isFailing())
+                    .anyMatch(group -> group.description().contains(Cause.describeLoss(weakest))))
+        .flatMap(weakest -> models.stream().filter(model -> model.implies(weakest)))
+        .toList();
   }
 
   /** Returns this report as one that no quorum has confirmed. Its verdict is never a pass. */

@@ -15,6 +15,7 @@ import isofarm.target.Targets;
 import isofarm.target.routing.LeaderProbe;
 import isofarm.target.routing.RoutingDriver;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -24,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Replays schedules on the replicated stand-in, whose leaders differ from those of the recording.
@@ -73,6 +75,23 @@ class RoleReplayTest {
       assertThat(replay.targetLog())
           .contains("[node %d, started with {node} = %d]".formatted(recordedLeader, leader));
       assertThat(findLeader(instance)).isNotIn(LeaderProbe.NO_LEADER, leader);
+    }
+  }
+
+  /** A failure can need such a commit, and no removal shows whether it does. */
+  @Test
+  @ExpectedToFail(value = "probe-hides-step", withExceptions = AssertionError.class)
+  void replayCommitsOnlyTheWritesOfItsRequests() throws Exception {
+    try (Target target = openCluster("single");
+        Instance instance = target.startInstance()) {
+      List<Step> steps =
+          new ArrayList<>(List.of(createStep(new Action.AwaitLeader(1, TIMEOUT_MILLIS))));
+      steps.addAll(parseSteps("1 BEGIN serializable;1 GET ~probe:leader:1:0;1 COMMIT"));
+
+      assertThat(ScheduleReplay.replaySchedule(instance, steps, ReplayObserver.NONE).steps())
+          .filteredOn(Step::isOperation)
+          .extracting(Step::reply)
+          .containsExactly(Reply.NIL);
     }
   }
 

@@ -3,6 +3,7 @@ package isofarm.history.finding;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import isofarm.config.ConsistencyModel;
 import java.util.List;
 
 /**
@@ -39,6 +40,13 @@ public record Cause(
   /** Returns the key of {@link #asIntroduced} for a cause with {@code key}. */
   public static String formatIntroducedKey(String key) {
     return key.startsWith(INTRODUCED_PREFIX) ? key : INTRODUCED_PREFIX + key;
+  }
+
+  /** Returns the sentence by which a description states that an experiment proved a lost commit. */
+  public static String describeLoss(ConsistencyModel weakestViolatedModel) {
+    return "The write is still missing after a later commit and a quiet period, which "
+        + weakestViolatedModel
+        + " and every stronger model forbid.";
   }
 
   public boolean isIntroduced() {

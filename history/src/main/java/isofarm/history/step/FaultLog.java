@@ -5,14 +5,20 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /** The nodes and faults of a list of steps. */
 public final class FaultLog {
   private final NavigableMap<Integer, Action.Quiesce> quietPeriods = new TreeMap<>();
   private final Int2IntOpenHashMap nodesBySession = new Int2IntOpenHashMap();
   private final NavigableMap<Integer, Integer> leadersByIndex = new TreeMap<>();
+
+  /** The steps that start a fault of the recorded leader, after which another node may lead. */
+  private final NavigableSet<Integer> leaderFaultIndexes = new TreeSet<>();
+
   private int highestNode = 1;
   private final NavigableMap<Integer, Integer> endIndexesByFault = new TreeMap<>();
   private final Map<String, Integer> activeFaultsBySubject = new HashMap<>();
@@ -21,6 +27,9 @@ public final class FaultLog {
     Action action = step.action();
     if (action.startsFault()) {
       endIndexesByFault.put(index, Integer.MAX_VALUE);
+      if (action.listNodes().contains(findLeader(index))) {
+        leaderFaultIndexes.add(index);
+      }
       // The kill of a paused node also ends the pause.
       Integer replacedIndex = activeFaultsBySubject.put(action.formatSubject(), index);
       if (replacedIndex != null) {
@@ -64,11 +73,16 @@ public final class FaultLog {
 
   /**
    * Returns "the leader" if one of {@code nodes} leads at step {@code index}, else "a follower", or
-   * "" if roles are unknown.
+   * "" if roles are unknown, as they are after a fault of the leader until a step records one.
    */
   public String describeRole(List<Integer> nodes, int index) {
     int leader = findLeader(index);
-    if (leader == 0) {
+    Integer faultIndex = leaderFaultIndexes.lower(index);
+    Integer leaderIndex = leadersByIndex.floorKey(index);
+    if (leader == 0
+        || (leaderIndex == null
+            ? hasFaultDuring(index, leadersByIndex.firstKey())
+            : faultIndex != null && faultIndex > leaderIndex)) {
       return "";
     }
     return nodes.contains(leader) ? "the leader" : "a follower";

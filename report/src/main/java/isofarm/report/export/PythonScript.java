@@ -191,9 +191,12 @@ public final class PythonScript {
                     + "\nSTEPS = [\n");
     for (int index = 0; index < steps.size(); index++) {
       Step step = steps.get(index);
-      if (step.action() instanceof Action.AwaitLeader leader
-          && transactions.getFaults().hasFaultDuring(index, index)) {
-        step = new Step(0, new Action.Sleep(leader.timeoutMillis()), Reply.OK, 0);
+      if (step.action() instanceof Action.AwaitLeader leader) {
+        boolean awaitsElection = transactions.getFaults().hasFaultDuring(index, index);
+        data.append(
+            "    Step(0, [], \"+OK\", action=\"await-leader\", arguments=(%s,), sleep=%s),\n"
+                .formatted(leader.node(), awaitsElection ? leader.timeoutMillis() / 1000.0 : 0.0));
+        continue;
       }
       data.append(
           formatStep(
@@ -221,6 +224,9 @@ public final class PythonScript {
           + Stream.concat(step.action().listNodes().stream(), counts)
               .map(Object::toString)
               .collect(joining(", ", "(", ",)"))
+          + (step.action() instanceof Action.AwaitRecovery await
+              ? ", timeout=" + await.timeoutMillis() / 1000.0
+              : "")
           + "),\n";
     } else if (!step.isRequest()) {
       return "    Step("

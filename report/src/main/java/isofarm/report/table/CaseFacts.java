@@ -48,7 +48,9 @@ public final class CaseFacts {
         + formatSize(summary.size());
   }
 
-  /** Returns what a reader needs to know before the schedule: baseline, masking and title. */
+  /**
+   * Returns what a reader needs to know before the schedule: baseline, masking, probes and title.
+   */
   public static List<Fact> listRemarks(Case shownCase, CaseSummary summary, GroupRow row) {
     List<Fact> facts = new ArrayList<>();
     BaselineResult baseline = summary.baseline();
@@ -74,9 +76,21 @@ public final class CaseFacts {
                   + String.join(", ", summary.maskedBy())
                   + "."));
     }
+    facts.addAll(describeProbes(shownCase));
     facts.add(new Fact("Title", row.explainTitle(summary)));
     facts.removeIf(fact -> fact.value().isEmpty());
     return facts;
+  }
+
+  /** On several nodes, probes write. The failure may need their commits, so a reader must know. */
+  public static List<Fact> describeProbes(Case shownCase) {
+    return shownCase.origin().target().nodes() == 1
+        ? List.of()
+        : List.of(
+            new Fact(
+                "Probes",
+                "Before step 1, each node commits a probe, which writes ~probe: keys. The failure may"
+                    + " need these commits, and those of later probes."));
   }
 
   private static List<Fact> describeDifference(

@@ -34,7 +34,7 @@ public final class CaseText {
 
   /** Renders a case without a replay command. */
   public static String describeCase(Case shownCase) {
-    return describeCase(shownCase, List.of());
+    return describeCase(shownCase, CaseFacts.describeProbes(shownCase));
   }
 
   private static String describeCase(Case shownCase, List<Fact> remarks) {

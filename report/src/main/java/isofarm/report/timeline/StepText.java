@@ -43,9 +43,9 @@ public final class StepText {
     } else if (action instanceof Action.Connect connect) {
       return "connect to node " + connect.node();
     } else if (action instanceof Action.AwaitRecovery await) {
-      return "await node " + await.node();
+      return "await node " + await.node() + " (commits a probe)";
     } else if (action instanceof Action.AwaitLeader leader) {
-      return "node " + leader.node() + " is the leader";
+      return "node " + leader.node() + " is the leader (commits probes)";
     } else if (action instanceof Action.Rotate rotate) {
       return "up to " + rotate.count() + " attempts on other nodes and keys";
     } else if (action instanceof Action.DiskHold hold) {

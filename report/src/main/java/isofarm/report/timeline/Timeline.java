@@ -15,13 +15,15 @@ import org.jspecify.annotations.Nullable;
  * @param sessions the sessions that have an event, ascending; 0 stands for sleeps and faults
  * @param transactionNames {@code T1}, {@code T2} and so on in BEGIN order, by transaction id
  * @param failure the counterexample's, with its cycle starting at the earliest transaction
+ * @param rolesBySession the role of each session's node at its first request; empty if unknown
  */
 public record Timeline(
     List<Integer> sessions,
     List<Row> rows,
     Map<Long, String> transactionNames,
     Failure failure,
-    FaultLog faults) {
+    FaultLog faults,
+    Map<Integer, String> rolesBySession) {
   /** One line of the table. */
   public sealed interface Row {}
 
@@ -53,6 +55,7 @@ public record Timeline(
     BEGIN,
     STATEMENT,
     END,
+    FAULT,
     BLOCKED,
     WOKEN
   }
@@ -68,9 +71,8 @@ public record Timeline(
   }
 
   public String formatColumnName(int session) {
-    String node = faults.hasSeveralNodes() ? ", node " + faults.getNode(session) : "";
-    // The role at the start. A later step names each new leader.
-    String role = faults.describeRole(List.of(faults.getNode(session)), 0);
+    String node = isCluster() ? ", node " + faults.getNode(session) : "";
+    String role = rolesBySession.getOrDefault(session, "");
     return session == 0
         ? "Environment"
         : "Session " + session + node + (role.isEmpty() ? "" : " (" + role + ")");
@@ -80,9 +82,11 @@ public record Timeline(
    * Returns a short form of the column's name, for a screen on which all sessions share a column.
    */
   public String formatSessionTag(int session) {
-    return "S"
-        + session
-        + (faults.hasSeveralNodes() && session != 0 ? ", node " + faults.getNode(session) : "");
+    return "S" + session + (isCluster() && session != 0 ? ", node " + faults.getNode(session) : "");
+  }
+
+  private boolean isCluster() {
+    return faults.hasSeveralNodes() || faults.findLeader(0) != 0;
   }
 
   public String getTransactionName(long transaction) {
@@ -97,7 +101,8 @@ public record Timeline(
         event.sentenceIndexes().stream()
             .map(index -> Integer.toString(index + 1))
             .collect(joining(","));
-    return (event.transaction() == null ? "" : getTransactionName(event.transaction()) + " ")
+    return (event.kind() == Kind.FAULT ? "!! " : "")
+        + (event.transaction() == null ? "" : getTransactionName(event.transaction()) + " ")
         + event.request()
         + (event.result().isEmpty() ? "" : " " + event.result())
         + (sentenceNumbers.isEmpty() ? "" : " [" + sentenceNumbers + "]");

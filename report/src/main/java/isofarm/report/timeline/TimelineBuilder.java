@@ -9,7 +9,10 @@ import isofarm.history.proof.Observation;
 import isofarm.history.proof.Proof;
 import isofarm.history.proof.TargetFailure;
 import isofarm.history.step.Action;
+import isofarm.history.step.FaultLog;
+import isofarm.history.step.Outcome;
 import isofarm.history.step.Reply;
+import isofarm.history.step.Statement;
 import isofarm.history.step.Step;
 import isofarm.history.step.Transaction;
 import isofarm.history.step.Transactions;
@@ -38,6 +41,7 @@ import org.jspecify.annotations.Nullable;
 final class TimelineBuilder {
   private static final int UNFOLDED_STEP_LIMIT = 48;
   private static final int UNFOLDED_SESSION_LIMIT = 5;
+  private static final int UNFOLDED_TRANSACTION_LIMIT = 4;
   private static final int UNFOLDED_MAINTENANCE_LIMIT = 4;
   private static final int CONCURRENT_TRANSACTION_LIMIT = 3;
 
@@ -46,6 +50,11 @@ final class TimelineBuilder {
   private final Failure failure;
   private final Set<Long> citedTransactions;
   private final Set<String> citedKeys;
+
+  /** The uncited transactions that commit a write of a cited key, if they are few. */
+  private final Set<Long> shownWriters = new HashSet<>();
+
+  private final Map<Integer, Integer> firstRequestsBySession = new HashMap<>();
   private final boolean foldsTransactions;
   private final boolean foldsMaintenance;
   private final Map<Integer, SortedSet<Integer>> sentencesByCitedStep = new HashMap<>();
@@ -71,10 +80,28 @@ final class TimelineBuilder {
     if (failure instanceof TargetFailure && !steps.isEmpty()) {
       Optional.ofNullable(findTransaction(steps.size() - 1)).ifPresent(citedTransactions::add);
     }
+    for (int index = 0; index < steps.size(); index++) {
+      if (steps.get(index).isRequest()) {
+        firstRequestsBySession.putIfAbsent(steps.get(index).session(), index);
+      }
+    }
+    List<Transaction> uncited =
+        transactions.listTransactions().stream()
+            .filter(transaction -> !citedTransactions.contains((long) transaction.id()))
+            .toList();
     foldsTransactions =
         mayFold
             && (steps.size() > UNFOLDED_STEP_LIMIT
-                || steps.stream().map(Step::session).distinct().count() > UNFOLDED_SESSION_LIMIT);
+                || (firstRequestsBySession.size() > UNFOLDED_SESSION_LIMIT
+                    && uncited.size() > UNFOLDED_TRANSACTION_LIMIT));
+    List<Transaction> writers = uncited.stream().filter(this::commitsCitedKey).toList();
+    if (writers.size() <= UNFOLDED_TRANSACTION_LIMIT) {
+      writers.stream()
+          .filter(
+              writer ->
+                  writer.stepIndexes().size() <= UNFOLDED_STEP_LIMIT / UNFOLDED_TRANSACTION_LIMIT)
+          .forEach(writer -> shownWriters.add((long) writer.id()));
+    }
     foldsMaintenance =
         foldsTransactions
             && steps.stream().filter(step -> step.hasVerb(Verb.MAINTAIN)).count()
@@ -91,6 +118,13 @@ final class TimelineBuilder {
     if (foldsTransactions) {
       selectBoundarySteps();
     }
+  }
+
+  private boolean commitsCitedKey(Transaction transaction) {
+    return transaction.outcome() != Outcome.ABORTED
+        && transaction.operations().stream()
+            .map(Statement::request)
+            .anyMatch(request -> request.verb().isWrite() && citedKeys.contains(request.first()));
   }
 
   /**
@@ -175,8 +209,14 @@ final class TimelineBuilder {
       }
     }
     closeFold();
+    FaultLog faults = transactions.getFaults();
+    Map<Integer, String> rolesBySession = new HashMap<>();
+    firstRequestsBySession.forEach(
+        (session, index) ->
+            rolesBySession.put(
+                session, faults.describeRole(List.of(faults.getNode(session)), index)));
     return new Timeline(
-        List.copyOf(sessions), rows, transactionNames, failure, transactions.getFaults());
+        List.copyOf(sessions), rows, transactionNames, failure, faults, rolesBySession);
   }
 
   private SortedSet<Integer> citeStep(int stepIndex) {
@@ -190,8 +230,11 @@ final class TimelineBuilder {
 
   private void addStep(int stepIndex) {
     Step step = steps.get(stepIndex);
-    if (step.action() instanceof Action.Connect) {
-      return; // The column name shows the node.
+    if (step.action() instanceof Action.Connect
+        && foldsTransactions
+        && isFolded(firstRequestsBySession.getOrDefault(step.session(), stepIndex))) {
+      foldedSteps.add(stepIndex);
+      return;
     } else if (step.action() instanceof Action.Repeat repeat) {
       closeFold();
       rows.add(
@@ -202,7 +245,7 @@ final class TimelineBuilder {
                   repeat.count())));
       return;
     } else if (!step.isRequest()) {
-      addEvent(Kind.STATEMENT, stepIndex, "");
+      addEvent(step.action().startsFault() ? Kind.FAULT : Kind.STATEMENT, stepIndex, "");
       return;
     }
     Verb verb = step.request().verb();
@@ -250,6 +293,7 @@ final class TimelineBuilder {
         ? foldsMaintenance
         : foldsTransactions
             && !citedTransactions.contains(findTransaction(stepIndex))
+            && !shownWriters.contains(findTransaction(stepIndex))
             && !boundarySteps.contains(stepIndex);
   }
 

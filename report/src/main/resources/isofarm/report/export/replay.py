@@ -59,6 +59,10 @@ LIMIT_ERROR = re.compile(
 )
 # The key and the value by which the script recognizes a server that it has used before.
 USE_MARKER = "!used"
+# A probe is a transaction that isofarm repeats until it commits. A failure can need that commit.
+PROBE_PREFIX = "~probe:"
+RECOVERY_WRITES = ["1"] * 8
+LEADER_WRITES = ["x" * 1024] * 16
 
 
 @dataclass
@@ -73,7 +77,8 @@ class Step:
     pause: str = ""  # the +YIELD reply at which the statement stays while other sessions run
     sleep: float = 0.0
     node: int = 1  # the node of the session
-    action: str = ""  # a fault, its end, or await-recovery
+    action: str = ""  # a fault, its end, await-recovery or await-leader
+    timeout: float = 0.0  # of await-recovery during a fault
     arguments: tuple[int, ...] = ()  # the node; or the link's source, destination and message count
 
 
@@ -230,6 +235,15 @@ class Replay:
             except TimeoutError:
                 if not self.deployment.has_fault():
                     raise
+            timeout = step.timeout if self.deployment.has_fault() else self.timeout
+            commit_probe(self.deployment, node, RECOVERY_WRITES * (NODE_TOTAL > 1), timeout)
+            return
+        if step.action == "await-leader":
+            time.sleep(step.sleep)
+            split_nodes = self.deployment.list_split_nodes() if self.deployment.has_fault() else []
+            for each in self.deployment.nodes:
+                if each not in split_nodes:
+                    commit_probe(self.deployment, each, LEADER_WRITES, self.timeout)
             return
         self.deployment.apply_action(step.action, *step.arguments)
         if step.action in ("kill", "pause"):
@@ -337,6 +351,7 @@ class Replay:
         if step.action:
             self.lines.append(f"{index + 1:4}  {step.action} {' '.join(map(str, step.arguments))}")
             self.apply_action(step)
+            return
         if not step.request:
             time.sleep(step.sleep)
             if step.closes and step.session in self.sessions:
@@ -689,11 +704,14 @@ def add_prefix(request: list[str], prefix: str) -> list[str]:
 
 
 def remove_prefix(reply: Reply, prefix: str) -> Reply:
+    """Also removes the rows of probes, which no step has written."""
     if not isinstance(reply, list):
         return reply
+    is_probe = [isinstance(key, bytes) and key.startswith(PROBE_PREFIX.encode()) for key in reply]
     return [
         item[len(prefix) :] if index % 2 == 0 and isinstance(item, bytes) else item
         for index, item in enumerate(reply)
+        if not is_probe[index - index % 2]
     ]
 
 
@@ -817,6 +835,28 @@ def wait_until_ready(
         time.sleep(0.01)
 
 
+def commit_probe(deployment: Deployment, node: int, values: list[str], timeout: float) -> None:
+    """Repeats a transaction that writes values to new keys, until it commits or timeout passes."""
+    begins = (step.request[:2] for step in STEPS if step.request[:1] == ["BEGIN"])
+    begin = next(begins, ["BEGIN", "serializable"])
+    deadline = time.monotonic() + timeout
+    attempt_timeout = 0.25
+    while deployment.is_running(node) and time.monotonic() < deadline:
+        prefix = f"{PROBE_PREFIX}{time.monotonic_ns() // 1000 % 10**8}:"
+        writes = [["PUT", f"{prefix}{index}", value] for index, value in enumerate(values)]
+        requests = [begin, ["GET", prefix + "0"], *writes[: 1 if HAS_LIMITS else None], ["COMMIT"]]
+        try:
+            port = deployment.get_port(node)
+            with contextlib.closing(Connection(port, attempt_timeout)) as connection:
+                if not any(is_error(connection.call_command(*each)) for each in requests):
+                    return
+        except socket.timeout:
+            attempt_timeout *= 2
+        except OSError:
+            deployment.check_processes()
+        time.sleep(0.01)
+
+
 def start_all_nodes(deployment: Deployment, timeout: float) -> None:
     deployment.end_faults()
     for node in deployment.processes:
@@ -849,12 +889,18 @@ class Launcher:
                 has_exited, self.reserves_ports = True, False
             else:
                 if not self.has_lost_port(deployment):
-                    return deployment
+                    return self.probe_nodes(deployment)
                 if had_foreign_listener:
                     self.has_forwarder = True
-                    return deployment
+                    return self.probe_nodes(deployment)
                 had_foreign_listener = True
             deployment.close()
+
+    def probe_nodes(self, deployment: Deployment) -> Deployment:
+        """The steps of a cluster start once each node has committed a probe."""
+        for node in deployment.nodes if NODE_TOTAL > 1 else []:
+            commit_probe(deployment, node, RECOVERY_WRITES, self.arguments.start_timeout)
+        return deployment
 
     def has_lost_port(self, deployment: Deployment) -> bool:
         # Without SO_REUSEADDR, the connections of a killed server make its restart fail.

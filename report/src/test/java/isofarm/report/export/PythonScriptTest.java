@@ -209,31 +209,54 @@ class PythonScriptTest {
                 "1 BEGIN serializable\n1 PUT y 1\n1 COMMIT\n1 BEGIN serializable\n1 COMMIT"));
     steps.add(4, new Step(1, new Request(Verb.SCAN, "a", "z"), new Reply.Rows(List.of()), 0));
     steps.add(3, new Step(0, new Action.Stall(1, 2, 0), Reply.OK, 0));
-    Case template = Cases.createCase("a", LOST_UPDATE);
-    TargetSpec target =
-        TargetSpec.forCommand(faultyCommand).withNodesAndFaults(3, List.of(FaultType.PARTITION));
-    Counterexample counterexample =
-        new Counterexample(
-            steps,
-            Checker.checkSteps(steps, ConsistencyModel.STRICT_SERIALIZABLE).anomalies().get(0));
-    Path script =
-        Files.writeString(
-            directory.resolve("stall.py"),
-            ExportFormat.PYTHON.exportCase(
-                new Case(
-                    "a",
-                    "g1",
-                    template.origin().withTarget(target, "test"),
-                    counterexample,
-                    Label.WITNESSED,
-                    template.replays(),
-                    null,
-                    0,
-                    "")));
+    Path script = exportClusterScript(steps, faultyCommand, FaultType.PARTITION);
 
     assertThat(script).content().contains("stall link 1->2", "Session 1, node 1");
     Result faulty = runScript(script, faultyCommand);
     assertThat(faulty.output()).contains("reproduced: stale-read");
+  }
+
+  /** The restarted node reuses the identifier of its last commit, which only a probe has made. */
+  @Test
+  void scriptCommitsTheProbesThatAReplaySends() throws Exception {
+    List<String> command =
+        buildCommand(
+            "--engine replicated --node {node} --peer-port {port:peer} --peers {proxies:peer}"
+                + " --election single --bug last-id-reused");
+    List<Step> steps = new ArrayList<>();
+    Stream.of(new Action.Kill(2), new Action.AwaitRecovery(1, 10_000), new Action.Start(2))
+        .forEach(action -> steps.add(new Step(0, action, Reply.OK, 0)));
+    steps.add(new Step(1, new Action.Connect(2), Reply.OK, 0));
+    steps.addAll(
+        Cases.parseSteps(
+            "1 BEGIN serializable\n1 PUT x 1\n1 COMMIT\n1 BEGIN serializable\n1 GET x -> nil\n1 COMMIT"));
+    Path script = exportClusterScript(steps, command, FaultType.KILL);
+
+    assertThat(runScript(script, command).output()).contains("reproduced: stale-read");
+    assertThat(script).content().contains("Before step 1, each node commits a probe");
+  }
+
+  private Path exportClusterScript(List<Step> steps, List<String> command, FaultType fault)
+      throws Exception {
+    Case template = Cases.createCase("a", LOST_UPDATE);
+    TargetSpec target = TargetSpec.forCommand(command).withNodesAndFaults(3, List.of(fault));
+    Counterexample counterexample =
+        new Counterexample(
+            steps,
+            Checker.checkSteps(steps, ConsistencyModel.STRICT_SERIALIZABLE).anomalies().get(0));
+    return Files.writeString(
+        directory.resolve("cluster.py"),
+        ExportFormat.PYTHON.exportCase(
+            new Case(
+                "a",
+                "g1",
+                template.origin().withTarget(target, "test"),
+                counterexample,
+                Label.WITNESSED,
+                template.replays(),
+                null,
+                0,
+                "")));
   }
 
   @Test

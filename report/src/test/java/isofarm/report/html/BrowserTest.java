@@ -74,7 +74,7 @@ class BrowserTest {
           .asString()
           .contains("S1, node 3");
       assertThat(browser.findElements(cssSelector(".event")))
-          .hasSize(9)
+          .hasSize(10)
           .allSatisfy(
               event -> assertThat(event.getRect().x + event.getRect().width).isLessThan(390));
     } finally {

@@ -18,6 +18,7 @@ import isofarm.target.TargetInfo;
 import java.util.List;
 import java.util.Map;
 import java.util.NoSuchElementException;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
@@ -35,6 +36,7 @@ public final class CauseClassifier {
   private final Request begin;
   private final ReplayCache cache = new ReplayCache();
   private final Map<String, Boolean> resultsByProbe = new ConcurrentHashMap<>();
+  private final Map<String, Optional<ConsistencyModel>> lossesByCause = new ConcurrentHashMap<>();
 
   /** The keys for which fresh instances have confirmed that the baseline passes. */
   private final Set<String> introducedKeys = ConcurrentHashMap.newKeySet();
@@ -90,7 +92,7 @@ public final class CauseClassifier {
   private Cause runExperiments(SearchContext context, Recording reduced)
       throws InterruptedException {
     try {
-      return new Classification(context, createFinder(context), reduced).findCause();
+      return new Classification(context, createFinder(context), reduced, lossesByCause).findCause();
     } catch (IndexOutOfBoundsException | NoSuchElementException | ClassCastException e) {
       LOGGER.warn("the classification of {} failed", reduced.failure().signature(), e);
       return guessCause(reduced.toCounterexample());

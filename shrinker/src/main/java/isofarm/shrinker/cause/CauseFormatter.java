@@ -3,6 +3,7 @@ package isofarm.shrinker.cause;
 import static java.util.stream.Collectors.joining;
 
 import isofarm.base.EnumNames;
+import isofarm.config.ConsistencyModel;
 import isofarm.history.finding.Cause;
 import isofarm.history.proof.Anomaly;
 import isofarm.history.proof.Failure;
@@ -39,6 +40,10 @@ public final class CauseFormatter {
 
   private static final String CYCLE_KEY = "cycle";
   private static final String INTERMEDIATE_KEY = "intermediate-state";
+  private static final String NEEDS_INFIX = "; needs ";
+  private static final String LOSS_TITLE = "lost commit";
+  private static final String RARE_SENTENCE =
+      "Replays did not show this failure often enough to find what it needs.";
   private static final String PROOF_INFIX = ", proved as ";
 
   /** One defect often fails several kinds of statement. */
@@ -200,13 +205,39 @@ public final class CauseFormatter {
             cause.conditions());
   }
 
+  /** Returns {@code staleRead} as a loss that violates {@code model}, in the same group. */
+  static Cause markLoss(Cause staleRead, ConsistencyModel model) {
+    return new Cause(
+        staleRead.key(),
+        staleRead.variant(),
+        LOSS_TITLE + staleRead.title().substring(Phenomenon.STALE_READ.title.length()),
+        staleRead.description() + " " + Cause.describeLoss(model),
+        staleRead.conditions());
+  }
+
+  /** Returns {@code cause}, which replays too rarely to show that it needs its faults. */
+  static Cause markFaultsUntested(Cause cause, List<TriggerCondition> conditions) {
+    List<TriggerCondition> faults =
+        conditions.stream().filter(each -> each.feature().rank == Rank.FAULT).toList();
+    return faults.isEmpty()
+        ? cause
+        : new Cause(
+            cause.key(),
+            cause.variant(),
+            cause.title().substring(0, cause.title().lastIndexOf(NEEDS_INFIX))
+                + "; trigger unknown, seen with "
+                + joinPhrases(faults),
+            cause.description().replace(describeConditions(conditions), RARE_SENTENCE),
+            cause.conditions());
+  }
+
   /** All anomalies share one key, because their names do not separate bugs. */
   static Cause formatProvisionalCause(Failure failure) {
     return new Cause(
         failure instanceof TargetFailure ? formatFailureKey(failure) : "not-reproduced",
         failure.anomaly() + "+not-reproduced",
         nameFailure(failure) + "; trigger unknown",
-        "Replays did not show this failure often enough to find what it needs.");
+        RARE_SENTENCE);
   }
 
   /** Returns the cause of every cycle on a build that does not protect reads at all. */
@@ -231,7 +262,7 @@ public final class CauseFormatter {
 
   private static String namePhenomenon(Phenomenon phenomenon, Occurrence minimal, Failure proved) {
     if (phenomenon == Phenomenon.STALE_READ && proved.anomaly().equals("lost-commit")) {
-      return "lost commit"; // The proof shows that the write never appears.
+      return LOSS_TITLE; // The proof shows that the write never appears.
     }
     return phenomenon == Phenomenon.CYCLE ? nameCycle(minimal.core()) : phenomenon.title;
   }
@@ -325,7 +356,7 @@ public final class CauseFormatter {
         .forEach(keyConditions::add);
     return conditions.isEmpty()
         ? title
-        : title + "; needs " + joinPhrases(keyConditions.isEmpty() ? conditions : keyConditions);
+        : title + NEEDS_INFIX + joinPhrases(keyConditions.isEmpty() ? conditions : keyConditions);
   }
 
   private static String describeConditions(List<TriggerCondition> conditions) {

@@ -1,6 +1,7 @@
 package isofarm.shrinker.cause;
 
 import isofarm.base.EnumNames;
+import isofarm.config.ConsistencyModel;
 import isofarm.history.finding.Cause;
 import isofarm.history.proof.Anomaly;
 import isofarm.history.proof.TargetFailure;
@@ -20,14 +21,23 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The experiments that find the cause of one reduced finding. */
-record Classification(SearchContext context, SymptomFinder finder, Recording reduced) {
+/**
+ * The experiments that find the cause of one reduced finding.
+ *
+ * @param lossesByCause the results of the build's {@link LossExperiment}s, by key and variant
+ */
+record Classification(
+    SearchContext context,
+    SymptomFinder finder,
+    Recording reduced,
+    Map<String, Optional<ConsistencyModel>> lossesByCause) {
   /** 40 statements: several times as many as a reduced crash has. */
   private static final int PLAIN_TRANSACTION_COUNT = 10;
 
@@ -176,13 +186,14 @@ record Classification(SearchContext context, SymptomFinder finder, Recording red
         .toList();
   }
 
-  private Cause formatRareCause(Symptom symptom) {
+  private Cause formatRareCause(Symptom symptom) throws InterruptedException {
     List<TriggerCondition> conditions = new ArrayList<>(listReducedConditions(symptom));
     conditions.add(new TriggerCondition(WorkloadFeature.CHANCE));
-    return formatCause(new Explanation(symptom, conditions));
+    return CauseFormatter.markFaultsUntested(
+        formatCause(new Explanation(symptom, conditions)), conditions);
   }
 
-  private Cause formatCause(Explanation result) {
+  private Cause formatCause(Explanation result) throws InterruptedException {
     return formatCause(result, result, "");
   }
 
@@ -190,11 +201,31 @@ record Classification(SearchContext context, SymptomFinder finder, Recording red
    * The key comes from the most {@code basic} explanation. The step to it can reach another bug, so
    * the finding's {@code own} explanation gives the variant, and is what later slices resemble.
    */
-  private Cause formatCause(Explanation own, Explanation basic, String variantSuffix) {
-    return CauseFormatter.formatCause(
-        basic,
-        reduced.failure(),
-        CauseFormatter.formatVariant(reduced, own) + variantSuffix,
-        finder.listConditionNames(own.symptom()));
+  private Cause formatCause(Explanation own, Explanation basic, String variantSuffix)
+      throws InterruptedException {
+    Cause cause =
+        CauseFormatter.formatCause(
+            basic,
+            reduced.failure(),
+            CauseFormatter.formatVariant(reduced, own) + variantSuffix,
+            finder.listConditionNames(own.symptom()));
+    return basic.symptom().phenomenon() == Phenomenon.STALE_READ
+            && !reduced.failure().anomaly().equals("lost-commit")
+        ? testForLoss(cause, basic.symptom())
+        : cause;
+  }
+
+  private Cause testForLoss(Cause cause, Symptom staleRead) throws InterruptedException {
+    String key = cause.key() + " " + cause.variant();
+    Optional<ConsistencyModel> violated = lossesByCause.getOrDefault(key, Optional.empty());
+    if (!lossesByCause.containsKey(key)) {
+      LossExperiment experiment =
+          new LossExperiment(context, staleRead, finder.createOracle(staleRead));
+      violated = experiment.proveLoss();
+      if (experiment.isDecided()) {
+        lossesByCause.put(key, violated);
+      }
+    }
+    return violated.map(model -> CauseFormatter.markLoss(cause, model)).orElse(cause);
   }
 }

@@ -14,15 +14,19 @@ import isofarm.shrinker.phenomenon.Trace;
 import isofarm.shrinker.reduction.SearchContext;
 import isofarm.shrinker.schedule.Recording;
 import isofarm.shrinker.schedule.Schedule;
+import isofarm.shrinker.schedule.Unit;
+import isofarm.shrinker.schedule.UnitTree;
 import isofarm.shrinker.statistics.SequentialTest;
 import isofarm.shrinker.trial.FailureMatcher;
 import isofarm.shrinker.trial.FailureMatcher.Criterion;
 import isofarm.shrinker.trial.Oracle;
 import isofarm.shrinker.trial.Trial;
 import java.util.Comparator;
+import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -67,25 +71,47 @@ record SymptomFinder(SearchContext context, BuildProbes probes) {
         .toList();
   }
 
-  /** Returns the earliest phenomenon that the model forbids or that the build usually prevents. */
+  /**
+   * Returns the earliest phenomenon that the model forbids or that the build usually prevents. If
+   * {@code recording} has faults, one that needs them goes first, so that a bug of plain
+   * transactions in the same steps cannot hide it.
+   */
   Symptom findSymptom(Recording recording) throws InterruptedException {
-    return findSymptom(recording, access -> true);
+    Symptom earliest = findSymptom(recording, access -> true, EnumSet.allOf(Phenomenon.class));
+    Set<Phenomenon> remaining = EnumSet.allOf(Phenomenon.class);
+    for (Symptom symptom = earliest;
+        recording.schedule().hasFault() && symptom.phenomenon() != null;
+        symptom = findSymptom(recording, access -> true, remaining)) {
+      if (!occursWithoutFaults(symptom)) {
+        return symptom;
+      }
+      remaining.remove(symptom.phenomenon());
+    }
+    return earliest;
+  }
+
+  private boolean occursWithoutFaults(Symptom symptom) throws InterruptedException {
+    Schedule schedule = symptom.recording().schedule();
+    List<Unit> outages = UnitTree.listOutages(schedule, UnitTree.listRoots(symptom.recording()));
+    return findHit(List.of(schedule.removeUnits(outages)), createOracle(symptom)).isPresent();
   }
 
   /** Like {@link #findSymptom}, but ignores the unrelated keys that an unreduced slice has. */
   Symptom findCitedSymptom(Recording slice) throws InterruptedException {
     List<String> keys = slice.listCitedKeys();
-    return findSymptom(slice, access -> keys.contains(access.key()));
+    return findSymptom(
+        slice, access -> keys.contains(access.key()), EnumSet.allOf(Phenomenon.class));
   }
 
-  private Symptom findSymptom(Recording recording, Predicate<Access> isRelevant)
+  private Symptom findSymptom(
+      Recording recording, Predicate<Access> isRelevant, Set<Phenomenon> phenomena)
       throws InterruptedException {
     if (!(recording.failure() instanceof Anomaly)) {
       return new Symptom(null, recording);
     }
     Trace trace = new Trace(recording.schedule());
     List<Candidate> candidates =
-        streamCandidates(createDetector(), trace, isRelevant, Phenomenon.values())
+        streamCandidates(createDetector(), trace, isRelevant, phenomena.toArray(Phenomenon[]::new))
             .sorted(
                 Comparator.comparingInt(
                     each ->

@@ -2,12 +2,13 @@ package isofarm.shrinker.feature;
 
 import isofarm.history.step.Action;
 import isofarm.history.step.Verb;
+import isofarm.shrinker.phenomenon.Trace;
 import isofarm.shrinker.schedule.ScheduleEditor;
 import java.util.List;
 import java.util.stream.Stream;
 
 /** Detects faults, and how the core depends on them. */
-final class FaultSites {
+public final class FaultSites {
   /** No fault is active, so the wait ends by its condition and this timeout is only a bound. */
   private static final int RECOVERY_TIMEOUT_MILLIS = 60_000;
 
@@ -44,15 +45,21 @@ final class FaultSites {
         site.getTrace().getStep(site.index() - 1).hasVerb(Verb.BEGIN)
             ? site.index() - 1
             : site.index();
-    List<Action> recovery =
-        Stream.concat(
-                site.getTrace().listActiveFaults(site.index()).stream()
-                    .map(fault -> ((Action.FaultStart) fault).createEnd()),
-                Stream.of(new Action.AwaitRecovery(node, RECOVERY_TIMEOUT_MILLIS)))
-            .toList();
+    List<Action> recovery = listRecoveryActions(site.getTrace(), site.index(), List.of(node));
     return List.of(
         editor ->
             recovery.forEach(
                 action -> editor.insertAfter(index - 1, ScheduleEditor.createStep(0, action))));
+  }
+
+  /**
+   * Returns the ends of the faults that are active at {@code index}, and waits for {@code nodes}.
+   */
+  public static List<Action> listRecoveryActions(Trace trace, int index, List<Integer> nodes) {
+    return Stream.<Action>concat(
+            trace.listActiveFaults(index).stream()
+                .map(fault -> ((Action.FaultStart) fault).createEnd()),
+            nodes.stream().map(node -> new Action.AwaitRecovery(node, RECOVERY_TIMEOUT_MILLIS)))
+        .toList();
   }
 }

@@ -64,7 +64,7 @@ public record Reducer(List<ReductionPass> passes) {
       fallback = reduction.getCurrent();
       gainCount = reduction.getGainCount();
       runPasses(reduction);
-    } while (reduction.getGainCount() > gainCount);
+    } while (reduction.getGainCount() > gainCount || UnitRemoval.retryFaultRemovals(reduction));
     return true;
   }
 

@@ -1,13 +1,18 @@
 package isofarm.shrinker.reduction;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+
 import isofarm.history.step.Action;
 import isofarm.history.step.Request;
 import isofarm.shrinker.schedule.FaultEdits;
 import isofarm.shrinker.schedule.Schedule;
 import isofarm.shrinker.schedule.Unit;
 import isofarm.shrinker.schedule.UnitTree;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -112,6 +117,30 @@ public final class UnitRemoval {
       index += isRemoved ? 0 : 1;
     }
     removeChunks(selectRoots(root -> root.kind() == Unit.Kind.FAULT), 1);
+  }
+
+  /**
+   * Tries the removal of all faults, of each kind and of each outage, even if an earlier round has
+   * rejected it. A fault can be needed only beside a step that has been removed since, and a cause
+   * names the faults that remain. Returns whether a removal succeeded.
+   */
+  static boolean retryFaultRemovals(Reduction reduction) throws InterruptedException {
+    Schedule schedule = reduction.getSchedule();
+    if (!schedule.hasFault()) {
+      return false;
+    }
+    Function<Unit, Action> getAction = root -> schedule.getStep(root.getFirstIndex()).action();
+    List<Unit> faults =
+        reduction.listRoots().stream().filter(root -> getAction.apply(root).startsFault()).toList();
+    List<List<Unit>> removals = new ArrayList<>(List.of(faults));
+    removals.addAll(
+        faults.stream()
+            .collect(groupingBy(root -> getAction.apply(root).getName(), TreeMap::new, toList()))
+            .values());
+    new UnitRemoval(reduction).listOutages().forEach(outage -> removals.add(List.of(outage)));
+    return reduction
+        .adoptFirstCandidate(removals, units -> FaultEdits.mergeSleeps(schedule.removeUnits(units)))
+        .isPresent();
   }
 
   private List<Unit> listOutages() {

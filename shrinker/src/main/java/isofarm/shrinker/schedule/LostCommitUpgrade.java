@@ -8,10 +8,7 @@ import isofarm.history.step.Action;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
 import isofarm.history.step.Step;
-import isofarm.history.step.TransactionMode;
 import isofarm.history.step.Transactions;
-import isofarm.history.step.Verb;
-import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -21,21 +18,9 @@ import java.util.List;
  * period, and the cited reads again.
  */
 final class LostCommitUpgrade {
-  /** The quiet period of a campaign with the default {@code statement_timeout}. */
-  private static final int QUIET_MILLIS = 2_000;
-
-  private static final String MARKER_KEY = "~audit";
   private static final String LOST_APPEND = "lost-append";
 
-  private final List<Step> steps;
-  private final Transactions transactions;
-  private int session;
-
-  private LostCommitUpgrade(List<Step> recorded) {
-    steps = new ArrayList<>(recorded);
-    transactions = Transactions.splitSteps(recorded);
-    session = recorded.stream().mapToInt(Step::session).max().orElse(0);
-  }
+  private LostCommitUpgrade() {}
 
   /** Returns the steps of {@code stored}. Appended ones have the replies of a reproduction. */
   static List<Step> addEvidence(Counterexample stored) {
@@ -50,33 +35,24 @@ final class LostCommitUpgrade {
     if (anomaly.adyaClass().equals(LOST_APPEND)) {
       cited = List.of(cited.get(0), cited.get(cited.size() - 1));
     }
-    LostCommitUpgrade upgrade = new LostCommitUpgrade(stored.steps());
-    upgrade.beginOnNodeOf(cited.get(0));
-    upgrade.addStep(new Request(Verb.PUT, MARKER_KEY, "1"), Reply.OK);
-    upgrade.addStep(Request.COMMIT, Reply.OK);
-    upgrade.steps.add(new Step(0, new Action.Quiesce(QUIET_MILLIS), Reply.OK, 0));
-    upgrade.beginOnNodeOf(cited.get(1));
-    upgrade.addStep(new Request(Verb.GET, MARKER_KEY, ""), new Reply.Value("1"));
+    Transactions transactions = Transactions.splitSteps(stored.steps());
+    LossEvidence evidence = new LossEvidence(stored.steps());
+    evidence.beginProof(
+        findNode(transactions, cited.get(0)),
+        findNode(transactions, cited.get(1)),
+        LossEvidence.QUIET_MILLIS);
     // The proof has pairs of a write and a read, and the read that lacks its write must be last.
     for (int index = cited.size() - 1; index > 0; index -= 2) {
-      var read = upgrade.transactions.getStatement(cited.get(index));
-      upgrade.addStep(read.request(), read.reply());
+      var read = transactions.getStatement(cited.get(index));
+      evidence.addStep(read.request(), read.reply());
     }
-    upgrade.addStep(Request.COMMIT, Reply.OK);
-    return upgrade.steps;
+    evidence.addStep(Request.COMMIT, Reply.OK);
+    return evidence.getSteps();
   }
 
-  private void beginOnNodeOf(Observation cited) {
-    int node =
-        transactions
-            .getFaults()
-            .getNode(transactions.getTransaction(cited.transaction()).session());
-    session++;
-    addStep(new Action.Connect(node), Reply.OK);
-    addStep(TransactionMode.findDefaultBegin(steps).orElseThrow(), Reply.OK);
-  }
-
-  private void addStep(Action action, Reply reply) {
-    steps.add(new Step(session, action, reply, 0));
+  private static int findNode(Transactions transactions, Observation cited) {
+    return transactions
+        .getFaults()
+        .getNode(transactions.getTransaction(cited.transaction()).session());
   }
 }

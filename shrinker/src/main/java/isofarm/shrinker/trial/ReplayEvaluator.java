@@ -159,6 +159,17 @@ public final class ReplayEvaluator {
     }
   }
 
+  /** Runs a fresh replay that waits through its quiet periods, whatever the other replays do. */
+  public Replay runReplayWithWaits(Schedule schedule) throws InterruptedException {
+    boolean skipped = skipsQuietPeriods;
+    skipsQuietPeriods = false;
+    try {
+      return runReplay(schedule, ReplayMode.FRESH);
+    } finally {
+      skipsQuietPeriods = skipped;
+    }
+  }
+
   /** Adds one replay to {@code trial}, whatever its decision, and returns whether it is a hit. */
   public boolean extendTrial(Trial trial, ReplayMode mode) throws InterruptedException {
     try (ReplayQueue<Trial> queue = new ReplayQueue<>(mode)) {

@@ -1,0 +1,85 @@
+package isofarm.report.timeline;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import isofarm.checker.Checker;
+import isofarm.config.ConsistencyModel;
+import isofarm.history.finding.Counterexample;
+import isofarm.history.step.Action;
+import isofarm.history.step.Reply;
+import isofarm.history.step.Step;
+import isofarm.report.Cases;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class TimelineTest {
+  private final List<Step> steps = new ArrayList<>();
+
+  private void addActions(Action... actions) {
+    List.of(actions).forEach(action -> steps.add(new Step(0, action, Reply.OK, 0)));
+  }
+
+  private void addTransaction(int session, int node, String operation) {
+    steps.add(new Step(session, new Action.Connect(node), Reply.OK, 0));
+    steps.addAll(
+        Cases.parseSteps(
+            "%d BEGIN serializable\n%<d %s\n%1$d COMMIT".formatted(session, operation)));
+  }
+
+  private Timeline layOutSteps() {
+    return Timeline.layOutSchedule(
+        new Counterexample(
+            steps,
+            Checker.checkSteps(steps, ConsistencyModel.STRICT_SERIALIZABLE).anomalies().get(0)));
+  }
+
+  @Test
+  void columnNamesTheRoleAtTheSessionsFirstRequest() {
+    addActions(new Action.AwaitLeader(1, 100));
+    addTransaction(1, 1, "PUT x 1");
+    addActions(new Action.Kill(1));
+    addTransaction(2, 2, "GET y -> nil");
+    addActions(new Action.AwaitLeader(2, 100), new Action.Start(1));
+    addTransaction(3, 2, "GET y -> nil");
+    addTransaction(4, 1, "GET x -> nil");
+
+    assertThat(IntStream.rangeClosed(1, 4).mapToObj(layOutSteps()::formatColumnName))
+        .containsExactly(
+            "Session 1, node 1 (the leader)",
+            "Session 2, node 2",
+            "Session 3, node 2 (the leader)",
+            "Session 4, node 1 (a follower)");
+  }
+
+  @Test
+  void shortCaseWithManySessionsShowsEveryStepAndMarksItsFaults() {
+    addTransaction(1, 1, "PUT x 1");
+    IntStream.rangeClosed(2, 5).forEach(session -> addTransaction(session, 2, "PUT y " + session));
+    addActions(new Action.Kill(1), new Action.Start(1), new Action.AwaitRecovery(1, 100));
+    addTransaction(6, 1, "GET x -> nil");
+
+    List<Timeline.Event> events = layOutSteps().listEvents();
+
+    assertThat(events.stream().map(Timeline.Event::stepNumber))
+        .isEqualTo(IntStream.rangeClosed(1, steps.size()).boxed().toList());
+    assertThat(events)
+        .filteredOn(event -> event.kind() == Timeline.Kind.FAULT)
+        .extracting(layOutSteps()::describeEvent)
+        .containsExactly("!! kill node 1");
+  }
+
+  @Test
+  void longCaseShowsTheFewOtherCommitsOfACitedKey() {
+    addTransaction(1, 1, "PUT x 0");
+    IntStream.range(0, 20).forEach(index -> addTransaction(10 + index, 1, "PUT y " + index));
+    addTransaction(2, 1, "PUT x 1");
+    addTransaction(3, 1, "GET x -> nil");
+
+    assertThat(layOutSteps().listEvents())
+        .extracting(Timeline.Event::request)
+        .contains("PUT x 0", "PUT x 1")
+        .doesNotContain("PUT y 10");
+  }
+}

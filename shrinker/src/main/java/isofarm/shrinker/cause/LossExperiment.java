@@ -1,0 +1,135 @@
+package isofarm.shrinker.cause;
+
+import isofarm.checker.Checker;
+import isofarm.checker.verifier.ProofVerifier;
+import isofarm.config.ConsistencyModel;
+import isofarm.execution.replay.Replay;
+import isofarm.history.proof.Anomaly;
+import isofarm.history.step.Action;
+import isofarm.history.step.Reply;
+import isofarm.history.step.Request;
+import isofarm.history.step.Step;
+import isofarm.history.step.Verb;
+import isofarm.shrinker.feature.FaultSites;
+import isofarm.shrinker.phenomenon.Access;
+import isofarm.shrinker.phenomenon.Occurrence;
+import isofarm.shrinker.phenomenon.Trace;
+import isofarm.shrinker.reduction.SearchContext;
+import isofarm.shrinker.schedule.LossEvidence;
+import isofarm.shrinker.schedule.Schedule;
+import isofarm.shrinker.trial.Oracle;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * Tells whether the write that a stale read misses is lost. With session or real-time order, that
+ * read is already an anomaly, so no minimal case has the steps that prove a loss.
+ */
+final class LossExperiment {
+  /** The first period costs no time. The last proves a loss even if later writes are lost too. */
+  private static final List<Integer> QUIET_MILLIS =
+      List.of(0, LossEvidence.QUIET_MILLIS, Action.Quiesce.MAXIMUM_LAG_MILLIS);
+
+  private static final int ATTEMPT_COUNT = 3;
+
+  private final SearchContext context;
+  private final Symptom symptom;
+  private final Oracle oracle;
+  private final Trace trace;
+  private final Access write;
+  private final Access read;
+  private boolean isDecided;
+
+  /** {@code oracle} recognizes the stale read that is {@code symptom}. */
+  LossExperiment(SearchContext context, Symptom symptom, Oracle oracle) {
+    this.context = context;
+    this.symptom = symptom;
+    this.oracle = oracle;
+    Occurrence occurrence = symptom.locateCore();
+    trace = occurrence.trace();
+    write = occurrence.core().get(0);
+    read = occurrence.core().get(1);
+  }
+
+  /** Returns the weakest model that the loss violates, or nothing if no replay proves a loss. */
+  Optional<ConsistencyModel> proveLoss() throws InterruptedException {
+    for (int millis : QUIET_MILLIS) {
+      Optional<List<Step>> steps = replayStaleRead(millis);
+      isDecided = steps.isPresent();
+      if (steps.isEmpty() || !isStillMissing(steps.get())) {
+        return Optional.empty();
+      }
+      Optional<ConsistencyModel> model = findViolatedModel(steps.get());
+      if (millis > 0 && model.isPresent()) {
+        return model;
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** Returns false if {@link #proveLoss} ended because the stale read did not recur. */
+  boolean isDecided() {
+    return isDecided;
+  }
+
+  private Optional<List<Step>> replayStaleRead(int quietMillis) throws InterruptedException {
+    Schedule schedule = createSchedule(quietMillis);
+    for (int attempt = 0; attempt < ATTEMPT_COUNT; attempt++) {
+      Replay replay =
+          quietMillis == 0
+              ? context.evaluator().runReplay(schedule, context.chooseMode(symptom.recording()))
+              : context.evaluator().runReplayWithWaits(schedule);
+      if (replay.isComplete() && oracle.matchReplay(schedule, replay).isPresent()) {
+        return Optional.of(schedule.mapReplay(replay).getSteps());
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** A write that its own node still has is not lost, so both nodes read it again. */
+  private Schedule createSchedule(int quietMillis) {
+    int writerNode = trace.getFaults().getNode(write.transaction().session());
+    int readerNode = trace.getFaults().getNode(read.transaction().session());
+    List<Step> steps = new ArrayList<>(trace.getSteps());
+    if (trace.getFaults().getFaultCount() > 0) {
+      FaultSites.listRecoveryActions(
+              trace, trace.countSteps(), Stream.of(writerNode, readerNode).distinct().toList())
+          .forEach(action -> steps.add(new Step(0, action, Reply.OK, 0)));
+    }
+    LossEvidence evidence = new LossEvidence(steps);
+    evidence.beginProof(writerNode, writerNode, quietMillis);
+    evidence.addStep(createRead(), getStaleReply());
+    evidence.addStep(Request.COMMIT, Reply.OK);
+    evidence.beginTransaction(readerNode);
+    evidence.addStep(createRead(), getStaleReply());
+    evidence.addStep(Request.COMMIT, Reply.OK);
+    return Schedule.fromSteps(evidence.getSteps());
+  }
+
+  private Request createRead() {
+    return new Request(Verb.GET, read.key(), "");
+  }
+
+  private Reply getStaleReply() {
+    return read.value() == null ? Reply.NIL : new Reply.Value(read.value());
+  }
+
+  private boolean isStillMissing(List<Step> steps) {
+    List<Reply> replies =
+        steps.stream().filter(step -> step.action().equals(createRead())).map(Step::reply).toList();
+    return replies
+        .subList(Math.max(0, replies.size() - 2), replies.size())
+        .equals(List.of(getStaleReply(), getStaleReply()));
+  }
+
+  private Optional<ConsistencyModel> findViolatedModel(List<Step> steps) {
+    return Checker.checkSteps(steps, context.model()).anomalies().stream()
+        .filter(anomaly -> anomaly.anomaly().equals("lost-commit"))
+        .filter(anomaly -> ProofVerifier.verifyProof(steps, context.model(), anomaly).isEmpty())
+        .map(Anomaly::weakestViolatedModel)
+        .min(Comparator.naturalOrder());
+  }
+}

@@ -1,0 +1,127 @@
+package isofarm.shrinker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import isofarm.checker.Checker;
+import isofarm.config.ConsistencyModel;
+import isofarm.config.IsolationLevel;
+import isofarm.execution.replay.Replay;
+import isofarm.history.finding.Cause;
+import isofarm.history.finding.Counterexample;
+import isofarm.history.step.Action;
+import isofarm.history.step.Reply;
+import isofarm.history.step.Request;
+import isofarm.history.step.Step;
+import isofarm.history.step.Verb;
+import isofarm.shrinker.cause.CauseClassifier;
+import isofarm.standin.engine.Bug;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Classifies failures of a scripted store that a kill damages. */
+class RecoveryTitleTest {
+  /** After a kill, the store hides the earlier writes until it was quiet for {@code lagMillis}. */
+  private static Replay replayOnStore(
+      List<Step> schedule, int lagMillis, boolean hidesLaterWrites) {
+    Map<String, String> values = new HashMap<>();
+    Map<String, String> hiddenValues = new HashMap<>();
+    Map<Integer, Map<String, String>> writesBySession = new HashMap<>();
+    List<Step> steps = new ArrayList<>();
+    boolean wasKilled = false;
+    for (Step step : schedule) {
+      Reply reply = Reply.OK;
+      Map<String, String> writes =
+          writesBySession.computeIfAbsent(step.session(), unused -> new HashMap<>());
+      if (step.action() instanceof Action.Kill) {
+        wasKilled = true;
+        hiddenValues.putAll(values);
+        values.clear();
+      } else if (step.action() instanceof Action.Quiesce period && period.millis() >= lagMillis) {
+        values.putAll(hiddenValues);
+      } else if (step.hasVerb(Verb.BEGIN)) {
+        writes.clear();
+      } else if (step.hasVerb(Verb.COMMIT)) {
+        (wasKilled && hidesLaterWrites ? hiddenValues : values).putAll(writes);
+      } else if (step.action() instanceof Request request && request.verb().isWrite()) {
+        writes.put(request.first(), request.second());
+      } else if (step.action() instanceof Request request && request.verb().isRead()) {
+        String value = writes.getOrDefault(request.first(), values.get(request.first()));
+        reply = value == null ? Reply.NIL : new Reply.Value(value);
+      }
+      steps.add(new Step(step.session(), step.action(), reply, 0));
+    }
+    return new Replay(steps, IntStream.range(0, steps.size()).toArray(), -1, List.of(), true, "");
+  }
+
+  private static List<Step> surroundKill(String before, String after) {
+    List<Step> schedule = new ArrayList<>(Scripts.parseScript(before, IsolationLevel.SERIALIZABLE));
+    schedule.add(new Step(0, new Action.Kill(1), Reply.OK, 0));
+    schedule.add(new Step(0, new Action.Start(1), Reply.OK, 0));
+    schedule.addAll(Scripts.parseScript(after, IsolationLevel.SERIALIZABLE));
+    return schedule;
+  }
+
+  private static Cause classifySchedule(
+      List<Step> schedule, ConsistencyModel model, Function<List<Step>, Replay> store)
+      throws InterruptedException {
+    List<Step> history = store.apply(schedule).steps();
+    return new CauseClassifier(
+            model,
+            IsolationLevel.SERIALIZABLE,
+            InMemoryBuild.withBugs(Bug.LOST_UPDATE).startInstance().getInfo())
+        .classifyCounterexample(
+            new Counterexample(history, Checker.checkSteps(history, model).anomalies().get(0)),
+            new SynchronousReplayer((steps, mode) -> store.apply(steps)));
+  }
+
+  /** Every read is stale, which the model permits. After a kill, a read returns garbage. */
+  private static Replay replayOnCorruptingStore(List<Step> schedule) {
+    List<Step> steps = new ArrayList<>();
+    Reply result = Reply.NIL;
+    for (Step step : schedule) {
+      result = step.action() instanceof Action.Kill ? new Reply.Value("garbage") : result;
+      steps.add(
+          new Step(step.session(), step.action(), step.hasVerb(Verb.GET) ? result : Reply.OK, 0));
+    }
+    return new Replay(steps, IntStream.range(0, steps.size()).toArray(), -1, List.of(), true, "");
+  }
+
+  @Test
+  void earlierPhenomenonThatNeedsNoFaultDoesNotHideOneThatDoes() throws Exception {
+    Cause cause =
+        classifySchedule(
+            surroundKill("1 PUT x 1; 1 COMMIT; 2 GET x; 2 COMMIT", "3 GET x; 3 COMMIT"),
+            ConsistencyModel.SERIALIZABLE,
+            RecoveryTitleTest::replayOnCorruptingStore);
+
+    assertThat(cause.title()).isEqualTo("corrupt read; needs a kill");
+  }
+
+  /** Under a real-time model, a lost commit and a late one both give a stale read. */
+  @ParameterizedTest
+  @CsvSource({
+    "2147483647, false, lost commit; needs a kill",
+    "2147483647, true, lost commit; needs a kill",
+    "0, false, stale read; needs a kill",
+    "1000, false, stale read; needs a kill",
+    "5000, true, stale read; needs a kill"
+  })
+  void onlyAPermanentLossIsALostCommit(int lagMillis, boolean hidesLaterWrites, String expected)
+      throws Exception {
+    Cause cause =
+        classifySchedule(
+            surroundKill("1 PUT x 1; 1 COMMIT", "2 GET x; 2 COMMIT"),
+            ConsistencyModel.STRICT_SERIALIZABLE,
+            steps -> replayOnStore(steps, lagMillis, hidesLaterWrites));
+
+    assertThat(cause.title()).isEqualTo(expected);
+    assertThat(cause.key()).isEqualTo("wrong-version+fault:kill");
+  }
+}
