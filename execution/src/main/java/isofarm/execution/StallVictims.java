@@ -33,7 +33,8 @@ final class StallVictims {
       Step step = steps.get(index);
       if (step.session() != holder.number) {
         continue;
-      } else if (step.hasVerb(Verb.BEGIN)) {
+      }
+      if (step.hasVerb(Verb.BEGIN)) {
         return false;
       } else if (step.isOperation() && AccessSet.haveCommonKey(waiter.statement, step.request())) {
         return true;

@@ -121,9 +121,9 @@ public record FailureMatcher(ConsistencyModel model, Recording reference, Criter
               ? hasOwnProof(recorded, failure) || concernsSameKey(failure)
               : hasReferenceSignature(failure);
       case SAME_KIND ->
-          failure instanceof TargetFailure.ErrorReply
+          (failure instanceof TargetFailure.ErrorReply
                   || (failure instanceof TargetFailure.Crash crash
-                      && crash.findSummary().isPresent())
+                      && crash.findSummary().isPresent()))
               ? hasReferenceSignature(failure)
               : failure.getClass() == reference.failure().getClass();
       case ANY -> true;
