@@ -91,7 +91,7 @@ public final class Executor {
     errorReplies = new ErrorReplyLog(instance, limits);
     QuiescenceDetector lockDetector =
         driver.getInfo().features().contains(Feature.WAITS)
-            ? new ProbingDetector(driver, sessions, source)
+            ? new ProbingDetector(driver, sessions, source, instance::isSandboxIdle)
             : driver instanceof RoutingDriver routing && instance.getSeed().isPresent()
                 ? new IdleDetector(routing, sessions, source)
                 : new TimeoutDetector(driver, sessions, source, timeout);

@@ -7,6 +7,7 @@ import isofarm.target.TargetFailureException;
 import isofarm.target.WaitGraph;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,11 +22,17 @@ final class ProbingDetector implements QuiescenceDetector {
   private static final long STALE_HOLDER_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
   private static final long SHORT_DEADLOCK_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+  private static final long SHORT_UNLISTED_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+
   private final Driver driver;
   private final Sessions sessions;
   private final StatementSource source;
   private final ProbeDelay probeDelay;
   private final long statementTimeoutNanos;
+  private final BooleanSupplier isSandboxIdle;
+
+  /** How long a statement that no probe lists must wait to count as blocked; short once one has. */
+  private long unlistedWaitNanos;
 
   /** How long the target has to resolve a deadlock; short once it has failed to do so. */
   private long deadlockTimeoutNanos;
@@ -33,13 +40,19 @@ final class ProbingDetector implements QuiescenceDetector {
   /** False once the target has kept naming a holder whose transaction had ended. */
   private boolean hasAccurateHolders = true;
 
-  ProbingDetector(Driver driver, Sessions sessions, StatementSource source) {
+  /**
+   * {@code isSandboxIdle} returns whether the target is sandboxed and none of its threads can run.
+   */
+  ProbingDetector(
+      Driver driver, Sessions sessions, StatementSource source, BooleanSupplier isSandboxIdle) {
+    this.isSandboxIdle = isSandboxIdle;
     this.source = source;
     this.driver = driver;
     this.sessions = sessions;
     probeDelay = new ProbeDelay(driver.getPollResolution().toNanos());
     statementTimeoutNanos = driver.getStatementTimeout().toNanos();
     deadlockTimeoutNanos = statementTimeoutNanos;
+    unlistedWaitNanos = statementTimeoutNanos;
   }
 
   @Override
@@ -110,6 +123,9 @@ final class ProbingDetector implements QuiescenceDetector {
           Math.min(probeDelay.getRetryNanos(probeCount), MAX_PROBE_INTERVAL_NANOS))) {
         return false;
       }
+      if (running != null && isUnlistedWaiter(running, elapsedNanos)) {
+        return true;
+      }
       if (running != null
           && elapsedNanos > statementTimeoutNanos
           && elapsedNanos > sessions.computeTimeout().toNanos()) {
@@ -122,6 +138,21 @@ final class ProbingDetector implements QuiescenceDetector {
         return false;
       }
     }
+  }
+
+  /**
+   * A target's probe can depend on something that the sandbox emulates differently, which must not
+   * give a hang. A real hang outlasts the possible holders.
+   */
+  private boolean isUnlistedWaiter(Session session, long elapsedNanos) {
+    boolean isWaiter =
+        elapsedNanos > unlistedWaitNanos
+            && sessions.hasPossibleHolder(session)
+            && isSandboxIdle.getAsBoolean();
+    if (isWaiter) {
+      unlistedWaitNanos = SHORT_UNLISTED_WAIT_NANOS;
+    }
+    return isWaiter;
   }
 
   private @Nullable Session findRunningSession(WaitGraph graph) {

@@ -90,6 +90,11 @@ public final class Instance implements AutoCloseable {
     return deployment == null ? OptionalInt.empty() : deployment.getSeed();
   }
 
+  /** Returns whether this instance is sandboxed, and only a timer or a client can make it run. */
+  public boolean isSandboxIdle() {
+    return deployment != null && getSeed().isPresent() && deployment.isIdle();
+  }
+
   /** See {@link Deployment#getTraceHash}. */
   public @Nullable String getTraceHash() {
     return deployment == null ? null : deployment.getTraceHash();

@@ -127,10 +127,11 @@ class SandboxReplayTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"waits=true", "waits=false", "delayMillis=100"})
-  void lockWaitEndsWithItsHolder(String property) throws Exception {
+  @ValueSource(
+      strings = {"waits=true", "waits=false", "delayMillis=100", "waits=true defect=empty-waits"})
+  void lockWaitEndsWithItsHolder(String properties) throws Exception {
     assertSameSteps(
-        TestTargets.createThreadedSpec(TestTargets.LONG_TIMEOUT, property),
+        TestTargets.createThreadedSpec(TestTargets.LONG_TIMEOUT, properties.split(" ")),
         "1 BEGIN; 1 PUT x 1; 2 BEGIN; 2 PUT y 2; 2 PUT x 2 ~2; 1 PUT z 1; 1 COMMIT; 2 COMMIT");
   }
 

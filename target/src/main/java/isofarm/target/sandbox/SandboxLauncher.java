@@ -6,6 +6,7 @@ import isofarm.config.TargetSpec;
 import isofarm.sandbox.Sandbox;
 import isofarm.sandbox.SandboxOptions;
 import isofarm.sandbox.error.SandboxException;
+import isofarm.sandbox.spin.YieldPoint;
 import isofarm.target.DeploymentConnector;
 import isofarm.target.Launcher;
 import isofarm.target.process.ProcessLauncher;
@@ -15,6 +16,7 @@ import java.nio.file.Path;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
@@ -25,11 +27,16 @@ public final class SandboxLauncher implements Launcher, AutoCloseable {
   /** Where {@link #createTemplate} expects its commands to write. */
   public static final Path TEMPLATE_DIRECTORY = Sandbox.DATA_ROOT.resolve("template");
 
+  private static final int MAX_START_ATTEMPTS = 5;
   private static final Pattern TEMPORARY_PATH =
       Pattern.compile("(?:/var)?/tmp/[^/:\\x00]+|/dev/shm/[^/:\\x00]+");
 
   private final ProcessLauncher processLauncher;
   private final Set<SandboxHost> hosts = ConcurrentHashMap.newKeySet();
+
+  /** The spin loops of earlier starts. */
+  private final Set<YieldPoint> yieldPoints = ConcurrentHashMap.newKeySet();
+
   private volatile boolean isClosed;
 
   /** Code that runs on a new sandbox, and takes it over unless it throws. */
@@ -58,15 +65,36 @@ public final class SandboxLauncher implements Launcher, AutoCloseable {
         new SandboxCommand(command, environment, null, Map.of()), seed, connector);
   }
 
+  /** Repeats a start in which a thread spun, because only a known yield point is reproducible. */
   public <T> T startDeployment(SandboxCommand command, int seed, DeploymentConnector<T> connector)
       throws InterruptedException {
-    return runOnNewHost(
-        command.words(),
-        seed,
-        host ->
-            connector.connectToDeployment(
-                new SandboxDeployment(
-                    processLauncher, host, command, processLauncher.getWorkingDirectory(), seed)));
+    for (int attemptCount = 1; ; attemptCount++) {
+      boolean isLastAttempt = attemptCount == MAX_START_ATTEMPTS;
+      Optional<T> result =
+          runOnNewHost(
+              command.words(),
+              seed,
+              host -> {
+                T connected =
+                    connector.connectToDeployment(
+                        new SandboxDeployment(
+                            processLauncher,
+                            host,
+                            command,
+                            processLauncher.getWorkingDirectory(),
+                            seed));
+                Set<YieldPoint> learned = host.getSandbox().getLearnedYieldPoints();
+                if (learned.isEmpty() || isLastAttempt) {
+                  return Optional.of(connected);
+                }
+                yieldPoints.addAll(learned);
+                host.close();
+                return Optional.empty();
+              });
+      if (result.isPresent()) {
+        return result.get();
+      }
+    }
   }
 
   /**
@@ -119,7 +147,10 @@ public final class SandboxLauncher implements Launcher, AutoCloseable {
       host =
           new SandboxHost(
               this,
-              Sandbox.create(SandboxOptions.ofSeed(seed).withSharedPaths(listSharedPaths(words))));
+              Sandbox.create(
+                  SandboxOptions.ofSeed(seed)
+                      .withYieldPoints(yieldPoints)
+                      .withSharedPaths(listSharedPaths(words))));
       hosts.add(host);
       if (isClosed) {
         throw new InterruptedException("the target is being stopped");
