@@ -334,6 +334,12 @@ public final class Executor {
   private void executeNextStep() throws InterruptedException {
     Release release = source.chooseRelease();
     batches.checkRelease(release);
+    if (release != null
+        && raceTimer == null
+        && racing != null
+        && racing.request.verb() == Verb.MAINTAIN) {
+      clock.sleepNanos(TASK_START_NANOS);
+    }
     if (raceTimer != null && (release == null || !release.isRequest())) {
       raceTimer.endRace();
     }
@@ -390,9 +396,7 @@ public final class Executor {
       timeRequest(raceTimer, released);
     } else if (release.raced()) {
       racing = released;
-      if (release.request().verb() == Verb.MAINTAIN) {
-        clock.sleepNanos(TASK_START_NANOS);
-      }
+
     } else if (batches.hasReplies()
         || (batchedReply != null && sessions.getOutstanding().isEmpty())) {
       recordReplies();
