@@ -155,7 +155,7 @@ final class SandboxNode implements Server {
 
   @Override
   public InetSocketAddress getAddress() {
-    return new InetSocketAddress("127.0.0.1", port);
+    return InetSocketAddress.createUnresolved("127.0.0.1", port);
   }
 
   @Override
