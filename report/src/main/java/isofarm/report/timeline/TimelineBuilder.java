@@ -230,9 +230,10 @@ final class TimelineBuilder {
 
   private void addStep(int stepIndex) {
     Step step = steps.get(stepIndex);
+    Integer firstRequest = firstRequestsBySession.get(step.session());
     if (step.action() instanceof Action.Connect
         && foldsTransactions
-        && isFolded(firstRequestsBySession.getOrDefault(step.session(), stepIndex))) {
+        && (firstRequest == null || isFolded(firstRequest))) {
       foldedSteps.add(stepIndex);
       return;
     } else if (step.action() instanceof Action.Repeat repeat) {

@@ -82,4 +82,14 @@ class TimelineTest {
         .contains("PUT x 0", "PUT x 1")
         .doesNotContain("PUT y 10");
   }
+
+  @Test
+  void longCaseFoldsASessionThatOnlyConnects() {
+    IntStream.range(0, 20).forEach(index -> addTransaction(10 + index, 1, "PUT y " + index));
+    addTransaction(1, 1, "PUT x 1");
+    steps.add(new Step(3, new Action.Connect(2), Reply.OK, 0));
+    addTransaction(2, 1, "GET x -> nil");
+
+    assertThat(layOutSteps().sessions()).containsExactly(1, 2);
+  }
 }
