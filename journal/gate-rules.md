@@ -12,7 +12,7 @@ The module `verdict` is a pure function of four lists: campaigns, findings, repl
 no migration and cannot diverge between replicas. An incremental version was not needed: a year of nights with 3,650 findings and 25,430 replays
 takes 35 to 45 ms on a busy machine.
 
-The design began as a Python model of 12-night sequences without rates, lapses or cost. `NightSimulationTest` ports it and adds those, with
+The design began as a Python model of 12-night sequences without rates, lapses or cost. `NightOracleTest` ports it and adds those, with
 intermittent bugs, several bugs under one key, and replays that decide nothing or are wrong. `NightOracle` knows each build's defects and reads only
 exit codes. The 13 weakened rule sets falsify the gate's input instead of switching its code, and the oracle rejects each.
 

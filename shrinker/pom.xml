@@ -20,6 +20,10 @@
     </dependency>
     <dependency>
       <groupId>isofarm</groupId>
+      <artifactId>isofarm-verdict</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>isofarm</groupId>
       <artifactId>isofarm-standin</artifactId>
       <scope>test</scope>
     </dependency>

@@ -1,4 +1,5 @@
 # Copy to .github/workflows/. The runner needs isofarm on its PATH, and a route to the replicas.
+# If the first night finds bugs, run `isofarm accept nightly` once. Later nights then fail for added bugs.
 name: Nightly isolation campaign
 on:
   schedule:
@@ -21,7 +22,7 @@ jobs:
         run: |
           config=$(mktemp -d -p "$RUNNER_TEMP")
           base64 -d <<<"$ADMIN_CONFIG" | tar -xz -C "$config"
-          isofarm submit nightly.yaml --config "$config" --wait --fail-on new,regressed --out report
+          isofarm submit nightly.yaml --config "$config" --wait --fail-on introduced --out report
       - name: Show the summary
         if: always() && hashFiles('report/summary.md') != ''
         run: cat report/summary.md >>"$GITHUB_STEP_SUMMARY"

@@ -1,5 +1,6 @@
 package isofarm.cli;
 
+import isofarm.cli.command.AcceptCommand;
 import isofarm.cli.command.AdminCommand;
 import isofarm.cli.command.BisectCommand;
 import isofarm.cli.command.CancelCommand;
@@ -68,6 +69,7 @@ public final class Main {
     commands.put("init", InitCommand.class);
     commands.put("coordinator", CoordinatorCommand.class);
     commands.put("group", GroupCommand.class);
+    commands.put("accept", AcceptCommand.class);
     commands.put("admin", AdminCommand.class);
     // Tools.
     commands.put("doctor", DoctorCommand.class);

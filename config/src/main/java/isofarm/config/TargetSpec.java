@@ -186,12 +186,34 @@ public record TargetSpec(
         });
   }
 
-  /** Returns this target without the paths of its directory and bundle. It reads no file. */
-  public TargetSpec withoutLocation() {
-    return withLocation(Path.of("/"), UnaryOperator.identity());
+  public TargetSpec withEnvironment(Map<String, String> newEnv) {
+    return new TargetSpec(
+        protocol,
+        command,
+        directory,
+        newEnv,
+        binDir,
+        settings,
+        startTimeout,
+        statementTimeout,
+        stopTimeout,
+        maxInstances,
+        bundle,
+        nodes,
+        cores,
+        faults,
+        jdbc,
+        limits,
+        faultTolerance,
+        alternatives,
+        execution);
   }
 
-  private TargetSpec withLocation(Path newDirectory, UnaryOperator<String> relocatePath) {
+  /**
+   * Returns this target in {@code newDirectory} and without a bundle. {@code relocatePath} maps
+   * {@code binDir} and each word of the command and of the JDBC driver.
+   */
+  public TargetSpec withLocation(Path newDirectory, UnaryOperator<String> relocatePath) {
     return new TargetSpec(
         protocol,
         command.stream().map(relocatePath).toList(),
@@ -280,6 +302,17 @@ public record TargetSpec(
     settings.forEach(values::putIfAbsent);
     // A hit rate of one mode says nothing about the other.
     return withSettings(values, allAlternatives).withExecution(recorded.execution);
+  }
+
+  /** Returns this target without the settings for which {@code other} has no placeholder. */
+  public TargetSpec omitSettingsUnknownTo(TargetSpec other) {
+    Map<String, String> knownSettings = new TreeMap<>(settings);
+    Map<String, List<String>> knownAlternatives = new TreeMap<>(alternatives);
+    if (other.protocol == Protocol.RESP) {
+      knownSettings.keySet().removeIf(name -> !other.hasPlaceholder(name));
+      knownAlternatives.keySet().retainAll(knownSettings.keySet());
+    }
+    return withSettings(knownSettings, knownAlternatives);
   }
 
   /**

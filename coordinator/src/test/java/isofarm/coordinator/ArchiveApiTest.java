@@ -234,9 +234,9 @@ class ArchiveApiTest {
   }
 
   /** Each night publishes one case of one bug. */
-  private static void runNights(TestCluster cluster) throws InterruptedException {
+  private static void runNights(TestCluster cluster) throws IOException, InterruptedException {
     for (int night = 0; night < NIGHT_COUNT; night++) {
-      String id = cluster.submitCampaign(Samples.createCampaign(Duration.ofHours(1)));
+      String id = cluster.submitStoredCampaign(Samples.createCampaign(Duration.ofHours(1)));
       cluster.publishCase(id);
       cluster.admin.cancelCampaign(id);
     }

@@ -267,7 +267,7 @@ class DashboardBrowserTest {
 
   private String submitCampaign() throws Exception {
     ObjectNode campaign = Json.MAPPER.valueToTree(Samples.createCampaign(Duration.ofHours(1)));
-    return cluster.submitCampaign(
+    return cluster.submitStoredCampaign(
         Json.MAPPER.treeToValue(
             campaign.put("name", "release/c++ branch" + testCount), Campaign.class));
   }

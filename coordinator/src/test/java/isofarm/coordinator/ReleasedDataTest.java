@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import isofarm.api.CoordinatorClient;
 import isofarm.api.report.CampaignReport;
 import isofarm.api.report.FindingSummary;
-import isofarm.api.report.GroupSummary;
 import isofarm.api.report.TargetFailureSummary;
 import isofarm.api.status.Member;
 import isofarm.base.DurableFiles;
@@ -40,11 +40,40 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ReleasedDataTest {
   private static final Path FIXTURES = Path.of("../testdata");
 
-  /** The values that change because the last campaign continues without its worker. */
+  /**
+   * The values that change because the last campaign continues, by the present rules and without
+   * its worker.
+   */
   private static final Pattern VOLATILE_PATH =
       Pattern.compile(
           ".*/(elapsed_seconds|fuzz_seconds|progress|fuzzing_slot_count|\\d+/state"
-              + "|groups/\\d+/sighting_count|(seeds|counts)/(leased|pending))");
+              + "|running_transaction_count|unfinished_task_count"
+              + "|groups/(u\\w+/(status|muted)|\\w+/(sighting_count|retests))|(seeds|counts)/(leased|pending))");
+
+  /**
+   * Format 5 computes build ids from the content, and files no unreduced finding by its
+   * fingerprint.
+   */
+  private static final Pattern REDEFINED_PATH =
+      Pattern.compile(
+          ".*(/build_id|_build/id|/baseline/reason|/groups/\\w+/(emptied_ids|pending_ids|pending_retests))");
+
+  /** The values in which the present rules differ from those of the release. */
+  private static final List<String> CHANGED_PATHS =
+      List.of(
+          // Format 2 called this crash absent after one replay, which showed another failure.
+          "format-2/log-only/c2-report/groups/u183f14bf/verdict",
+          // A muting ends with the fix, and not only when the bug returns.
+          "(format-1/.*/c3|format-2/snapshot/c4)-report/groups/g2/muted",
+          // These groups have a pending finding, which was not replayed on the baseline.
+          "(format-3/.*/c[23]-report/groups/g2|format-4/snapshot/c[24]-report/groups/g1)/introduced",
+          // The example of this group was a finding that only its fingerprint had filed there.
+          "format-3/snapshot/c5-report/groups/g2/(anomaly|title|description)",
+          // This muting had no bundle; see Format4ConversionTest.
+          "format-4/.*/c6-report/groups/g\\d/(muted|note)",
+          // A finding follows its reproduction only if that was replayed on the finding's build.
+          "format-4/.*/c10-report/groups/g10/(anomaly|title|description|sighting_count)",
+          "format-4/.*/c11-report/pending");
 
   @TempDir Path root;
   @TempDir Path extractedFixture;
@@ -60,7 +89,9 @@ class ReleasedDataTest {
     "format-3/snapshot, 1",
     "format-3/log-only, 3",
     "format-3/unpaired-surrogate.zip, 1",
-    "format-3/interrupted-restore.zip, 1"
+    "format-3/interrupted-restore.zip, 1",
+    "format-4/snapshot, 1",
+    "format-4/log-only, 1"
   })
   void dataDirectoryOpensWhole(String name, int replicaCount) throws Exception {
     FileUtils.copyDirectory(openFixture(name).toFile(), root.toFile());
@@ -84,7 +115,8 @@ class ReleasedDataTest {
         "format-2/snapshot",
         "format-3/snapshot",
         "format-3/unpaired-surrogate.zip",
-        "format-3/interrupted-restore.zip"
+        "format-3/interrupted-restore.zip",
+        "format-4/snapshot"
       })
   void backupIsRestoredWhole(String name) throws Exception {
     try (TestCluster cluster = new TestCluster(root, 1, false)) {
@@ -97,11 +129,11 @@ class ReleasedDataTest {
   @Test
   void unknownFormatIsRefused() throws Exception {
     Path data = Files.createDirectory(root.resolve("r1"));
-    Files.createFile(data.resolve("replica-format-5"));
+    Files.createFile(data.resolve("replica-format-6"));
 
     assertThatThrownBy(() -> new TestCluster(root, 1, false))
         .isInstanceOf(InvalidInputException.class)
-        .hasMessage("data directory " + data + " has format 5; this version reads formats 1 to 4");
+        .hasMessage("data directory " + data + " has format 6; this version reads formats 1 to 5");
   }
 
   @ParameterizedTest
@@ -163,14 +195,12 @@ class ReleasedDataTest {
       // Format 2 redefined the count of skipped sightings.
       ignoredPaths =
           path ->
-              (isUnfinished && VOLATILE_PATH.matcher(path).matches())
+              REDEFINED_PATH.matcher(path).matches()
+                  || (isUnfinished && VOLATILE_PATH.matcher(path).matches())
                   || (isFormat1 && path.endsWith("/skipped_sighting_count"))
-                  // Format 2 called this crash absent after one replay, which showed another
-                  // failure.
-                  || (name.equals("format-2/log-only")
-                      && path.matches("c2-report/groups/1/(pending_retests/.*/)?(verdict|reason)"));
+                  || CHANGED_PATHS.stream().anyMatch((name + "/" + path)::matches);
       CampaignReport report = client.getReport(campaignId);
-      assertReply(expected, campaignId + "-report", removeAddedGroups(report, isFormat1));
+      assertReply(expected, campaignId + "-report", report);
       assertReply(expected, campaignId + "-seeds", client.getSeeds(campaignId));
       assertReply(expected, campaignId + "-findings", client.listFindings(campaignId));
       for (FindingSummary finding : client.listFindings(campaignId)) {
@@ -184,10 +214,12 @@ class ReleasedDataTest {
             Integer.toString(failure.index()),
             StepCodec.decodeSteps(client.downloadTargetFailure(campaignId, failure.index())));
       }
-      Path bundle = root.resolve("bundle");
-      client.downloadBundle(report.summary().bundleHash(), bundle);
-      assertThat(BlobHash.computeHash(Files.readAllBytes(bundle)).hex())
-          .isEqualTo(report.summary().bundleHash());
+      if (report.summary().bundleHash() != null) {
+        Path bundle = root.resolve("bundle");
+        client.downloadBundle(report.summary().bundleHash(), bundle);
+        assertThat(BlobHash.computeHash(Files.readAllBytes(bundle)).hex())
+            .isEqualTo(report.summary().bundleHash());
+      }
     }
     for (Path file : DurableFiles.listDirectory(expected.resolve("cases"))) {
       assertThat(client.getCase(PathUtils.getBaseName(file)))
@@ -199,26 +231,6 @@ class ReleasedDataTest {
     }
   }
 
-  /** Format 1 gave pending findings no group, and format 2 gave masked cases none. */
-  private static CampaignReport removeAddedGroups(CampaignReport report, boolean isFormat1) {
-    List<GroupSummary> groups =
-        report.groups().stream()
-            .filter(
-                group ->
-                    !group.caseIds().isEmpty()
-                        || !group.retests().isEmpty()
-                        || (!isFormat1 && group.maskedCaseIds().isEmpty()))
-            .toList();
-    return new CampaignReport(
-        report.summary(),
-        groups,
-        report.cases(),
-        report.maskedCases(),
-        report.pending(),
-        report.targetFailures(),
-        report.progress());
-  }
-
   private void assertReply(Path directory, String name, Object reply) throws IOException {
     assertContains(
         name,
@@ -226,12 +238,30 @@ class ReleasedDataTest {
         Json.MAPPER.readTree(directory.resolve(name + ".json").toFile()));
   }
 
+  /** Later formats add provisional groups, and retest further cases. */
+  private void assertContainsById(String path, JsonNode actual, JsonNode expected, String pointer) {
+    for (JsonNode element : expected) {
+      JsonNode id = element.at(pointer);
+      JsonNode match =
+          actual
+              .valueStream()
+              .filter(each -> each.at(pointer).equals(id))
+              .findFirst()
+              .orElse(MissingNode.getInstance());
+      assertContains(path + "/" + id.asText(), match, element);
+    }
+  }
+
   /** Asserts equality, except that the objects in {@code actual} may have further fields. */
   private void assertContains(String path, JsonNode actual, JsonNode expected) {
     if (ignoredPaths.test(path)) {
       return;
     }
-    if (expected.isObject()) {
+    if (path.endsWith("-report/groups")) {
+      assertContainsById(path, actual, expected, "/id");
+    } else if (path.endsWith("/retests")) {
+      assertContainsById(path, actual, expected, "/retested_case/id");
+    } else if (expected.isObject()) {
       expected.forEachEntry(
           (field, value) -> assertContains(path + "/" + field, actual.path(field), value));
     } else if (expected.isArray()) {

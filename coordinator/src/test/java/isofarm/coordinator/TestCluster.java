@@ -18,6 +18,7 @@ import isofarm.coordinator.setup.ClusterConfig;
 import isofarm.coordinator.setup.ClusterDirectory;
 import isofarm.coordinator.setup.ClusterInitializer;
 import isofarm.coordinator.setup.Role;
+import isofarm.replication.BlobHash;
 import isofarm.replication.ReplicaTuning;
 import isofarm.replication.tls.TlsFiles;
 import java.io.IOException;
@@ -26,6 +27,8 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -101,6 +104,14 @@ final class TestCluster implements AutoCloseable {
         .findFirst()
         .orElseThrow()
         .id();
+  }
+
+  /** Submits a campaign whose build is stored, as a muting requires. */
+  String submitStoredCampaign(Campaign campaign) throws IOException, InterruptedException {
+    String key = UUID.randomUUID().toString();
+    String hash = BlobHash.computeHash(key.getBytes(StandardCharsets.UTF_8)).hex();
+    admin.uploadBundle(hash, Files.writeString(root.resolve(key), key));
+    return admin.submitCampaign(new Submission(key, campaign, 1, hash, false, false));
   }
 
   String submitCampaign(Campaign campaign) throws InterruptedException {

@@ -38,6 +38,7 @@ import isofarm.history.format.StepCodec;
 import isofarm.history.run.RunEvidence;
 import isofarm.history.run.RunStatistics;
 import isofarm.history.step.Verb;
+import isofarm.verdict.Coverage.Reason;
 import isofarm.verdict.ExitStatus;
 import isofarm.verdict.FailOn;
 import java.net.URI;
@@ -170,11 +171,18 @@ public final class FakeSource implements ReportSource {
             new GateDecision(failOn, ExitStatus.INCONCLUSIVE, "its retest gave no evidence"));
       } else if (status.isFailing() && failOn == FailOn.INTRODUCED && isIntroduced == null) {
         decisions.add(
-            new GateDecision(failOn, ExitStatus.INCONCLUSIVE, "it has no replay on a baseline"));
+            new GateDecision(
+                failOn, ExitStatus.INCONCLUSIVE, Reason.NEEDS_ACCEPTANCE.getDescription()));
       } else if (failOn == FailOn.INTRODUCED
           ? Boolean.TRUE.equals(isIntroduced)
           : (status.isFailing() && (failOn == FailOn.ANY || failOn.name().equals(status.name())))) {
-        decisions.add(new GateDecision(failOn, ExitStatus.FAILED, "no waiver covers it"));
+        decisions.add(
+            new GateDecision(
+                failOn,
+                ExitStatus.FAILED,
+                failOn == FailOn.INTRODUCED
+                    ? Reason.NOT_ON_BUILD.getDescription()
+                    : Reason.NOT_LISTED.getDescription()));
       }
     }
     return decisions;

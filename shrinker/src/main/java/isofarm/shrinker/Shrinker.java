@@ -73,12 +73,12 @@ public final class Shrinker {
   }
 
   /**
-   * Makes every later search accept only schedules that pass on {@code baselineReplayer}, so that
-   * it cannot reach an old bug. A cause is then {@linkplain Cause#isIntroduced introduced} if fresh
+   * Makes every later search accept only schedules that pass on all {@code baselines}, so that it
+   * cannot reach an old bug. A cause is then {@linkplain Cause#isIntroduced introduced} if fresh
    * instances confirm the difference. 1-minimality still concerns the tested build alone.
    */
-  public void requirePassOn(Replayer baselineReplayer) {
-    baseline = new BaselineCheck(baselineReplayer);
+  public void requirePassOn(List<Replayer> baselines) {
+    baseline = new BaselineCheck(baselines);
   }
 
   /**
@@ -129,7 +129,7 @@ public final class Shrinker {
   public BaselineComparison compareWithBaseline(Counterexample slice, Replayer baselineReplayer)
       throws InterruptedException {
     Recording recording = Recording.fromCounterexample(slice);
-    SearchContext context = createContext(0, new BaselineCheck(baselineReplayer));
+    SearchContext context = createContext(0, new BaselineCheck(List.of(baselineReplayer)));
     return context.compareWithBaseline(
         recording,
         classifier

@@ -8,6 +8,7 @@ import isofarm.history.finding.Finding;
 import isofarm.history.finding.Label;
 import isofarm.history.step.Verb;
 import isofarm.standin.engine.Bug;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -59,7 +60,8 @@ class BaselineTest {
     for (int seed = 0; seed < 30; seed++) {
       InMemoryBuild build = InMemoryBuild.withBugs(Bug.PROCESS_COIN_TOSS).setSeed(seed);
       Shrinker shrinker = build.createShrinker();
-      shrinker.requirePassOn(InMemoryBuild.withBugs(Bug.PROCESS_COIN_TOSS).setSeed(100 + seed));
+      shrinker.requirePassOn(
+          List.of(InMemoryBuild.withBugs(Bug.PROCESS_COIN_TOSS).setSeed(100 + seed)));
 
       assertThat(
               shrinker
@@ -83,7 +85,7 @@ class BaselineTest {
   void introducedBugGetsAnIntroducedCase() throws Exception {
     InMemoryBuild build = InMemoryBuild.withBugs(Bug.LAST_COMMIT_ONLY, Bug.ABORT_ERASES_STAMP);
     Shrinker shrinker = build.createShrinker();
-    shrinker.requirePassOn(InMemoryBuild.withBugs(Bug.ABORT_ERASES_STAMP));
+    shrinker.requirePassOn(List.of(InMemoryBuild.withBugs(Bug.ABORT_ERASES_STAMP)));
 
     MinimalCase result =
         shrinker
@@ -101,11 +103,14 @@ class BaselineTest {
     Shrinker shrinker = build.createShrinker();
     // The baseline loses updates too, but not in a schedule that deletes a key.
     shrinker.requirePassOn(
-        new SynchronousReplayer(
-            (schedule, mode) ->
-                (schedule.stream().anyMatch(step -> step.hasVerb(Verb.DELETE)) ? correct : build)
-                    .replaySchedule(schedule, mode)
-                    .join()));
+        List.of(
+            new SynchronousReplayer(
+                (schedule, mode) ->
+                    (schedule.stream().anyMatch(step -> step.hasVerb(Verb.DELETE))
+                            ? correct
+                            : build)
+                        .replaySchedule(schedule, mode)
+                        .join())));
     Finding finding =
         build.recordFinding("3 GET extra; 3 DELETE other; 3 COMMIT; " + Scripts.LOST_UPDATE);
 

@@ -12,9 +12,10 @@ import isofarm.history.run.ReplayMode;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Step;
 import isofarm.history.step.Verb;
+import isofarm.shrinker.retest.BuildComparator;
 import isofarm.shrinker.retest.BuildComparison;
-import isofarm.shrinker.retest.ReplayReport.Outcome;
 import isofarm.standin.engine.Bug;
+import isofarm.verdict.ReplayOutcome;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -30,10 +31,10 @@ class BuildComparisonTest {
   @Test
   void absentCaseNamesTheFirstDifferingReply() throws Exception {
     BuildComparison result =
-        BuildComparison.compareBuilds(
+        BuildComparator.compareBuilds(
             createCase(Label.CONFIRMED, 20), ownBuild, ownBuild.withoutBugs());
 
-    assertThat(result.outcome()).isEqualTo(Outcome.ABSENT);
+    assertThat(result.outcome()).isEqualTo(ReplayOutcome.ABSENT);
     assertThat(result.firstDifference().expected().reply()).isEqualTo(Reply.OK);
     assertThat(result.firstDifference().actual().reply()).isInstanceOf(Reply.Failure.class);
   }
@@ -41,19 +42,19 @@ class BuildComparisonTest {
   @Test
   void absenceIsNoEvidenceIfTheOwnBuildPassesToo() throws Exception {
     assertThat(
-            BuildComparison.compareBuilds(
+            BuildComparator.compareBuilds(
                     createCase(Label.CONFIRMED, 20), ownBuild.withoutBugs(), ownBuild.withoutBugs())
                 .outcome())
-        .isEqualTo(Outcome.DIVERGED);
+        .isEqualTo(ReplayOutcome.UNDECIDABLE);
   }
 
   @Test
   void addedFlakyBugIsAbsentOnTheOlderBuild() throws Exception {
     assertThat(
-            BuildComparison.compareBuilds(
+            BuildComparator.compareBuilds(
                     createCase(Label.FLAKY, 10), createFlakyBuild(0.5), ownBuild.withoutBugs())
                 .outcome())
-        .isEqualTo(Outcome.ABSENT);
+        .isEqualTo(ReplayOutcome.ABSENT);
   }
 
   /** The absence test alone passes in about one of five of these comparisons. */
@@ -61,9 +62,23 @@ class BuildComparisonTest {
   void flakyBugWithAnOverstatedRateIsNeverAbsentOnAnEqualBuild() throws Exception {
     Replayer build = createFlakyBuild(0.05);
     for (int index = 0; index < 50; index++) {
-      assertThat(BuildComparison.compareBuilds(createCase(Label.FLAKY, 10), build, build).outcome())
-          .isNotEqualTo(Outcome.ABSENT);
+      assertThat(BuildComparator.compareBuilds(createCase(Label.FLAKY, 10), build, build).outcome())
+          .isNotEqualTo(ReplayOutcome.ABSENT);
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 0, ABSENT", "0.5, 0, ABSENT", "1, 1, REPRODUCED", "0, 0, UNDECIDABLE"})
+  void hitRateOfAPendingFindingIsMeasured(
+      double testedRate, double olderRate, ReplayOutcome expected) throws Exception {
+    BuildComparison result =
+        BuildComparator.compareBuilds(
+            Case.forPendingFinding("c1", "g1", finding, ""),
+            createFlakyBuild(testedRate),
+            createFlakyBuild(olderRate));
+
+    assertThat(result.outcome()).isEqualTo(expected);
+    assertThat(result.olderCounts().runs()).isPositive();
   }
 
   private Replayer createFlakyBuild(double failureRate) {
@@ -98,15 +113,20 @@ class BuildComparisonTest {
 
   @ParameterizedTest
   @CsvSource({"1, 0.2, CONFIRMED", "1, 0.5, CONFIRMED", "0.7, 0.1, FLAKY"})
-  void muchHigherRateIsIntroduced(double testedRate, double olderRate, Label label)
-      throws Exception {
+  void muchHigherRateIsMeasuredWithEnoughReplaysForTheGate(
+      double testedRate, double olderRate, Label label) throws Exception {
     Replayer tested = createFlakyBuild(testedRate);
     Replayer older = createFlakyBuild(olderRate);
     for (int index = 0; index < 20; index++) {
       BuildComparison result =
-          BuildComparison.compareBuilds(createCase(label, (int) (20 * testedRate)), tested, older);
+          BuildComparator.compareBuilds(createCase(label, (int) (20 * testedRate)), tested, older);
 
-      assertThat(result.outcome()).isEqualTo(Outcome.ABSENT);
+      double testedHitCount = result.testedCounts().hits();
+      double hitCount = testedHitCount + result.olderCounts().hits();
+      int runCount = result.olderCounts().runs();
+      double score =
+          (2 * testedHitCount - hitCount) / Math.sqrt(hitCount * (1 - hitCount / (2 * runCount)));
+      assertThat(result.outcome() == ReplayOutcome.ABSENT || score >= 5).isTrue();
       assertThat(result.firstDifference().actual().reply()).isInstanceOf(Reply.Failure.class);
     }
   }
@@ -117,10 +137,10 @@ class BuildComparisonTest {
     Replayer build = createFlakyBuild(failureRate);
     for (int index = 0; index < 50; index++) {
       assertThat(
-              BuildComparison.compareBuilds(
+              BuildComparator.compareBuilds(
                       createCase(Label.FLAKY, (int) (20 * failureRate)), build, build)
                   .outcome())
-          .isEqualTo(Outcome.REPRODUCED);
+          .isEqualTo(ReplayOutcome.REPRODUCED);
     }
   }
 
@@ -148,9 +168,9 @@ class BuildComparisonTest {
                                 .toList()));
 
     assertThat(
-            BuildComparison.compareBuilds(createCase(Label.CONFIRMED, 20), ownBuild, older)
+            BuildComparator.compareBuilds(createCase(Label.CONFIRMED, 20), ownBuild, older)
                 .outcome())
-        .isEqualTo(Outcome.DIVERGED);
+        .isEqualTo(ReplayOutcome.OTHER_FAILURE);
   }
 
   @Test
@@ -166,8 +186,8 @@ class BuildComparisonTest {
                     .join());
 
     assertThat(
-            BuildComparison.compareBuilds(createCase(Label.CONFIRMED, 20), ownBuild, older)
+            BuildComparator.compareBuilds(createCase(Label.CONFIRMED, 20), ownBuild, older)
                 .outcome())
-        .isEqualTo(Outcome.ABSENT);
+        .isEqualTo(ReplayOutcome.ABSENT);
   }
 }

@@ -15,10 +15,11 @@ import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
 import isofarm.history.step.Step;
 import isofarm.history.step.Verb;
-import isofarm.shrinker.retest.BuildComparison;
+import isofarm.shrinker.retest.BuildComparator;
 import isofarm.shrinker.retest.ReplayReport.Outcome;
 import isofarm.shrinker.retest.Retest;
 import isofarm.standin.engine.Bug;
+import isofarm.verdict.ReplayOutcome;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ToLongFunction;
@@ -46,10 +47,10 @@ class LaggingBuildTest {
 
   @Test
   void lossIsAbsentOnABaselineThatOnlyLags() throws Exception {
-    assertThat(BuildComparison.compareBuilds(lostCommit, losingBuild, lateKeyBuild).outcome())
-        .isEqualTo(Outcome.ABSENT);
-    assertThat(BuildComparison.compareBuilds(lostCommit, losingBuild, losingBuild).outcome())
-        .isEqualTo(Outcome.REPRODUCED);
+    assertThat(BuildComparator.compareBuilds(lostCommit, losingBuild, lateKeyBuild).outcome())
+        .isEqualTo(ReplayOutcome.ABSENT);
+    assertThat(BuildComparator.compareBuilds(lostCommit, losingBuild, losingBuild).outcome())
+        .isEqualTo(ReplayOutcome.REPRODUCED);
   }
 
   @Test

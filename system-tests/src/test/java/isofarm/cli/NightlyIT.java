@@ -61,6 +61,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  */
 class NightlyIT {
   private static final Duration TIMEOUT = Duration.ofMinutes(4);
+  private static final String SEEDS = "seeds: 8\noperations: 2000";
   private static final Request BEGIN = new Request(Verb.BEGIN, "snapshot-isolation", "");
   private static final List<Step> LOST_UPDATE =
       List.of(
@@ -214,6 +215,66 @@ class NightlyIT {
     assertThat(findGroup("g1").muted()).isFalse();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void introducedBugFailsEveryRetryUntilItsBuildIsAccepted(boolean usesBundle) throws Exception {
+    hasBundle = usesBundle;
+    startWorker();
+    runGatedNight(0, writeCampaign("nightly", "", SEEDS));
+
+    Path broken = writeCampaign("nightly", "--bug lost-update", SEEDS);
+    runGatedNight(1, broken);
+    runGatedNight(1, broken);
+    assertThat(getSummary("c3").buildId()).isEqualTo(getSummary("c2").buildId());
+    assertThat(runCommand(0, "accept")).isEqualTo("c3");
+
+    runGatedNight(0, writeCampaign("nightly", "--bug lost-update", SEEDS));
+    assertThat(getSummary("c4").buildId()).isNotEqualTo(getSummary("c3").buildId());
+    runCommand(1, "report", "c4", "--out", "out");
+  }
+
+  @Test
+  void buildThatIsNotStoredCanNeitherBeMutedNorAccepted() throws Exception {
+    hasBundle = false;
+    Path campaign = writeCampaign("nightly", "--bug lost-update", "duration: 0s");
+    Path server = Files.move(directory.resolve("dist/server"), directory.resolve("server"));
+    IsofarmProcess.Result submission = runIsofarm(directory, "submit", campaign);
+    assertThat(submission.stderr()).contains("target.bundle", "did not start on this machine");
+    Files.move(server, directory.resolve("dist/server"));
+    uploadFinding("c1", "lost update", LOST_UPDATE);
+    startWorker();
+    runCommand(1, "submit", "--attach", "c1", "--out", "out");
+
+    for (Object[] command :
+        List.of(new Object[] {"accept"}, new Object[] {"group", "mute", "g1"})) {
+      IsofarmProcess.Result result = runIsofarm(directory, command);
+      assertThat(result.exitCode()).isEqualTo(2);
+      assertThat(result.stderr()).contains("bundle");
+    }
+  }
+
+  @Test
+  void buildThatIsReplacedAfterItsSubmissionCannotBeAccepted() throws Exception {
+    hasBundle = false;
+    runCommand(0, "submit", writeCampaign("nightly", "", SEEDS));
+    writeCampaign("nightly", "--bug lost-update", SEEDS);
+    startWorker();
+    runCommand(1, "submit", "--attach", "c1", "--out", "out");
+
+    assertThat(runIsofarm(directory, "accept").stderr()).contains("bundle");
+  }
+
+  private void runGatedNight(int expectedExitCode, Path campaign) throws Exception {
+    runCommand(
+        expectedExitCode,
+        "submit",
+        campaign,
+        "--seed=1",
+        "--wait",
+        "--out=out",
+        "--fail-on=introduced");
+  }
+
   @Test
   void campaignWhoseClientWasKilledIsNoReport() throws Exception {
     Path file = writeCampaign("nightly", "--bug lost-update", "duration: 0s");
@@ -236,7 +297,7 @@ class NightlyIT {
   }
 
   @Test
-  void newGroupIsBackdatedAndReplaysWithoutTheSubmittersFiles() throws Exception {
+  void newGroupNamesItsFirstBadBuildAndReplaysWithoutTheSubmittersFiles() throws Exception {
     for (String arguments : List.of("", "--unknown-option", "--bug lost-update")) {
       client.cancelCampaign(runCommand(0, "submit", writeCampaign("nightly", arguments, "")));
     }
@@ -255,7 +316,9 @@ class NightlyIT {
     Files.delete(directory.resolve("dist"));
     assertThat(runIsofarm(directory, "replay", "out/cases/" + caseId + ".json", "--yes").stderr())
         .contains("this machine does not have", "--config");
-    assertThat(runCommand(1, "replay", caseId, "--config", "isofarm-cluster/read"))
+    assertThat(runIsofarm(directory, "replay", caseId, "--config", "isofarm-cluster/read").stderr())
+        .contains("needs the triage or admin token");
+    assertThat(runCommand(1, "replay", caseId, "--config", "isofarm-cluster/triage"))
         .contains("reproduced");
   }
 
@@ -344,7 +407,8 @@ class NightlyIT {
 
     // The cancelled c3 delivered no verdict, so its new groups, and no others, are still new.
     List<String> unreportedStatuses = listStatuses();
-    assertThat(findGroup("g2").muted()).isTrue();
+    // The fix of g2 has ended its muting.
+    assertThat(findGroup("g2").muted()).isFalse();
     runNight(1, "--bug read-skew,lost-update");
     assertThat(listStatuses())
         .contains("g1 still-failing", "g2 regressed")

@@ -1,6 +1,5 @@
 package isofarm.target;
 
-
 /** Connects to nodes that have been started. The result takes over the deployment. */
 @FunctionalInterface
 public interface DeploymentConnector<T> {

@@ -59,6 +59,16 @@ public final class Target implements AutoCloseable {
     return new Target(spec, factories, cleanup, limit, startTime, unknownOutcomeRates);
   }
 
+  /** Returns this target, which also runs {@code laterCleanup} when it has closed. */
+  public Target withCleanup(Runnable laterCleanup) {
+    Runnable bothCleanups =
+        () -> {
+          cleanup.run();
+          laterCleanup.run();
+        };
+    return new Target(spec, factories, bothCleanups, instanceLimit);
+  }
+
   /**
    * Returns a view with {@link TargetSpec#withSettingsOf}. Its instances stop when this target
    * closes.

@@ -56,7 +56,8 @@ public final class Targets {
     return openTarget(spec, launcher);
   }
 
-  private static Target openTarget(TargetSpec spec, ProcessLauncher launcher) {
+  /** Opens a target that takes over {@code launcher}. */
+  public static Target openTarget(TargetSpec spec, ProcessLauncher launcher) {
     SandboxLauncher sandboxes = new SandboxLauncher(launcher);
     // Settings such as a page size affect the template directory that a SQL factory keeps.
     Map<List<?>, InstanceFactory> sqlFactories = new ConcurrentHashMap<>();

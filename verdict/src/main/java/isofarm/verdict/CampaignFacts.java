@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param sightingRunCounts the number of runs with a sighting, by fingerprint
  * @param openRetestIds null while it runs, and then {@link Gate#listOpenRetestIds} as of its end,
  *     so that later waivers and campaigns do not change which retests it needed
+ * @param uncomparedBuilds the waived builds on which its triage could not replay the sightings, so
+ *     that those of an added bug may have been dropped as duplicates
  */
 public record CampaignFacts(
     int index,
@@ -21,4 +23,5 @@ public record CampaignFacts(
     long commitCount,
     boolean isComplete,
     Map<String, Long> sightingRunCounts,
-    @Nullable Set<String> openRetestIds) {}
+    @Nullable Set<String> openRetestIds,
+    Set<BuildId> uncomparedBuilds) {}

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param variant distinguishes the forms of one cause, each of which is retested
  * @param dependsOnTiming whether the schedule has a race, a fault or a sleep
  * @param successorId the finding that holds a later campaign's reproduction of this unreduced one,
- *     and is retested in its place
+ *     and is retested in its place; null if a user has deleted it
  * @param isDeleted whether only its key and replays remain; it is then no failure
  */
 public record FindingFacts(

@@ -52,7 +52,6 @@ final class FindingIndex {
   /** Returns the last finding in the chain of successors. */
   Optional<FindingHistory> findSuccessor(FindingHistory history) {
     return findHistory(history.finding.successorId())
-        .filter(each -> !each.finding.isDeleted())
         .map(successor -> findSuccessor(successor).orElse(successor));
   }
 

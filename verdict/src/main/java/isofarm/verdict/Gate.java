@@ -5,6 +5,7 @@ import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +24,8 @@ public final class Gate {
   private final WaiverSet waivers;
   private final Map<String, FindingVerdict> verdicts = new LinkedHashMap<>();
   private final Map<List<String>, BitSet> passingPositionsByKey = new HashMap<>();
+
+  private final Set<FindingHistory> optionalRetests = new HashSet<>();
 
   private Gate(GateInput input, int campaignIndex) {
     campaigns = new CampaignSequence(input.campaigns(), campaignIndex);
@@ -75,6 +78,10 @@ public final class Gate {
       if (verdict.status() == FindingStatus.NEEDS_RETEST || needsSuccessor(history)) {
         collector.accept(
             history.requestReplay(MissingReplay.Purpose.RETEST, tested.build(), tested.index()));
+      } else if (optionalRetests.contains(history)) {
+        collector.accept(
+            history.requestReplay(
+                MissingReplay.Purpose.REPETITION, tested.build(), tested.index()));
       }
       if (verdict.status().isFailing() || verdict.status() == FindingStatus.AWAITING_LAPSE) {
         for (Coverage coverage : List.of(verdict.muted(), verdict.accepted(), verdict.reported())) {
@@ -192,9 +199,13 @@ public final class Gate {
       }
     }
     Set<String> openRetestIds = tested.openRetestIds();
+    RetestSelection.Retests retests = selection.selectMissing();
+    if (openRetestIds == null) {
+      optionalRetests.addAll(retests.optional());
+    }
     Collection<FindingHistory> selected =
         openRetestIds == null
-            ? selection.selectMissing()
+            ? retests.required()
             : openRetestIds.stream()
                 .flatMap(id -> findings.findHistory(id).stream())
                 .filter(history -> history.getTestedEvidence().outcome() == ReplayOutcome.UNUSABLE)

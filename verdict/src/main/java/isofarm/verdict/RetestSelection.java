@@ -4,9 +4,11 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Chooses the earlier findings that are replayed on the tested build. A bug gains findings every
@@ -42,9 +44,17 @@ final class RetestSelection {
         .add(new Candidate(history, history.findLastReplayIndex()));
   }
 
-  /** Returns the findings that need a retest and have no result on the tested build. */
-  Set<FindingHistory> selectMissing() {
-    Set<FindingHistory> selected = new HashSet<>();
+  /**
+   * The findings that have no result on the tested build.
+   *
+   * @param optional the repetitions of unreduced findings that have passed before; the exit code
+   *     needs only one result for their type of failure
+   */
+  record Retests(Set<FindingHistory> required, Set<FindingHistory> optional) {}
+
+  Retests selectMissing() {
+    Set<FindingHistory> required = new HashSet<>();
+    Set<FindingHistory> optional = new LinkedHashSet<>();
     classes.forEach(
         (retestClass, candidates) -> {
           List<FindingHistory> missing =
@@ -59,8 +69,26 @@ final class RetestSelection {
           boolean needsAll =
               retestClass.isOpen && candidates.stream().noneMatch(each -> each.history.isFailing());
           int count = needsAll && remainingCount <= 0 ? missing.size() : remainingCount;
-          missing.stream().limit(Math.max(0, count)).forEach(selected::add);
+          for (FindingHistory history : missing.stream().limit(Math.max(0, count)).toList()) {
+            (retestClass.isOpen || history.finding.cause() != null ? required : optional)
+                .add(history);
+          }
         });
-    return selected;
+    Set<String> servedAnomalies =
+        classes.values().stream()
+            .flatMap(List::stream)
+            .map(Candidate::history)
+            .filter(each -> each.finding.cause() == null)
+            .filter(
+                each ->
+                    required.contains(each)
+                        || each.getTestedEvidence().outcome() != ReplayOutcome.UNUSABLE)
+            .map(each -> each.finding.anomaly())
+            .collect(Collectors.toCollection(HashSet::new));
+    optional.stream()
+        .filter(each -> servedAnomalies.add(each.finding.anomaly()))
+        .forEach(required::add);
+    optional.removeAll(required);
+    return new Retests(required, optional);
   }
 }

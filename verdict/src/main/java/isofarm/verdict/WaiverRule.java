@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Decides whether one waiver covers a finding. */
 final class WaiverRule {
@@ -31,7 +32,7 @@ final class WaiverRule {
   private final Set<String> listedKeys = new HashSet<>();
   private final Set<String> listedFingerprints = new HashSet<>();
   private final Set<String> listedAnomalies = new HashSet<>();
-  private final Map<List<String>, Boolean> hasEndedByKey = new HashMap<>();
+  private final Map<List<String>, BitSet> passingPositionsByKey = new HashMap<>();
   private final Map<String, Boolean> hasUnreliableSighting = new HashMap<>();
 
   WaiverRule(Waiver waiver, CampaignSequence campaigns, FindingIndex findings, LapseRule lapses) {
@@ -42,13 +43,29 @@ final class WaiverRule {
     laterPositions.set(
         campaigns.getPosition(waiver.campaignIndex()) + 1, campaigns.getTestedPosition() + 1);
     laterPositions.andNot(campaigns.getPositions(campaigns.getTestedCampaign().build()));
-    listedFindings =
-        waiver.findingIds().stream().flatMap(id -> findings.findHistory(id).stream()).toList();
+    listedFindings = listFindings(waiver, findings);
     for (FindingHistory listed : listedFindings) {
       listedKeys.add(FindingIndex.formatKey(listed.finding));
       listedFingerprints.add(listed.finding.fingerprint());
       listedAnomalies.add(listed.finding.anomaly());
     }
+  }
+
+  /**
+   * A user who mutes only unreduced findings mutes the causes that their successors turn out to
+   * have. Other waivers do not, since a long history also fails through bugs that the user has not
+   * seen.
+   */
+  private static List<FindingHistory> listFindings(Waiver waiver, FindingIndex findings) {
+    List<FindingHistory> listed =
+        waiver.findingIds().stream().flatMap(id -> findings.findHistory(id).stream()).toList();
+    return waiver.kind() == Waiver.Kind.MUTED
+            && listed.stream().allMatch(each -> each.finding.cause() == null)
+        ? Stream.concat(
+                listed.stream(),
+                listed.stream().flatMap(each -> findings.findSuccessor(each).stream()))
+            .toList()
+        : listed;
   }
 
   Coverage decideCoverage(FindingHistory history) {
@@ -68,6 +85,14 @@ final class WaiverRule {
     if (coverage.reason() == Reason.NEEDS_REDUCTION && successor.isPresent()) {
       return decideCoverage(successor.get());
     }
+    if (isListed
+        && coverage.isCovered()
+        && history.isFailing()
+        && campaigns.getTestedCampaign().uncomparedBuilds().contains(waiver.build())) {
+      return new Coverage(
+          waiver.kind() == Waiver.Kind.REPORTED ? Reason.BUILD_UNUSABLE : Reason.NEEDS_TRIAGE,
+          waiver);
+    }
     if (isListed || !coverage.isCovered()) {
       return coverage;
     }
@@ -79,7 +104,7 @@ final class WaiverRule {
   /** Returns whether the waiver can still cover a failure, so that its build must stay stored. */
   boolean isLive() {
     return waiver.kind() == Waiver.Kind.ACCEPTED
-        || listedFindings.stream().anyMatch(listed -> !hasKeyEnded(listed.finding));
+        || listedFindings.stream().anyMatch(listed -> !hasKeyEnded(listed));
   }
 
   boolean listsKey(FindingFacts finding) {
@@ -148,16 +173,21 @@ final class WaiverRule {
   /** One absence of an unreliable schedule may be chance, so only its key can end the waiver. */
   private boolean hasEnded(FindingHistory history) {
     return (isInRange(history.absentPositions) && history.isReliable(waiver.build()))
-        || hasKeyEnded(history.finding);
+        || hasKeyEnded(history);
   }
 
-  private boolean hasKeyEnded(FindingFacts finding) {
-    return hasEndedByKey.computeIfAbsent(
-        List.of(FindingIndex.formatKey(finding), finding.fingerprint()),
-        unused ->
-            isInRange(
+  /** A build that fails {@code history} has not passed its key, even before their comparison. */
+  private boolean hasKeyEnded(FindingHistory history) {
+    FindingFacts finding = history.finding;
+    BitSet passing = new BitSet();
+    passing.or(
+        passingPositionsByKey.computeIfAbsent(
+            List.of(FindingIndex.formatKey(finding), finding.fingerprint()),
+            unused ->
                 lapses.listPassingPositions(
                     findings.listPeers(finding).stream().filter(this::isOnWaivedBuild).toList())));
+    passing.andNot(history.failingPositions);
+    return isInRange(passing);
   }
 
   private boolean isOnWaivedBuild(FindingHistory history) {

@@ -243,7 +243,7 @@ final class NightOracle {
                             || Stream.of(ReplayOutcome.values())
                                 .anyMatch(outcome -> hasReplay(each, campaign.build, outcome)))
                 .count()
-            >= RetestSelection.SAMPLE_SIZE;
+            >= (finding.isReduced ? RetestSelection.SAMPLE_SIZE : 1);
   }
 
   /** Returns whether three runs with a sighting were expected since the last one. */

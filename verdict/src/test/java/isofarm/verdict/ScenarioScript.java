@@ -103,6 +103,7 @@ final class ScenarioScript {
     campaign.targetWidth = Integer.parseInt(takeOption("target", "1"));
     campaign.isComplete = takeFlag("complete", true);
     takeList("baseline").forEach(name -> farm.acceptBuild(builds.get(name), campaign));
+    takeList("uncompared").forEach(name -> campaign.uncomparedBuilds.add(new BuildId(name)));
     long runCount = Long.parseLong(takeOption("runs", "1"));
     for (String defects : takeList("finds")) {
       List<Defect> reachedDefects = parseDefects(defects);

@@ -27,6 +27,7 @@ final class SimulatedFarm {
     final int index;
     final Build build;
     final Map<String, Long> sightingRunCounts = new HashMap<>();
+    final Set<BuildId> uncomparedBuilds = new HashSet<>();
     Guarantee guarantee = DEFAULT_GUARANTEE;
     long commitCount = DEFAULT_COMMIT_COUNT;
     int searchWidth = 1;
@@ -78,7 +79,7 @@ final class SimulatedFarm {
           isReduced ? bug.cause() : null,
           "",
           bug.dependsOnTiming(),
-          successor == null ? null : successor.id,
+          successor == null || successor.isDeleted ? null : successor.id,
           isDeleted);
     }
   }
@@ -177,7 +178,8 @@ final class SimulatedFarm {
                         each.commitCount,
                         each.isComplete,
                         each.sightingRunCounts,
-                        each.openRetestIds))
+                        each.openRetestIds,
+                        each.uncomparedBuilds))
             .toList(),
         findings.values().stream().map(Finding::toFacts).toList(),
         replays,
@@ -214,7 +216,7 @@ final class SimulatedFarm {
   private void runReplay(Campaign campaign, MissingReplay replay, Conditions conditions) {
     Finding finding = findings.get(replay.findingId());
     Build build = builds.get(replay.build());
-    boolean isRetest = replay.purpose() == MissingReplay.Purpose.RETEST;
+    boolean isRetest = replay.purpose() != MissingReplay.Purpose.COMPARISON;
     double rate = build.getRate(finding.reachedDefects);
     ReplayOutcome outcome = conditions.overrideOutcome(replay, finding);
     if (outcome == null && !finding.getBug().isReplayable()) {

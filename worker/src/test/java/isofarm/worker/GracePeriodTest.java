@@ -37,6 +37,7 @@ class GracePeriodTest {
       String id =
           farm.coordinator.submitCampaign(
               new Submission("branch", campaign, 1, null, false, false));
+      farm.startCampaigns();
       WorkerContext context = farm.workers.get(0).context();
       try (SlotBuilds builds =
           new SlotBuilds(

@@ -34,6 +34,7 @@ class SettingSampleTest {
           "{isolation: snapshot-isolation, target: " + target + "}");
       farm.submitTarget(
           target + "\nbaseline: main.yaml", "snapshot-isolation", "snapshot-isolation");
+      farm.startCampaigns();
       Campaign campaign = farm.coordinator.getDefinition("c2").campaign();
       WorkerContext context = farm.workers.get(0).context();
       Set<Map<String, String>> sightedSettings = new HashSet<>();

@@ -18,6 +18,7 @@ import isofarm.api.work.ResultStatus;
 import isofarm.api.work.Task;
 import isofarm.api.work.TaskReport;
 import isofarm.api.work.TaskResult;
+import isofarm.api.work.WorkerIdentity;
 import isofarm.base.InconclusiveException;
 import isofarm.base.TimeSource;
 import isofarm.config.Campaign;
@@ -357,5 +358,11 @@ final class SimulatedFarm implements TimeSource, AutoCloseable {
   @Override
   public void close() {
     workers.forEach(worker -> worker.slots().forEach(Slot::close));
+  }
+
+  /** Requests a task, which starts the submitted campaigns and so fixes their waived builds. */
+  void startCampaigns() {
+    WorkerIdentity worker = workers.get(0).context().state().getIdentity();
+    coordinator.leaseTask(new LeaseRequest(worker, 0, "start", null, Duration.ZERO));
   }
 }

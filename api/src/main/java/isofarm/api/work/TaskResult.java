@@ -1,5 +1,6 @@
 package isofarm.api.work;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
@@ -9,7 +10,9 @@ import isofarm.history.finding.Label;
 import isofarm.history.finding.ReplayCounts;
 import isofarm.history.run.RunFeedback;
 import isofarm.history.run.RunStatistics;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The result of a {@link Task}. */
@@ -39,9 +42,11 @@ public sealed interface TaskResult {
    * @param endedByFailure whether a crash or a hang of the target ended the run
    * @param replayedSightingCount the sightings, of this or an earlier run, that the task has
    *     replayed
-   * @param lacksBaseline whether the task examined sightings while the baseline was unavailable
-   * @param programDigest identifies the files of a target without a bundle
+   * @param missingBuildIds the waived builds that the worker could not start, and so did not
+   *     compare the run's sightings with
+   * @param hasChangedFiles whether the target ran from other files than its implicit bundle has
    */
+  @JsonIgnoreProperties({"lacks_baseline", "program_digest"}) // Spooled by format 4.
   record Fuzzed(
       String build,
       RunStatistics statistics,
@@ -49,9 +54,13 @@ public sealed interface TaskResult {
       Map<String, Integer> sightingCounts,
       boolean endedByFailure,
       int replayedSightingCount,
-      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean lacksBaseline,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String programDigest)
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> missingBuildIds,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean hasChangedFiles)
       implements TaskResult {
+    public Fuzzed {
+      missingBuildIds = Objects.requireNonNullElse(missingBuildIds, List.of());
+    }
+
     public Fuzzed(
         String build,
         RunStatistics statistics,
@@ -66,21 +75,14 @@ public sealed interface TaskResult {
           sightingCounts,
           endedByFailure,
           replayedSightingCount,
-          false,
-          null);
+          List.of(),
+          false);
     }
   }
 
   /** The result of a reduce task. {@code reduced} need not have run on a fresh instance. */
-  record Reduced(
-      Counterexample reduced,
-      Cause cause,
-      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean lacksBaseline)
-      implements TaskResult {
-    public Reduced(Counterexample reduced, Cause cause) {
-      this(reduced, cause, false);
-    }
-  }
+  @JsonIgnoreProperties("lacks_baseline") // Spooled by format 4.
+  record Reduced(Counterexample reduced, Cause cause) implements TaskResult {}
 
   /**
    * The result of a publish task.

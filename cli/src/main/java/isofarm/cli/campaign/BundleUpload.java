@@ -3,57 +3,167 @@ package isofarm.cli.campaign;
 import static java.util.stream.Collectors.toSet;
 
 import isofarm.api.CoordinatorClient;
+import isofarm.base.InconclusiveException;
 import isofarm.cli.TemporaryDirectory;
 import isofarm.config.TargetSpec;
 import isofarm.coordinator.setup.ClusterDirectory;
+import isofarm.target.DaemonThreadFactory;
 import isofarm.target.bundle.BundlePacker;
 import isofarm.target.bundle.BundleUnpacker;
+import isofarm.target.capture.ImplicitBundle;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Set;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.stream.Stream;
 import org.apache.commons.io.function.Uncheck;
 import org.jspecify.annotations.Nullable;
 
-/** Ships a campaign's build to the cluster. */
-public final class BundleUpload {
-  private BundleUpload() {}
+/**
+ * Ships one build to the cluster: {@code target.bundle}, or else an implicit bundle. It omits the
+ * given paths, the tokens and keys of clusters, and the state of earlier runs, which holds copies
+ * of their bundles.
+ */
+public final class BundleUpload implements AutoCloseable {
+  private final @Nullable TargetSpec target;
+  private final TemporaryDirectory scratch;
+  private final Path archive;
+  private final Set<Path> omittedPaths;
+  private @Nullable String hash;
 
-  /**
-   * Uploads {@code target.bundle} unless the cluster has it, and returns its hash; null if there is
-   * no bundle. The bundle omits {@code omittedPaths}, the tokens and keys of clusters, and the
-   * state of earlier runs, which holds copies of their bundles.
-   */
+  /** A null {@code target} has no build. */
+  public BundleUpload(@Nullable TargetSpec target, Path... omittedPaths) throws IOException {
+    this.target = target;
+    scratch = new TemporaryDirectory("isofarm-bundle");
+    archive = scratch.getPath().resolve("bundle.tar.zst");
+    this.omittedPaths = Stream.of(omittedPaths).map(BundleUpload::resolveLinks).collect(toSet());
+  }
+
+  /** Packs {@code uploads} in turn, on a new thread. */
+  public static Future<?> startPacking(List<BundleUpload> uploads) {
+    FutureTask<Boolean> packing =
+        new FutureTask<>(
+            () -> {
+              for (BundleUpload upload : uploads) {
+                upload.packBuild();
+              }
+              return true;
+            });
+    new DaemonThreadFactory("packing").newThread(packing).start();
+    return packing;
+  }
+
+  /** Waits for the result of {@link #startPacking}, and throws its exception. */
+  public static void awaitPacking(Future<?> packing) throws IOException, InterruptedException {
+    try {
+      packing.get();
+    } catch (ExecutionException e) {
+      if (e.getCause() instanceof IOException cause) {
+        throw cause;
+      } else if (e.getCause() instanceof InterruptedException cause) {
+        throw cause;
+      }
+      throw e.getCause() instanceof RuntimeException cause ? cause : new IllegalStateException(e);
+    }
+  }
+
+  /** Packs the build. Without {@code bundle}, that starts the target twice. */
+  private void packBuild() throws IOException, InterruptedException {
+    if (target == null) {
+      return;
+    }
+    String bundle = target.bundle();
+    Path content = scratch.getPath().resolve("content");
+    if (bundle == null) {
+      if (!writeImplicitBundle(target, Files.createDirectory(content))) {
+        return;
+      }
+    } else if (Files.isDirectory(Path.of(bundle))) {
+      content = Path.of(bundle);
+    } else {
+      BundleUnpacker.unpackCampaignBundle(Path.of(bundle), content);
+    }
+    BundlePacker.packDirectory(content, archive, this::isOmitted);
+    hash = BundlePacker.hashArchive(archive);
+  }
+
+  /** Returns false if the build cannot be stored. Its campaign runs nevertheless. */
+  private boolean writeImplicitBundle(TargetSpec target, Path content) throws InterruptedException {
+    try {
+      List<Path> pinnedFiles =
+          ImplicitBundle.writeContent(target, content, path -> isOmitted(path) || isReport(path));
+      if (!pinnedFiles.isEmpty()) {
+        System.err.println(
+            "isofarm: later campaigns can run this build only while %s%s unchanged; target.bundle stores all of a build"
+                .formatted(
+                    pinnedFiles.get(pinnedFiles.size() - 1),
+                    pinnedFiles.size() == 1
+                        ? " is"
+                        : " and " + (pinnedFiles.size() - 1) + " more of its files are"));
+      }
+      return true;
+    } catch (InconclusiveException e) {
+      reportUnstoredBuild(String.valueOf(e.getMessage()));
+    } catch (IOException e) {
+      reportUnstoredBuild("its files cannot be copied (" + e + ")");
+    }
+    return false;
+  }
+
+  /** Packs and uploads the build of {@code target}, and returns its hash; null without one. */
   public static @Nullable String uploadBundle(
       CoordinatorClient client, @Nullable TargetSpec target, Path... omittedPaths)
       throws IOException, InterruptedException {
-    if (target == null || target.bundle() == null) {
+    // A start on this machine could be one too many beside the instances of its worker.
+    if (target != null
+        && target.bundle() == null
+        && target.maxInstances() != null
+        && client.listCampaigns().stream().anyMatch(each -> !each.state().hasEnded())) {
+      reportUnstoredBuild("max_instances permits no further start while a campaign runs");
       return null;
     }
-    try (TemporaryDirectory directory = new TemporaryDirectory("isofarm-bundle")) {
-      Path scratch = directory.getPath();
-      Path content = Path.of(target.bundle());
-      if (!Files.isDirectory(content)) {
-        content = scratch.resolve("content");
-        BundleUnpacker.unpackCampaignBundle(Path.of(target.bundle()), content);
-      }
-      Path archive = scratch.resolve("bundle.tar.zst");
-      Set<Path> omitted = Stream.of(omittedPaths).map(BundleUpload::resolveLinks).collect(toSet());
-      BundlePacker.packDirectory(
-          content,
-          archive,
-          path ->
-              omitted.contains(resolveLinks(path))
-                  || LocalCluster.isStateDirectory(path)
-                  || ClusterDirectory.isSecretFile(resolveLinks(path)));
-      String hash = BundlePacker.hashArchive(archive);
-      client.uploadBundle(hash, archive);
-      return hash;
+    try (BundleUpload upload = new BundleUpload(target, omittedPaths)) {
+      upload.packBuild();
+      return upload.uploadArchive(client);
     }
+  }
+
+  private static void reportUnstoredBuild(String reason) {
+    System.err.println(
+        "isofarm: without target.bundle, this build cannot be muted or accepted, because "
+            + reason);
+  }
+
+  /** Uploads the packed build unless the cluster has it. Returns its hash; null without one. */
+  public @Nullable String uploadArchive(CoordinatorClient client)
+      throws IOException, InterruptedException {
+    if (hash != null) {
+      client.uploadBundle(hash, archive);
+    }
+    return hash;
+  }
+
+  private boolean isOmitted(Path path) {
+    return omittedPaths.contains(resolveLinks(path))
+        || LocalCluster.isStateDirectory(path)
+        || ClusterDirectory.isSecretFile(resolveLinks(path));
+  }
+
+  /** The exported scripts of an earlier report are no code of the build. */
+  private static boolean isReport(Path directory) {
+    return Files.exists(directory.resolve("report.json"));
   }
 
   private static Path resolveLinks(Path path) {
     return Uncheck.get(() -> path.toFile().getCanonicalFile().toPath());
+  }
+
+  @Override
+  public void close() throws IOException {
+    scratch.close();
   }
 }

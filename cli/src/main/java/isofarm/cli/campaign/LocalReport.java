@@ -1,6 +1,6 @@
 package isofarm.cli.campaign;
 
-import isofarm.api.campaign.GroupEdit;
+import isofarm.api.CoordinatorClient;
 import isofarm.base.DurableFiles;
 import isofarm.base.InvalidInputException;
 import isofarm.base.Json;
@@ -22,6 +22,11 @@ public record LocalReport(Path directory) {
     static final Options DEFAULT = new Options(null, List.of(FailOn.ANY));
   }
 
+  /** A call that edits a group or accepts a build, and returns an id. */
+  public interface Change {
+    String applyTo(CoordinatorClient client) throws InterruptedException;
+  }
+
   public Path getStateDirectory() {
     return directory.resolve("cluster");
   }
@@ -36,13 +41,13 @@ public record LocalReport(Path directory) {
         getOptionsFile(), Json.MAPPER.writeValueAsBytes(new Options(campaignFile, failOn)));
   }
 
-  /** Starts the replicas, edits, and rewrites the report. Returns the id of the resulting group. */
-  public String editGroup(String groupId, GroupEdit edit) throws IOException, InterruptedException {
+  /** Starts the replicas, applies {@code change}, and rewrites the report. Returns its id. */
+  public String applyChange(Change change) throws IOException, InterruptedException {
     if (!LocalCluster.isStateDirectory(getStateDirectory())) {
       throw new InvalidInputException(
           "--out "
               + directory
-              + " is not the output directory of `isofarm run`; to edit the groups of a cluster, pass --config");
+              + " is not the output directory of `isofarm run`; to change a cluster, pass --config");
     }
     Options options =
         Files.exists(getOptionsFile())
@@ -51,7 +56,7 @@ public record LocalReport(Path directory) {
     ReplayCommand replayCommand = createReplayCommand(options.campaignFile());
     try (LocalCluster cluster = new LocalCluster(getStateDirectory())) {
       CampaignFollower follower = new CampaignFollower(cluster.startReplicas(null), cluster);
-      String resultId = follower.awaitReply(client -> client.editGroup(groupId, edit));
+      String resultId = follower.awaitReply(change::applyTo);
       follower.awaitReply(
           client ->
               new ReportWriter(client, directory, replayCommand, options.failOn())

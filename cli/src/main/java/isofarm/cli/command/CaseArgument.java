@@ -4,6 +4,7 @@ import isofarm.api.CoordinatorClient;
 import isofarm.api.campaign.CampaignDefinition;
 import isofarm.api.report.CaseSummary;
 import isofarm.base.InputFiles;
+import isofarm.base.InvalidInputException;
 import isofarm.cli.replay.ReportCases;
 import isofarm.config.TargetSpec;
 import isofarm.coordinator.setup.Role;
@@ -58,17 +59,29 @@ final class CaseArgument {
         String.valueOf(file.getFileName()).replaceFirst("\\.[^.]*$", ""));
   }
 
-  /** Returns the target that was submitted with the id's campaign. */
+  /**
+   * Returns the target that was submitted with the id's campaign; in place without {@code bundle}.
+   */
   TargetSpec fetchTarget(Path bundleDirectory) throws IOException, InterruptedException {
     CoordinatorClient client = cluster.openClient(Role.READ);
     CampaignDefinition definition = client.getDefinition(text.substring(0, text.indexOf('-')));
-    if (definition.bundleHash() == null) {
+    if (definition.bundleHash() == null || definition.campaign().target().bundle() == null) {
       return definition.campaign().target();
     }
     Path archive = bundleDirectory.resolve("bundle.tar.zst");
-    client.downloadBundle(definition.bundleHash(), archive);
+    openBundleClient().downloadBundle(definition.bundleHash(), archive);
     Path content = BundleUnpacker.unpackDownload(archive, definition.bundleHash());
     return definition.campaign().target().withUnpackedBundle(content);
+  }
+
+  private CoordinatorClient openBundleClient() throws IOException {
+    try {
+      return cluster.openClient(Role.TRIAGE);
+    } catch (IOException | InvalidInputException e) {
+      throw new InvalidInputException(
+          "downloading the build needs the triage or admin token; to use your own, pass --campaign",
+          e);
+    }
   }
 
   private static Case decodeFile(byte[] content) {

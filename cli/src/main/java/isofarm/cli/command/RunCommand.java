@@ -24,10 +24,12 @@ import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.time.format.DateTimeFormatter;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.Callable;
+import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -81,13 +83,18 @@ public final class RunCommand implements Callable<Integer> {
     ReportWriter.checkDirectory(outputDirectory);
     Path file = campaignFile != null ? campaignFile : Demonstration.writeCampaign(outputDirectory);
     Map<String, String> secrets = new HashMap<>();
-    Campaign campaign = moveCredentials(campaignOptions.readCampaign(file), secrets);
+    Campaign original = campaignOptions.readCampaign(file);
+    Campaign campaign = moveCredentials(original, secrets);
     int coreCount =
         Math.min(
             Runtime.getRuntime().availableProcessors(),
             campaignFile == null ? Demonstration.CORE_LIMIT : Integer.MAX_VALUE);
     LocalReport report = new LocalReport(outputDirectory);
-    try (LocalCluster cluster = new LocalCluster(report.getStateDirectory())) {
+    Path[] omittedPaths = campaignOptions.listUnbundledPaths(outputDirectory);
+    try (LocalCluster cluster = new LocalCluster(report.getStateDirectory());
+        BundleUpload build = new BundleUpload(original.target(), omittedPaths);
+        BundleUpload baseline = new BundleUpload(original.baseline(), omittedPaths)) {
+      Future<?> packing = BundleUpload.startPacking(List.of(build, baseline));
       report.saveOptions(file, failOn.getRules());
       CampaignFollower follower =
           new CampaignFollower(cluster.startReplicas(campaign.webhook()), cluster);
@@ -97,7 +104,9 @@ public final class RunCommand implements Callable<Integer> {
           campaign.duration(),
           secrets);
       System.err.println("cluster: --config " + cluster.getConfigDirectory());
-      Submission submission = follower.awaitReply(client -> prepareSubmission(client, campaign));
+      BundleUpload.awaitPacking(packing);
+      Submission submission =
+          follower.awaitReply(client -> prepareSubmission(client, campaign, build, baseline));
       String campaignId = follower.awaitReply(client -> client.submitCampaign(submission));
       DurableFiles.writeAtomically(report.getUnreportedFile(), campaignId.getBytes(UTF_8));
       int exitCode =
@@ -123,7 +132,8 @@ public final class RunCommand implements Callable<Integer> {
    * Cancels an interrupted campaign, whose findings the next one retests. Resuming it would leave
    * the present build untested, since equal settings do not imply an equal build.
    */
-  private Submission prepareSubmission(CoordinatorClient client, Campaign campaign)
+  private Submission prepareSubmission(
+      CoordinatorClient client, Campaign campaign, BundleUpload build, BundleUpload baseline)
       throws IOException, InterruptedException {
     Path unreportedFile = new LocalReport(outputDirectory).getUnreportedFile();
     String unreportedId = Files.exists(unreportedFile) ? Files.readString(unreportedFile) : "";
@@ -145,12 +155,10 @@ public final class RunCommand implements Callable<Integer> {
         UUID.randomUUID().toString(),
         campaign.withWebhook(campaign.webhook() == null ? null : Submission.WEBHOOK_VARIABLE),
         campaignOptions.chooseBaseSeed(),
-        BundleUpload.uploadBundle(
-            client, campaign.target(), campaignOptions.listUnbundledPaths(outputDirectory)),
+        build.uploadArchive(client),
         false,
         false,
-        BundleUpload.uploadBundle(
-            client, campaign.baseline(), campaignOptions.listUnbundledPaths(outputDirectory)),
+        baseline.uploadArchive(client),
         false,
         failOn.getRules());
   }

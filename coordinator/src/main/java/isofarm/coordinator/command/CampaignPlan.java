@@ -1,17 +1,9 @@
 package isofarm.coordinator.command;
 
-import com.fasterxml.jackson.annotation.JsonSetter;
-import com.fasterxml.jackson.annotation.Nulls;
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import isofarm.api.work.Task;
 import java.util.List;
 
-/**
- * The retests that the leader has chosen for a campaign.
- *
- * @param earlierFindingCount the findings of the ended earlier campaigns that the choice covers
- * @param repeatedJobIds the retests of unreduced findings that have passed an earlier one
- */
-public record CampaignPlan(
-    List<Task.Retest> retests,
-    int earlierFindingCount,
-    @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> repeatedJobIds) {}
+/** The retests that the leader had chosen for a campaign, in formats 2 to 4. */
+@JsonIgnoreProperties({"earlier_finding_count", "repeated_job_ids"})
+public record CampaignPlan(List<Task.Retest> retests) {}

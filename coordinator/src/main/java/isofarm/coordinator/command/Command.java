@@ -6,6 +6,7 @@ import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.Nulls;
+import com.fasterxml.jackson.databind.JsonNode;
 import isofarm.api.campaign.CampaignState;
 import isofarm.api.campaign.GroupEdit;
 import isofarm.api.campaign.Submission;
@@ -41,6 +42,10 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = Command.RemoveBundles.class, name = "remove-bundles"),
   @JsonSubTypes.Type(value = Command.ArchiveCampaign.class, name = "archive-campaign"),
   @JsonSubTypes.Type(value = Command.RecordComparison.class, name = "record-comparison"),
+  @JsonSubTypes.Type(value = Command.RecordVerdict.class, name = "record-verdict"),
+  @JsonSubTypes.Type(value = Command.MoveMembers.class, name = "move-members"),
+  @JsonSubTypes.Type(value = Command.InheritNote.class, name = "inherit-note"),
+  @JsonSubTypes.Type(value = Command.AcceptBuild.class, name = "accept-build"),
   @JsonSubTypes.Type(value = Command.RecordResult.class, name = "record-result"),
   @JsonSubTypes.Type(value = Command.RecordOffline.class, name = "record-offline"),
   @JsonSubTypes.Type(value = Command.RemoveWorker.class, name = "remove-worker"),
@@ -104,12 +109,19 @@ public sealed interface Command {
   /**
    * Starts the clock of a queued campaign.
    *
-   * @param previousCampaignId if not null, replaces {@link Submit#previousCampaignId}
+   * @param plan null since format 5
+   * @param previousCampaignId the campaign whose build is the baseline, if the submission names
+   *     none
+   * @param waivedIds see {@link CampaignDefinition#waivedIds}
    */
-  record StartCampaign(String campaignId, CampaignPlan plan, @Nullable String previousCampaignId)
+  record StartCampaign(
+      String campaignId,
+      @Nullable CampaignPlan plan,
+      @Nullable String previousCampaignId,
+      @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> waivedIds)
       implements Command {}
 
-  /** Adds retests to a campaign that has started. */
+  /** Adds retests to a campaign that has started. Only formats 2 to 4 have this command. */
   record AddRetests(String campaignId, CampaignPlan plan) implements Command {}
 
   /**
@@ -158,8 +170,41 @@ public sealed interface Command {
       String campaignId, String workerId, long sequenceNumber, long seed, Outcome.Seed outcome)
       implements Command {}
 
-  /** Stores a campaign's {@link Pruning#baselineEligibility} without a pruning. */
+  /** Only format 4 has this command. It has no effect. */
   record RecordComparison(String campaignId, boolean complete) implements Command {}
+
+  /**
+   * Stores what later evaluations need of an ended campaign's verdict.
+   *
+   * @param openRetestIds the earlier findings whose retests were needed and missing at its end
+   * @param isComplete whether it did enough work for exit code 0
+   * @param reportedIds the failures of its reported waiver; null until its verdict is delivered
+   */
+  record RecordVerdict(
+      String campaignId,
+      List<String> openRetestIds,
+      boolean isComplete,
+      @Nullable List<String> reportedIds)
+      implements Command {}
+
+  /** Makes the build of a campaign the one with which {@code introduced} compares. */
+  record AcceptBuild(String campaignId) implements Command {}
+
+  /**
+   * Moves those of {@code memberIds} that are still in the source group.
+   *
+   * @param targetGroupId null for a new group
+   * @param sharesKeys whether the waivers of the source group also apply to the new group
+   */
+  record MoveMembers(
+      String sourceGroupId,
+      List<String> memberIds,
+      @Nullable String targetGroupId,
+      boolean sharesKeys)
+      implements Command {}
+
+  /** Appends the note of a provisional group to that of another group, once. */
+  record InheritNote(String sourceGroupId, String targetGroupId) implements Command {}
 
   /** Releases a worker's leases and forgets it. */
   record RemoveWorker(String workerId) implements Command {}
@@ -197,11 +242,12 @@ public sealed interface Command {
    *
    * @param recordsDeletion whether the state remembers the deletion; false in entries up to format
    *     3
+   * @param retainedEdits empty except in format 4
    */
   record DeleteFinding(
       String findingId,
       boolean recordsDeletion,
-      @JsonSetter(nulls = Nulls.AS_EMPTY) List<RetainedEdits> retainedEdits)
+      @JsonSetter(nulls = Nulls.AS_EMPTY) List<JsonNode> retainedEdits)
       implements Command {
     public DeleteFinding(String findingId) {
       this(findingId, true, List.of());
@@ -222,8 +268,7 @@ public sealed interface Command {
    * Creates, finds or resumes a campaign.
    *
    * @param reopens whether a resumed campaign that has ended drains again
-   * @param previousCampaignId the campaign whose build is the baseline, if the submission names
-   *     none
+   * @param previousCampaignId null since format 5; see {@link StartCampaign}
    */
   record Submit(Submission submission, boolean reopens, @Nullable String previousCampaignId)
       implements Command {}
@@ -246,18 +291,34 @@ public sealed interface Command {
   /** See {@link Submission#awaited}. It has no effect before the campaign's end. */
   record AcknowledgeVerdict(String campaignId) implements Command {}
 
-  /** Applies an edit by an administrator or by the leader. */
-  record EditGroup(String groupId, GroupEdit edit) implements Command {}
+  /**
+   * Applies an edit by an administrator or by the leader.
+   *
+   * @param mutings the waivers that the edit writes
+   * @param unmutedIds the findings that it removes from earlier mutings
+   */
+  record EditGroup(
+      String groupId,
+      GroupEdit edit,
+      @JsonSetter(nulls = Nulls.AS_EMPTY) List<WaiverRecord> mutings,
+      @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> unmutedIds)
+      implements Command {
+    public EditGroup(String groupId, GroupEdit edit) {
+      this(groupId, edit, List.of(), List.of());
+    }
+  }
 
   /**
-   * Chooses the group for a campaign's present and future findings with one cause key.
+   * Chooses the group for a campaign's present and future findings with one cause key. Only formats
+   * 2 to 4 have this command.
    *
    * @param groupId null for a new group, unless the key has a route already
    */
   record RouteCause(String campaignId, String key, @Nullable String groupId) implements Command {}
 
   /** Adds a webhook notification for the group of a case to the outbox. */
-  record AnnounceGroup(String campaignId, String caseId) implements Command {}
+  record AnnounceGroup(String campaignId, String caseId, @Nullable Boolean introduced)
+      implements Command {}
 
   /** Records the logout of a dashboard session whose cookie is valid until {@code expiresAt}. */
   record EndSession(String sessionId, Instant expiresAt) implements Command {}

@@ -1,12 +1,15 @@
 package isofarm.coordinator.command;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import isofarm.api.work.TaskResult;
 import isofarm.history.finding.Cause;
 import isofarm.history.run.RunStatistics;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A verified {@link TaskResult} whose schedules are replaced by references. */
@@ -20,15 +23,20 @@ import org.jspecify.annotations.Nullable;
 })
 public sealed interface Outcome {
   /** The result of a seed. */
+  @JsonIgnoreProperties({"lacks_baseline", "program_digest"}) // Stored by format 4.
   record Seed(
       String build,
       RunStatistics statistics,
       Map<String, Integer> sightingCounts,
       boolean endedByFailure,
       int replayedSightingCount,
-      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean lacksBaseline,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String programDigest)
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> missingBuildIds,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean hasChangedFiles)
       implements Outcome {
+    public Seed {
+      missingBuildIds = Objects.requireNonNullElse(missingBuildIds, List.of());
+    }
+
     public Seed(
         String build,
         RunStatistics statistics,
@@ -43,20 +51,20 @@ public sealed interface Outcome {
         Map<String, Integer> sightingCounts,
         boolean endedByFailure,
         int replayedSightingCount) {
-      this(build, statistics, sightingCounts, endedByFailure, replayedSightingCount, false, null);
+      this(
+          build,
+          statistics,
+          sightingCounts,
+          endedByFailure,
+          replayedSightingCount,
+          List.of(),
+          false);
     }
   }
 
   /** The result of a reduce task. */
-  record Reduced(
-      ScheduleRef schedule,
-      Cause cause,
-      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean lacksBaseline)
-      implements Outcome {
-    public Reduced(ScheduleRef schedule, Cause cause) {
-      this(schedule, cause, false);
-    }
-  }
+  @JsonIgnoreProperties("lacks_baseline") // Stored by format 4.
+  record Reduced(ScheduleRef schedule, Cause cause) implements Outcome {}
 
   /** The result of a publish task. */
   record Shrunk(

@@ -1,7 +1,10 @@
 package isofarm.coordinator.command;
 
+import com.fasterxml.jackson.annotation.JsonAlias;
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -9,19 +12,17 @@ import org.jspecify.annotations.Nullable;
 /**
  * What stays in memory of some archived campaigns.
  *
- * @param retestIds by the id of each of those campaigns, the job ids of the retests that stay
+ * @param replayKeys by the id of each of those campaigns, the keys of the rows of evidence that
+ *     stay; before format 5, the job ids of its retests
  * @param findings by id, the findings that stay
- * @param baselineEligibility by campaign id, whether its records made it a baseline before they
- *     were pruned
- * @param failures by the id of a campaign with a bundle, one failing member of each of its groups,
- *     as the group id by member id
+ * @param endedWaiverIds those of the campaigns whose reported waivers can no longer cover a failure
  */
+@JsonIgnoreProperties({"baseline_eligibility", "failures"}) // Stored by format 4.
 public record Pruning(
-    Map<String, Set<String>> retestIds,
+    @JsonAlias("retest_ids") Map<String, Set<String>> replayKeys,
     Map<String, KeptFinding> findings,
-    @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, Boolean> baselineEligibility,
-    @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, Map<String, String>> failures) {
-  public static final Pruning NONE = new Pruning(Map.of(), Map.of(), Map.of(), Map.of());
+    @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> endedWaiverIds) {
+  public static final Pruning NONE = new Pruning(Map.of(), Map.of(), List.of());
 
   /**
    * The properties of a finding that were derived from records which do not stay.

@@ -26,7 +26,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Set;
 
-/** The routes of the admin token, one of which the triage token permits too. */
+/** The routes of the admin token, two of which the triage token permits too. */
 final class AdminRoutes {
   private static final Set<Role> ROLES = Set.of(Role.ADMIN);
 
@@ -70,6 +70,11 @@ final class AdminRoutes {
         Set.of(Role.TRIAGE),
         context ->
             admin.editGroup(context.pathParam("id"), readSmallJson(context, GroupEdit.class)));
+    router.addLeaderRoute(
+        POST,
+        "/v1/campaigns/{id}/accept",
+        Set.of(Role.TRIAGE),
+        context -> admin.acceptBuild(context.pathParam("id")));
     addRoute(DELETE, "/v1/findings/{id}", context -> admin.deleteFinding(context.pathParam("id")));
     addRoute(
         POST,

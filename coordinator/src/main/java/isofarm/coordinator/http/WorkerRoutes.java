@@ -29,8 +29,11 @@ import java.util.Set;
 final class WorkerRoutes {
   private static final Set<Role> ROLES = Set.of(Role.WORKER);
 
-  /** A developer fetches a build to replay a case on it. */
-  private static final Set<Role> BUILD_ROLES = Set.of(Role.WORKER, Role.READ);
+  /** A developer fetches a definition to replay a case. */
+  private static final Set<Role> DEFINITION_ROLES = Set.of(Role.WORKER, Role.READ);
+
+  /** A build can hold secrets, so the read token, which monitoring holds too, gets none. */
+  private static final Set<Role> BUNDLE_ROLES = Set.of(Role.WORKER, Role.TRIAGE);
 
   /** A body up to this size needs no admission unless its route blocks. */
   private static final long MAX_UNLIMITED_BYTES = 64 << 10;
@@ -51,8 +54,9 @@ final class WorkerRoutes {
     addTaskRoutes();
     addFindingRoutes();
 
-    router.addLeaderRoute(GET, "/v1/campaigns/{id}/definition", BUILD_ROLES, this::getDefinition);
-    router.addLeaderRoute(GET, "/v1/bundles/{hash}/content", BUILD_ROLES, this::downloadBundle);
+    router.addLeaderRoute(
+        GET, "/v1/campaigns/{id}/definition", DEFINITION_ROLES, this::getDefinition);
+    router.addLeaderRoute(GET, "/v1/bundles/{hash}/content", BUNDLE_ROLES, this::downloadBundle);
   }
 
   private void addTaskRoutes() {

@@ -24,12 +24,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** The operations of the admin token. Each blocks until it is committed. */
 public final class Administration {
-  private static final Logger LOG = LoggerFactory.getLogger(Administration.class);
+
   private static final int MAX_NOTE_LENGTH = 16_384;
   private static final Duration MAX_DURATION = Duration.ofDays(3650);
   private static final Instant MAX_DEADLINE = Instant.parse("9999-01-01T00:00:00Z");
@@ -51,39 +49,12 @@ public final class Administration {
     boolean reopens =
         submission.resume()
             && state.readLocal(view -> view.hasUnfinishedWork(submission.idempotencyKey()));
-    if (reopens) {
-      submitCommands(state.readLocal(view -> view.planResumption(submission.idempotencyKey())));
-    }
-    recordArchivedComparisons(submission.campaign().name());
-    String previousId =
-        state.readLocal(view -> view.findPreviousBuild(submission.campaign().name())).orElse(null);
+
     Identifier id =
-        state
-            .submitCommand(new Command.Submit(submission, reopens, previousId), Identifier.class)
-            .join();
+        state.submitCommand(new Command.Submit(submission, reopens, null), Identifier.class).join();
     // A concurrent submission can have taken the key.
     requireSameSubmission(submission);
     return id;
-  }
-
-  private void submitCommands(List<Command> commands) {
-    commands.forEach(command -> state.submitCommand(command, Boolean.class).join());
-  }
-
-  private void recordArchivedComparisons(String campaignName) {
-    for (String id : state.readLocal(view -> view.listUndecidedArchives(campaignName))) {
-      try {
-        state
-            .submitCommand(
-                archives.readCampaign(id, view -> view.describeComparison(id)), Boolean.class)
-            .join();
-      } catch (IOException | ApiException e) {
-        LOG.warn(
-            "the archive of campaign {} is unreadable, so an older build may be the baseline: {}",
-            id,
-            e.toString());
-      }
-    }
   }
 
   private void requireSameSubmission(Submission submission) {
@@ -119,7 +90,14 @@ public final class Administration {
         !(edit instanceof GroupEdit.Annotate annotate
             && annotate.note().length() > MAX_NOTE_LENGTH),
         "note must have at most " + MAX_NOTE_LENGTH + " characters");
-    return state.submitCommand(new Command.EditGroup(groupId, edit), Identifier.class).join();
+    state.awaitReadBarrier();
+    return state
+        .submitCommand(state.readLocal(view -> view.planEdit(groupId, edit)), Identifier.class)
+        .join();
+  }
+
+  public Identifier acceptBuild(String campaignId) {
+    return state.submitCommand(new Command.AcceptBuild(campaignId), Identifier.class).join();
   }
 
   public Identifier deleteFinding(String findingId) throws IOException {
@@ -136,7 +114,7 @@ public final class Administration {
       // The state machine cannot tell whether an archive holds the finding.
       StateView.StoredFinding unused = archives.getFinding(findingId);
     }
-    submitCommands(state.readLocal(view -> view.planDeletion(findingId)));
+    state.submitCommand(new Command.DeleteFinding(findingId), Boolean.class).join();
     return new Identifier(findingId);
   }
 

@@ -174,10 +174,7 @@ public final class FindingIntake {
       throws IOException {
     Inputs.validateCause(result.cause());
     verifyProof(result.reduced(), model);
-    return new Outcome.Reduced(
-        schedules.stageSchedule(result.reduced(), null, ""),
-        result.cause(),
-        result.lacksBaseline());
+    return new Outcome.Reduced(schedules.stageSchedule(result.reduced(), null, ""), result.cause());
   }
 
   /** A failure of the target has no proof: the worker observed it directly. */

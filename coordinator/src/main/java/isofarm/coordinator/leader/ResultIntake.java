@@ -94,15 +94,18 @@ public final class ResultIntake {
               Inputs.requireName("a key of sighting_counts", key, Inputs.MAX_TEXT_LENGTH);
               Inputs.require(count > 0, "the values of sighting_counts must be positive");
             });
-    String programDigest = result.programDigest();
+    result
+        .missingBuildIds()
+        .forEach(
+            id -> Inputs.requireName("an id of missing_build_ids", id, Inputs.MAX_NAME_LENGTH));
     return new Outcome.Seed(
         Inputs.keepHead(result.build(), Inputs.MAX_TEXT_LENGTH),
         result.statistics(),
         result.sightingCounts(),
         result.endedByFailure(),
         result.replayedSightingCount(),
-        result.lacksBaseline(),
-        programDigest == null ? null : Inputs.keepHead(programDigest, Inputs.MAX_NAME_LENGTH));
+        result.missingBuildIds(),
+        result.hasChangedFiles());
   }
 
   /** Appends the blobs that it stages to {@code blobs}. */

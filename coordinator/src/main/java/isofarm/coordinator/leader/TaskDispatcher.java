@@ -191,10 +191,18 @@ public final class TaskDispatcher {
   /** Starts the campaigns that wait for no earlier one. Concurrent requests share one decision. */
   private CompletableFuture<Void> startCampaigns() {
     if (pendingStarts.isDone()) {
-      pendingStarts =
-          heartbeats.commitAndDeliver(state.readScheduling(SchedulingPolicy::planStarts));
+      pendingStarts = commitStarts();
     }
     return pendingStarts;
+  }
+
+  /** A start depends on the recorded verdicts of earlier campaigns, so it is planned after them. */
+  private CompletableFuture<Void> commitStarts() {
+    List<Command> commands = state.readScheduling(SchedulingPolicy::planStarts);
+    CompletableFuture<Void> commit = heartbeats.commitAndDeliver(commands);
+    return commands.stream().anyMatch(Command.RecordVerdict.class::isInstance)
+        ? commit.thenComposeAsync(unused -> commitStarts(), state.getScheduler())
+        : commit;
   }
 
   /** Ends every long poll and forgets the replays, because the leader has changed. */

@@ -8,9 +8,9 @@ public enum Role {
   ADMIN,
   /** Lease tasks, fetch bundles, and upload findings and results. */
   WORKER,
-  /** Mute, annotate, merge and split groups, and everything that {@link #READ} permits. */
+  /** Edit groups, accept builds and fetch bundles, and everything that {@link #READ} permits. */
   TRIAGE,
-  /** Read status, reports, cases, bundles, metrics and the dashboard. */
+  /** Read status, reports, cases, metrics and the dashboard. */
   READ;
 
   public boolean includesRole(Role other) {

@@ -52,6 +52,7 @@ public final class ArchivePolicy {
                     > RECENT_CAMPAIGN_COUNT
                 || campaign.endedAt.isBefore(oldestEnd);
         if ((campaign.archive == null ? isOld : campaign.archiveOutdated)
+            && !campaign.lacksVerdictRecord()
             && !skippedIds.contains(campaign.getId())) {
           due = campaign;
         }
@@ -78,6 +79,7 @@ public final class ArchivePolicy {
     FarmState part = new FarmState();
     part.clock = state.clock;
     part.groups.putAll(state.groups);
+    part.waivers.addAll(state.waivers);
     part.deletedFindingIds.addAll(state.deletedFindingIds);
     part.groupIdsByKey.putAll(state.groupIdsByKey);
     if (campaign.archive == null) {

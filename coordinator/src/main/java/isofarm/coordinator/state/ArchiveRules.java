@@ -4,14 +4,19 @@ import isofarm.api.report.CaseSummary;
 import isofarm.api.work.Task;
 import isofarm.coordinator.command.Command;
 import isofarm.coordinator.command.Pruning;
+import isofarm.coordinator.command.WaiverRecord;
 import isofarm.replication.BlobHash;
+import isofarm.verdict.Waiver;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Collectors;
 
 /** Moves ended campaigns out of memory. No finding leaves it unless an archive holds it (P1). */
 final class ArchiveRules {
@@ -76,7 +81,7 @@ final class ArchiveRules {
         FindingRules.deleteFinding(state, id);
       }
     }
-    command.retainedEdits().forEach(edits -> EditRetention.applyEdits(state, edits));
+    command.retainedEdits().forEach(edits -> Format4Rules.applyRetainedEdits(state, edits));
     if (command.recordsDeletion()
         || state.campaigns.stream().anyMatch(campaign -> campaign.archive != null)) {
       state.deletedFindingIds.add(id);
@@ -94,21 +99,31 @@ final class ArchiveRules {
   }
 
   static void applyPruning(FarmState state, Pruning pruning) {
+    state.waivers.removeIf(
+        waiver ->
+            waiver.kind() == Waiver.Kind.REPORTED
+                && pruning.endedWaiverIds().contains(waiver.campaignId()));
+    Set<CampaignRecord> pruned = new HashSet<>();
+    Set<String> deletedScheduleIds =
+        state.campaigns.stream()
+            .flatMap(campaign -> campaign.deletedFindings.stream())
+            .map(deleted -> deleted.facts().scheduleId())
+            .collect(Collectors.toSet());
     pruning
-        .retestIds()
-        .forEach((id, jobIds) -> state.getCampaign(id).retests.keySet().retainAll(jobIds));
-    pruning
-        .baselineEligibility()
-        .forEach((id, isComplete) -> state.getCampaign(id).hadCompleteComparison = isComplete);
-    pruning
-        .failures()
-        .forEach((id, failures) -> state.getCampaign(id).archivedFailures.putAll(failures));
+        .replayKeys()
+        .forEach(
+            (id, keys) -> {
+              CampaignRecord campaign = state.getCampaign(id);
+              pruned.add(campaign);
+              campaign.retests.keySet().retainAll(keys);
+              campaign.replays.removeIf(
+                  row ->
+                      !keys.contains(row.formatKey())
+                          && !deletedScheduleIds.contains(row.scheduleId()));
+            });
     // A campaign can have started since the leader's decision.
-    Set<String> keptIds = new HashSet<>(pruning.findings().keySet());
-    for (CampaignRecord campaign : state.campaigns) {
-      campaign.retests.values().forEach(retest -> keptIds.add(retest.task().findingId()));
-      campaign.backlog = null;
-    }
+    Set<String> keptIds = listReferencedFindingIds(state, state.waivers, pruned);
+    keptIds.addAll(pruning.findings().keySet());
     pruning
         .findings()
         .forEach(
@@ -121,9 +136,32 @@ final class ArchiveRules {
               }
             });
     pruning
-        .retestIds()
+        .replayKeys()
         .keySet()
         .forEach(id -> pruneCampaign(state, state.getCampaign(id), keptIds));
+    state.invalidateViews();
+  }
+
+  /** Returns the findings that a waiver, or a campaign outside {@code pruned}, refers to. */
+  static Set<String> listReferencedFindingIds(
+      FarmState state, List<WaiverRecord> waivers, Set<CampaignRecord> pruned) {
+    Set<String> memberIds = new HashSet<>();
+    waivers.forEach(waiver -> memberIds.addAll(waiver.memberIds()));
+    for (CampaignRecord campaign : state.campaigns) {
+      campaign.retests.values().forEach(retest -> memberIds.add(retest.task().findingId()));
+      if (!pruned.contains(campaign) && campaign.archive == null) {
+        campaign.replays.forEach(row -> memberIds.add(row.memberId()));
+        memberIds.addAll(Objects.requireNonNullElse(campaign.openRetestIds, Set.<String>of()));
+      }
+    }
+    for (Lease lease : state.leases.values()) {
+      if (lease.getTask() instanceof Task.FindingTask task) {
+        memberIds.add(task.findingId());
+      }
+    }
+    return memberIds.stream()
+        .map(CaseSummary::parseFindingId)
+        .collect(Collectors.toCollection(HashSet::new));
   }
 
   private static void pruneCampaign(FarmState state, CampaignRecord campaign, Set<String> keptIds) {
@@ -157,7 +195,7 @@ final class ArchiveRules {
     campaign.seeds.failureCauses.clear();
     campaign.seeds.offlineNumbers.clear();
     campaign.usage.clear();
-    campaign.repeatedJobIds.clear();
+
     campaign.spoolingWorkerIds.clear();
     campaign.stoppedWorkers.clear();
   }

@@ -1,7 +1,10 @@
 package isofarm.coordinator.state;
 
+import isofarm.api.report.GroupSummary;
 import isofarm.coordinator.command.Pruning;
+import isofarm.verdict.Waiver;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -23,11 +26,17 @@ public final class ArchivedState {
   }
 
   /**
-   * Applies the edits of groups, the deletions and the late findings that {@code extract} holds.
+   * Applies the edits of groups, the waivers, the deletions and the late findings that {@code
+   * extract} holds.
    */
   public void applyChanges(ArchivePolicy.Extract extract) throws IOException {
     FarmState changes = StateMachine.parseSnapshot(extract.snapshot());
     state.groups.putAll(changes.groups);
+    // The live state forgets the reported waivers that only archived campaigns need.
+    state.waivers.removeIf(waiver -> waiver.kind() != Waiver.Kind.REPORTED);
+    changes.waivers.stream()
+        .filter(waiver -> waiver.kind() != Waiver.Kind.REPORTED)
+        .forEach(state.waivers::add);
     state.groupIdsByKey.putAll(changes.groupIdsByKey);
     changes.deletedFindingIds.stream()
         .filter(state.findings::containsKey)
@@ -42,7 +51,7 @@ public final class ArchivedState {
       }
     }
     extract.deferredChanges().forEach(change -> AmendmentRules.applyDeferredChange(state, change));
-    state.campaigns.forEach(each -> each.backlog = null);
+    state.invalidateViews();
   }
 
   public StateView getView() {
@@ -61,8 +70,8 @@ public final class ArchivedState {
   }
 
   /**
-   * Prunes this copy as the live state will be pruned. Returns nothing if that changed a later
-   * report or the next retests, in which case the live state must keep its records.
+   * Prunes this copy as the live state will be pruned. Returns nothing if that changed the verdict
+   * of a later campaign, in which case the live state must keep its records.
    */
   public Optional<Pruning> pruneAndVerify() {
     String name = campaign.getCampaign().name();
@@ -81,17 +90,20 @@ public final class ArchivedState {
 
   private Set<Object> computeLaterResults(String name, List<CampaignRecord> archived) {
     Set<Object> results = new HashSet<>();
-    for (ScheduleRow row : RetestPolicy.selectRows(state, name, Integer.MAX_VALUE)) {
-      results.add(
-          List.of(
-              row.getMember().getId(),
-              row.getLastFailingCampaignId(),
-              row.isFixed(),
-              row.hasReplayed()));
-    }
     for (CampaignRecord later : state.listCampaigns(name)) {
       if (!archived.contains(later)) {
-        results.add(List.of(later.getId(), new GroupView(state, later).listGroups()));
+        for (GroupSummary group : new GroupView(state, later).listGroups()) {
+          // A provisional group that passes leaves the report with its last sampled finding.
+          if (!group.provisional() || !group.decisions().isEmpty()) {
+            List<?> exits =
+                group.decisions().stream()
+                    .map(each -> List.of(each.failOn(), each.status()))
+                    .toList();
+            results.add(
+                Arrays.asList(
+                    later.getId(), group.id(), group.status(), group.introduced(), exits));
+          }
+        }
       }
     }
     return results;

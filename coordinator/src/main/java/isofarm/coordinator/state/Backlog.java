@@ -11,7 +11,6 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.EnumMap;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -20,6 +19,7 @@ import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,8 +27,9 @@ import org.jspecify.annotations.Nullable;
  * reduced, and one finding of each cause and variant is published. An attempt without a result
  * lowers a job's urgency, but never ends it.
  *
- * <p>Applying a command only notes which findings it changed. {@link #updateJobs} then derives the
- * jobs of their fingerprint keys and causes again, so its cost does not grow with the campaign.
+ * <p>Applying a command only notes which findings it changed. {@link #updateShrinkJobs} then
+ * derives the jobs of their fingerprint keys and causes again, so its cost does not grow with the
+ * campaign.
  */
 final class Backlog {
   /** After this many failed leases, a shrink is delayed, and any other job is abandoned. */
@@ -57,8 +58,14 @@ final class Backlog {
   private final Map<String, Partition> partitionsByFingerprint = new HashMap<>();
   private final Map<String, Partition> partitionsByCause = new HashMap<>();
 
-  /** The retests, and the jobs on published cases. */
+  /** The retests, the comparisons and the labels. */
   private final Partition replayPartition = new Partition();
+
+  /** The evaluation from which {@link #gateJobs} were derived. */
+  private @Nullable CampaignGate gate;
+
+  private List<Job> gateJobs = List.of();
+  private boolean hasStaleReplayJobs = true;
 
   private final Map<String, Job> jobsById = new LinkedHashMap<>();
   private final Map<String, Job> leasedJobsById = new LinkedHashMap<>();
@@ -76,21 +83,30 @@ final class Backlog {
     this.campaign = campaign;
     campaign.changedFindingIds.clear();
     updateFindings(state.listFindings(campaign.findingIds));
-    replaceJobs(replayPartition, listReplayJobs());
   }
 
   /** Brings the jobs up to date with the findings that commands have changed. */
-  void updateJobs() {
+  void updateShrinkJobs() {
     if (campaign.changedFindingIds.isEmpty()) {
       return;
     }
     List<FindingRecord> changed = new ArrayList<>(state.listFindings(campaign.changedFindingIds));
     campaign.changedFindingIds.clear();
-    boolean hasRetest =
-        changed.removeIf(finding -> !finding.upload.campaignId().equals(campaign.getId()));
+    changed.removeIf(finding -> !finding.upload.campaignId().equals(campaign.getId()));
     updateFindings(changed);
-    if (hasRetest || changed.stream().anyMatch(finding -> finding.publishedCase != null)) {
-      replaceJobs(replayPartition, listReplayJobs());
+    hasStaleReplayJobs = true;
+  }
+
+  /** Brings the jobs up to date with the evidence that {@code latestGate} lacks. */
+  void updateReplayJobs(CampaignGate latestGate) {
+    if (!latestGate.equals(gate)) {
+      gate = latestGate;
+      gateJobs = ReplayJobs.listJobs(latestGate);
+      hasStaleReplayJobs = true;
+    }
+    if (hasStaleReplayJobs) {
+      hasStaleReplayJobs = false;
+      replaceJobs(replayPartition, Stream.concat(gateJobs.stream(), streamLabelJobs()).toList());
     }
   }
 
@@ -116,9 +132,31 @@ final class Backlog {
         : Job.forTask(task, JobClass.BACKGROUND, Urgency.OPTIONAL, Job.Rank.DEFAULT);
   }
 
-  int countFindings(String fingerprintKey) {
-    Partition partition = partitionsByFingerprint.get(fingerprintKey);
-    return partition == null ? 0 : partition.findingsByIndex.size();
+  /** Returns whether a drain waits for the reduction or the publication of {@code finding}. */
+  boolean hasRequiredShrink(FindingRecord finding) {
+    return Stream.of(Task.Reduce.formatJobId(finding.id), Task.Publish.formatJobId(finding.id))
+        .map(jobsById::get)
+        .anyMatch(job -> job != null && job.isRequired());
+  }
+
+  boolean isDuplicate(FindingRecord finding) {
+    return finding.cause != null
+        && getPartition(partitionsByCause, formatPartitionKey(finding, finding.cause))
+            .duplicateIds
+            .contains(finding.id);
+  }
+
+  /** The findings that evidence has moved to another group need a case of their own. */
+  private String formatPartitionKey(FindingRecord finding, Cause cause) {
+    String groupId =
+        finding.caseCause == null || finding.caseCause.getPlainKey().equals(cause.getPlainKey())
+            ? finding.assignedGroupId
+            : finding.assignedMaskedGroupId;
+    return groupId == null
+            || !state.groups.containsKey(groupId)
+            || !state.getGroup(groupId).isSeparated()
+        ? cause.key()
+        : cause.key() + "@" + groupId;
   }
 
   FindingState getState(FindingRecord finding) {
@@ -127,8 +165,7 @@ final class Backlog {
       return FindingState.PUBLISHED;
     } else if (!attempts.taskIds.isEmpty()) {
       return FindingState.SHRINKING;
-    } else if (finding.cause != null
-        && getPartition(partitionsByCause, finding.cause.key()).duplicateIds.contains(finding.id)) {
+    } else if (isDuplicate(finding)) {
       return FindingState.DUPLICATE;
     } else if (hasFailed(attempts) && !attempts.hasMissedSinceLastFailure()) {
       return FindingState.FAILED;
@@ -180,7 +217,7 @@ final class Backlog {
   private void updateFindings(List<FindingRecord> findings) {
     boolean hadCause = !partitionsByCause.isEmpty();
     Set<String> fingerprintKeys = new LinkedHashSet<>();
-    Set<String> causeKeys = new LinkedHashSet<>();
+    Map<String, String> causeKeysByPartition = new LinkedHashMap<>();
     for (FindingRecord finding : findings) {
       int index =
           indexesByFindingId.computeIfAbsent(finding.id, unused -> indexesByFindingId.size());
@@ -190,19 +227,16 @@ final class Backlog {
           .put(index, finding);
       for (Cause cause : Arrays.asList(finding.cause, finding.caseCause)) {
         if (cause != null) {
-          causeKeys.add(cause.key());
-          getPartition(partitionsByCause, cause.key()).findingsByIndex.put(index, finding);
+          String key = formatPartitionKey(finding, cause);
+          causeKeysByPartition.put(key, cause.key());
+          getPartition(partitionsByCause, key).findingsByIndex.put(index, finding);
         }
       }
     }
-    for (String key : causeKeys) {
-      Partition partition = getPartition(partitionsByCause, key);
+    for (Map.Entry<String, String> keys : causeKeysByPartition.entrySet()) {
+      Partition partition = getPartition(partitionsByCause, keys.getKey());
       PublicationJobs publications =
-          new PublicationJobs(
-              campaign,
-              key,
-              partition.findingsByIndex,
-              MutingScope.needsCaseForEachValue(state, campaign, key));
+          new PublicationJobs(campaign, keys.getValue(), partition.findingsByIndex);
       partition.duplicateIds = publications.duplicateIds;
       replaceJobs(partition, publications.jobs);
     }
@@ -213,44 +247,18 @@ final class Backlog {
     }
   }
 
-  private List<Job> listReplayJobs() {
-    if (campaign.archive != null) {
-      return List.of();
-    }
-    List<Job> jobs = new ArrayList<>();
-    // A replay on earlier builds is leased only before the confirmation, as in logs of format 2.
-    Set<String> backdatedIds = new HashSet<>();
-    for (Task.Backdate task : Backdating.listTasks(state, campaign)) {
-      backdatedIds.add(task.findingId());
-      jobs.add(Job.forTask(task, JobClass.REDUCTION, Urgency.PROMPT, Job.Rank.DEFAULT));
-    }
-    for (FindingRecord finding : state.listFindings(campaign.caseIds)) {
-      if (finding.confirmation == null && !backdatedIds.contains(finding.id)) {
-        jobs.add(
-            Job.forTask(
-                new Task.Confirm(0, campaign.getId(), finding.id),
-                JobClass.BACKGROUND,
-                Urgency.OPTIONAL,
-                new Job.Rank(false, 1, Integer.MAX_VALUE)));
-      }
-    }
-    // A failed retest stays until the leader has recorded it as unusable.
-    jobs.removeIf(job -> hasFailed(campaign.getJob(job.getId())));
-    for (Task.Retest retest : RetestRules.listOpenRetests(campaign)) {
-      // The cases of fixed groups have no control. Their number grows with the age of the farm.
-      boolean isRoutine =
-          retest.controlCampaignId() == null
-              && (!retest.uploadsReproduction() || retest.measuredReplays() != null);
-      // Repetitions that preceded first retests could fill every drain.
-      boolean isRepetition = campaign.repeatedJobIds.contains(retest.getJobId());
-      jobs.add(
-          Job.forTask(
-              retest,
-              isRoutine || isRepetition ? JobClass.BACKGROUND : JobClass.REDUCTION,
-              Urgency.REQUIRED,
-              isRepetition ? new Job.Rank(false, 1, 0) : Job.Rank.DEFAULT));
-    }
-    return jobs;
+  private Stream<Job> streamLabelJobs() {
+    return state.listFindings(campaign.caseIds).stream()
+        .filter(finding -> finding.confirmation == null)
+        .map(finding -> new Task.Confirm(0, campaign.getId(), finding.id))
+        .filter(task -> !hasFailed(campaign.getJob(task.getJobId())))
+        .map(
+            task ->
+                Job.forTask(
+                    task,
+                    JobClass.BACKGROUND,
+                    Urgency.OPTIONAL,
+                    new Job.Rank(false, 1, Integer.MAX_VALUE)));
   }
 
   private void replaceJobs(Partition partition, List<Job> jobs) {

@@ -1,5 +1,6 @@
 package isofarm.coordinator.state;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import isofarm.api.report.ProgressSample;
 import isofarm.coordinator.command.Command;
@@ -8,21 +9,27 @@ import isofarm.coordinator.command.Outcome;
 import isofarm.history.run.RunStatistics;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
 
 /** The sums over a campaign's seed results, in bounded memory. */
 @Stored
+@JsonIgnoreProperties("program_digests") // Stored by format 4.
 final class CampaignCounters {
   private static final int MAX_SAMPLE_COUNT = 240;
 
   private static final int MIN_FAILED_RUN_COUNT = 20;
   private static final int MIN_COMMITS_PER_RUN = 5;
-  private static final int MAX_PROGRAM_DIGEST_COUNT = 64;
   private static final int MAX_BUILD_REPLY_COUNT = 64;
 
   /** Below 1, because a run can be preempted before it fails. */
   private static final double MIN_FAILED_RUN_SHARE = 0.9;
+
+  /** A few failed starts of a waived build leave most sightings of each bug compared. */
+  private static final double MAX_UNCOMPARED_RUN_SHARE = 0.2;
 
   /** The first {@code BUILD} reply. */
   String build = "";
@@ -31,9 +38,17 @@ final class CampaignCounters {
   @JsonInclude(JsonInclude.Include.NON_EMPTY)
   final NavigableSet<String> otherBuildReplies = new TreeSet<>();
 
-  /** The workers' digests of a target without a bundle. Empty before format 4. */
+  /** Whether a worker ran other files than the implicit bundle has, so the build is unknown. */
+  @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+  boolean hasChangedFiles;
+
+  /** The runs with a sighting. 0 before format 5. */
+  @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+  long sightingRunCount;
+
+  /** By the id of a waived build, the runs with a sighting whose worker could not start it. */
   @JsonInclude(JsonInclude.Include.NON_EMPTY)
-  final NavigableSet<String> programDigests = new TreeSet<>();
+  final NavigableMap<String, Long> uncomparedRunCounts = new TreeMap<>();
 
   RunStatistics statistics = RunStatistics.ZERO;
   long seedCount;
@@ -60,12 +75,22 @@ final class CampaignCounters {
     if (build.isEmpty()) {
       build = outcome.build();
     }
-    if (outcome.programDigest() != null && programDigests.size() < MAX_PROGRAM_DIGEST_COUNT) {
-      programDigests.add(outcome.programDigest());
+    hasChangedFiles |= outcome.hasChangedFiles();
+    if (!outcome.sightingCounts().isEmpty()) {
+      sightingRunCount++;
+      outcome.missingBuildIds().forEach(id -> uncomparedRunCounts.merge(id, 1L, Long::sum));
     }
     statistics = statistics.addCounts(outcome.statistics());
     seedCount++;
     targetFailureCount += outcome.endedByFailure() ? 1 : 0;
+  }
+
+  /** Returns the waived builds with which triage could not compare too many of the runs. */
+  List<String> listUncomparedIds() {
+    return uncomparedRunCounts.entrySet().stream()
+        .filter(entry -> entry.getValue() > MAX_UNCOMPARED_RUN_SHARE * sightingRunCount)
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   void addOtherBuildReply(String reply) {
@@ -80,18 +105,6 @@ final class CampaignCounters {
 
   boolean hasBuildReply(String reply) {
     return build.equals(reply) || otherBuildReplies.contains(reply);
-  }
-
-  /** A short campaign draws only some of the settings. */
-  boolean matchesBuildReplies(CampaignCounters other) {
-    return containsBuildReplies(other)
-        || other.containsBuildReplies(this)
-        || overlapsTruncatedReplies(other);
-  }
-
-  boolean containsBuildReplies(CampaignCounters other) {
-    return hasBuildReply(other.build)
-        && other.otherBuildReplies.stream().allMatch(this::hasBuildReply);
   }
 
   /** Returns whether this campaign had too many replies to record, and {@code other} shares one. */

@@ -8,7 +8,6 @@ import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSetter;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import isofarm.api.campaign.CampaignState;
 import isofarm.api.campaign.QualifiedIds;
 import isofarm.api.campaign.Submission;
@@ -16,14 +15,14 @@ import isofarm.api.report.BuildSummary;
 import isofarm.api.report.TargetFailureSummary;
 import isofarm.api.work.Task;
 import isofarm.api.work.TaskResult;
-import isofarm.base.Json;
 import isofarm.config.Campaign;
-import isofarm.config.TargetSpec;
 import isofarm.coordinator.command.ArchiveRef;
 import isofarm.coordinator.command.Command;
 import isofarm.coordinator.queue.CoreUsage;
 import isofarm.coordinator.queue.JobClass;
 import isofarm.replication.BlobHash;
+import isofarm.verdict.BuildId;
+import isofarm.verdict.Guarantee;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -31,7 +30,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -41,10 +39,17 @@ import org.jspecify.annotations.Nullable;
 
 /** One campaign. Times that end in {@code Millis} are {@link ClusterClock} milliseconds. */
 @Stored
-@JsonIgnoreProperties({"missed_samples", "wall_offset_millis"}) // Stored by format 2.
+// Stored by formats 2 to 4.
+@JsonIgnoreProperties({
+  "missed_samples",
+  "wall_offset_millis",
+  "planned_finding_count",
+  "repeated_job_ids",
+  "had_complete_comparison",
+  "archived_failures"
+})
 final class CampaignRecord {
   private static final Pattern ID_FORMAT = Pattern.compile("c[1-9]\\d{0,8}");
-  private static final int BUILD_ID_DIGIT_COUNT = 12;
 
   final Header header;
 
@@ -118,15 +123,33 @@ final class CampaignRecord {
   /** In order of publication. */
   final List<String> caseIds = new ArrayList<>();
 
-  /** By {@link Task#getJobId}: this campaign's column of the verdict matrix. */
-  final NavigableMap<String, RetestRecord> retests = new TreeMap<>();
+  /** This campaign's part of the evidence table. Rows are only appended, until its archiving. */
+  final List<ReplayRecord> replays = new ArrayList<>();
 
-  /** The {@link CampaignPlan#earlierFindingCount} of the latest plan. */
-  int plannedFindingCount;
-
-  /** See {@link CampaignPlan#repeatedJobIds}. */
   @JsonInclude(JsonInclude.Include.NON_EMPTY)
-  final NavigableSet<String> repeatedJobIds = new TreeSet<>();
+  final List<DeletedFinding> deletedFindings = new ArrayList<>();
+
+  /** See {@link isofarm.api.campaign.CampaignDefinition#waivedIds}. */
+  final List<String> waivedIds = new ArrayList<>();
+
+  /**
+   * See {@link Command.RecordVerdict}. Null until that command follows the campaign's latest end.
+   */
+  @Nullable NavigableSet<String> openRetestIds;
+
+  /** See {@link Command.RecordVerdict}. */
+  boolean isComplete;
+
+  /** Whether the failures of the delivered verdict have been listed, even if there were none. */
+  boolean hasReportedWaiver;
+
+  /** Whether its verdict was reached before format 5; see {@link ConvertedVerdicts}. */
+  @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+  boolean isConverted;
+
+  /** By {@link Task#getJobId}; only for {@link Format4Rules}. */
+  @JsonInclude(JsonInclude.Include.NON_EMPTY)
+  final NavigableMap<String, RetestRecord> retests = new TreeMap<>();
 
   /** The workers whose last heartbeat announced an unsent sighting of this campaign (format 4). */
   @JsonInclude(JsonInclude.Include.NON_EMPTY)
@@ -144,24 +167,14 @@ final class CampaignRecord {
   /** Whether a finding was added, changed or deleted after {@link #archive} was written. */
   boolean archiveOutdated;
 
-  /**
-   * The result of {@link BaselinePolicy#hasCompleteComparison} before a pruning, deletion or
-   * resumption (format 4).
-   */
-  @Nullable Boolean hadCompleteComparison;
-
-  /** See {@link isofarm.coordinator.command.Pruning#failures}. */
-  @JsonInclude(JsonInclude.Include.NON_EMPTY)
-  final NavigableMap<String, String> archivedFailures = new TreeMap<>();
-
   /** The offline results and checkpoints that {@link #archive} lacks. */
   final List<Command> deferredChanges = new ArrayList<>();
 
   /** The offline results and checkpoints that arrived after the campaign's end. */
   long amendmentCount;
 
-  /** The cache of {@link FarmState#getMembers}. */
-  @JsonIgnore @Nullable GroupMembers members;
+  /** The cache of {@link #getBuildId}. */
+  @JsonIgnore private @Nullable BuildId buildId;
 
   /** The cache of {@link FarmState#getBacklog}. */
   @JsonIgnore @Nullable Backlog backlog;
@@ -201,7 +214,7 @@ final class CampaignRecord {
 
   /** Notes a change of a finding, or of this campaign's jobs on it. */
   void markChanged(String findingId) {
-    members = null;
+
     if (backlog != null) {
       changedFindingIds.add(findingId);
     }
@@ -232,65 +245,41 @@ final class CampaignRecord {
     return baselineId == null ? -1 : parseIndex(baselineId);
   }
 
-  boolean hasUsableBaseline() {
-    return baselineId != null && !grouping.hasAbandonedComparison;
+  /** Returns the id of the definition of the baseline that the campaign file names. */
+  Optional<String> findNamedBaselineId() {
+    return Optional.ofNullable(baselineId).filter(unused -> getCampaign().baseline() != null);
+  }
+
+  Guarantee getGuarantee() {
+    return new Guarantee(getCampaign().isolation().toString(), getCampaign().model().toString());
+  }
+
+  BuildId getBuildId() {
+    if (buildId == null || counters.hasChangedFiles) {
+      buildId = new BuildId(Definitions.describeCampaign(this).computeBuildId());
+    }
+    return buildId;
+  }
+
+  /** Returns the hash of the bundle that holds the tested files, or null if they are unknown. */
+  @Nullable String findBundleHash() {
+    return counters.hasChangedFiles ? null : header.submission().bundleHash();
+  }
+
+  /** Returns whether the leader still has to submit a {@link Command.RecordVerdict}. */
+  boolean lacksVerdictRecord() {
+    return state.hasEnded()
+        && archive == null
+        && (openRetestIds == null || (!hasReportedWaiver && findDelivery().isPresent()));
   }
 
   Campaign getCampaign() {
     return header.submission().campaign();
   }
 
-  /**
-   * Only a bundle proves that two campaigns test one build; a BUILD reply can stand for several.
-   */
   BuildSummary getBuild() {
-    return summarizeBuild(counters.build);
-  }
-
-  private BuildSummary summarizeBuild(String reply) {
-    String bundleHash = header.submission().bundleHash();
-    if (bundleHash == null) {
-      return new BuildSummary(getId(), reply, getId());
-    }
-    Campaign campaign = getCampaign();
-    ObjectNode target = Json.MAPPER.valueToTree(campaign.target());
-    target.remove(List.of("directory", "bundle"));
-    String identity =
-        List.of(bundleHash, reply, target, campaign.isolation(), campaign.model()).toString();
-    String hash = BlobHash.computeHash(identity.getBytes(UTF_8)).hex();
-    return new BuildSummary(hash.substring(0, BUILD_ID_DIGIT_COUNT), reply, getId());
-  }
-
-  boolean hasSameBuild(CampaignRecord other) {
-    return Objects.equals(header.submission().bundleHash(), other.header.submission().bundleHash())
-        && counters.matchesBuildReplies(other.counters)
-        && getBuild().id().equals(other.summarizeBuild(counters.build).id());
-  }
-
-  /** Returns whether nothing tells the builds apart. Without a bundle, that is no proof. */
-  boolean seemsUnchangedSince(CampaignRecord earlier) {
-    TargetSpec target = getCampaign().target();
-    TargetSpec earlierTarget = earlier.getCampaign().target();
-    return Objects.equals(
-            header.submission().bundleHash(), earlier.header.submission().bundleHash())
-        && (earlier.counters.containsBuildReplies(counters)
-            || counters.overlapsTruncatedReplies(earlier.counters))
-        && (earlier.counters.programDigests.isEmpty()
-            || earlier.counters.programDigests.containsAll(counters.programDigests))
-        && Objects.equals(target.binDir(), earlierTarget.binDir())
-        && Objects.equals(target.jdbc(), earlierTarget.jdbc())
-        && target.command().equals(earlierTarget.command())
-        && target.env().equals(earlierTarget.env())
-        && target.alternatives().equals(earlierTarget.alternatives())
-        && target.settings().equals(earlierTarget.settings());
-  }
-
-  /** Returns whether the build differs from that of every earlier campaign with a verdict. */
-  boolean hasUnreportedBuild(FarmState farm) {
-    return farm.listCampaigns(getCampaign().name()).stream()
-        .filter(
-            earlier -> earlier.header.index() < header.index() && earlier.wasDeliveredBefore(this))
-        .noneMatch(this::seemsUnchangedSince);
+    String id = findBundleHash() == null ? getId() : getBuildId().digest();
+    return new BuildSummary(id, counters.build, getId());
   }
 
   Optional<End> findFirstEnd() {
@@ -320,7 +309,10 @@ final class CampaignRecord {
         .isPresent();
   }
 
-  /** Returns whether the delivered verdict covered {@code finding}, which is of this campaign. */
+  /**
+   * Returns whether {@code finding} was stored when this campaign reached the verdict that it
+   * delivered.
+   */
   boolean hasReported(FindingRecord finding) {
     return findDelivery().filter(end -> !finding.acknowledgedAt.isAfter(end.time())).isPresent();
   }

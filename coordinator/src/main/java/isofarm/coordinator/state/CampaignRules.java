@@ -77,13 +77,17 @@ final class CampaignRules {
     CampaignRecord campaign = state.getCampaign(start.campaignId());
     if (campaign.state == CampaignState.QUEUED) {
       campaign.startedAt = state.clock.getWallTime();
-      GroupRules.dateEarlierMutings(state, campaign);
+
       campaign.startMillis = state.getNow();
       if (start.previousCampaignId() != null && campaign.getCampaign().baseline() == null) {
         campaign.baselineId = start.previousCampaignId();
       }
       activateCampaign(state, campaign, CampaignState.FUZZING);
-      RetestRules.applyPlan(state, campaign, start.plan());
+      campaign.waivedIds.addAll(start.waivedIds());
+      if (start.plan() != null) {
+        Format4Rules.dateEarlierMutings(state, campaign);
+        Format4Rules.applyPlan(state, campaign, start.plan());
+      }
     }
   }
 
@@ -184,6 +188,8 @@ final class CampaignRules {
     }
     campaign.state = phase;
     campaign.endedAt = null;
+    campaign.openRetestIds = null;
+    campaign.isConverted = false;
     state.activeIndexes.add(campaign.header.index());
   }
 

@@ -34,48 +34,44 @@ final class Definitions {
             submission.baselineBundleHash(),
             null,
             List.of())
-        : new CampaignDefinition(
-            campaign.getId(),
-            campaign.computeUid(),
-            submission.campaign(),
-            submission.bundleHash(),
-            campaign.baselineId,
-            Stream.ofNullable(campaign.baselineId).toList());
+        : describeCampaign(campaign);
   }
 
-  /**
-   * Returns the id of the campaign that {@link BaselinePolicy} chooses, if its bundle is retained.
-   */
-  static Optional<String> findPreviousBuild(FarmState state, String campaignName) {
-    return BaselinePolicy.chooseBaseline(state, campaignName)
-        .filter(
-            previous -> {
-              String bundleHash = previous.header.submission().bundleHash();
-              return bundleHash != null && state.bundles.containsKey(bundleHash);
-            })
-        .map(CampaignRecord::getId);
+  static CampaignDefinition describeCampaign(CampaignRecord campaign) {
+    return new CampaignDefinition(
+        campaign.getId(),
+        campaign.computeUid(),
+        campaign.getCampaign(),
+        campaign.findBundleHash(),
+        campaign.baselineId,
+        List.copyOf(campaign.waivedIds));
   }
 
   /** Returns by id the qualified ids of the definitions that {@code task} can need. */
   static Map<String, String> listQualifiedIds(FarmState state, Task task) {
-    Set<String> ids = new HashSet<>(Set.of(task.campaignId()));
-    Optional.ofNullable(state.getCampaign(task.campaignId()).baselineId).ifPresent(ids::add);
+    Set<String> ids =
+        streamDefinitionIds(state.getCampaign(task.campaignId()))
+            .collect(Collectors.toCollection(HashSet::new));
     if (task instanceof Task.Retest retest) {
       Optional.ofNullable(retest.controlCampaignId()).ifPresent(ids::add);
-    } else if (task instanceof Task.Backdate backdate) {
-      Optional.ofNullable(backdate.baselineId()).ifPresent(ids::add);
-      ids.addAll(backdate.earlierCampaignIds());
+    } else if (task instanceof Task.Compare compare) {
+      ids.add(compare.definitionId());
     }
     return ids.stream()
         .collect(Collectors.toMap(id -> id, id -> getDefinition(state, id).formatQualifiedId()));
   }
 
-  /** Returns the bundles of {@code campaign} and of its baseline. */
+  /** Returns the bundles of {@code campaign} , of its baseline and of its waived builds. */
   static List<String> listBundleHashes(FarmState state, CampaignRecord campaign) {
-    return Stream.of(campaign.getId(), campaign.baselineId)
-        .filter(Objects::nonNull)
+    return streamDefinitionIds(campaign)
         .map(id -> getDefinition(state, id).bundleHash())
         .filter(Objects::nonNull)
         .toList();
+  }
+
+  private static Stream<String> streamDefinitionIds(CampaignRecord campaign) {
+    return Stream.concat(
+            Stream.of(campaign.getId(), campaign.baselineId), campaign.waivedIds.stream())
+        .filter(Objects::nonNull);
   }
 }

@@ -1,6 +1,7 @@
 package isofarm.coordinator.state;
 
 import isofarm.api.campaign.CampaignState;
+import isofarm.api.work.Task;
 import isofarm.coordinator.command.Command;
 import isofarm.history.run.EvidenceRules;
 import isofarm.history.run.RunStatistics;
@@ -25,7 +26,7 @@ final class ExtensionPolicy {
         && campaign.endMillis == 0
         && campaign.extensionCount < MAX_EXTENSION_COUNT
         // Retests that occupy the slots would consume every further extension too.
-        && (campaign.extensionCount == 0 || RetestRules.listOpenRetests(campaign).isEmpty())
+        && (campaign.extensionCount == 0 || !hasOpenRetest(state, campaign))
         && campaign.getCampaign().seedCount() == null
         && !WorkPolicy.hasUnfinishedSeeds(campaign)
         && campaign.counters.seedCount > 0
@@ -67,5 +68,10 @@ final class ExtensionPolicy {
     return new Command.ExtendFuzzing(
         campaign.getId(),
         Math.max(MIN_EXTENSION_MILLIS, Math.min(elapsedMillis, MAX_EXTENSION_MILLIS)));
+  }
+
+  private static boolean hasOpenRetest(FarmState state, CampaignRecord campaign) {
+    return state.getBacklog(campaign).listJobs().stream()
+        .anyMatch(job -> job.task() instanceof Task.Retest);
   }
 }

@@ -8,10 +8,12 @@ import isofarm.api.ApiException;
 import isofarm.api.ErrorCode;
 import isofarm.api.campaign.QualifiedIds;
 import isofarm.coordinator.command.LogEntry;
+import isofarm.coordinator.command.WaiverRecord;
 import java.net.URI;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -53,6 +55,12 @@ final class FarmState {
   /** By campaign name and cause key, the id of the cause's group. */
   final NavigableMap<String, NavigableMap<String, String>> groupIdsByKey = new TreeMap<>();
 
+  /** In the order in which they were written, without those that a user has withdrawn. */
+  final List<WaiverRecord> waivers = new ArrayList<>();
+
+  /** By campaign name, the cache of {@link #getGate}. */
+  @JsonIgnore private final Map<String, CampaignSeries> seriesByName = new HashMap<>();
+
   /** By hash, when a bundle was last uploaded or submitted. */
   final NavigableMap<String, Instant> bundles = new TreeMap<>();
 
@@ -70,11 +78,17 @@ final class FarmState {
   byte[] restoreContent = new byte[0];
   final NavigableSet<String> restoreBlobs = new TreeSet<>();
 
+  /** Whether the records are those of format 4, which {@link Format4Conversion} has yet to read. */
+  @JsonIgnore boolean needsConversion;
+
   /** Returns whether the entry that is being applied has format 3 or lower. */
   boolean isEntryBeforeFormat4() {
     return entryFormat < 4;
   }
 
+  /**
+   * Returns whether the entry that is being applied precedes the evidence table and the waivers.
+   */
   boolean isEntryBeforeFormat5() {
     return entryFormat < 5;
   }
@@ -116,19 +130,51 @@ final class FarmState {
 
   /** Returns a view that depends on policy. No rule that applies a command may read it. */
   Backlog getBacklog(CampaignRecord campaign) {
+    Backlog backlog = getShrinkBacklog(campaign);
+    if (campaign.archive == null && !campaign.isConverted) {
+      backlog.updateReplayJobs(getGate(campaign));
+    }
+    return backlog;
+  }
+
+  /** Like {@link #getBacklog}, but only the jobs that shrink findings are up to date. */
+  Backlog getShrinkBacklog(CampaignRecord campaign) {
     if (campaign.backlog == null) {
       campaign.backlog = new Backlog(this, campaign);
     }
-    campaign.backlog.updateJobs();
+    campaign.backlog.updateShrinkJobs();
     return campaign.backlog;
   }
 
-  /** Returns a view that, like the backlog, depends on policy. */
-  GroupMembers getMembers(CampaignRecord campaign) {
-    if (campaign.members == null || !campaign.members.backlog.equals(campaign.backlog)) {
-      campaign.members = new GroupMembers(this, campaign);
-    }
-    return campaign.members;
+  /**
+   * Returns a cached view that depends on policy. While a campaign fuzzes, it lacks the latest
+   * seeds, whose results are too frequent and only advance lapses.
+   */
+  CampaignGate getGate(CampaignRecord campaign) {
+    return seriesByName
+        .computeIfAbsent(campaign.getCampaign().name(), name -> new CampaignSeries(this, name))
+        .getGate(campaign);
+  }
+
+  /** Like {@link #getGate}, but with every seed. */
+  CampaignGate evaluateGate(CampaignRecord campaign) {
+    return new CampaignSeries(this, campaign.getCampaign().name()).getGate(campaign);
+  }
+
+  /** Notes a change of the findings or the evidence of {@code campaign}. */
+  void invalidateGates(CampaignRecord campaign) {
+    seriesByName.remove(campaign.getCampaign().name());
+  }
+
+  /** Discards every derived view. */
+  void invalidateViews() {
+    seriesByName.clear();
+    campaigns.forEach(campaign -> campaign.backlog = null);
+  }
+
+  boolean hasStoredBuild(CampaignRecord campaign) {
+    String bundleHash = campaign.findBundleHash();
+    return bundleHash != null && bundles.containsKey(bundleHash);
   }
 
   CampaignRecord getCampaign(FindingRecord finding) {

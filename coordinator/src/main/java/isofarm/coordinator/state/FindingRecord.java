@@ -1,6 +1,7 @@
 package isofarm.coordinator.state;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import isofarm.api.work.TaskResult;
 import isofarm.coordinator.command.CaseRef;
@@ -60,11 +61,17 @@ final class FindingRecord {
 
   @Nullable String retainedSignature;
 
-  /** What {@link #publishedCase} showed on earlier builds. */
+  /** What {@link #publishedCase} showed on earlier builds; only for {@link Format4Rules}. */
   TaskResult.@Nullable Backdated backdating;
 
-  /** For a retest's reproduction with the recorded replies, the key of the original sighting. */
+  /** For a retest's reproduction, the fingerprint key of the original sighting. */
   @Nullable String inheritedKey;
+
+  /**
+   * For a retest's reproduction of a finding without a case or a cause key, the id of that finding.
+   */
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  @Nullable String predecessorId;
 
   /** The group that a split or the migration chose, which overrides that of the cause. */
   @Nullable String assignedGroupId;
@@ -77,6 +84,10 @@ final class FindingRecord {
 
   /** See {@link isofarm.coordinator.command.Pruning.KeptFinding#retired}. */
   boolean retired;
+
+  /** Whether this is the case of a crash from before format 5, whose key lacks the stack trace. */
+  @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+  boolean hasOutdatedKey;
 
   @JsonCreator
   FindingRecord(@JsonProperty("id") String id, @JsonProperty("upload") Command.AddFinding upload) {
@@ -102,6 +113,9 @@ final class FindingRecord {
    * and format 2 had other keys, without conditions, for races and faults.
    */
   boolean hasUnclassifiedCase() {
+    if (hasOutdatedKey) {
+      return true;
+    }
     if (caseCause == null
         || !caseCause.conditions().isEmpty()
         || caseCause.variant().endsWith("+not-reproduced")) {

@@ -1,6 +1,7 @@
 package isofarm.coordinator.state;
 
 import isofarm.api.finding.ScheduleSize;
+import isofarm.api.report.CaseSummary;
 import isofarm.api.work.Task;
 import isofarm.coordinator.command.CaseRef;
 import isofarm.coordinator.command.Command;
@@ -24,9 +25,8 @@ final class FindingRules {
     state.findings.put(id, finding);
     state.deletedFindingIds.remove(id);
     ArchiveRules.markUnarchived(state, finding);
-    if (campaign.archive == null && Boolean.TRUE.equals(campaign.hadCompleteComparison)) {
-      campaign.hadCompleteComparison = null;
-    }
+    campaign.deletedFindings.removeIf(
+        deleted -> CaseSummary.parseFindingId(deleted.facts().id()).equals(id));
     countFinding(campaign, finding);
     if (campaign.counters.build.isEmpty()) {
       campaign.counters.build = upload.origin().build();
@@ -35,6 +35,7 @@ final class FindingRules {
       saveReduction(state, finding, upload.reduction());
     }
     campaign.markChanged(finding.id);
+    state.invalidateGates(campaign);
     return id;
   }
 
@@ -62,6 +63,9 @@ final class FindingRules {
             new CaseRef(checkpoint.schedule(), Label.CONFIRMED, checkpoint.confirmation(), false));
       }
       campaign.markChanged(finding.id);
+      if (previousCount == 0) {
+        state.invalidateGates(campaign);
+      }
     }
     return finding.getBestSchedule().size();
   }
@@ -146,7 +150,17 @@ final class FindingRules {
     owner.jobs.remove(Task.Publish.formatJobId(id));
     owner.findingIds.remove(id);
     owner.caseIds.remove(id);
-    GroupRules.removeFinding(state, finding);
+    if (state.isEntryBeforeFormat5()) {
+      Format4Rules.removeRetests(state, finding);
+    } else {
+      for (GroupMember member : GroupMember.listMembers(state, List.of(id))) {
+        owner.deletedFindings.add(
+            new DeletedFinding(
+                member.describeFacts(state, null, /* isDeleted= */ true),
+                GroupRules.getGroupId(state, member),
+                member.findOwnReplays().orElse(null)));
+      }
+    }
     state.findings.remove(id);
   }
 }

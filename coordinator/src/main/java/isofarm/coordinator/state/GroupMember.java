@@ -3,20 +3,29 @@ package isofarm.coordinator.state;
 import static java.util.Objects.requireNonNull;
 
 import isofarm.api.report.CaseSummary;
-import isofarm.api.work.BaselineResult;
-import isofarm.api.work.Verdict;
+import isofarm.api.work.TaskResult;
 import isofarm.coordinator.command.CaseRef;
+import isofarm.coordinator.command.ScheduleRef;
 import isofarm.history.finding.Cause;
+import isofarm.history.finding.Fingerprint;
+import isofarm.history.finding.ReplayCounts;
+import isofarm.replication.BlobHash;
+import isofarm.verdict.FindingFacts;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A case, a masked case or a pending finding. If 1-minimality turned a finding into a case of
  * another bug, the finding gives two members, usually of different groups.
  */
 record GroupMember(FindingRecord finding, boolean masked) {
+  private static final int SCHEDULE_ID_DIGIT_COUNT = 16;
+
   static GroupMember parseId(FarmState state, String id) {
     return new GroupMember(
         state.getFinding(CaseSummary.parseFindingId(id)), CaseSummary.isMaskedId(id));
@@ -64,24 +73,66 @@ record GroupMember(FindingRecord finding, boolean masked) {
     return masked ? Optional.ofNullable(finding.cause) : finding.findLatestCause();
   }
 
-  /**
-   * Returns whether the member is absent on the baseline of its own campaign. Until its case has
-   * been replayed there, the less certain result of its reduction counts.
-   */
-  boolean isIntroduced(FarmState state) {
-    BaselineResult result = state.getCampaign(finding).grouping.baselineResults.get(getId());
-    Verdict verdict = result == null ? Verdict.UNUSABLE : result.verdict();
-    return verdict == Verdict.ABSENT
-        || (verdict != Verdict.REPRODUCED && findCause().filter(Cause::isIntroduced).isPresent());
+  @Nullable String getAssignedGroupId() {
+    return masked ? finding.assignedMaskedGroupId : finding.assignedGroupId;
+  }
+
+  /** Returns a key that is equal for the members which show one form of their group's bug. */
+  List<Object> getVariantKey() {
+    return findCause()
+        .map(cause -> List.<Object>of(masked, cause.getPlainKey(), cause.variant()))
+        .orElse(List.of(finding.getSightingKey()));
   }
 
   /**
-   * Returns a key that the members of one campaign share if they belong in one group. Causes of
-   * format 1 have none.
+   * Identifies the case, or else the reduced schedule or the history, with its drawn settings. A
+   * checkpoint does not change it, or every step of a shrink would need replays of its own.
    */
-  Optional<String> findRouteKey(FarmState state) {
-    return findCause()
-        .filter(cause -> !cause.key().isEmpty())
-        .map(cause -> isIntroduced(state) ? cause.asIntroduced().key() : cause.getPlainKey());
+  String computeScheduleId() {
+    ScheduleRef schedule =
+        isCase()
+            ? getCase().schedule()
+            : Objects.requireNonNullElse(finding.reduced, finding.upload.history());
+    List<String> values = finding.listDrawnValues();
+    String id = schedule.hash().substring(0, SCHEDULE_ID_DIGIT_COUNT);
+    return values.isEmpty()
+        ? id
+        : BlobHash.computeHash((id + values).getBytes(StandardCharsets.UTF_8))
+            .hex()
+            .substring(0, SCHEDULE_ID_DIGIT_COUNT);
+  }
+
+  /** Returns the counted replays on the member's own build, unless no replay has failed there. */
+  Optional<ReplayCounts> findOwnReplays() {
+    if (isCase()) {
+      return Optional.of(getCase().replays());
+    }
+    if (finding.reduced != null || finding.checkpoint != null) {
+      return Optional.of(new ReplayCounts(0, 0));
+    }
+    return Optional.ofNullable(finding.confirmation)
+        .map(TaskResult.Replayed::replays)
+        .filter(counts -> counts.hits() > 0);
+  }
+
+  /** {@code isDeleted} also stands for a member that is not retested. */
+  FindingFacts describeFacts(FarmState state, @Nullable String successorId, boolean isDeleted) {
+    Optional<Cause> cause =
+        findCause().filter(each -> !each.key().isEmpty() && !finding.hasUnclassifiedCase());
+    String key = cause.map(Cause::getPlainKey).orElse("");
+    return new FindingFacts(
+        getId(),
+        computeScheduleId(),
+        state.getCampaign(finding).header.index(),
+        getAnomaly(),
+        finding.getSightingKey(),
+        cause.isEmpty() ? null : key + state.getGroup(GroupRules.getGroupId(state, this)).keySuffix,
+        cause.map(Cause::variant).orElse(""),
+        finding.getSightingKey().contains(Fingerprint.RACE_PREFIX)
+            || key.contains("race")
+            || key.contains("sleep")
+            || !finding.upload.origin().target().faults().isEmpty(),
+        successorId,
+        isDeleted);
   }
 }

@@ -1,9 +1,9 @@
 package isofarm.coordinator.state;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
@@ -11,13 +11,29 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
-/** The id of a group and an administrator's edits. {@link GroupMembers} derives its findings. */
+/** The id of a group and an administrator's edits. {@link CampaignSeries} derives its findings. */
 @Stored
+@JsonIgnoreProperties({"covered_campaign_index", "covered_variant_keys"}) // Stored by format 4.
 final class GroupRecord {
   final String id;
   final String campaignName;
 
-  /** Null until the group is muted or unmuted. */
+  /**
+   * The gate appends this to the cause keys of the group's findings. It is not empty if the group
+   * was separated from another with the same keys, whose waivers must not cover it.
+   */
+  @JsonInclude(JsonInclude.Include.NON_EMPTY)
+  String keySuffix = "";
+
+  /** Whether a user has split the group off. It then gets no further findings. */
+  @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+  boolean isUserSplit;
+
+  /** For a provisional group, the groups to which its note has been copied. */
+  @JsonInclude(JsonInclude.Include.NON_EMPTY)
+  final NavigableSet<String> noteHeirIds = new TreeSet<>();
+
+  /** Null until the group is muted or unmuted; only for {@link Format4Rules}. */
   @Nullable Boolean muted;
 
   /**
@@ -36,14 +52,6 @@ final class GroupRecord {
 
   /** The findings that a provisional group had at its edits. Their later groups inherit those. */
   final NavigableSet<String> editedFindingIds = new TreeSet<>();
-
-  /** The latest campaign that the muting covered when one of the group's findings was deleted. */
-  @JsonInclude(JsonInclude.Include.NON_DEFAULT)
-  int coveredCampaignIndex;
-
-  /** The variants that the muting covered at such deletions. */
-  @JsonInclude(JsonInclude.Include.NON_EMPTY)
-  final List<List<String>> coveredVariantKeys = new ArrayList<>();
 
   /** The reproductions that replace the deleted findings of a muted provisional group. */
   @JsonInclude(JsonInclude.Include.NON_EMPTY)
@@ -64,5 +72,10 @@ final class GroupRecord {
                     || mutedSuccessorIds.contains(findingId)
                     || CampaignRecord.parseIndex(findingId.split("-", 2)[0]) <= mutedCampaignIndex)
         .toList();
+  }
+
+  /** Returns whether evidence has separated the group from another with the same cause keys. */
+  boolean isSeparated() {
+    return !keySuffix.isEmpty() && !isUserSplit;
   }
 }

@@ -6,9 +6,9 @@ import static java.util.Objects.requireNonNull;
 import isofarm.api.ApiException;
 import isofarm.api.ErrorCode;
 import isofarm.api.campaign.GroupEdit;
-import isofarm.api.work.Verdict;
+import isofarm.api.report.CaseSummary;
 import isofarm.coordinator.command.Command;
-import isofarm.history.finding.CaseVerdict;
+import isofarm.coordinator.command.WaiverRecord;
 import isofarm.history.finding.Cause;
 import isofarm.replication.BlobHash;
 import java.util.Collections;
@@ -19,7 +19,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** Gives each cause a stable group id, and applies edits of groups. */
 final class GroupRules {
@@ -36,58 +35,75 @@ final class GroupRules {
         .computeIfAbsent(name, unused -> new TreeMap<>())
         .computeIfAbsent(
             finding.findLatestCause().orElseThrow().getPlainKey(),
-            unused -> createGroup(state, name));
+            unused -> createGroup(state, name).id);
   }
 
   static void recordCase(FarmState state, CampaignRecord campaign, FindingRecord finding) {
     recordCause(state, campaign, finding);
-    for (GroupMember member : GroupMember.listMembers(state, List.of(finding.id))) {
-      if (campaign.getCampaign().webhook() != null
-          && listCaseIds(state, state.getGroup(getGroupId(state, member))).size() == 1) {
-        Announcements.announceGroup(state, campaign, member);
+    if (state.isEntryBeforeFormat5()) {
+      Format4Rules.announceFirstCases(state, campaign, finding);
+    } else if (finding.cause != null
+        && !finding
+            .cause
+            .getPlainKey()
+            .equals(finding.findLatestCause().orElseThrow().getPlainKey())) {
+      // The group was chosen for the cause that only the masked case has kept.
+      finding.assignedMaskedGroupId = finding.assignedGroupId;
+      finding.assignedGroupId = null;
+    }
+  }
+
+  static void moveMembers(FarmState state, Command.MoveMembers move) {
+    GroupRecord source = state.getGroup(move.sourceGroupId());
+    List<GroupMember> members =
+        move.memberIds().stream()
+            .filter(id -> state.findings.containsKey(CaseSummary.parseFindingId(id)))
+            .map(id -> GroupMember.parseId(state, id))
+            .filter(member -> getGroupId(state, member).equals(source.id))
+            .toList();
+    if (members.isEmpty()) {
+      return;
+    }
+    String targetId = move.targetGroupId();
+    if (targetId == null) {
+      GroupRecord target = createGroup(state, source.campaignName);
+      target.keySuffix = move.sharesKeys() ? source.keySuffix : formatKeySuffix(target);
+      targetId = target.id;
+    }
+    assignMembers(state, members, targetId);
+  }
+
+  static void inheritNote(FarmState state, Command.InheritNote inheritance) {
+    GroupRecord source = state.getGroup(inheritance.sourceGroupId());
+    GroupRecord target = state.getGroup(resolveMerges(state, inheritance.targetGroupId()));
+    if (source.noteHeirIds.add(inheritance.targetGroupId()) && !target.note.contains(source.note)) {
+      target.note = (target.note + "\n" + source.note).strip();
+    }
+  }
+
+  static String formatKeySuffix(GroupRecord group) {
+    return "@" + group.id;
+  }
+
+  private static void assignMembers(FarmState state, List<GroupMember> members, String groupId) {
+    for (GroupMember member : members) {
+      ArchiveRules.markUnarchived(state, member.finding());
+      if (member.masked()) {
+        member.finding().assignedMaskedGroupId = groupId;
+      } else {
+        member.finding().assignedGroupId = groupId;
       }
     }
   }
 
-  static void routeCause(FarmState state, Command.RouteCause route) {
-    CampaignRecord campaign = state.getCampaign(route.campaignId());
-    if (route.groupId() == null) {
-      campaign.grouping.routes.computeIfAbsent(
-          route.key(), unused -> createGroup(state, campaign.getCampaign().name()));
-    } else {
-      campaign.grouping.routes.put(route.key(), route.groupId());
-    }
-  }
-
-  static void removeFinding(FarmState state, FindingRecord finding) {
-    for (CampaignRecord campaign : state.campaigns) {
-      if (!state.isEntryBeforeFormat4() && finding.findLatestCause().isPresent()) {
-        campaign.retests.values().stream()
-            .filter(retest -> retest.task().findingId().equals(finding.id))
-            .forEach(retest -> keepVerdict(state, campaign, retest));
-      }
-      campaign.retests.values().removeIf(retest -> retest.task().findingId().equals(finding.id));
-    }
-  }
-
-  /** Without the verdict, the deletion of a retested case would erase its group's fix. */
-  private static void keepVerdict(FarmState state, CampaignRecord campaign, RetestRecord retest) {
-    CaseVerdict absence = retest.isConfirmedAbsent() ? CaseVerdict.FIXED : CaseVerdict.ABSENT;
-    campaign.grouping.deletedVerdicts.merge(
-        getGroupId(state, GroupMember.fromRetest(state, retest)),
-        retest.getVerdict() == Verdict.ABSENT ? absence : CaseVerdict.INCONCLUSIVE,
-        (first, second) -> Collections.max(List.of(first, second)));
-  }
-
-  /** Returns the group that a split, a route or the member's cause names, in that order. */
+  /** Returns the group to which the member was moved, or else that of its cause or its anomaly. */
   static String getGroupId(FarmState state, GroupMember member) {
     FindingRecord finding = member.finding();
     CampaignRecord campaign = state.getCampaign(finding);
     return resolveMerges(
         state,
-        Optional.ofNullable(
-                member.masked() ? finding.assignedMaskedGroupId : finding.assignedGroupId)
-            .or(() -> member.findRouteKey(state).map(campaign.grouping.routes::get))
+        Optional.ofNullable(member.getAssignedGroupId())
+            .or(() -> Format4Rules.findRoute(state, member))
             .or(() -> member.findCause().map(cause -> getDefaultGroupId(state, campaign, cause)))
             .orElseGet(() -> getUnreducedGroupId(state, finding)));
   }
@@ -98,7 +114,7 @@ final class GroupRules {
     return group == null ? id : group.mergeTargetIds.getOrDefault(finding.id, id);
   }
 
-  /** Returns the group of a recorded cause that has no route. */
+  /** Returns the group of a recorded cause. */
   static String getDefaultGroupId(FarmState state, CampaignRecord campaign, Cause cause) {
     Map<String, String> idsByKey =
         requireNonNull(state.groupIdsByKey.get(campaign.getCampaign().name()));
@@ -115,55 +131,27 @@ final class GroupRules {
   }
 
   /** Returns the id of the resulting group. */
-  static String editGroup(FarmState state, String groupId, GroupEdit edit) {
-    GroupRecord group = registerGroup(state, groupId);
+  static String editGroup(FarmState state, Command.EditGroup command) {
+    GroupEdit edit = command.edit();
+    for (WaiverRecord muting : command.mutings()) {
+      WaiverRules.requireStoredBuild(state, state.getCampaign(muting.campaignId()), "muted");
+    }
+    GroupRecord group = registerGroup(state, command.groupId());
+    String resultId = group.id;
     if (edit instanceof GroupEdit.Merge merge) {
-      return mergeGroups(state, group, registerGroup(state, merge.targetGroupId()));
-    }
-    if (edit instanceof GroupEdit.Split split) {
-      return splitGroup(state, group, new TreeSet<>(split.caseIds()));
-    }
-    if (edit instanceof GroupEdit.Annotate annotate) {
+      resultId = mergeGroups(state, group, registerGroup(state, merge.targetGroupId()));
+    } else if (edit instanceof GroupEdit.Split split) {
+      resultId = splitGroup(state, group, new TreeSet<>(split.caseIds()));
+    } else if (edit instanceof GroupEdit.Annotate annotate) {
       annotateGroup(group, annotate);
-    } else if (edit instanceof GroupEdit.Mute mute) {
-      group.muted = mute.muted();
-      if (!state.isEntryBeforeFormat4()) {
-        state.listCampaigns(group.campaignName).stream()
-            .filter(
-                campaign ->
-                    campaign.findDelivery().isPresent() || hasShownGroup(state, campaign, group.id))
-            .forEach(campaign -> group.mutedCampaignIndex = campaign.header.index());
-      }
+    } else if (edit instanceof GroupEdit.Mute mute && state.isEntryBeforeFormat5()) {
+      Format4Rules.muteGroup(state, group, mute.muted());
+    } else if (edit instanceof GroupEdit.Mute mute && !mute.muted()) {
+      WaiverRules.withdrawGroup(state, group.id);
     }
-    return group.id;
-  }
-
-  /**
-   * A muting before format 4 has no date, and covers every campaign that precedes {@code started}.
-   */
-  static void dateEarlierMutings(FarmState state, CampaignRecord started) {
-    String name = started.getCampaign().name();
-    for (GroupRecord group : state.groups.values()) {
-      if (!state.isEntryBeforeFormat4()
-          && group.campaignName.equals(name)
-          && group.muted != null
-          && group.mutedCampaignIndex == null) {
-        state.listCampaigns(name).stream()
-            .filter(
-                earlier ->
-                    earlier.startedAt != null && earlier.header.index() < started.header.index())
-            .forEach(earlier -> group.mutedCampaignIndex = earlier.header.index());
-      }
-    }
-  }
-
-  private static boolean hasShownGroup(FarmState state, CampaignRecord campaign, String groupId) {
-    return Stream.concat(
-            GroupMember.listMembers(state, campaign.findingIds).stream(),
-            campaign.retests.values().stream()
-                .filter(retest -> retest.getVerdict() == Verdict.REPRODUCED)
-                .map(retest -> GroupMember.fromRetest(state, retest)))
-        .anyMatch(member -> getGroupId(state, member).equals(groupId));
+    WaiverRules.withdrawMembers(state, command.unmutedIds());
+    command.mutings().forEach(muting -> WaiverRules.addWaiver(state, muting));
+    return resultId;
   }
 
   private static void annotateGroup(GroupRecord group, GroupEdit.Annotate edit) {
@@ -192,16 +180,13 @@ final class GroupRules {
           ErrorCode.INVALID,
           "expected some but not all of the cases of group " + source.id + ": " + sourceIds);
     }
-    String targetId = createGroup(state, source.campaignName);
-    for (GroupMember member : cases) {
-      ArchiveRules.markUnarchived(state, member.finding());
-      if (member.masked()) {
-        member.finding().assignedMaskedGroupId = targetId;
-      } else {
-        member.finding().assignedGroupId = targetId;
-      }
+    GroupRecord target = createGroup(state, source.campaignName);
+    if (!state.isEntryBeforeFormat5()) {
+      target.isUserSplit = true;
+      target.keySuffix = formatKeySuffix(target);
     }
-    return targetId;
+    assignMembers(state, cases, target.id);
+    return target.id;
   }
 
   private static String mergeGroups(FarmState state, GroupRecord source, GroupRecord target) {
@@ -223,7 +208,7 @@ final class GroupRules {
     return target.id;
   }
 
-  private static Set<String> listCaseIds(FarmState state, GroupRecord group) {
+  static Set<String> listCaseIds(FarmState state, GroupRecord group) {
     return state.campaigns.stream()
         .flatMap(campaign -> GroupMember.listMembers(state, campaign.caseIds).stream())
         .filter(member -> getGroupId(state, member).equals(group.id))
@@ -231,10 +216,10 @@ final class GroupRules {
         .collect(Collectors.toCollection(TreeSet::new));
   }
 
-  private static String createGroup(FarmState state, String campaignName) {
-    String id = "g" + ++state.groupCount;
-    state.groups.put(id, new GroupRecord(id, campaignName));
-    return id;
+  static GroupRecord createGroup(FarmState state, String campaignName) {
+    GroupRecord group = new GroupRecord("g" + ++state.groupCount, campaignName);
+    state.groups.put(group.id, group);
+    return group;
   }
 
   /** Returns a group's record. A group of findings without a cause gets it at its first edit. */

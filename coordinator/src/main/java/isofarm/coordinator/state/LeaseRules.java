@@ -209,8 +209,11 @@ final class LeaseRules {
     if (grant.task() instanceof Task.Replay replay) {
       return state.leases.containsKey(replay.ownerTaskId());
     }
-    if (grant.task() instanceof Task.Retest retest) {
-      return RetestRules.isOpenRetest(campaign, retest);
+    if (grant.task() instanceof Task.Retest retest && state.isEntryBeforeFormat5()) {
+      return Format4Rules.isOpenRetest(campaign, retest);
+    }
+    if (grant.task() instanceof Task.Retest || grant.task() instanceof Task.Compare) {
+      return ReplayRules.isUnfinished(state, grant.task());
     }
     FindingRecord finding = state.findings.get(((Task.FindingTask) grant.task()).findingId());
     if (finding == null) {
@@ -253,6 +256,10 @@ final class LeaseRules {
         campaign.usage.getOrDefault(jobClass, CoreUsage.ZERO).addCores(coreCount, state.getNow()));
     if (lease.getTask() instanceof Task.FindingTask task) {
       campaign.markChanged(task.findingId());
+    }
+    if (isShrinkTask(lease.getTask())) {
+      // The leases decide which findings are duplicates.
+      state.invalidateGates(campaign);
     }
   }
 

@@ -133,8 +133,9 @@ final class PhasePolicy {
     return !ids.isEmpty()
         && (state.getFinding(ids.get(ids.size() - 1)).acknowledgedAfterSeconds
                 >= campaign.getElapsedSeconds(state.getNow())
-            || streamRequiredJobs(state, campaign)
-                .anyMatch(job -> job.task() instanceof Task.Backdate));
+            || (campaign.openRetestIds == null
+                && streamRequiredJobs(state, campaign)
+                    .anyMatch(job -> job.task() instanceof Task.Compare)));
   }
 
   private static CampaignState choosePhase(

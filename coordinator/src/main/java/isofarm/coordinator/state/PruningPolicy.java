@@ -1,259 +1,254 @@
 package isofarm.coordinator.state;
 
-import isofarm.api.work.Verdict;
 import isofarm.coordinator.command.Pruning;
-import java.util.Collection;
+import isofarm.coordinator.command.WaiverRecord;
+import isofarm.verdict.BuildId;
+import isofarm.verdict.FindingStatus;
+import isofarm.verdict.FindingVerdict;
+import isofarm.verdict.ReplayOutcome;
+import isofarm.verdict.Waiver;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Function;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
 
 /**
- * Chooses what stays in memory of the archived campaigns of one name. Later campaigns need the
- * schedules that they retest, and the few columns of the {@link VerdictMatrix} that decide a status
- * or name a build. Their number depends on the groups, and not on the number of nights.
+ * Chooses what stays in memory of the archived campaigns of one name: a sample of each group's
+ * findings, and the rows at which their results change. Their number depends on the groups, and not
+ * on the number of nights. {@link ArchiveRules} adds what waivers and recent campaigns refer to.
  *
- * <p>For example, a group that failed in nights 1 to 40 and has been fixed since keeps night 1 (its
- * first), night 40 (its last failure) and night 41 (its fix).
- *
- * <p>A column keeps either all of its decisive retests or none, because a part could give another
- * verdict.
+ * <p>For example, a schedule that failed in nights 1 to 40 and has passed since keeps its rows of
+ * nights 2, 40 and 41, and that of the last archived night.
  */
 final class PruningPolicy {
   /** A bug that stays for a year gets a case of each variant in every night. */
-  private static final int MAX_OPEN_CASES_PER_VARIANT = 16;
+  private static final int MAX_OPEN_FINDING_COUNT = 16;
 
-  private final FarmState state;
-  private final VerdictMatrix matrix;
-  private final Set<String> archivedIds;
-  private final Set<FindingRecord> selectedFindings = new HashSet<>();
+  private static final int MAX_PASSED_FINDING_COUNT = 4;
+
+  /**
+   * Of a schedule that keeps changing its result, these include the last fix and the last return.
+   */
+  private static final int MAX_RETEST_COUNT = 8;
+
+  /** Two weeks of nights, which is twice the default retention of a bundle. */
+  private static final int MAX_FAILING_BUILD_COUNT = 14;
+
+  private final CampaignSeries series;
+  private final Set<CampaignRecord> archived;
+  private final List<WaiverRecord> waivers;
   private final Set<FindingRecord> keptFindings = new HashSet<>();
-  private final Set<RetestRecord> keptRetests = new HashSet<>();
+  private final Set<EvidenceTable.Row> keptRows = new HashSet<>();
 
-  private PruningPolicy(FarmState state, String campaignName, List<CampaignRecord> archived) {
-    this.state = state;
-    this.archivedIds = archived.stream().map(CampaignRecord::getId).collect(Collectors.toSet());
-    this.matrix = new VerdictMatrix(state, campaignName);
+  private PruningPolicy(CampaignSeries series, List<CampaignRecord> archived) {
+    this.series = series;
+    this.archived = Set.copyOf(archived);
+    waivers = new ArrayList<>(series.listWaivers());
   }
 
   /** Returns what stays of {@code archived}, which are campaigns named {@code campaignName}. */
   static Pruning planPruning(FarmState state, String campaignName, List<CampaignRecord> archived) {
-    PruningPolicy policy = new PruningPolicy(state, campaignName, archived);
-    List<CampaignRecord> campaigns = state.listCampaigns(campaignName);
-    for (ScheduleRow row : RetestPolicy.selectRows(state, campaignName, Integer.MAX_VALUE)) {
-      policy.selectedFindings.add(row.finding());
-      policy.keepRow(row);
-    }
-    policy.keepRetests(
-        campaigns.stream().flatMap(campaign -> campaign.retests.values().stream()).toList());
-    for (GroupHistory group : List.copyOf(policy.matrix.listGroups())) {
-      policy.keepOpenCases(group);
-      policy.keepColumns(
-          group, campaigns.stream().filter(group::hasColumn).map(group::getColumn).toList());
-    }
-    policy.keepReferencedFindings();
-    Map<String, Set<String>> retestIds = new TreeMap<>();
+    CampaignSeries series = new CampaignSeries(state, campaignName);
+    PruningPolicy policy = new PruningPolicy(series, archived);
+    CampaignGate latest = series.getGate(series.campaigns.get(series.campaigns.size() - 1));
+    List<WaiverRecord> endedWaivers = policy.listEndedWaivers();
+    policy.waivers.removeAll(endedWaivers);
+    Set<String> referencedIds =
+        ArchiveRules.listReferencedFindingIds(state, policy.waivers, policy.archived);
+    series.listMembers().stream()
+        .filter(
+            member ->
+                referencedIds.contains(member.finding().id)
+                    || !policy.archived.contains(series.getCampaign(member)))
+        .forEach(member -> policy.keptFindings.add(member.finding()));
+    policy.waivers.stream()
+        .filter(waiver -> waiver.kind() == Waiver.Kind.MUTED)
+        .forEach(waiver -> waiver.memberIds().forEach(policy::keepSuccessors));
+    series.listGroupIds().forEach(groupId -> policy.keepSample(latest, groupId));
+    series.listGroupIds().forEach(policy::keepRows);
+    Map<String, Set<String>> rowKeys = new TreeMap<>();
     Map<String, Pruning.KeptFinding> findings = new TreeMap<>();
     for (CampaignRecord campaign : archived) {
-      retestIds.put(
+      rowKeys.put(
           campaign.getId(),
-          campaign.retests.values().stream()
-              .filter(policy.keptRetests::contains)
-              .map(retest -> retest.task().getJobId())
-              .collect(Collectors.toSet()));
+          policy.keptRows.stream()
+              .filter(row -> row.campaign().equals(campaign))
+              .map(row -> row.replay().formatKey())
+              .collect(Collectors.toCollection(TreeSet::new)));
       state.listFindings(campaign.findingIds).stream()
           .filter(policy.keptFindings::contains)
           .forEach(finding -> findings.put(finding.id, policy.describeFinding(finding)));
     }
-    Map<String, Boolean> eligibility =
-        archived.stream()
-            .filter(campaign -> campaign.archive == null)
-            .collect(
-                Collectors.toMap(
-                    CampaignRecord::getId,
-                    campaign -> BaselinePolicy.hasCompleteComparison(state, campaign)));
-    Map<String, Map<String, String>> failures =
-        archived.stream()
-            .filter(
-                campaign ->
-                    campaign.archive == null && campaign.header.submission().bundleHash() != null)
-            .collect(Collectors.toMap(CampaignRecord::getId, policy::listFailures));
-    return new Pruning(retestIds, findings, eligibility, failures);
+    return new Pruning(
+        rowKeys, findings, endedWaivers.stream().map(WaiverRecord::campaignId).toList());
   }
 
-  private Map<String, String> listFailures(CampaignRecord campaign) {
-    Map<String, String> groupIdsByMemberId = new TreeMap<>();
-    for (GroupHistory group : matrix.listGroups()) {
-      if (group.hasColumn(campaign)) {
-        GroupHistory.Column column = group.getColumn(campaign);
-        Stream.concat(column.listFailingCases(state).stream(), column.members().stream())
-            .findFirst()
-            .ifPresent(member -> groupIdsByMemberId.put(member.getId(), group.id));
-      }
-    }
-    return groupIdsByMemberId;
+  private List<WaiverRecord> listEndedWaivers() {
+    List<CampaignRecord> recent =
+        series.campaigns.stream().filter(each -> !archived.contains(each)).toList();
+    Set<Integer> liveIndexes =
+        recent.stream()
+            .flatMap(campaign -> series.getGate(campaign).gate.listLiveWaivers().stream())
+            .filter(waiver -> waiver.kind() == Waiver.Kind.REPORTED)
+            .map(Waiver::campaignIndex)
+            .collect(Collectors.toSet());
+    return waivers.stream()
+        .filter(waiver -> waiver.kind() == Waiver.Kind.REPORTED)
+        .filter(
+            waiver -> {
+              CampaignRecord waived = series.state.getCampaign(waiver.campaignId());
+              return archived.contains(waived)
+                  && !liveIndexes.contains(waived.header.index())
+                  && recent.stream()
+                      .anyMatch(
+                          each ->
+                              each.header.index() > waived.header.index()
+                                  && waived.wasDeliveredBefore(each));
+            })
+        .toList();
   }
 
-  /** Keeps the recent retests, and the first by which each group passed a finding to another. */
-  private void keepRetests(List<RetestRecord> retests) {
-    Set<List<String>> moves = new HashSet<>();
-    for (RetestRecord retest : retests) {
-      if (!archivedIds.contains(retest.task().campaignId())) {
-        keptRetests.add(retest);
-        keepRow(matrix.getRow(retest));
-      }
-      GroupMember member = GroupMember.fromRetest(state, retest);
-      retest
-          .findSuccessor(state)
-          .filter(
-              successor ->
-                  moves.add(List.of(getUnmovedGroupId(member), matrix.getGroupId(successor))))
-          .ifPresent(unused -> keptRetests.add(retest));
-    }
+  /** A muted unreduced finding gets its cause from its successors. */
+  private void keepSuccessors(String memberId) {
+    series
+        .findSuccessor(memberId)
+        .ifPresent(
+            successor -> {
+              keptFindings.add(successor);
+              keepSuccessors(successor.id);
+            });
   }
 
-  /** Keeps a retested schedule, its measured hit rate, and its last retest of each kind. */
-  private void keepRow(ScheduleRow row) {
-    keptFindings.add(row.finding());
-    row.retests().stream()
-        .filter(retest -> retest.result() != null && retest.result().controlReplays() != null)
-        .findFirst()
-        .ifPresent(keptRetests::add);
-    keptRetests.addAll(
-        selectLastOfEachKind(
-            row.retests(),
-            retest ->
-                List.of(
-                    archivedIds.contains(retest.task().campaignId()),
-                    retest.getVerdict(),
-                    matrix.evaluateRetest(retest),
-                    retest.isConfirmedAbsent())));
-  }
-
-  private void keepOpenCases(GroupHistory group) {
+  /** Keeps a group's first finding, its first case, and the latest findings of each variant. */
+  private void keepSample(CampaignGate latest, String groupId) {
+    List<GroupMember> members = new ArrayList<>(series.listMembers(groupId));
+    keptFindings.add(members.get(0).finding());
+    members.stream()
+        .filter(GroupMember::isCase)
+        .limit(1)
+        .forEach(each -> keptFindings.add(each.finding()));
+    Collections.reverse(members);
     Map<List<Object>, Integer> counts = new HashMap<>();
-    for (ScheduleRow row : RetestPolicy.listOpenCases(matrix, group, Integer.MAX_VALUE)) {
-      if (counts.merge(row.getVariantKey(), 1, Integer::sum) <= MAX_OPEN_CASES_PER_VARIANT) {
-        selectedFindings.add(row.finding());
-        keepRow(row);
+    Set<String> scheduleIds = new HashSet<>();
+    for (GroupMember member : members) {
+      FindingVerdict verdict = latest.gate.findVerdict(member.getId()).orElse(null);
+      if (verdict == null
+          || series.isDuplicate(member)
+          || series.findSuccessor(member).isPresent()
+          || !scheduleIds.add(member.computeScheduleId())) {
+        continue;
+      }
+      boolean hasPassed =
+          verdict.status().compareTo(FindingStatus.ABSENT) >= 0
+              && verdict.status() != FindingStatus.REPRESENTED;
+      // A flood leaves many fingerprints of one bug.
+      List<Object> variantKey =
+          hasPassed && member.findCause().isEmpty() ? List.of() : member.getVariantKey();
+      List<Object> key =
+          List.of(
+              variantKey, hasPassed, verdict.muted().isRefuted(), verdict.accepted().isRefuted());
+      if (counts.merge(key, 1, Integer::sum)
+          <= (hasPassed ? MAX_PASSED_FINDING_COUNT : MAX_OPEN_FINDING_COUNT)) {
+        keptFindings.add(member.finding());
       }
     }
   }
 
-  private void keepColumns(GroupHistory group, List<GroupHistory.Column> columns) {
-    if (columns.isEmpty()) {
-      return;
-    }
-
-    Set<String> campaignIds = new HashSet<>(Set.of(group.getFirstCampaign().getId()));
-    for (int index = 0; index < columns.size(); index++) {
-      CampaignRecord campaign = columns.get(index).campaign();
-      if (index == columns.size() - 1 || !archivedIds.contains(campaign.getId())) {
-        GroupHistory.RegressionRange range = group.computeRange(campaign);
-        campaignIds.addAll(range.sourceIds());
-        Stream.of(range.lastGood(), range.firstBad())
-            .filter(Objects::nonNull)
-            .forEach(build -> campaignIds.add(build.campaignId()));
-        group.listGoodCampaigns(campaign).stream()
-            .reduce((later, earlier) -> earlier)
-            .ifPresent(fixing -> campaignIds.add(fixing.getId()));
+  private void keepRows(String groupId) {
+    List<GroupMember> members = series.listMembers(groupId);
+    Set<BuildId> waivedBuilds =
+        waivers.stream()
+            .map(waiver -> series.evidence.getBuild(waiver.campaignId()))
+            .collect(Collectors.toSet());
+    Set<BuildId> passingBuilds = new HashSet<>();
+    for (GroupMember member : members) {
+      if (keptFindings.contains(member.finding())) {
+        for (EvidenceTable.Row row : selectRows(member, waivedBuilds)) {
+          keptRows.add(row);
+          if (row.replay().outcome() == ReplayOutcome.ABSENT) {
+            passingBuilds.add(row.build());
+          }
+        }
       }
     }
-    columns.stream()
-        .filter(column -> column.members().stream().anyMatch(GroupMember::isCase))
-        .findFirst()
-        .ifPresent(column -> campaignIds.add(column.campaign().getId()));
-    selectLastOfEachKind(listStatusColumns(columns), column -> classifyColumn(group, column))
-        .forEach(column -> campaignIds.add(column.campaign().getId()));
-    for (GroupHistory.Column column : columns) {
-      if (campaignIds.contains(column.campaign().getId())
-          || column.retests().stream().anyMatch(keptRetests::contains)) {
-        column.members().forEach(member -> keptFindings.add(member.finding()));
-        keepDecisiveRetests(column);
-      }
-    }
-  }
-
-  /** No status depends on a column before the last archived one with a reported case. */
-  private List<GroupHistory.Column> listStatusColumns(List<GroupHistory.Column> columns) {
-    int startIndex = 0;
-    for (int index = 0; index < columns.size(); index++) {
-      GroupHistory.Column column = columns.get(index);
-      if (archivedIds.contains(column.campaign().getId())
-          && column.members().stream().anyMatch(GroupMember::isCase)
-          && column.wasReportedFailing()) {
-        startIndex = index;
-      }
-    }
-    return columns.subList(startIndex, columns.size());
-  }
-
-  /** Of the equally absent schedules of one variant, one decides the column's verdict. */
-  private void keepDecisiveRetests(GroupHistory.Column column) {
-    Set<List<Object>> absenceKeys = new HashSet<>();
-    for (RetestRecord retest :
-        column.retests().stream()
-            .sorted(Comparator.comparing(each -> !keptRetests.contains(each)))
-            .toList()) {
-      ScheduleRow row = matrix.getRow(retest);
-      if (matrix.evaluateRetest(retest) != Verdict.ABSENT
-          || absenceKeys.add(List.of(row.isCase(), row.getVariantKey(), row.isFixed()))) {
-        keptRetests.add(retest);
+    // A stored build can be tested again, and a retest can then miss an intermittent failure.
+    Set<BuildId> failingBuilds = new HashSet<>();
+    members.stream()
+        .filter(member -> keptFindings.contains(member.finding()))
+        .flatMap(member -> series.evidence.listRows(member).stream())
+        .filter(
+            row -> row.replay().isRetest() && row.replay().outcome() == ReplayOutcome.REPRODUCED)
+        .sorted(Comparator.comparingInt(row -> -row.campaign().header.index()))
+        .filter(
+            row -> series.state.hasStoredBuild(row.campaign()) && failingBuilds.add(row.build()))
+        .limit(MAX_FAILING_BUILD_COUNT)
+        .forEach(keptRows::add);
+    // A build that passes only a part of the group must not appear to pass all of it.
+    for (GroupMember member : members) {
+      Set<BuildId> disputedBuilds = series.evidence.listFailingBuilds(member);
+      disputedBuilds.retainAll(passingBuilds);
+      if (passingBuilds.removeAll(disputedBuilds)) {
+        keptFindings.add(member.finding());
+        keptRows.addAll(selectRows(member, waivedBuilds));
+        series.evidence.listRows(member).stream()
+            .filter(row -> disputedBuilds.contains(row.build()))
+            .forEach(keptRows::add);
       }
     }
   }
 
-  private Object classifyColumn(GroupHistory group, GroupHistory.Column column) {
-    return List.of(
-        archivedIds.contains(column.campaign().getId()),
-        group.computeStatus(column.campaign()),
-        group.computeVerdict(column.campaign()),
-        column.campaign().findDelivery().isPresent(),
-        column.members().isEmpty(),
-        column.isFailing(),
-        column.wasReportedFailing());
+  /**
+   * Returns the comparisons, and the first and last retest of each run of equal results. Every
+   * return of a bug adds controls and comparisons that fail, which matter only while their build is
+   * waived.
+   */
+  private List<EvidenceTable.Row> selectRows(GroupMember member, Set<BuildId> waivedBuilds) {
+    CampaignRecord origin = series.getCampaign(member);
+    List<EvidenceTable.Row> selected = new ArrayList<>();
+    List<EvidenceTable.Row> retests = new ArrayList<>();
+    for (EvidenceTable.Row row : series.evidence.listRows(member)) {
+      boolean isOnOwnBuild = row.replay().definitionId().equals(row.campaign().getId());
+      boolean isLaterFailure =
+          row.replay().outcome() == ReplayOutcome.REPRODUCED && !row.campaign().equals(origin);
+      if (waivedBuilds.contains(row.build()) || (!isOnOwnBuild && !isLaterFailure)) {
+        selected.add(row);
+      } else if (isOnOwnBuild) {
+        retests.add(row);
+      }
+    }
+    IntStream.iterate(retests.size() - 1, index -> index >= 0, index -> index - 1)
+        .filter(
+            index ->
+                index == 0
+                    || index == retests.size() - 1
+                    || !hasSameResult(retests.get(index - 1), retests.get(index))
+                    || !hasSameResult(retests.get(index), retests.get(index + 1)))
+        .limit(MAX_RETEST_COUNT)
+        .forEach(index -> selected.add(retests.get(index)));
+    return selected;
   }
 
-  private void keepReferencedFindings() {
-    for (RetestRecord retest : keptRetests) {
-      keptFindings.add(state.getFinding(retest.task().findingId()));
-      retest.findUpload(state, retest.getVerdict()).ifPresent(keptFindings::add);
-    }
-    // A note or a muting passes through these from a provisional group to its successors.
-    state.groups.values().stream()
-        .flatMap(group -> group.editedFindingIds.stream())
-        .filter(state.findings::containsKey)
-        .forEach(id -> keptFindings.add(state.getFinding(id)));
+  private static boolean hasSameResult(EvidenceTable.Row first, EvidenceTable.Row second) {
+    return first.replay().outcome() == second.replay().outcome()
+        && first.replay().isControlled() == second.replay().isControlled()
+        && first.campaign().getGuarantee().equals(second.campaign().getGuarantee());
   }
 
   private Pruning.KeptFinding describeFinding(FindingRecord finding) {
     GroupMember member = new GroupMember(finding, false);
-    boolean keepsSuccessor =
-        matrix.getRow(member, Integer.MAX_VALUE).retests().stream()
-            .anyMatch(
-                retest -> keptRetests.contains(retest) && retest.findSuccessor(state).isPresent());
-    String groupId = keepsSuccessor ? getUnmovedGroupId(member) : matrix.getGroupId(member);
-    boolean isGivenByCause =
-        member.findCause().isPresent() && groupId.equals(GroupRules.getGroupId(state, member));
+    boolean losesSuccessor =
+        series.findSuccessor(member).filter(each -> !keptFindings.contains(each)).isPresent();
+    String groupId = series.getGroupId(member);
     return new Pruning.KeptFinding(
-        isGivenByCause ? null : groupId, !selectedFindings.contains(finding));
-  }
-
-  private String getUnmovedGroupId(GroupMember member) {
-    return state.getMembers(state.getCampaign(member.finding())).getGroupId(member);
-  }
-
-  private static <T> Collection<T> selectLastOfEachKind(
-      List<T> elements, Function<T, Object> classifier) {
-    Map<Object, T> lastByKind = new HashMap<>();
-    elements.forEach(element -> lastByKind.put(classifier.apply(element), element));
-    return lastByKind.values();
+        groupId.equals(GroupRules.getGroupId(series.state, member)) ? null : groupId,
+        series.isDuplicate(member) || losesSuccessor);
   }
 }

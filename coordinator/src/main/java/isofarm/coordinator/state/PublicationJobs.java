@@ -21,8 +21,7 @@ import java.util.Set;
 
 /**
  * The publications that one cause key needs: one for each variant without a reliable case. The
- * other reduced findings of a variant are duplicates, unless {@link
- * MutingScope#needsCaseForEachValue} holds and they have a value of a setting that no case has.
+ * other reduced findings of a variant are duplicates.
  */
 final class PublicationJobs {
   /** A larger case is flaky because of unrelated aborts, which another attempt would meet too. */
@@ -81,16 +80,12 @@ final class PublicationJobs {
    * Derives the jobs from {@code findingsByIndex}, whose reductions or cases have {@code causeKey}.
    */
   PublicationJobs(
-      CampaignRecord campaign,
-      String causeKey,
-      Map<Integer, FindingRecord> findingsByIndex,
-      boolean needsCaseForEachValue) {
-    Set<String> servedValues = new HashSet<>();
+      CampaignRecord campaign, String causeKey, Map<Integer, FindingRecord> findingsByIndex) {
     for (Map.Entry<Integer, FindingRecord> entry : findingsByIndex.entrySet()) {
       FindingRecord finding = entry.getValue();
       if (finding.caseCause != null) {
         addPublishedFinding(causeKey, finding, finding.caseCause);
-        servedValues.addAll(finding.listDrawnValues());
+
       } else if (finding.cause != null) {
         JobRecord attempts = campaign.getJob(Task.Publish.formatJobId(finding.id));
         candidates.add(new Candidate(entry.getKey(), finding, finding.cause, attempts));
@@ -117,20 +112,19 @@ final class PublicationJobs {
     Set<String> servedVariants = new HashSet<>(reliableVariants);
     Set<Improvement> plannedImprovements = EnumSet.noneOf(Improvement.class);
     for (Candidate candidate : candidates) {
-      List<String> values = needsCaseForEachValue ? candidate.finding.listDrawnValues() : List.of();
-      boolean hasNewValue = !servedValues.containsAll(values);
-      if (servedVariants.contains(candidate.cause.variant()) && !hasNewValue) {
+
+      if (servedVariants.contains(candidate.cause.variant())) {
         duplicateIds.add(candidate.finding.id);
       } else if (!Backlog.hasFailed(candidate.attempts)) {
         servedVariants.add(candidate.cause.variant());
-        servedValues.addAll(values);
-        jobs.add(createJob(candidate, plannedImprovements, hasNewValue));
+
+        jobs.add(createJob(candidate, plannedImprovements));
       }
     }
     // A variant that is still unserved has only failed candidates, of which one is repeated.
     for (Candidate candidate : candidates) {
       if (servedVariants.add(candidate.cause.variant())) {
-        jobs.add(createJob(candidate, plannedImprovements, /* hasNewValue= */ false));
+        jobs.add(createJob(candidate, plannedImprovements));
       }
     }
   }
@@ -191,8 +185,7 @@ final class PublicationJobs {
         .orElse(0);
   }
 
-  private Job createJob(
-      Candidate candidate, Set<Improvement> plannedImprovements, boolean hasNewValue) {
+  private Job createJob(Candidate candidate, Set<Improvement> plannedImprovements) {
     FindingRecord finding = candidate.finding;
     JobRecord attempts = candidate.attempts;
     Task task =
@@ -219,7 +212,7 @@ final class PublicationJobs {
     }
     boolean isRequired =
         attempts.missCount == 0
-            ? findImprovement(candidate).filter(plannedImprovements::add).isPresent() || hasNewValue
+            ? findImprovement(candidate).filter(plannedImprovements::add).isPresent()
             : attempts.missCount < Backlog.REQUIRED_ATTEMPT_COUNT;
     // A further variant can be another bug, so its first attempt precedes all repeated ones.
     JobClass jobClass = attempts.missCount == 0 ? JobClass.REDUCTION : JobClass.BACKGROUND;

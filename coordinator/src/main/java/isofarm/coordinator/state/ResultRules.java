@@ -2,12 +2,16 @@ package isofarm.coordinator.state;
 
 import isofarm.api.ApiException;
 import isofarm.api.ErrorCode;
+import isofarm.api.campaign.CampaignState;
 import isofarm.api.work.FailureKind;
 import isofarm.api.work.ResultStatus;
 import isofarm.api.work.Task;
 import isofarm.api.work.TaskResult;
+import isofarm.api.work.Verdict;
 import isofarm.coordinator.command.Command;
 import isofarm.coordinator.command.Outcome;
+import isofarm.history.finding.ReplayCounts;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Records each lease's result at most once. */
@@ -36,6 +40,9 @@ final class ResultRules {
             key, (state.getNow() - lease.startMillis) * lease.grant.coreCount(), Long::sum);
       }
     }
+    if (lease.getTask() instanceof Task.FindingTask task) {
+      state.invalidateGates(state.getCampaign(task.campaignId()));
+    }
     worker.markRecorded(report.taskId());
     return ResultStatus.RECORDED;
   }
@@ -57,10 +64,19 @@ final class ResultRules {
       long number = fuzz.seed() - campaign.header.submission().baseSeed();
       campaign.seeds.recordFailure(number, fuzz.seed(), abandon.cause());
       LeaseRules.completeJob(state, fuzz);
-    } else if (abandon.task() instanceof Task.Retest retest
-        && RetestRules.isOpenRetest(campaign, retest)) {
-      RetestRules.recordFailure(state, retest, abandon.cause());
-      LeaseRules.completeJob(state, retest);
+    } else if (state.isEntryBeforeFormat5()) {
+      if (abandon.task() instanceof Task.Retest retest
+          && Format4Rules.isOpenRetest(campaign, retest)) {
+        Format4Rules.recordRetest(
+            state,
+            retest,
+            new TaskResult.Retested(
+                Verdict.UNUSABLE, abandon.cause(), new ReplayCounts(0, 0), null, null));
+        LeaseRules.completeJob(state, retest);
+      }
+    } else if (ReplayRules.isUnfinished(state, abandon.task())) {
+      ReplayRules.recordFailure(state, abandon.task(), abandon.cause());
+      LeaseRules.completeJob(state, abandon.task());
     }
   }
 
@@ -114,19 +130,25 @@ final class ResultRules {
       worker.fuzzMillis += state.getNow() - lease.startMillis;
       countSeed(state, campaign, worker, seed);
     } else if (task instanceof Task.Reduce reduce && outcome instanceof Outcome.Reduced reduced) {
-      state.getCampaign(task.campaignId()).grouping.hasAbandonedComparison |=
-          reduced.lacksBaseline();
+
       FindingRules.recordReduction(state, reduce, reduced);
     } else if (task instanceof Task.Confirm confirm
         && plain instanceof TaskResult.Replayed replayed) {
       state.getFinding(confirm.findingId()).confirmation = replayed;
     } else if (task instanceof Task.Backdate backdate
         && plain instanceof TaskResult.Backdated backdated
-        && Backdating.isResultOf(backdate, backdated)) {
-      Backdating.recordResult(state, backdate, backdated);
+        && Format4Rules.isResultOf(backdate, backdated)) {
+      Format4Rules.recordBackdating(state, backdate, backdated);
+    } else if (task instanceof Task.Compare compare
+        && plain instanceof TaskResult.Compared compared) {
+      ReplayRules.recordComparison(state, compare, compared);
     } else if (task instanceof Task.Retest retest
         && plain instanceof TaskResult.Retested retested) {
-      RetestRules.recordRetest(state, retest, retested);
+      if (state.isEntryBeforeFormat5()) {
+        Format4Rules.recordRetest(state, retest, retested);
+      } else {
+        ReplayRules.recordRetest(state, retest, retested);
+      }
     } else if (!(task instanceof Task.Replay && plain instanceof TaskResult.ReplayOutput)) {
       throw new ApiException(
           ErrorCode.INVALID, "the result's type does not match task " + task.taskId());
@@ -138,7 +160,13 @@ final class ResultRules {
       CampaignRecord campaign,
       @Nullable WorkerRecord worker,
       Outcome.Seed outcome) {
+    boolean hadChangedFiles = campaign.counters.hasChangedFiles;
+    List<String> uncomparedIds = campaign.counters.listUncomparedIds();
     campaign.counters.addSeed(outcome);
+    if (hadChangedFiles != campaign.counters.hasChangedFiles
+        || !uncomparedIds.equals(campaign.counters.listUncomparedIds())) {
+      state.invalidateGates(campaign);
+    }
     outcome.sightingCounts().forEach(campaign.sightings::addSightings);
     if (!state.isEntryBeforeFormat4()) {
       if (!campaign.getCampaign().target().alternatives().isEmpty()) {
@@ -149,7 +177,9 @@ final class ResultRules {
           .keySet()
           .forEach(key -> campaign.sightings.runCounts.merge(key, 1L, Long::sum));
     }
-    campaign.grouping.hasAbandonedComparison |= outcome.lacksBaseline();
+    if (campaign.state != CampaignState.FUZZING) {
+      state.invalidateGates(campaign);
+    }
     campaign.sightings.replayedCount += outcome.replayedSightingCount();
     if (worker != null) {
       worker.seedCount++;

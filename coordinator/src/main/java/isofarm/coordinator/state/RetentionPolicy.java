@@ -1,15 +1,16 @@
 package isofarm.coordinator.state;
 
-import isofarm.api.work.Task;
+import isofarm.verdict.BuildId;
+import isofarm.verdict.FindingStatus;
+import isofarm.verdict.FindingVerdict;
+import isofarm.verdict.Waiver;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 
 /** Chooses the bundles to delete. An instance serves one leader's term. */
@@ -18,12 +19,10 @@ final class RetentionPolicy {
   private static final int CHECKS_PER_PERIOD = 100;
 
   /**
-   * At the default period, this covers monthly campaigns, and frees the bundle of an unused name.
+   * The first build of a name stays for this many periods after the name's last campaign. At the
+   * default period, this covers monthly campaigns, and frees the bundle of an unused name.
    */
-  private static final int BASELINE_PERIOD_COUNT = 10;
-
-  /** A baseline that no longer starts must expire, or no later campaign could replace it. */
-  private static final int MAX_SKIPPED_CAMPAIGN_COUNT = 2;
+  private static final int FIRST_BUILD_PERIOD_COUNT = 10;
 
   private final Duration period;
   private Instant lastCheck = Instant.EPOCH;
@@ -33,8 +32,7 @@ final class RetentionPolicy {
   }
 
   /**
-   * Returns the bundles past their period that no active or next campaign and no open schedule
-   * needs.
+   * Returns the bundles past their period that no active campaign, waiver or open schedule needs.
    */
   List<String> listExpiredBundles(FarmState state, Instant now) {
     if (Duration.between(lastCheck, now).abs().compareTo(period.dividedBy(CHECKS_PER_PERIOD)) < 0) {
@@ -43,57 +41,57 @@ final class RetentionPolicy {
     lastCheck = now;
     Map<String, Instant> expired = new LinkedHashMap<>(state.bundles);
     expired.values().removeIf(now.minus(period)::isBefore);
-    if (!expired.isEmpty()) {
-      for (String campaignId : listNeededCampaignIds(state)) {
-        expired.remove(state.getCampaign(campaignId).header.submission().bundleHash());
-      }
+    if (expired.isEmpty()) {
+      return List.of();
     }
-    Instant oldestBaselineTime = now.minus(period.multipliedBy(BASELINE_PERIOD_COUNT));
-    expired
-        .entrySet()
-        .removeIf(
-            bundle ->
-                oldestBaselineTime.isBefore(bundle.getValue())
-                    && isNextBaseline(state, bundle.getKey()));
+    Map<String, CampaignRecord> latestByName = new HashMap<>();
+    state.campaigns.forEach(campaign -> latestByName.put(campaign.getCampaign().name(), campaign));
+    Set<CampaignRecord> evaluated = new HashSet<>(latestByName.values());
+    for (CampaignRecord campaign : state.listActiveCampaigns()) {
+      evaluated.add(campaign);
+      Definitions.listBundleHashes(state, campaign).forEach(expired::remove);
+    }
+    for (CampaignRecord campaign : evaluated) {
+      CampaignGate result = state.evaluateGate(campaign);
+      Set<BuildId> neededBuilds = listNeededBuilds(result, now);
+      result.series.campaigns.stream()
+          .filter(each -> neededBuilds.contains(each.getBuildId()))
+          .forEach(each -> expired.remove(each.header.submission().bundleHash()));
+    }
     return List.copyOf(expired.keySet());
   }
 
-  private static boolean isNextBaseline(FarmState state, String bundleHash) {
-    return state.campaigns.stream()
-        .filter(each -> bundleHash.equals(each.header.submission().bundleHash()))
-        .filter(each -> each.getCampaign().baseline() == null)
-        .filter(each -> countLaterVerdicts(state, each) <= MAX_SKIPPED_CAMPAIGN_COUNT)
-        .anyMatch(
-            each ->
-                BaselinePolicy.chooseBaseline(state, each.getCampaign().name())
-                    .equals(Optional.of(each)));
-  }
-
-  private static long countLaterVerdicts(FarmState state, CampaignRecord campaign) {
-    return state.listCampaigns(campaign.getCampaign().name()).stream()
-        .filter(later -> later.header.index() > campaign.header.index())
-        .filter(later -> later.findDelivery().isPresent())
-        .count();
-  }
-
-  private static Set<String> listNeededCampaignIds(FarmState state) {
-    Set<String> ids = new HashSet<>();
-    for (CampaignRecord campaign : state.listActiveCampaigns()) {
-      ids.add(campaign.getId());
-      RetestRules.listOpenRetests(campaign).stream()
-          .map(Task.Retest::controlCampaignId)
-          .filter(Objects::nonNull)
-          .forEach(ids::add);
+  private Set<BuildId> listNeededBuilds(CampaignGate result, Instant now) {
+    CampaignSeries series = result.series;
+    Set<BuildId> builds = new HashSet<>();
+    Instant oldestUse = now.minus(period.multipliedBy(FIRST_BUILD_PERIOD_COUNT));
+    boolean isInUse = oldestUse.isBefore(result.campaign.header.submittedAt());
+    result.gate.listLiveWaivers().stream()
+        .filter(waiver -> waiver.kind() != Waiver.Kind.ACCEPTED || isInUse)
+        .forEach(waiver -> builds.add(waiver.build()));
+    // A campaign that names a baseline suspends the accepted build, but does not replace it.
+    series.listWaivers().stream()
+        .filter(waiver -> waiver.kind() == Waiver.Kind.ACCEPTED)
+        .reduce((earlier, later) -> later)
+        .ifPresent(waiver -> builds.add(series.evidence.getBuild(waiver.campaignId())));
+    for (GroupVerdict group : result.listGroups()) {
+      for (FindingVerdict verdict : group.verdicts()) {
+        if (verdict.status().compareTo(FindingStatus.FIXED) < 0) {
+          GroupMember member = result.getMember(verdict);
+          if (member.isCase()) {
+            // The command `replay` starts the build that showed a case.
+            builds.add(series.getCampaign(member).getBuildId());
+          }
+          Set<BuildId> failingBuilds = series.evidence.listFailingBuilds(member);
+          // The latest build that has failed an open schedule is its next control.
+          series.campaigns.stream()
+              .map(CampaignRecord::getBuildId)
+              .filter(failingBuilds::contains)
+              .reduce((earlier, later) -> later)
+              .ifPresent(builds::add);
+        }
+      }
     }
-    state.campaigns.stream()
-        .map(campaign -> campaign.getCampaign().name())
-        .distinct()
-        .flatMap(name -> RetestPolicy.selectRows(state, name, Integer.MAX_VALUE).stream())
-        .filter(row -> row.isCase() ? !row.isFixed() : !row.hasPassed())
-        .forEach(
-            row ->
-                Collections.addAll(
-                    ids, row.finding().upload.campaignId(), row.getLastFailingCampaignId()));
-    return ids;
+    return builds;
   }
 }

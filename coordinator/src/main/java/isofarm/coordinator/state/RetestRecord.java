@@ -7,29 +7,13 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One cell of the verdict matrix: a schedule on a campaign's build.
+ * A retest of formats 2 to 4; see {@link Format4Rules}.
  *
  * @param result null until the retest has finished
  */
 record RetestRecord(Task.Retest task, TaskResult.@Nullable Retested result) {
   Verdict getVerdict() {
     return result == null ? Verdict.UNUSABLE : result.verdict();
-  }
-
-  boolean hasRuns() {
-    return result != null && result.replays().runs() > 0;
-  }
-
-  boolean hasControlRuns() {
-    return result != null && result.controlReplays() != null;
-  }
-
-  /** Returns whether the schedule was absent, and reproduced on the control. */
-  boolean isConfirmedAbsent() {
-    return result != null
-        && result.verdict() == Verdict.ABSENT
-        && result.controlReplays() != null
-        && result.controlReplays().hits() > 0;
   }
 
   /** Returns the finding that holds the reproduction, unless it has been deleted. */

@@ -49,7 +49,7 @@ public final class SchedulingPolicy {
   /** A run that has not ended this long after it was told to is no longer expected to end soon. */
   private static final long PREEMPTION_TIMEOUT_MILLIS = 5_000;
 
-  /** A campaign waits this long for the client of the one that may become its baseline. */
+  /** A campaign waits this long for the client of an earlier one to print its verdict. */
   private static final long ACKNOWLEDGEMENT_TIMEOUT_MILLIS = 15_000;
 
   private final FarmState state;
@@ -69,18 +69,30 @@ public final class SchedulingPolicy {
             timeouts.lease().toMillis() / HEARTBEATS_PER_LEASE_TIMEOUT);
   }
 
-  /** Returns the commands that start the queued campaigns which wait for no earlier one. */
+  /**
+   * Returns the commands that start the queued campaigns which wait for no earlier one, or else
+   * those that record the verdicts for which they wait.
+   */
   public List<Command> planStarts() {
-    return state.listActiveCampaigns().stream()
-        .filter(this::isStartable)
-        .<Command>map(
-            campaign ->
-                new Command.StartCampaign(
-                    campaign.getId(),
-                    RetestPolicy.planCampaign(state, campaign),
-                    Definitions.findPreviousBuild(state, campaign.getCampaign().name())
-                        .orElse(null)))
-        .toList();
+    List<CampaignRecord> startable =
+        state.listActiveCampaigns().stream().filter(this::isStartable).toList();
+    List<Command> commands = new ArrayList<>();
+    for (CampaignRecord campaign : startable) {
+      if (state.listCampaigns(campaign.getCampaign().name()).stream()
+          .noneMatch(CampaignRecord::lacksVerdictRecord)) {
+        CampaignGate gate = state.getGate(campaign);
+        String baselineId =
+            gate.findAcceptedBuild()
+                .flatMap(build -> gate.series.evidence.findDefinitionId(build, campaign))
+                .orElse(null);
+        commands.add(
+            new Command.StartCampaign(campaign.getId(), null, baselineId, gate.listWaivedIds()));
+      }
+    }
+    if (commands.size() < startable.size()) {
+      commands.addAll(WaiverPolicy.planVerdicts(state));
+    }
+    return commands;
   }
 
   /**

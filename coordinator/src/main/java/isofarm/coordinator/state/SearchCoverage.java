@@ -10,32 +10,10 @@ import java.util.stream.Stream;
 
 /** Compares what the fuzzing of two campaigns can reach. */
 final class SearchCoverage {
-  /** A target or model that this many consecutive campaigns do not cover counts as retired. */
-  private static final int RETIREMENT_CAMPAIGN_COUNT = 3;
 
   private SearchCoverage() {}
 
-  /**
-   * Returns {@code first}, or the last of {@code later} if those have retired a part of its target
-   * or model.
-   */
-  static Campaign chooseReference(Campaign first, List<Campaign> later) {
-    int startIndex = later.size() - RETIREMENT_CAMPAIGN_COUNT;
-    return startIndex >= 0
-            && later.stream().skip(startIndex).noneMatch(each -> coversGuarantees(each, first))
-        ? later.get(later.size() - 1)
-        : first;
-  }
-
-  /**
-   * Returns whether {@code later} can generate and detect every failure that the search of {@code
-   * first} can, with the target and model of {@code reference}.
-   */
-  static boolean coversCampaign(Campaign later, Campaign first, Campaign reference) {
-    return coversGuarantees(later, reference) && coversSearch(later.search(), first.search());
-  }
-
-  private static boolean coversGuarantees(Campaign later, Campaign first) {
+  static boolean coversGuarantees(Campaign later, Campaign first) {
     return later.model().implies(first.model())
         && later.isolation().compareTo(first.isolation()) >= 0
         && coversTarget(later.target(), first.target());
@@ -59,7 +37,7 @@ final class SearchCoverage {
         .getOrDefault(settingName, Stream.ofNullable(target.settings().get(settingName)).toList());
   }
 
-  private static boolean coversSearch(SearchSettings later, SearchSettings first) {
+  static boolean coversSearch(SearchSettings later, SearchSettings first) {
     Double raceShare = later.raceShare();
     return first.disabledFeatures().containsAll(later.disabledFeatures())
         && later.sessions().maximum() >= first.sessions().maximum()

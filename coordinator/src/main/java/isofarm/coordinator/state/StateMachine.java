@@ -37,6 +37,9 @@ public final class StateMachine implements Application {
   /** Holds the state until the first entry or snapshot of a later format. */
   private @Nullable LegacyStateMachine legacy = new LegacyStateMachine();
 
+  /** Answers reads until the first entry of format 5. */
+  private @Nullable FarmState convertedCopy;
+
   /** The stored form of the state. */
   private record Snapshot(int format, FarmState state) {}
 
@@ -49,7 +52,18 @@ public final class StateMachine implements Application {
 
   /** Runs {@code query} on the local state. Its result must not retain the view. */
   public synchronized <T> T readState(Function<StateView, T> query) {
-    return query.apply(new StateView(state));
+    if (!state.needsConversion) {
+      return query.apply(new StateView(state));
+    }
+    // Further entries of the old format can follow, so the state itself must stay unconverted.
+    if (convertedCopy == null) {
+      try {
+        convertedCopy = parseSnapshot(encodeSnapshot(state));
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+    return query.apply(new StateView(convertedCopy));
   }
 
   @Override
@@ -73,7 +87,7 @@ public final class StateMachine implements Application {
 
   /** Applies a parsed command. A refused command changes only the clock. */
   public synchronized CommandResult<Object> applyEntry(LogEntry entry) {
-    migrateState();
+    migrateState(entry.format());
     state.clock.advanceClock(entry);
     state.entryFormat = entry.format();
     CampaignCounters.sampleProgress(state, entry);
@@ -103,9 +117,9 @@ public final class StateMachine implements Application {
     if (legacy != null) {
       legacy.writeSnapshot(output);
     } else {
-      byte[] content = Json.MAPPER.writeValueAsBytes(new Snapshot(LogEntry.FORMAT, state));
+      byte[] content = encodeSnapshot(state);
       // The log is compacted behind a snapshot, so one that does not parse must not be written.
-      parseSnapshot(content);
+      parseUnconverted(content);
       output.write(content);
     }
   }
@@ -114,7 +128,8 @@ public final class StateMachine implements Application {
   public synchronized void readSnapshot(InputStream input) throws IOException {
     byte[] content = input.readAllBytes();
     boolean isLegacy = readFormat(content) == LegacyStateMachine.FORMAT;
-    state = isLegacy ? new FarmState() : parseSnapshot(content);
+    state = isLegacy ? new FarmState() : parseUnconverted(content);
+    convertedCopy = null;
     legacy = isLegacy ? LegacyStateMachine.readSnapshot(content) : null;
   }
 
@@ -160,7 +175,7 @@ public final class StateMachine implements Application {
       return true;
     }
     // The frequent commands above mark the findings that they change.
-    state.campaigns.forEach(campaign -> campaign.backlog = null);
+    state.invalidateViews();
     if (command instanceof Command.Submit submit) {
       return new Identifier(CampaignRules.submitCampaign(state, submit));
     } else if (command instanceof Command.Cancel cancel) {
@@ -172,7 +187,9 @@ public final class StateMachine implements Application {
     } else if (command instanceof Command.ArchiveCampaign archive) {
       return ArchiveRules.archiveCampaign(state, archive);
     } else if (command instanceof Command.EditGroup edit) {
-      return new Identifier(GroupRules.editGroup(state, edit.groupId(), edit.edit()));
+      return new Identifier(GroupRules.editGroup(state, edit));
+    } else if (command instanceof Command.AcceptBuild accept) {
+      return new Identifier(WaiverRules.acceptBuild(state, accept.campaignId()));
     }
     applyWithoutResult(command);
     return true;
@@ -184,7 +201,7 @@ public final class StateMachine implements Application {
     } else if (command instanceof Command.StartCampaign start) {
       CampaignRules.startCampaign(state, start);
     } else if (command instanceof Command.AddRetests add) {
-      RetestRules.applyPlan(state, state.getCampaign(add.campaignId()), add.plan());
+      Format4Rules.applyPlan(state, state.getCampaign(add.campaignId()), add.plan());
     } else if (command instanceof Command.ChangePhase change) {
       CampaignRules.changePhase(state, change);
     } else if (command instanceof Command.ExtendFuzzing extension) {
@@ -193,17 +210,22 @@ public final class StateMachine implements Application {
       CampaignRules.removeBundles(state, remove.hashes());
     } else if (command instanceof Command.DeleteFinding delete) {
       ArchiveRules.deleteFinding(state, delete);
-    } else if (command instanceof Command.RecordComparison comparison) {
-      state.getCampaign(comparison.campaignId()).hadCompleteComparison = comparison.complete();
+    } else if (command instanceof Command.RecordVerdict verdict) {
+      WaiverRules.recordVerdict(state, verdict);
+    } else if (command instanceof Command.MoveMembers move) {
+      GroupRules.moveMembers(state, move);
+    } else if (command instanceof Command.InheritNote inheritance) {
+      GroupRules.inheritNote(state, inheritance);
     } else if (command instanceof Command.AddBundle bundle) {
       state.bundles.put(bundle.hash(), state.clock.getRetentionStart());
     } else if (command instanceof Command.RouteCause route) {
-      GroupRules.routeCause(state, route);
+      Format4Rules.routeCause(state, route);
     } else if (command instanceof Command.AnnounceGroup announce) {
-      Announcements.announceGroup(
+      NotificationRules.announceGroup(
           state,
           state.getCampaign(announce.campaignId()),
-          GroupMember.parseId(state, announce.caseId()));
+          GroupMember.parseId(state, announce.caseId()),
+          announce.introduced());
     } else if (command instanceof Command.EndSession end) {
       state.endedSessions.values().removeIf(state.clock.getWallTime()::isAfter);
       state.endedSessions.put(end.sessionId(), end.expiresAt());
@@ -211,7 +233,7 @@ public final class StateMachine implements Application {
       state.notifications.remove(dismiss.groupId());
     } else if (command instanceof Command.SetEndpoints set) {
       state.endpoints.putAll(set.endpoints());
-    } else {
+    } else if (!(command instanceof Command.RecordComparison)) {
       throw new IllegalArgumentException("no rule applies " + command.getClass().getName());
     }
   }
@@ -246,7 +268,7 @@ public final class StateMachine implements Application {
       if (entryFormat <= 3) {
         LegacyRestoreLimits.validateSnapshot(content);
       }
-      restored = parseSnapshot(content);
+      restored = entryFormat < 5 ? parseUnconverted(content) : parseSnapshot(content);
     } catch (IOException | InvalidInputException e) {
       throw new ApiException(
           ErrorCode.INVALID, "the backup's state is unreadable: " + e.getMessage());
@@ -265,7 +287,8 @@ public final class StateMachine implements Application {
   }
 
   /** Every replica converts its state at the same log index: that of the first newer entry. */
-  private void migrateState() {
+  private void migrateState(int entryFormat) {
+    convertedCopy = null;
     if (legacy != null) {
       try {
         state = convertState(legacy);
@@ -274,21 +297,38 @@ public final class StateMachine implements Application {
       }
       legacy = null;
     }
+    if (entryFormat < 5) {
+      state.needsConversion = true;
+    } else if (state.needsConversion) {
+      Format4Conversion.convertState(state);
+    }
   }
 
   private static FarmState convertState(LegacyStateMachine source) throws IOException {
-    return Json.MAPPER.treeToValue(source.convertState(), FarmState.class);
+    FarmState converted = Json.MAPPER.treeToValue(source.convertState(), FarmState.class);
+    converted.needsConversion = true;
+    return converted;
   }
 
   static byte[] encodeSnapshot(FarmState state) {
     try {
-      return Json.MAPPER.writeValueAsBytes(new Snapshot(LogEntry.FORMAT, state));
+      return Json.MAPPER.writeValueAsBytes(
+          new Snapshot(state.needsConversion ? 4 : LogEntry.FORMAT, state));
     } catch (JsonProcessingException e) {
       throw new UncheckedIOException(e);
     }
   }
 
+  /** Returns the state of a snapshot of any format, with the records of the present one. */
   static FarmState parseSnapshot(byte[] content) throws IOException {
+    FarmState parsed = parseUnconverted(content);
+    if (parsed.needsConversion) {
+      Format4Conversion.convertState(parsed);
+    }
+    return parsed;
+  }
+
+  private static FarmState parseUnconverted(byte[] content) throws IOException {
     int format = readFormat(content);
     if (format == LegacyStateMachine.FORMAT) {
       return convertState(LegacyStateMachine.readSnapshot(content));
@@ -300,8 +340,11 @@ public final class StateMachine implements Application {
               + "; this version reads formats 1 to "
               + LogEntry.FORMAT);
     }
-    return Optional.ofNullable(Json.parseStored(content, Snapshot.class).state())
-        .orElseThrow(() -> new InvalidInputException("the snapshot has no state"));
+    FarmState parsed =
+        Optional.ofNullable(Json.parseStored(content, Snapshot.class).state())
+            .orElseThrow(() -> new InvalidInputException("the snapshot has no state"));
+    parsed.needsConversion = format < 5;
+    return parsed;
   }
 
   /** Reads only the first field, which is the format in every entry and snapshot. */

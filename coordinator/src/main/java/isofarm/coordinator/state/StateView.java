@@ -1,6 +1,7 @@
 package isofarm.coordinator.state;
 
 import isofarm.api.campaign.CampaignDefinition;
+import isofarm.api.campaign.GroupEdit;
 import isofarm.api.campaign.Submission;
 import isofarm.api.work.FailureKind;
 import isofarm.api.work.Task;
@@ -10,7 +11,6 @@ import isofarm.coordinator.command.ScheduleRef;
 import isofarm.coordinator.command.Timeouts;
 import java.net.URI;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -50,41 +50,13 @@ public final class StateView {
     return Definitions.getDefinition(state, id);
   }
 
-  public Optional<String> findPreviousBuild(String campaignName) {
-    return Definitions.findPreviousBuild(state, campaignName);
-  }
-
   public SchedulingPolicy getScheduling(Timeouts timeouts) {
     return new SchedulingPolicy(state, timeouts);
   }
 
-  /** Returns the commands that delete a finding, in their order. */
-  public List<Command> planDeletion(String findingId) {
-    List<Command> commands = new ArrayList<>();
-    BaselinePolicy.listDependentCampaigns(state, findingId)
-        .forEach(id -> commands.add(describeComparison(id)));
-    commands.add(EditRetention.planDeletion(state, findingId));
-    return commands;
-  }
-
-  public List<String> listUndecidedArchives(String campaignName) {
-    return BaselinePolicy.listUndecidedArchives(state, campaignName);
-  }
-
-  public Command describeComparison(String campaignId) {
-    return new Command.RecordComparison(
-        campaignId, BaselinePolicy.hasCompleteComparison(state, state.getCampaign(campaignId)));
-  }
-
-  /**
-   * Returns the commands that keep a resumed campaign's later results from making it a baseline.
-   */
-  public List<Command> planResumption(String idempotencyKey) {
-    return state.campaigns.stream()
-        .filter(each -> each.header.submission().idempotencyKey().equals(idempotencyKey))
-        .filter(each -> each.state.hasEnded() && each.archive == null)
-        .map(each -> describeComparison(each.getId()))
-        .toList();
+  /** Returns the command that applies a user's edit of a group. */
+  public Command planEdit(String groupId, GroupEdit edit) {
+    return WaiverPolicy.planEdit(state, groupId, edit);
   }
 
   public ArchivePolicy getArchives() {
@@ -241,7 +213,7 @@ public final class StateView {
   }
 
   public Map<String, Notification> listNotifications() {
-    return Announcements.listDueNotifications(state);
+    return NotificationPolicy.listDueNotifications(state);
   }
 
   public boolean hasSessionEnded(String sessionId) {
@@ -255,7 +227,9 @@ public final class StateView {
 
   /** Returns whether a tick would have nothing to update except retention. */
   public boolean isIdle() {
-    return state.activeIndexes.isEmpty() && state.workers.isEmpty();
+    return state.activeIndexes.isEmpty()
+        && state.workers.isEmpty()
+        && state.campaigns.stream().noneMatch(CampaignRecord::lacksVerdictRecord);
   }
 
   public boolean isSubmittedSetting(String name, String value) {

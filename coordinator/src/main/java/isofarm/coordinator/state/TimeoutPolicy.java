@@ -1,5 +1,6 @@
 package isofarm.coordinator.state;
 
+import isofarm.api.campaign.CampaignState;
 import isofarm.base.Durations;
 import isofarm.config.TargetSpec;
 import isofarm.coordinator.command.Command;
@@ -8,8 +9,10 @@ import isofarm.coordinator.queue.Job;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -22,7 +25,9 @@ public final class TimeoutPolicy {
 
   private final Timeouts timeouts;
 
-  private final RegroupingPolicy regrouping = new RegroupingPolicy();
+  /** By campaign id, the latest evaluation that called for no edit of a group. */
+  private final Map<String, CampaignGate> settledGates = new HashMap<>();
+
   private final RetentionPolicy retention;
 
   /** The next task id, and the cluster time, at the latest tick that saw workers take tasks. */
@@ -58,11 +63,11 @@ public final class TimeoutPolicy {
       }
     }
     state.leases.values().forEach(lease -> findRevocation(state, lease).ifPresent(decisions::add));
+    decisions.addAll(WaiverPolicy.planVerdicts(state));
+    settledGates.keySet().retainAll(view.listActiveCampaignIds());
     Set<String> regroupedIds = new HashSet<>();
     for (CampaignRecord campaign : state.listActiveCampaigns()) {
-      Optional<Command> lateRetests = RetestPolicy.planLateRetests(state, campaign);
-      lateRetests.ifPresent(decisions::add);
-      if (decisions.addAll(regrouping.listEdits(state, campaign)) || lateRetests.isPresent()) {
+      if (decisions.addAll(listGroupEdits(state.getGate(campaign)))) {
         regroupedIds.add(campaign.getId());
       }
       Stream.concat(
@@ -78,8 +83,7 @@ public final class TimeoutPolicy {
       }
     }
     decisions.addAll(PhasePolicy.listPhaseChanges(state, agreedTime, detectIdleFarm(state)));
-    // One edit of groups can call for another, which an ended campaign would not get. Nor would it
-    // run its added retests.
+    // One edit of groups can call for another, which an ended campaign would not get.
     decisions.removeIf(
         decision ->
             decision instanceof Command.ChangePhase change
@@ -87,11 +91,27 @@ public final class TimeoutPolicy {
                 && regroupedIds.contains(change.campaignId()));
     List<String> expiredHashes =
         agreedTime == null ? List.of() : retention.listExpiredBundles(state, agreedTime);
-    decisions.addAll(Announcements.listDismissals(state));
+    decisions.addAll(NotificationPolicy.listDismissals(state));
     if (!expiredHashes.isEmpty()) {
       decisions.add(new Command.RemoveBundles(expiredHashes));
     }
     return decisions;
+  }
+
+  private List<Command> listGroupEdits(CampaignGate gate) {
+    if (gate.campaign.state == CampaignState.QUEUED
+        || gate.equals(settledGates.get(gate.campaign.getId()))) {
+      return List.of();
+    }
+    List<Command> edits = GroupSplitPolicy.listEdits(gate);
+    // An announcement names a group, so it waits for the evaluation that these edits cause.
+    if (edits.isEmpty()) {
+      edits = NotificationPolicy.listAnnouncements(gate);
+    }
+    if (edits.isEmpty()) {
+      settledGates.put(gate.campaign.getId(), gate);
+    }
+    return edits;
   }
 
   /** Returns whether no worker has held a task for a lease timeout. */

@@ -70,9 +70,20 @@ class LegacyStateMachineTest {
         .flatExtracting(GroupSummary::caseIds)
         .containsExactlyInAnyOrderElementsOf(
             expected.get("case_ids").valueStream().map(JsonNode::asText).toList());
+    // The report also lists the cases that are known to fail on the build without a retest.
     assertThat(report.groups())
         .flatExtracting(GroupSummary::retests)
-        .hasSize(expected.get("retests").size());
+        .extracting(retest -> retest.retestedCase().id())
+        .containsAll(
+            expected
+                .get("retests")
+                .propertyStream()
+                .filter(
+                    retest ->
+                        report.summary().state().hasEnded()
+                            || retest.getValue().hasNonNull("result"))
+                .map(Map.Entry::getKey)
+                .toList());
   }
 
   private static JsonNode migrateState(StateMachine machine) throws IOException {

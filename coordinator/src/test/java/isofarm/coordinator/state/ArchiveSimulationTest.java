@@ -3,17 +3,22 @@ package isofarm.coordinator.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import isofarm.api.campaign.GroupEdit;
-import isofarm.api.report.CampaignSummary;
+import isofarm.api.campaign.Identifier;
+import isofarm.api.report.CampaignReport;
 import isofarm.api.report.FindingSummary;
 import isofarm.api.report.GroupSummary;
 import isofarm.api.work.Task;
 import isofarm.api.work.Verdict;
+import isofarm.coordinator.command.Command;
 import isofarm.history.finding.Cause;
 import isofarm.history.finding.Label;
 import isofarm.replication.BlobHash;
+import isofarm.report.ci.ReportVerdict;
+import isofarm.verdict.FailOn;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -45,29 +50,29 @@ class ArchiveSimulationTest {
   void archivingChangesNoReport(int seed) throws IOException {
     RandomNights actual = new RandomNights(new FarmDriver(directory), seed);
     RandomNights expected = new RandomNights(new FarmDriver(), seed);
+    List<FindingSummary> findings = new ArrayList<>();
 
     for (int night = 1; night <= NIGHT_COUNT; night++) {
       actual.runNight();
       expected.runNight();
+      List<String> ids =
+          List.of("c" + night, "c" + Math.max(1, night - ArchivePolicy.RECENT_CAMPAIGN_COUNT));
+      CampaignReport oldReport = actual.farm.getReport(ids.get(1));
+      List<FindingSummary> oldFindings = actual.farm.coordinator.listFindings(ids.get(1));
+      findings.addAll(oldFindings);
       actual.farm.coordinator.archiveDueCampaigns();
 
-      String archivedId = "c" + Math.max(1, night - ArchivePolicy.RECENT_CAMPAIGN_COUNT);
-      for (String id : List.of("c" + night, archivedId)) {
-        assertThat(actual.farm.getReport(id).groups())
-            .containsExactlyElementsOf(expected.farm.getReport(id).groups());
-        assertThat(actual.farm.getReport(id)).isEqualTo(expected.farm.getReport(id));
-        assertThat(actual.farm.coordinator.listFindings(id))
-            .isEqualTo(expected.farm.coordinator.listFindings(id));
+      assertThat(actual.farm.getReport(ids.get(1))).isEqualTo(oldReport);
+      assertThat(actual.farm.coordinator.listFindings(ids.get(1))).isEqualTo(oldFindings);
+      // The two farms retest different samples of each group, with the same results.
+      for (String id : ids) {
+        assertThat(actual.describeVerdict(id)).isEqualTo(expected.describeVerdict(id));
       }
     }
 
-    assertThat(actual.listCampaigns()).isEqualTo(expected.listCampaigns());
-    for (CampaignSummary campaign : expected.listCampaigns()) {
-      for (FindingSummary finding : expected.farm.coordinator.listFindings(campaign.id())) {
-        assertThat(
-                BlobHash.computeHash(actual.farm.coordinator.downloadFinding(finding.id())).hex())
-            .isEqualTo(finding.historyHash());
-      }
+    for (FindingSummary finding : findings) {
+      assertThat(BlobHash.computeHash(actual.farm.coordinator.downloadFinding(finding.id())).hex())
+          .isEqualTo(finding.historyHash());
     }
     StateMachine follower = new StateMachine();
     actual.farm.coordinator.getLog().forEach(follower::applyCommand);
@@ -80,19 +85,19 @@ class ArchiveSimulationTest {
     RandomNights nights = new RandomNights(new FarmDriver(directory), 1);
     List<Integer> recordCounts = new ArrayList<>();
 
-    for (int night = 0; night < 120; night++) {
+    for (int night = 0; night < 180; night++) {
       nights.runNight();
       nights.farm.coordinator.archiveDueCampaigns();
       recordCounts.add(
           nights.farm.machine.readState(
               view ->
                   view.state.findings.size()
-                      + view.state.campaigns.stream().mapToInt(each -> each.retests.size()).sum()));
+                      + view.state.campaigns.stream().mapToInt(each -> each.replays.size()).sum()));
     }
 
-    assertThat(Collections.max(recordCounts.subList(80, 120)))
+    assertThat(Collections.max(recordCounts.subList(120, 180)))
         .as("%s", recordCounts)
-        .isLessThan(Collections.max(recordCounts.subList(0, 40)) * 3 / 2);
+        .isLessThan(Collections.max(recordCounts.subList(0, 60)) * 3 / 2);
   }
 
   private record Trigger(int bug, int variant) {}
@@ -105,7 +110,9 @@ class ArchiveSimulationTest {
     private final boolean hasBundles;
     private final Map<String, Trigger> triggers = new HashMap<>();
     private final Set<Integer> enabledBugs = new TreeSet<>();
+    private final Map<String, Set<Integer>> bugsByCampaignId = new HashMap<>();
     private String bundleHash;
+    private int night;
 
     RandomNights(FarmDriver farm, int seed) {
       this.farm = farm;
@@ -114,13 +121,27 @@ class ArchiveSimulationTest {
       hasBundles = seed % 3 > 0;
     }
 
-    List<CampaignSummary> listCampaigns() {
-      return farm.machine.readState(view -> view.getReports().listCampaigns());
+    List<Object> describeVerdict(String campaignId) {
+      CampaignReport report = farm.getReport(campaignId);
+      List<Object> results = new ArrayList<>();
+      for (FailOn failOn : FailOn.values()) {
+        results.add(ReportVerdict.judgeReport(report, List.of(failOn)).getExitCode());
+      }
+      report.groups().stream()
+          .filter(group -> !group.provisional())
+          .map(
+              group ->
+                  Arrays.asList(group.title(), group.status(), group.introduced(), group.muted())
+                      .toString())
+          .sorted()
+          .forEach(results::add);
+      return results;
     }
 
     void runNight() {
+      night++;
       for (int bug = 0; bug < BUG_COUNT; bug++) {
-        if (random.nextInt(5) == 0) {
+        if (night == 1 || random.nextInt(5) == 0) {
           if (!enabledBugs.remove(bug)) {
             enabledBugs.add(bug);
           }
@@ -128,44 +149,59 @@ class ArchiveSimulationTest {
         }
       }
       nights.startNight(bundleHash);
+      bugsByCampaignId.put(nights.campaignId, Set.copyOf(enabledBugs));
+      int unusableBug = random.nextInt(12 * BUG_COUNT);
+      int stageCount = random.nextInt(3);
       while (!nights.listRetests().isEmpty()) {
-        nights.listRetests().forEach(this::runRetest);
+        nights.listRetests().forEach(task -> runRetest(task, unusableBug, stageCount));
       }
       for (int bug : enabledBugs) {
         for (int remaining = random.nextInt(4); remaining > 0; remaining--) {
-          addFinding(new Trigger(bug, random.nextInt(2)));
+          addFinding(new Trigger(bug, random.nextInt(2)), random.nextInt(3));
         }
       }
+      nights.recordSeed(0, Map.of());
+      nights.startDrain();
+      nights.reportAllComparisons(
+          task ->
+              bugsByCampaignId
+                      .get(task.definitionId())
+                      .contains(triggers.get(task.findingId()).bug())
+                  ? Verdict.REPRODUCED
+                  : Verdict.ABSENT);
+      String editedTitle = "title of bug" + random.nextInt(10 * BUG_COUNT);
       for (GroupSummary group : nights.getReport().groups()) {
-        if (random.nextInt(30) == 0 && !group.provisional()) {
+        if (hasBundles && group.title().equals(editedTitle) && group.status().isFailing()) {
           nights.editGroup(group.id(), new GroupEdit.Mute(!group.muted()));
         }
       }
       if (random.nextInt(10) == 0) {
-        farm.cancelCampaign(nights.campaignId);
+        farm.apply(new Command.Cancel(nights.campaignId, true), Identifier.class);
       }
       nights.finishNight();
+      farm.advanceSeconds(1);
     }
 
-    private void runRetest(Task.Retest task) {
+    private void runRetest(Task.Retest task, int unusableBug, int stageCount) {
       Trigger trigger = triggers.get(task.findingId());
-      if (random.nextInt(12) == 0) {
+      if (trigger.bug() == unusableBug) {
         nights.reportVerdict(task, Verdict.UNUSABLE, null);
       } else if (enabledBugs.contains(trigger.bug())) {
         nights.reportVerdict(
-            task, Verdict.REPRODUCED, task.uploadsReproduction() ? addFinding(trigger) : null);
+            task,
+            Verdict.REPRODUCED,
+            task.uploadsReproduction() ? addFinding(trigger, stageCount) : null);
       } else {
         nights.reportVerdict(task, Verdict.ABSENT, null);
       }
     }
 
     /** Adds a finding, and leaves it unclassified, reduced or published. */
-    private String addFinding(Trigger trigger) {
+    private String addFinding(Trigger trigger, int stageCount) {
       farm.anomaly = "anomaly" + trigger.bug() % 2;
       String id = farm.addFinding(nights.campaignId, "key" + trigger.bug());
       triggers.put(id, trigger);
       Cause cause = FarmDriver.createCause("bug" + trigger.bug(), "variant" + trigger.variant());
-      int stageCount = random.nextInt(3);
       if (stageCount >= 1) {
         nights.reduceFinding(id, cause);
       }

@@ -3,18 +3,14 @@ package isofarm.coordinator.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import isofarm.api.campaign.CampaignState;
-import isofarm.api.campaign.GroupEdit;
 import isofarm.api.campaign.Identifier;
 import isofarm.api.campaign.Submission;
 import isofarm.api.work.ResultStatus;
 import isofarm.api.work.Verdict;
 import isofarm.coordinator.command.Command;
 import isofarm.coordinator.command.Outcome;
-import isofarm.coordinator.command.Timeouts;
-import isofarm.history.finding.Label;
 import isofarm.history.run.RunStatistics;
 import isofarm.verdict.FailOn;
-import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -27,7 +23,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Only a campaign that finished and delivered its verdict is a baseline or a report. */
+/** Only a delivered verdict reports a failure, and only a user moves the baseline. */
 class DeliveredVerdictTest {
   private final NightDriver nights = new NightDriver();
   private final FarmDriver farm = nights.farm;
@@ -38,42 +34,25 @@ class DeliveredVerdictTest {
     nights.startNight(farm.createHash());
   }
 
-  @Test
-  void runningCampaignIsNoBaseline() {
-    nights.recordSeed(0, Map.of());
-    nights.startCampaign(farm.createHash());
-    assertThat(getBaselineId("c3")).isEqualTo("c1");
-  }
-
-  @Test
-  void campaignWithoutSeedIsNoBaseline() {
-    nights.endCampaign();
-    nights.startCampaign(farm.createHash());
-    assertThat(getBaselineId("c3")).isEqualTo("c1");
-  }
-
-  @Test
-  void campaignWithTooLittleEvidenceIsNoBaseline() {
-    farm.reportOutcome(
-        "a", farm.leaseTask("a"), new Outcome.Seed("build-1", RunStatistics.ZERO, Map.of(), false));
-    nights.endCampaign();
-    nights.startCampaign(farm.createHash());
-    assertThat(getBaselineId("c3")).isEqualTo("c1");
-  }
-
   @ParameterizedTest
-  @CsvSource({"UNUSABLE,c1", "ABSENT,c2", "REPRODUCED,c2"})
-  void campaignIsBaselineOnlyIfItsComparisonsDecided(Verdict verdict, String expectedId) {
+  @ValueSource(strings = {"UNUSABLE", "ABSENT", "REPRODUCED"})
+  void baselineMovesOnlyWhenABuildIsAccepted(Verdict verdict) {
     farm.publishCase("c2", "x", "key");
     nights.reportAllComparisons(verdict);
     nights.startNight(farm.createHash());
-    assertThat(getBaselineId("c3")).isEqualTo(expectedId);
+    nights.startNight(farm.createHash());
+    assertThat(getBaselineId("c4")).isEqualTo("c1");
+
+    farm.apply(new Command.AcceptBuild("c3"), Identifier.class);
+    nights.startNight(farm.createHash());
+    assertThat(getBaselineId("c5")).isEqualTo("c3");
   }
 
   @Test
   void queuedCampaignGetsItsBaselineWhenItStarts() {
     farm.submitCampaign(nights.campaign, farm.createHash(), true);
     nights.finishNight();
+    nights.acceptBuild();
     farm.leaseTask("a");
     assertThat(getBaselineId("c3")).isEqualTo("c2");
   }
@@ -111,9 +90,9 @@ class DeliveredVerdictTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"never,new,c2", "early,new,c2", "at-end,still-failing,c3"})
+  @CsvSource({"never,new", "early,new", "at-end,still-failing"})
   void awaitedCampaignIsAReportOnlyOnceItsVerdictIsAcknowledged(
-      String acknowledgement, String expectedStatus, String expectedBaselineId) {
+      String acknowledgement, String expectedStatus) {
     startAwaitedNight();
     farm.publishCase("c3", "x", "key");
     nights.reportAllComparisons(Verdict.ABSENT);
@@ -129,38 +108,19 @@ class DeliveredVerdictTest {
     nights.reportAllRetests(Verdict.REPRODUCED);
 
     assertThat(nights.listStatuses()).containsExactly("g1 " + expectedStatus);
-    assertThat(getBaselineId("c4")).isEqualTo(expectedBaselineId);
+
     nights.finishNight();
     farm.advanceSeconds(1);
     farm.apply(new Command.AcknowledgeVerdict("c3"), Identifier.class);
     assertThat(nights.listStatuses()).containsExactly("g1 " + expectedStatus);
   }
 
-  @Test
-  void lateAcknowledgementDoesNotMakeAMissingBaselineAnExpiredOne() {
-    nights.startNight(null);
-    nights.recordSeed(0, Map.of());
-    startAwaitedNight();
-    nights.finishNight();
-    farm.advanceSeconds(15);
-    nights.startCampaign(farm.createHash());
-    nights.finishNight();
-    farm.advanceSeconds(1);
-    assertThat(getBaselineId("c5")).isNull();
-
-    farm.apply(new Command.AcknowledgeVerdict("c4"), Identifier.class);
-
-    boolean hasExpiredBaseline =
-        farm.machine.readState(
-            view -> BaselinePolicy.hasExpiredBaseline(view.state, view.state.getCampaign("c5")));
-    assertThat(hasExpiredBaseline).isFalse();
-  }
-
   @ParameterizedTest
-  @CsvSource({"true,c3", "false,c2"})
-  void queuedCampaignWaitsBrieflyForTheAcknowledgementOfItsBaseline(
-      boolean isAcknowledged, String expectedId) {
+  @ValueSource(booleans = {false, true})
+  void queuedCampaignWaitsBrieflyForTheAcknowledgementOfTheLastVerdict(boolean isAcknowledged) {
     startAwaitedNight();
+    farm.publishCase("c3", "x", "key");
+    nights.reportAllComparisons(Verdict.ABSENT);
     farm.submitCampaign(nights.campaign, farm.createHash(), true);
     nights.finishNight();
     assertThat(farm.leaseTask("a")).isNull();
@@ -171,7 +131,8 @@ class DeliveredVerdictTest {
     }
 
     assertThat(farm.leaseTask("a").campaignId()).isEqualTo("c4");
-    assertThat(getBaselineId("c4")).isEqualTo(expectedId);
+    assertThat(farm.coordinator.getDefinition("c4").waivedIds())
+        .isEqualTo(isAcknowledged ? List.of("c1", "c3") : List.of("c1"));
   }
 
   private void startAwaitedNight() {
@@ -182,9 +143,7 @@ class DeliveredVerdictTest {
         farm.coordinator.submitCampaign(
             new Submission(
                 "awaited", nights.campaign, 1, bundleHash, false, false, null, true, List.of()));
-    farm.machine
-        .readState(view -> view.getScheduling(Timeouts.DEFAULT).planStarts())
-        .forEach(start -> farm.apply(start, Boolean.class));
+    farm.startCampaigns();
   }
 
   private void acknowledgeVerdict() {
@@ -203,17 +162,10 @@ class DeliveredVerdictTest {
   }
 
   @Test
-  void mutedGroupWithoutAComparisonDoesNotHoldTheBaseline() {
-    farm.addFinding("c2", "x");
-    nights.editGroup(nights.getFirstGroup().id(), new GroupEdit.Mute(true));
-    nights.startNight(farm.createHash());
-    assertThat(getBaselineId("c3")).isEqualTo("c2");
-  }
-
-  @Test
-  void bugThatReturnsAfterASkippedNightIsIntroduced() {
+  void bugThatReturnsAfterAFixIsIntroducedAlthoughTheAcceptedBuildHasIt() {
     farm.publishCase("c2", "x", "key");
     nights.reportAllComparisons(Verdict.ABSENT);
+    nights.acceptBuild();
     nights.startBuild("fixed", true);
     nights.reportAllRetests(Verdict.ABSENT);
     farm.addFinding("c3", "other bug");
@@ -227,10 +179,8 @@ class DeliveredVerdictTest {
     assertThat(nights.getFirstGroup().lastGoodBuild().name()).isEqualTo("fixed");
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void campaignStaysTheBaselineAfterEveryCampaignIsArchived(
-      boolean isFormat3, @TempDir Path directory) {
+  @Test
+  void acceptedBuildStaysTheBaselineAfterEveryCampaignIsArchived(@TempDir Path directory) {
     NightDriver archiving = new NightDriver(new FarmDriver(directory));
     archiving.startBuild("first", true);
     archiving.farm.publishCase("c1", "x", "key");
@@ -239,81 +189,13 @@ class DeliveredVerdictTest {
       archiving.reportAllRetests(Verdict.REPRODUCED);
     }
     archiving.finishNight();
+    archiving.acceptBuild();
     archiving.farm.coordinator.shiftWallClock(Duration.ofDays(8));
     archiving.farm.advanceSeconds(1);
     archiving.farm.coordinator.archiveDueCampaigns();
-    if (isFormat3) {
-      archiving
-          .farm
-          .machine
-          .readState(view -> view.state.campaigns)
-          .forEach(campaign -> campaign.hadCompleteComparison = null);
-    }
+
     archiving.startCampaign(archiving.farm.createHash());
     assertThat(archiving.farm.coordinator.getDefinition("c6").baselineId()).isEqualTo("c5");
-  }
-
-  @ParameterizedTest
-  @CsvSource({"key,c3", "added bug,c2"})
-  void addedSettingHoldsTheBaselineOnlyForAGroupThatTheBaselineMayLack(
-      String causeKey, String expectedId, @TempDir Path directory) throws IOException {
-    farm.publishCase("c2", "x", "key");
-    nights.reportAllComparisons(Verdict.ABSENT);
-    nights.setAlternatives(directory, "[1MB, 2MB]");
-    nights.startNight(farm.createHash());
-    nights.reportAllRetests(Verdict.REPRODUCED);
-    farm.publishCase("c3", "x", causeKey);
-    nights.reportAllComparisons(Verdict.UNUSABLE);
-    nights.startNight(farm.createHash());
-    assertThat(getBaselineId("c4")).isEqualTo(expectedId);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"ABSENT,c2", "UNUSABLE,c1"})
-  void deletionDoesNotChangeTheBaseline(Verdict verdict, String expectedId) {
-    String caseId = farm.publishCase("c2", "x", "key");
-    nights.reportAllComparisons(verdict);
-    if (verdict == Verdict.ABSENT) {
-      farm.addReducedFinding("c2", "y", "key");
-    }
-    nights.finishNight();
-
-    farm.deleteFinding(caseId);
-    nights.startCampaign(farm.createHash());
-
-    assertThat(getBaselineId("c3")).isEqualTo(expectedId);
-  }
-
-  @Test
-  void addedValueOfASettingDoesNotHoldTheBaseline(@TempDir Path directory) throws IOException {
-    nights.setAlternatives(directory, "[1MB, 2MB]");
-    nights.startNight(farm.createHash());
-    farm.publishCase("c3", "x", "key");
-    nights.reportAllComparisons(Verdict.ABSENT);
-    nights.setAlternatives(directory, "[1MB, 3MB]");
-    nights.startNight(farm.createHash());
-    nights.reportAllRetests(Verdict.REPRODUCED);
-    farm.publishCase("c4", "x", "key");
-    nights.reportAllComparisons(Verdict.UNUSABLE);
-
-    nights.startNight(farm.createHash());
-
-    assertThat(getBaselineId("c5")).isEqualTo("c4");
-  }
-
-  @Test
-  void comparisonThatAResumptionCompletesMakesNoBaseline() {
-    String id = farm.addReducedFinding("c2", "x", "key");
-    nights.finishNight();
-    resumeSecondNight();
-    nights.publishFinding(
-        id, farm.createCase(4, Label.CONFIRMED, FarmDriver.createCause("key", "x")));
-    nights.reportAllComparisons(Verdict.ABSENT);
-    changePhase(CampaignState.DRAINING, CampaignState.FINISHED);
-
-    nights.startCampaign(farm.createHash());
-
-    assertThat(getBaselineId("c3")).isEqualTo("c1");
   }
 
   @Test
@@ -327,19 +209,30 @@ class DeliveredVerdictTest {
     nights.startBuild("returned", true);
 
     nights.reportAllRetests(Verdict.REPRODUCED);
-
+    farm.advanceSeconds(1);
     assertThat(farm.machine.readState(StateView::listNotifications)).containsOnlyKeys("g1");
   }
 
-  @Test
-  void firstCampaignWithoutSeedIsNoBaseline() {
-    NightDriver empty = new NightDriver();
-    empty.startNight(empty.farm.createHash());
-    empty.endCampaign();
+  @ParameterizedTest
+  @ValueSource(strings = {"no seed", "little evidence", "lost sighting", "running"})
+  void firstCampaignThatCouldNotPassIsNoBaseline(String defect) {
+    NightDriver first = new NightDriver();
+    first.startNight(first.farm.createHash());
+    if (defect.equals("little evidence")) {
+      first.farm.reportOutcome(
+          "a",
+          first.farm.leaseTask("a"),
+          new Outcome.Seed("build-1", RunStatistics.ZERO, Map.of(), false));
+    } else if (!defect.equals("no seed")) {
+      first.recordSeed(0, defect.equals("lost sighting") ? Map.of("lost", 1) : Map.of());
+    }
+    if (!defect.equals("running")) {
+      first.endCampaign();
+    }
 
-    empty.startCampaign(empty.farm.createHash());
+    first.startCampaign(first.farm.createHash());
 
-    assertThat(empty.farm.coordinator.getDefinition("c2").baselineId()).isNull();
+    assertThat(first.farm.coordinator.getDefinition("c2").baselineId()).isNull();
   }
 
   @Test
@@ -355,29 +248,6 @@ class DeliveredVerdictTest {
         ResultStatus.class);
 
     assertThat(farm.machine.readState(query)).isNotEqualTo(revision);
-  }
-
-  @Test
-  void campaignWithALostSightingIsNoBaseline() {
-    nights.recordSeed(0, Map.of("lost", 1));
-
-    nights.startNight(farm.createHash());
-
-    assertThat(getBaselineId("c3")).isEqualTo("c1");
-  }
-
-  @ParameterizedTest
-  @CsvSource({"ABSENT,c3", "REPRODUCED,c4"})
-  void campaignThatDidNotRetestAFixedCaseIsNoBaseline(Verdict earlierVerdict, String expectedId) {
-    farm.publishCase("c2", "x", "key");
-    nights.reportAllComparisons(Verdict.ABSENT);
-    nights.startBuild("retested", true);
-    nights.reportAllRetests(earlierVerdict);
-    nights.startBuild("not retested", true);
-
-    nights.startBuild("later", true);
-
-    assertThat(getBaselineId("c5")).isEqualTo(expectedId);
   }
 
   private void resumeSecondNight() {

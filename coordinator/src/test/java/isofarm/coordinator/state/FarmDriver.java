@@ -1,5 +1,6 @@
 package isofarm.coordinator.state;
 
+import isofarm.api.campaign.GroupEdit;
 import isofarm.api.campaign.Identifier;
 import isofarm.api.campaign.Submission;
 import isofarm.api.finding.ScheduleSize;
@@ -97,6 +98,19 @@ final class FarmDriver {
     }
     return coordinator.submitCampaign(
         new Submission("key" + counter++, campaign, BASE_SEED, bundleHash, queued, false));
+  }
+
+  /** Starts the queued campaigns, after recording the verdicts for which they wait. */
+  void startCampaigns() {
+    List<Command> commands;
+    do {
+      commands = machine.readState(view -> view.getScheduling(Timeouts.DEFAULT).planStarts());
+      commands.forEach(command -> apply(command, Boolean.class));
+    } while (!commands.isEmpty());
+  }
+
+  String editGroup(String groupId, GroupEdit edit) {
+    return apply(machine.readState(view -> view.planEdit(groupId, edit)), Identifier.class).id();
   }
 
   void deleteFinding(String findingId) {
@@ -247,9 +261,7 @@ final class FarmDriver {
 
   /** Starts the campaign if necessary, adds a finding, and records its reduction. */
   String addReducedFinding(String campaignId, String variant, String causeKey) {
-    machine
-        .readState(view -> view.getScheduling(Timeouts.DEFAULT).planStarts())
-        .forEach(start -> apply(start, Boolean.class));
+    startCampaigns();
     String findingId = addFinding(campaignId, variant);
     runTask(
         new Task.Reduce(0, campaignId, findingId, false, 0),

@@ -2,22 +2,20 @@ package isofarm.coordinator.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import isofarm.api.campaign.GroupEdit;
 import isofarm.api.campaign.Submission;
 import isofarm.api.report.GroupStatus;
-import isofarm.api.work.BaselineResult;
 import isofarm.api.work.FailureKind;
-import isofarm.api.work.ResultStatus;
 import isofarm.api.work.Task;
 import isofarm.api.work.TaskResult;
 import isofarm.api.work.Verdict;
+import isofarm.base.Json;
 import isofarm.config.Campaign;
 import isofarm.config.FaultType;
-import isofarm.coordinator.command.Command;
 import isofarm.coordinator.command.Outcome;
 import isofarm.coordinator.queue.Job;
 import isofarm.history.finding.ReplayCounts;
-import isofarm.history.run.RunStatistics;
 import isofarm.report.ci.ReportVerdict;
 import isofarm.verdict.FailOn;
 import java.nio.file.Path;
@@ -44,7 +42,7 @@ class GroupEvidenceTest {
     nights.reportAllRetests(Verdict.REPRODUCED);
     farm.publishCase("c2", "x", "key");
     nights.startBuild("third", true);
-    nights.reportAllRetests(Verdict.ABSENT);
+    nights.reportVerdict(nights.listRetests().get(0), Verdict.ABSENT, null);
     assertThat(nights.listStatuses()).containsExactly("g1 inconclusive");
     nights.reportAllRetests(secondVerdict);
     assertThat(nights.listStatuses()).containsExactly("g1 " + expected);
@@ -66,12 +64,15 @@ class GroupEvidenceTest {
     nights.startNight(bundleHash);
     farm.publishCase("c1", "x", "key");
     farm.addFinding("c1", "fingerprint");
+    ObjectNode weaker = Json.MAPPER.valueToTree(nights.campaign);
+    nights.campaign =
+        Json.MAPPER.convertValue(weaker.put("model", "snapshot-isolation"), Campaign.class);
     nights.startNight(bundleHash);
     nights.reportAllRetests(Verdict.ALLOWED);
     assertThat(nights.computeExitCode(FailOn.ANY)).isZero();
     assertThat(nights.getReport().pending()).isEmpty();
     assertThat(ReportVerdict.judgeReport(nights.getReport(), List.of(FailOn.ANY)).reason())
-        .contains("Allowed by the model serializable: 1 group");
+        .contains("Allowed by the model snapshot-isolation: 1 group");
   }
 
   @Test
@@ -134,7 +135,8 @@ class GroupEvidenceTest {
     nights.startBuild("bad-3", true);
     nights.reportVerdict(
         nights.listRetests().get(0), Verdict.REPRODUCED, farm.publishCase("c4", "x", "key"));
-    reportRange("c1", "c2", "");
+    nights.reportAllComparisons(
+        task -> task.definitionId().equals("c1") ? Verdict.ABSENT : Verdict.REPRODUCED);
     assertThat(nights.getFirstGroup().firstBadBuild().name()).isEqualTo("bad-1");
     assertThat(nights.getFirstGroup().lastGoodBuild().name()).isEqualTo("good");
   }
@@ -147,46 +149,21 @@ class GroupEvidenceTest {
       nights.reportAllRetests(Verdict.ABSENT);
     }
     farm.publishCase("c3", "x", "key");
-    assertThat(nights.listBackdateTasks().get(0).earlierCampaignIds()).containsExactly("c2", "c1");
-    reportRange(null, "c1", "");
+    nights.reportAllComparisons(Verdict.REPRODUCED);
     assertThat(nights.getFirstGroup().firstBadBuild().name()).isEqualTo("first");
     assertThat(nights.getFirstGroup().lastGoodBuild()).isNull();
-  }
-
-  @Test
-  void baselineThatStartsTheTestedBuildDecidesNothing() {
-    nights.startBuild("good", true);
-    publishFirstCase();
-    reportRange(null, "c1", "first");
-    assertThat(nights.getFirstGroup().introduced()).isNull();
-    assertThat(nights.getFirstGroup().firstBadBuild().name()).isEqualTo("first");
-  }
-
-  @Test
-  void abandonedComparisonLeavesIntroducedUnknown() {
-    nights.startBuild("old", true);
-    publishFirstCase();
-    nights.reportAllComparisons(Verdict.REPRODUCED);
-    assertThat(nights.getFirstGroup().introduced()).isFalse();
-
-    Outcome.Seed seed =
-        new Outcome.Seed(nights.build, RunStatistics.ZERO, Map.of(), false, 1, true, null);
-    farm.apply(
-        new Command.RecordOffline(nights.campaignId, "worker", 1, 1, seed), ResultStatus.class);
-
-    assertThat(nights.getFirstGroup().introduced()).isNull();
-    assertThat(nights.computeExitCode(FailOn.INTRODUCED)).isEqualTo(3);
   }
 
   @Test
   void failedComparisonAppearsInTheReport() {
     nights.startBuild("good", true);
     publishFirstCase();
+    Task.Compare task = nights.listComparisons().get(0);
     for (int attempt = 0; attempt < Backlog.MAX_FAILURE_COUNT; attempt++) {
       farm.runTask(
-          nights.listBackdateTasks().get(0),
-          new Outcome.Failed(new TaskResult.Failed(FailureKind.ERROR, "closed pool"), true));
+          task, new Outcome.Failed(new TaskResult.Failed(FailureKind.ERROR, "closed pool"), true));
     }
+    farm.advanceSeconds(3);
     assertThat(nights.getReport().cases().get(0).baseline().reason()).contains("closed pool");
     assertThat(nights.getFirstGroup().introduced()).isNull();
   }
@@ -200,8 +177,7 @@ class GroupEvidenceTest {
     nights.startBuild("returned", true);
     nights.reportAllRetests(Verdict.REPRODUCED);
     farm.publishCase("c3", "x", "key");
-    nights.reportBaselineVerdict(nights.listBackdateTasks().get(1), Verdict.ABSENT);
-    assertThat(farm.machine.readState(StateView::listNotifications)).isEmpty();
+
     nights.reportAllComparisons(Verdict.ABSENT);
     nights.finishNight();
     assertThat(farm.machine.readState(StateView::listNotifications)).containsOnlyKeys("g1");
@@ -247,7 +223,7 @@ class GroupEvidenceTest {
     List<Integer> exitCodes = new ArrayList<>();
     for (int night = 0; night < 7; night++) {
       nights.startBuild("fixed-" + night, hasBundle);
-      for (int retestCount = 0; retestCount < 5; retestCount++) {
+      for (int retestCount = 0; retestCount < 5 && !nights.listRetests().isEmpty(); retestCount++) {
         nights.reportVerdict(getNextRetest(), verdict, null);
       }
       exitCodes.add(nights.computeExitCode(FailOn.ANY));
@@ -308,15 +284,5 @@ class GroupEvidenceTest {
   private void publishFirstCase() {
     nights.startBuild("first", true);
     farm.publishCase(nights.campaignId, "x", "key");
-  }
-
-  private void reportRange(String lastGoodId, String firstBadId, String baselineBuild) {
-    farm.runTask(
-        nights.listBackdateTasks().get(0),
-        new Outcome.Plain(
-            new TaskResult.Backdated(
-                lastGoodId,
-                firstBadId,
-                new BaselineResult(baselineBuild, Verdict.REPRODUCED, "", null))));
   }
 }

@@ -1,6 +1,5 @@
 package isofarm.coordinator.state;
 
-import static isofarm.api.work.Verdict.ABSENT;
 import static isofarm.api.work.Verdict.REPRODUCED;
 import static isofarm.api.work.Verdict.UNUSABLE;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -11,63 +10,97 @@ import com.sun.net.httpserver.HttpServer;
 import isofarm.api.campaign.GroupEdit;
 import isofarm.api.report.GroupSummary;
 import isofarm.api.work.Task;
-import isofarm.api.work.TaskResult;
 import isofarm.api.work.Verdict;
 import isofarm.base.Json;
-import isofarm.coordinator.command.Outcome;
-import isofarm.history.finding.Label;
+import isofarm.history.finding.Cause;
+import isofarm.verdict.FailOn;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Groups of campaigns whose baseline is the previous night's build. */
+/** How replays on other builds divide findings into groups. */
 class IntroducedGroupTest {
   private static final String KEY = "key";
-  private static final String INTRODUCED_KEY = FarmDriver.createCause(KEY, "").asIntroduced().key();
 
-  private final NightDriver nights = new NightDriver();
+  private final BuildDriver builds = new BuildDriver();
+  private final NightDriver nights = builds.nights;
   private final FarmDriver farm = nights.farm;
-  private String bundleHash;
 
   @Test
   void addedBugWithEqualKeyGetsItsOwnGroupAndKeepsItOnLaterNights() {
-    startChangedNight();
-    publishCase("old", KEY);
+    builds.startBuild("old");
+    builds.publishCase("old", KEY);
     assertThat(listGroups()).containsExactly("g1 new null");
     nights.editGroup("g1", new GroupEdit.Mute(true));
 
-    startChangedNight(REPRODUCED);
-    publishCase("added", INTRODUCED_KEY);
-    assertThat(listGroups()).containsExactly("g2 new null", "g1 still-failing false");
-    assertThat(nights.getReport().summary().unfinishedTaskCount()).isEqualTo(1);
-    reportBaselineVerdicts(ABSENT);
+    builds.startBuild("old", "added");
+    builds.publishCase("added", KEY);
     assertThat(listGroups()).containsExactly("g2 new true", "g1 still-failing false");
-    assertThat(nights.getReport().groups().get(0).muted()).isFalse();
+    assertThat(nights.getReport().groups())
+        .extracting(GroupSummary::muted)
+        .containsExactly(false, true);
 
-    startChangedNight(ABSENT, REPRODUCED);
-    publishCase("added", KEY);
-    reportBaselineVerdicts(REPRODUCED);
-    assertThat(listGroups()).containsExactly("g2 still-failing false", "g1 fixed null");
+    builds.startBuild("added");
+    String caseId = builds.publishCase("added", KEY);
+    assertThat(listGroups()).containsExactly("g2 still-failing true", "g1 fixed null");
+    assertThat(nights.getFirstGroup().caseIds()).containsExactly(caseId);
+    nights.acceptBuild();
 
-    startChangedNight(ABSENT, REPRODUCED);
-    publishCase("third", INTRODUCED_KEY);
-    reportBaselineVerdicts(ABSENT);
+    builds.startBuild("added", "third");
+    builds.publishCase("third", KEY);
+    builds.publishCase("added", KEY);
     assertThat(listGroups())
         .containsExactly("g3 new true", "g2 still-failing false", "g1 fixed null");
   }
 
   @Test
+  void mutingOfTheOlderGroupDoesNotCoverASeparatedOneOnTheSameBuild() {
+    builds.startBuild("old");
+    builds.publishCase("old", KEY);
+    builds.startBuild("old", "added");
+    builds.publishCase("added", KEY);
+    nights.finishNight();
+
+    nights.editGroup("g1", new GroupEdit.Mute(true));
+    assertThat(nights.computeExitCode(FailOn.ANY)).isOne();
+
+    nights.editGroup("g2", new GroupEdit.Mute(true));
+    builds.startBuild("old", "added");
+    builds.publishCase("added", KEY);
+    builds.publishCase("old", KEY);
+    assertThat(nights.computeExitCode(FailOn.values())).isZero();
+  }
+
+  @Test
+  void separatedDuplicateGetsACaseOfItsOwn() {
+    builds.startBuild("old");
+    builds.publishCase("old", KEY);
+    builds.startBuild("old", "added");
+    builds.publishCase("old", KEY);
+
+    String id = builds.addFinding("added", "old");
+    nights.reduceFinding(id, FarmDriver.createCause(KEY, "old"));
+    builds.runReplays();
+
+    assertThat(listGroups()).containsExactly("g2 new true", "g1 still-failing false");
+    assertThat(nights.listTasks(Task.Publish.class))
+        .extracting(Task.Publish::findingId)
+        .containsExactly(id);
+  }
+
+  @Test
   void replayOnTheBaselineOverridesTheReduction() {
-    startChangedNight();
-    publishCase("old", KEY);
-    startChangedNight(REPRODUCED);
-    String addedId = publishCase("added", KEY);
-    String oldId = publishCase("old", INTRODUCED_KEY);
-    reportBaselineVerdicts(ABSENT, REPRODUCED);
+    builds.startBuild("old");
+    builds.publishCase("old", KEY);
+    builds.startBuild("old", "added");
+    String addedId = builds.publishCase("added", KEY);
+    String oldId = builds.publishCase("old", Cause.formatIntroducedKey(KEY));
 
     assertThat(listGroups()).containsExactly("g2 new true", "g1 still-failing false");
     assertThat(nights.getReport().groups())
@@ -77,143 +110,105 @@ class IntroducedGroupTest {
 
   @Test
   void groupOfOneNightIsDividedOnlyWhenACaseFailsOnTheBaseline() {
-    startChangedNight();
-    startChangedNight();
-    publishCase("x", KEY);
-    publishCase("y", INTRODUCED_KEY);
-    reportBaselineVerdicts(ABSENT, ABSENT);
+    builds.startBuild("z");
+    builds.startBuild("x", "y", "z");
+    builds.publishCase("x", KEY);
+    builds.publishCase("y", KEY);
     assertThat(listGroups()).containsExactly("g1 new true");
 
-    publishCase("z", KEY);
-    reportBaselineVerdicts(REPRODUCED);
+    builds.publishCase("z", KEY);
     assertThat(listGroups()).containsExactly("g1 new false", "g2 new true");
   }
 
-  @Test
-  void returningBugIsRegressedAndIntroduced() {
-    startChangedNight();
-    farm.runTask(
-        new Task.Confirm(0, "c1", publishCase("x", KEY)),
-        new Outcome.Plain(new TaskResult.Replayed(Label.CONFIRMED, NightDriver.HIT)));
-    startChangedNight(ABSENT);
-    startChangedNight(REPRODUCED);
-    String caseId = publishCase("x", INTRODUCED_KEY);
-    reportBaselineVerdicts(ABSENT, ABSENT);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void returningBugIsRegressedAndIntroducedWhetherOrNotItWasMuted(boolean isMuted) {
+    builds.startBuild("x");
+    builds.publishCase("x", KEY);
+    nights.editGroup("g1", new GroupEdit.Mute(isMuted));
+    builds.startBuild();
+    builds.startBuild("x");
+    String caseId = builds.publishCase("x", KEY);
 
     assertThat(listGroups()).containsExactly("g1 regressed true");
-    assertThat(nights.getReport().groups().get(0).caseIds()).containsExactly(caseId);
-  }
-
-  @Test
-  void mutingBeforeAFixDoesNotCoverTheCasesOfAReturn() {
-    startChangedNight();
-    publishCase("x", KEY);
-    nights.editGroup("g1", new GroupEdit.Mute(true));
-    startChangedNight(ABSENT);
-    startChangedNight(REPRODUCED);
-    publishCase("x", INTRODUCED_KEY);
-    reportBaselineVerdicts(ABSENT, ABSENT);
-
-    assertThat(listGroups()).containsExactly("g2 new true", "g1 regressed true");
+    assertThat(nights.getFirstGroup().caseIds()).containsExactly(caseId);
+    assertThat(nights.getFirstGroup().muted()).isFalse();
   }
 
   @Test
   void addedBugDoesNotReopenAFixedGroupWithItsKey() {
-    startChangedNight();
-    publishCase("x", KEY);
-    startChangedNight(ABSENT);
-    publishCase("y", KEY);
-    farm.addReducedFinding("c2", "z", KEY);
-    reportBaselineVerdicts(ABSENT);
+    builds.startBuild("x");
+    builds.publishCase("x", KEY);
+    builds.startBuild("y");
+    builds.publishCase("y", KEY);
+    nights.reduceFinding(builds.addFinding("y", "y"), FarmDriver.createCause(KEY, "y"));
+    builds.runReplays();
 
     assertThat(listGroups()).containsExactly("g2 new true", "g1 fixed null");
   }
 
   @Test
   void nothingIsIntroducedOnAnUnchangedBuild() {
-    startChangedNight();
-    nights.startNight(bundleHash);
-    publishCase("x", KEY);
+    builds.startBuild("x");
+    builds.repeatBuild();
+    farm.publishCase("c2", "x", KEY);
 
-    assertThat(nights.listBackdateTasks()).allMatch(task -> task.baselineId() == null);
+    assertThat(nights.listComparisons()).isEmpty();
     assertThat(listGroups()).containsExactly("g1 new false");
   }
 
   @Test
-  void unreducedFindingOfAKnownTypeIsNotNewOnAnUnchangedBuild() {
-    startChangedNight();
-    publishCase("x", KEY);
-    nights.startNight(bundleHash);
-    farm.addFinding("c2", "unseen fingerprint");
+  void triggerThatContainsAKnownOneHasAGroupOfItsOwn() {
+    builds.startBuild("x");
+    builds.publishCase("x", "stale-read");
+    builds.startBuild("x", "y");
+    builds.publishCase("x", "stale-read+abort");
+    builds.publishCase("y", "stale-read+scan");
 
-    assertThat(listGroups()).hasSize(2).allMatch(group -> group.endsWith(" still-failing false"));
+    assertThat(listGroups())
+        .containsExactly("g2 new false", "g3 new true", "g1 still-failing false");
   }
 
   @Test
-  void triggerThatContainsAKnownOneIsAFurtherCaseUntilABuildSeparatesThem() {
-    startChangedNight();
-    publishCase("x", "stale-read+task:gc");
-    startChangedNight(REPRODUCED);
-    publishCase("x", "stale-read+task:gc+abort");
-    publishCase("x", "stale-read+scan");
-    reportBaselineVerdicts(REPRODUCED, REPRODUCED);
-    assertThat(listGroups()).containsExactly("g3 new false", "g1 still-failing false");
+  void fixedVariantsMoveToANewGroupAndTheOthersStayMuted() {
+    builds.startBuild("x", "y");
+    builds.publishCase("x", KEY);
+    builds.publishCase("y", KEY);
+    nights.editGroup("g1", new GroupEdit.Mute(true));
+    builds.startBuild("y");
+    builds.publishCase("y", KEY);
 
-    startChangedNight(ABSENT, REPRODUCED, ABSENT);
-    publishCase("x", "stale-read+task:gc+abort");
-    reportBaselineVerdicts(REPRODUCED);
-    assertThat(listGroups())
-        .containsExactly("g1 still-failing false", "g3 fixed null", "g4 fixed null");
-  }
-
-  @Test
-  void triggerThatContainsAKnownOneIsNewUnlessItFailsOnTheBaseline() {
-    startChangedNight();
-    publishCase("x", "stale-read");
-    startChangedNight(REPRODUCED);
-    publishCase("x", "stale-read+abort");
-    publishCase("x", "stale-read+scan");
-    reportBaselineVerdicts(ABSENT, UNUSABLE);
-
-    assertThat(listGroups())
-        .containsExactly("g2 new true", "g3 new null", "g1 still-failing false");
+    assertThat(listGroups()).containsExactly("g1 still-failing false", "g2 fixed null");
+    assertThat(nights.computeExitCode(FailOn.ANY)).isZero();
   }
 
   @Test
   void raceOfFormat2KeepsItsGroupUnderItsPresentKey() {
-    startChangedNight();
-    publishCase("x", "race+commit+commit");
-    nights.startNight(bundleHash);
+    nights.startNight(farm.createHash());
+    farm.publishCase("c1", "x", "race+commit+commit");
+    nights.startNight(farm.createHash());
     Task.Retest retest = nights.listRetests().get(0);
     assertThat(retest.uploadsReproduction()).isTrue();
     nights.reportVerdict(
-        retest, REPRODUCED, publishCase("x", "intermediate-state+race:commit-and-commit"));
+        retest,
+        REPRODUCED,
+        farm.publishCase("c2", "x", "intermediate-state+race:commit-and-commit"));
+    nights.reportAllComparisons(REPRODUCED);
 
     assertThat(listGroups()).containsExactly("g1 still-failing false");
   }
 
-  @Test
-  void anotherSymptomIsAFurtherCaseOnlyOfAnEqualTriggerWithSeveralConditions() {
-    startChangedNight();
-    publishCase("x", "stale-read+fault:kill+delete");
-    publishCase("x", "stale-read+abort");
-    nights.startNight(bundleHash);
-    publishCase("x", "cycle+fault:kill+delete");
-    publishCase("x", "dirty-read+abort");
+  @ParameterizedTest
+  @CsvSource({"REPRODUCED,g1 new null", "ABSENT,g1 new true"})
+  void caseWithoutEvidenceLeavesItsGroupUnknownUnlessAnotherIsIntroduced(
+      Verdict verdict, String expected) {
+    builds.startBuild();
+    builds.startBuild();
+    String decidedId = farm.publishCase("c2", "x", KEY);
+    farm.publishCase("c2", "y", KEY);
+    nights.reportAllComparisons(task -> task.findingId().equals(decidedId) ? verdict : UNUSABLE);
 
-    assertThat(listGroups())
-        .containsExactly("g4 new false", "g1 still-failing false", "g2 still-failing false");
-  }
-
-  @Test
-  void caseWithoutEvidenceLeavesItsGroupUnknown() {
-    startChangedNight();
-    startChangedNight();
-    publishCase("x", KEY);
-    publishCase("y", KEY);
-    reportBaselineVerdicts(REPRODUCED, UNUSABLE);
-
-    assertThat(listGroups()).containsExactly("g1 new null");
+    assertThat(listGroups()).containsExactly(expected);
   }
 
   @Test
@@ -230,43 +225,20 @@ class IntroducedGroupTest {
         });
     receiver.start();
     try {
-      startChangedNight();
-      publishCase("old", KEY);
+      builds.startBuild("old", "rare");
+      builds.publishCase("old", KEY);
       nights.webhook = "http://127.0.0.1:" + receiver.getAddress().getPort() + "/";
-      startChangedNight(REPRODUCED);
-      publishCase("x", "rare");
-      reportBaselineVerdicts(REPRODUCED);
-      publishCase("added", KEY);
-      reportBaselineVerdicts(ABSENT);
+      builds.startBuild("old", "rare", "added");
+      builds.publishCase("rare", "rare");
+      builds.publishCase("added", KEY);
       await().until(() -> !calls.isEmpty());
-      nights.finishNight();
-      farm.advanceSeconds(3);
+      nights.startDrain();
+      farm.advanceSeconds(5);
 
       await().untilAsserted(() -> assertThat(calls).containsExactly("g3 true", "g2 false"));
     } finally {
       receiver.stop(0);
     }
-  }
-
-  private void startChangedNight(Verdict... retestVerdicts) {
-    bundleHash = farm.createHash();
-    nights.startNight(bundleHash);
-    assertThat(nights.listRetests()).hasSameSizeAs(retestVerdicts);
-    Stream.of(retestVerdicts)
-        .forEach(verdict -> nights.reportVerdict(nights.listRetests().get(0), verdict, null));
-  }
-
-  private String publishCase(String variant, String causeKey) {
-    String caseId = farm.publishCase(nights.campaignId, variant, causeKey);
-    farm.advanceSeconds(3);
-    return caseId;
-  }
-
-  private void reportBaselineVerdicts(Verdict... verdicts) {
-    assertThat(nights.listBackdateTasks()).hasSameSizeAs(verdicts);
-    Stream.of(verdicts)
-        .forEach(
-            verdict -> nights.reportBaselineVerdict(nights.listBackdateTasks().get(0), verdict));
   }
 
   private List<String> listGroups() {

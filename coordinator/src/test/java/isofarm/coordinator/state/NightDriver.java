@@ -15,7 +15,7 @@ import isofarm.config.CampaignFile;
 import isofarm.coordinator.Samples;
 import isofarm.coordinator.command.Command;
 import isofarm.coordinator.command.Outcome;
-import isofarm.coordinator.command.Timeouts;
+import isofarm.coordinator.queue.Job;
 import isofarm.history.finding.Cause;
 import isofarm.history.finding.ReplayCounts;
 import isofarm.history.run.RunEvidence;
@@ -30,6 +30,7 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 
 /** Runs successive campaigns of one name on a {@link FarmDriver}. */
 final class NightDriver {
@@ -40,7 +41,7 @@ final class NightDriver {
   String campaignId;
   String webhook;
   String build = "build-1";
-  String programDigest;
+  boolean hasChangedFiles;
   Campaign campaign = Samples.createCampaign(Duration.ofHours(8));
 
   NightDriver() {
@@ -64,9 +65,7 @@ final class NightDriver {
   void startCampaign(String bundleHash) {
     farm.advanceSeconds(1);
     campaignId = farm.submitCampaign(campaign.withWebhook(webhook), bundleHash, false);
-    farm.machine
-        .readState(view -> view.getScheduling(Timeouts.DEFAULT).planStarts())
-        .forEach(start -> farm.apply(start, Boolean.class));
+    farm.startCampaigns();
   }
 
   /** Records a seed with enough evidence for exit code 0, and finishes the campaign. */
@@ -97,30 +96,54 @@ final class NightDriver {
             "worker",
             sequenceNumber,
             1,
-            new Outcome.Seed(build, statistics, sightingCounts, false, 0, false, programDigest)),
+            new Outcome.Seed(
+                build, statistics, sightingCounts, false, 0, List.of(), hasChangedFiles)),
         ResultStatus.class);
+  }
+
+  /** Ends the fuzzing, after which findings that are still being shrunk are compared too. */
+  void startDrain() {
+    farm.apply(
+        new Command.ChangePhase(
+            campaignId, CampaignState.FUZZING, CampaignState.DRAINING, null, null),
+        Boolean.class);
   }
 
   /** Has no effect on a campaign that has already ended. */
   void endCampaign() {
-    farm.apply(
-        new Command.ChangePhase(
-            campaignId, CampaignState.FUZZING, CampaignState.FINISHED, null, null),
-        Boolean.class);
+    for (CampaignState phase : List.of(CampaignState.FUZZING, CampaignState.DRAINING)) {
+      farm.apply(
+          new Command.ChangePhase(campaignId, phase, CampaignState.FINISHED, null, null),
+          Boolean.class);
+    }
   }
 
   /** Returns the unfinished retests, in the order of their findings' acknowledgement. */
   List<Task.Retest> listRetests() {
+    return listTasks(Task.Retest.class);
+  }
+
+  /** Like {@link #listRetests}, for the replays on other builds. */
+  List<Task.Compare> listComparisons() {
+    return listTasks(Task.Compare.class);
+  }
+
+  /** Returns the jobs of one type that are not delayed indefinitely. */
+  <T extends Task.FindingTask> List<T> listTasks(Class<T> type) {
     return farm.machine.readState(
         view -> {
           List<String> order =
               view.state.campaigns.stream()
                   .flatMap(campaign -> campaign.findingIds.stream())
                   .toList();
-          return RetestRules.listOpenRetests(view.state.getCampaign(campaignId)).stream()
+          return view.state.getBacklog(view.state.getCampaign(campaignId)).listJobs().stream()
+              .filter(job -> job.earliestMillis() < Long.MAX_VALUE)
+              .map(Job::task)
+              .filter(type::isInstance)
+              .map(type::cast)
               .sorted(
-                  Comparator.comparingInt((Task.Retest task) -> order.indexOf(task.findingId()))
-                      .thenComparing(Task.Retest::retained))
+                  Comparator.comparingInt((T task) -> order.indexOf(task.findingId()))
+                      .thenComparing(task -> task.getJobId().contains("retained")))
               .toList();
         });
   }
@@ -149,35 +172,48 @@ final class NightDriver {
   }
 
   String editGroup(String groupId, GroupEdit edit) {
-    return farm.apply(new Command.EditGroup(groupId, edit), Identifier.class).id();
+    return farm.editGroup(groupId, edit);
+  }
+
+  void acceptBuild() {
+    farm.apply(new Command.AcceptBuild(campaignId), Identifier.class);
   }
 
   CampaignReport getReport() {
     return farm.getReport(campaignId);
   }
 
-  List<Task.Backdate> listBackdateTasks() {
-    return farm.machine.readState(
-        view -> Backdating.listTasks(view.state, view.state.getCampaign(campaignId)));
-  }
-
-  void reportBaselineVerdict(Task.Backdate task, Verdict verdict) {
+  /** Records a result whose replays on the tested build all fail, unless it decides nothing. */
+  void reportComparison(Task.Compare task, Verdict verdict) {
+    ReplayCounts none = new ReplayCounts(0, 0);
+    ReplayCounts hits = new ReplayCounts(8, 8);
     farm.runTask(
         task,
         new Outcome.Plain(
-            new TaskResult.Backdated(
-                null,
-                campaignId,
-                task.baselineId() == null ? null : new BaselineResult("", verdict, "", null))));
+            new TaskResult.Compared(
+                new BaselineResult("", verdict, "", null),
+                verdict == Verdict.REPRODUCED ? hits : verdict == Verdict.UNUSABLE ? none : NO_HIT,
+                verdict == Verdict.ABSENT ? hits : none)));
     farm.advanceSeconds(3);
   }
 
+  /** Also answers the retests that these results call for. */
   void reportAllRetests(Verdict verdict) {
-    listRetests().forEach(task -> reportVerdict(task, verdict, null));
+    while (!listRetests().isEmpty()) {
+      listRetests().forEach(task -> reportVerdict(task, verdict, null));
+    }
   }
 
   void reportAllComparisons(Verdict verdict) {
-    listBackdateTasks().forEach(task -> reportBaselineVerdict(task, verdict));
+    reportAllComparisons(task -> verdict);
+  }
+
+  /** Also answers the comparisons that these results call for. */
+  void reportAllComparisons(Function<Task.Compare, Verdict> verdicts) {
+    while (!listComparisons().isEmpty()) {
+      Task.Compare task = listComparisons().get(0);
+      reportComparison(task, verdicts.apply(task));
+    }
   }
 
   List<String> listStatuses() {

@@ -4,13 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import isofarm.api.campaign.CampaignState;
 import isofarm.api.campaign.GroupEdit;
+import isofarm.api.campaign.Identifier;
 import isofarm.api.report.CampaignReport;
-import isofarm.api.work.BaselineResult;
 import isofarm.api.work.Task;
-import isofarm.api.work.TaskResult;
 import isofarm.api.work.Verdict;
 import isofarm.coordinator.command.Command;
-import isofarm.coordinator.command.Outcome;
 import isofarm.history.finding.Cause;
 import isofarm.history.finding.Fingerprint;
 import isofarm.history.finding.Label;
@@ -19,7 +17,6 @@ import isofarm.verdict.FailOn;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -61,29 +58,20 @@ class NightEventSimulationTest {
   /** The bugs that the user has muted, and that no retest has shown absent since. */
   private final Set<Integer> mutedBugs = new TreeSet<>();
 
-  /** The build of the last muting, until another build is tested. */
-  private Build mutedBuild;
+  /**
+   * The bugs of the build that the user has accepted, without those that a retest showed absent.
+   */
+  private final Set<Integer> acceptedBugs = new TreeSet<>();
 
-  /** The builds that may be the next baseline; empty before the first finished night. */
-  private final Set<Build> baselineBuilds = new HashSet<>();
+  private boolean hasAcceptance;
 
-  /** The bugs that some build has lacked since the oldest of {@link #baselineBuilds}. */
-  private final Set<Integer> absentBugs = new TreeSet<>();
-
-  /** The findings that have a case. */
-  private final Set<String> caseIds = new HashSet<>();
-
-  /** The triggers with a reduced finding, and those of them that a finished night has reported. */
-  private final Set<Trigger> reducedTriggers = new HashSet<>();
-
-  private final Set<Trigger> reportedTriggers = new HashSet<>();
-  private final Set<Build> reportedBuilds = new HashSet<>();
+  /**
+   * The bugs that a build has lacked since the acceptance. A replay may or may not have shown that.
+   */
+  private final Set<Integer> removedBugs = new TreeSet<>();
 
   /** The bugs with a deleted finding, which may have been their only report. */
   private final Set<Integer> deletedBugs = new TreeSet<>();
-
-  /** Whether every build answers BUILD alike, so that only its files identify it. */
-  private boolean hasConstantReply;
 
   private enum Event {
     NONE,
@@ -92,6 +80,7 @@ class NightEventSimulationTest {
     LATE_UPLOAD,
     DELETION,
     MUTING,
+    ACCEPTANCE,
     CHANGED_SETTINGS,
     FAILED_BASELINE_START
   }
@@ -108,11 +97,10 @@ class NightEventSimulationTest {
   @MethodSource("listSeeds")
   void noEventHidesABugOrFailsACorrectBuild(int seed) {
     random = new Random(new SplittableRandom(seed).nextLong());
-    boolean hasBundles = random.nextInt(3) > 0;
-    hasConstantReply = seed % 2 == 1;
+
     for (int night = 0; night < NIGHT_COUNT; night++) {
       if (build == null || random.nextInt(3) > 0) {
-        build = new Build("build-" + night, hasBundles ? farm.createHash() : null, drawBugs());
+        build = new Build("build-" + night, farm.createHash(), drawBugs());
       }
       isDrained = random.nextBoolean();
       runNight(Event.values()[random.nextInt(Event.values().length)]);
@@ -128,6 +116,10 @@ class NightEventSimulationTest {
 
   private void runNight(Event event) {
     startNight(event);
+    // CI cancels a superseded job, or the drain that a late upload has reopened.
+    if (overlappingId != null) {
+      farm.cancelCampaign(overlappingId);
+    }
     while (!nights.listRetests().isEmpty()) {
       Task.Retest task = nights.listRetests().get(0);
       Trigger trigger = triggersByFindingId.get(task.findingId());
@@ -139,6 +131,7 @@ class NightEventSimulationTest {
       if (!fails) {
         reportedBugs.remove(trigger.bug());
         mutedBugs.remove(trigger.bug());
+        acceptedBugs.remove(trigger.bug());
       }
     }
     for (int bug : build.bugs()) {
@@ -147,10 +140,11 @@ class NightEventSimulationTest {
         addFinding(new Trigger(bug, random.nextInt(VARIANT_COUNT)), false);
       }
     }
-    while (!nights.listBackdateTasks().isEmpty()) {
-      compareBuilds(nights.listBackdateTasks().get(0), event != Event.FAILED_BASELINE_START);
+    if (event != Event.OVERLAP) {
+      nights.startDrain();
     }
-    farm.advanceSeconds(3);
+    nights.reportAllComparisons(
+        task -> event == Event.FAILED_BASELINE_START ? Verdict.UNUSABLE : compareBuilds(task));
     endNight(event);
   }
 
@@ -163,65 +157,46 @@ class NightEventSimulationTest {
                 .withDisabledFeatures(
                     event == Event.CHANGED_SETTINGS ? List.of("scan") : List.of()));
     nights.startCampaign(build.bundleHash());
-    nights.build = hasConstantReply ? "constant" : build.name();
-    nights.programDigest = build.bundleHash() == null ? build.name() : null;
-    IntStream.range(0, BUG_COUNT)
-        .filter(bug -> !build.bugs().contains(bug))
-        .forEach(absentBugs::add);
+
     nights.recordSeed(0, Map.of());
     buildsByCampaignId.put(nights.campaignId, build);
-    mutedBuild = build.equals(mutedBuild) ? build : null;
+    acceptedBugs.stream().filter(bug -> !build.bugs().contains(bug)).forEach(removedBugs::add);
+
     trace.add("\n%s %s %s %s".formatted(nights.campaignId, build.name(), build.bugs(), event));
   }
 
   private void endNight(Event event) {
-    Set<Build> earlierBaselineBuilds = Set.copyOf(baselineBuilds);
-    Set<Integer> earlierAbsentBugs = Set.copyOf(absentBugs);
     if (event == Event.CANCELLATION) {
-      farm.cancelCampaign(nights.campaignId);
+      // The drain has ended by itself if it had nothing to wait for.
+      farm.apply(new Command.Cancel(nights.campaignId, true), Identifier.class);
       assertExitCode(List.of(1, 3), FailOn.ANY);
     } else if (event != Event.OVERLAP) {
       nights.finishNight();
-      checkFinishedNight(isDrained && event != Event.FAILED_BASELINE_START);
+      farm.advanceSeconds(1);
+      checkFinishedNight(event != Event.FAILED_BASELINE_START);
     }
-    // CI cancels a superseded job.
-    if (overlappingId != null) {
-      farm.cancelCampaign(overlappingId);
-    }
-    overlappingId = event == Event.OVERLAP ? nights.campaignId : null;
+    overlappingId = event == Event.OVERLAP || event == Event.LATE_UPLOAD ? nights.campaignId : null;
     if (event == Event.LATE_UPLOAD) {
       uploadLateFindings();
-      if (!earlierBaselineBuilds.isEmpty() && !build.bugs().isEmpty()) {
-        if (!earlierBaselineBuilds.contains(build)
-            && !mutedBugs.containsAll(
-                build.bugs().stream().filter(bug -> !hasCase(bug)).toList())) {
-          baselineBuilds.clear();
-        }
-        baselineBuilds.addAll(earlierBaselineBuilds);
-        absentBugs.addAll(earlierAbsentBugs);
-      }
     } else if (event == Event.DELETION && !triggersByFindingId.isEmpty()) {
       String id =
           List.copyOf(triggersByFindingId.keySet()).get(random.nextInt(triggersByFindingId.size()));
       farm.deleteFinding(id);
-      int bug = triggersByFindingId.remove(id).bug();
-      deletedBugs.add(bug);
-      // Nothing links a later finding to a muted provisional group that has lost all of its own.
-      if (!caseIds.remove(id) && !listSightedBugs().contains(bug) && build.bugs().contains(bug)) {
-        mutedBuild = null;
-      }
+      deletedBugs.add(triggersByFindingId.remove(id).bug());
       trace.add("deleted " + id);
     } else if (event == Event.MUTING) {
-      nights
-          .getReport()
-          .groups()
+      nights.getReport().groups().stream()
+          .filter(group -> group.status().isFailing())
           .forEach(group -> nights.editGroup(group.id(), new GroupEdit.Mute(true)));
       mutedBugs.addAll(listSightedBugs());
-      // A muted group needs no comparison, so this night is the next baseline.
-      baselineBuilds.clear();
-      absentBugs.clear();
-      baselineBuilds.add(build);
-      mutedBuild = build;
+      assertExitCode(List.of(0), FailOn.values());
+    } else if (event == Event.ACCEPTANCE) {
+      nights.acceptBuild();
+      acceptedBugs.clear();
+      acceptedBugs.addAll(build.bugs());
+      hasAcceptance = true;
+      removedBugs.clear();
+      assertExitCode(List.of(0), FailOn.INTRODUCED);
     }
   }
 
@@ -245,84 +220,36 @@ class NightEventSimulationTest {
 
   private void checkFinishedNight(boolean isCompared) {
     Set<Integer> sightedBugs = listSightedBugs();
-    Set<Integer> unmutedBugs = new TreeSet<>(sightedBugs);
-    unmutedBugs.removeAll(mutedBugs);
-    if (!unmutedBugs.isEmpty()) {
-      assertExitCode(List.of(1), FailOn.ANY);
-    } else if (sightedBugs.isEmpty() || mutedBuild != null) {
-      assertExitCode(List.of(0), FailOn.values());
-    }
-    boolean isNewBuild = reportedBuilds.add(build);
-    boolean hasNewVariant =
-        reportedTriggers.addAll(
-            reducedTriggers.stream().filter(each -> build.bugs().contains(each.bug())).toList());
-    boolean mayHaveAddedVariant = isNewBuild && hasNewVariant && build.bundleHash() == null;
-    if (!reportedBugs.containsAll(unmutedBugs)) {
-      assertExitCode(List.of(1), FailOn.NEW, FailOn.REGRESSED);
-    } else if (reportedBugs.containsAll(sightedBugs)
-        && Collections.disjoint(sightedBugs, deletedBugs)) {
-      assertExitCode(
-          mayHaveAddedVariant ? List.of(0, 3) : List.of(0), FailOn.NEW, FailOn.REGRESSED);
+    checkExitCode(sightedBugs, Set.of(), isCompared, FailOn.ANY);
+    checkExitCode(sightedBugs, reportedBugs, isCompared, FailOn.NEW, FailOn.REGRESSED);
+    if (hasAcceptance
+        && sightedBugs.stream().filter(acceptedBugs::contains).noneMatch(removedBugs::contains)) {
+      checkExitCode(sightedBugs, acceptedBugs, isCompared, FailOn.INTRODUCED);
     }
     reportedBugs.addAll(sightedBugs);
-    checkIntroducedBugs(sightedBugs, unmutedBugs, isCompared);
   }
 
-  private void checkIntroducedBugs(
-      Set<Integer> sightedBugs, Set<Integer> unmutedBugs, boolean isCompared) {
-    List<Integer> addedBugs =
-        unmutedBugs.stream()
-            .filter(bug -> baselineBuilds.stream().noneMatch(each -> each.bugs().contains(bug)))
-            .toList();
-    if (baselineBuilds.isEmpty() || build.bundleHash() == null) {
-      if (!unmutedBugs.isEmpty()) {
-        assertExitCode(List.of(3), FailOn.INTRODUCED);
-      }
-    } else if (!addedBugs.isEmpty()) {
-      assertExitCode(isCompared ? List.of(1) : List.of(1, 3), FailOn.INTRODUCED);
-    } else if (isCompared
-        && Collections.disjoint(sightedBugs, absentBugs)
-        && baselineBuilds.stream().allMatch(each -> each.bugs().containsAll(sightedBugs))) {
-      assertExitCode(List.of(0), FailOn.INTRODUCED);
-    }
-    if (baselineBuilds.isEmpty() || isCompared || sightedBugs.isEmpty()) {
-      baselineBuilds.clear();
-      absentBugs.clear();
-      baselineBuilds.add(build);
-    } else if (unmutedBugs.stream().allMatch(this::hasCase)
-        && (!isDrained || absentBugs.containsAll(addedBugs))) {
-      // A drained night without a comparison had a failed start of the baseline. Only an earlier
-      // absence then decides an added bug.
-      baselineBuilds.add(build);
+  /** A deleted finding can have been the only one that showed a bug, or its fix. */
+  private void checkExitCode(
+      Set<Integer> sightedBugs, Set<Integer> waivedBugs, boolean isCompared, FailOn... failOn) {
+    if (sightedBugs.stream()
+        .anyMatch(
+            bug ->
+                !mutedBugs.contains(bug)
+                    && !waivedBugs.contains(bug)
+                    && !deletedBugs.contains(bug))) {
+      assertExitCode(isCompared ? List.of(1) : List.of(1, 3), failOn);
+    } else if (sightedBugs.isEmpty()
+        || (isCompared && Collections.disjoint(sightedBugs, deletedBugs))) {
+      assertExitCode(List.of(0), failOn);
     }
   }
 
-  private boolean hasCase(int bug) {
-    return caseIds.stream().anyMatch(id -> triggersByFindingId.get(id).bug() == bug);
-  }
-
-  private void compareBuilds(Task.Backdate task, boolean otherBuildsStart) {
+  private Verdict compareBuilds(Task.Compare task) {
     int bug = triggersByFindingId.get(task.findingId()).bug();
-    String firstBadId = task.campaignId();
-    String lastGoodId = null;
-    for (String id : otherBuildsStart ? task.earlierCampaignIds() : List.<String>of()) {
-      if (!hasBug(id, bug)) {
-        lastGoodId = id;
-        break;
-      }
-      firstBadId = id;
-    }
-    BaselineResult baseline = null;
-    if (task.baselineId() != null) {
-      Verdict verdict = hasBug(task.baselineId(), bug) ? Verdict.REPRODUCED : Verdict.ABSENT;
-      baseline = new BaselineResult("", otherBuildsStart ? verdict : Verdict.UNUSABLE, "", null);
-    }
-    farm.runTask(
-        task, new Outcome.Plain(new TaskResult.Backdated(lastGoodId, firstBadId, baseline)));
-  }
-
-  private boolean hasBug(String campaignId, int bug) {
-    return buildsByCampaignId.get(campaignId).bugs().contains(bug);
+    return buildsByCampaignId.get(task.definitionId()).bugs().contains(bug)
+        ? Verdict.REPRODUCED
+        : Verdict.ABSENT;
   }
 
   /** Uploads a finding, and leaves it unclassified, reduced or published. */
@@ -332,12 +259,12 @@ class NightEventSimulationTest {
     int stageCount = isDrained ? 2 : random.nextInt(3);
     if (stageCount >= 1) {
       nights.reduceFinding(id, cause);
-      reducedTriggers.add(trigger);
+
       trace.add("reduced");
     }
     if (stageCount == 2) {
       nights.publishFinding(id, farm.createCase(4, Label.CONFIRMED, cause));
-      caseIds.add(id);
+
       trace.add("published");
     }
     return id;

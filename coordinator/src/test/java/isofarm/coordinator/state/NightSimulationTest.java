@@ -36,6 +36,7 @@ class NightSimulationTest {
   private final FarmDriver farm = nights.farm;
   private final Map<String, Trigger> triggers = new HashMap<>();
   private final Set<Integer> enabledBugs = new TreeSet<>();
+  private final Map<String, Set<Integer>> bugsByCampaignId = new HashMap<>();
   private Random random;
 
   /** Whether all bugs have one anomaly type, one fingerprint key and one cause key. */
@@ -66,8 +67,11 @@ class NightSimulationTest {
               .collect(Collectors.toSet());
       assertExitCode(sightedBugs.isEmpty() ? 0 : 1, FailOn.ANY);
       boolean hasNewBug = !previousBugs.containsAll(sightedBugs);
-      if (!areBugsAlike) {
+      if (!areBugsAlike && hasBundles) {
         assertExitCode(hasNewBug ? 1 : 0, FailOn.NEW, FailOn.REGRESSED);
+      } else if (!areBugsAlike && hasNewBug) {
+        // Without the reported build, an ended waiver can remain undecided.
+        assertThat(nights.computeExitCode(FailOn.NEW, FailOn.REGRESSED)).isIn(1, 3);
       }
       previousBugs = sightedBugs;
     }
@@ -75,6 +79,7 @@ class NightSimulationTest {
 
   private void runNight(String bundleHash) {
     nights.startNight(bundleHash);
+    bugsByCampaignId.put(nights.campaignId, Set.copyOf(enabledBugs));
     while (!nights.listRetests().isEmpty()) {
       Task.Retest task = nights.listRetests().get(0);
       Trigger trigger = triggers.get(task.findingId());
@@ -89,6 +94,13 @@ class NightSimulationTest {
         addFinding(new Trigger(bug, random.nextInt(VARIANT_COUNT)));
       }
     }
+    nights.recordSeed(0, Map.of());
+    nights.startDrain();
+    nights.reportAllComparisons(
+        task ->
+            bugsByCampaignId.get(task.definitionId()).contains(triggers.get(task.findingId()).bug())
+                ? Verdict.REPRODUCED
+                : Verdict.ABSENT);
     nights.finishNight();
   }
 

@@ -3,13 +3,16 @@ package isofarm.coordinator.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import isofarm.api.campaign.CampaignState;
+import isofarm.api.work.Task;
 import isofarm.api.work.Verdict;
 import isofarm.coordinator.Samples;
 import isofarm.coordinator.command.Command;
+import isofarm.history.finding.Cause;
+import isofarm.history.finding.Label;
+import isofarm.verdict.FailOn;
 import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which findings of a running campaign a later one retests. */
 class OverlappingRetestTest {
@@ -17,14 +20,35 @@ class OverlappingRetestTest {
   private final FarmDriver farm = nights.farm;
 
   @Test
-  @ExpectedToFail(value = "running-campaign-retested", withExceptions = AssertionError.class)
-  void undecidableRetestOfAFindingThatIsStillBeingShrunkIsNotInconclusive() {
+  void findingThatIsStillBeingShrunkIsRetestedAsACase() {
     nights.startNight(farm.createHash());
-    farm.addFinding("c1", "x");
+    String id = farm.addFinding("c1", "x");
     nights.startCampaign(farm.createHash());
     nights.reportAllRetests(Verdict.UNDECIDABLE);
+    assertThat(farm.leaseTasks("a", 8)).noneMatch(Task.Retest.class::isInstance);
+    assertThat(farm.getSummary("c2").unfinishedTaskCount()).isOne();
 
-    assertThat(nights.listStatuses()).noneMatch(status -> status.endsWith("inconclusive"));
+    Cause cause = FarmDriver.createCause("key", "x");
+    farm.runTask(new Task.Reduce(0, "c1", id, false, 0), farm.createReduction(cause));
+    nights.reportAllRetests(Verdict.UNDECIDABLE);
+    farm.runTask(
+        new Task.Publish(0, "c1", id, cause, false, 0), farm.createCase(4, Label.CONFIRMED, cause));
+    nights.reportAllRetests(Verdict.ABSENT);
+
+    assertThat(nights.listStatuses()).containsExactly("g1 fixed");
+    assertThat(nights.getFirstGroup().decisions()).isEmpty();
+  }
+
+  @Test
+  void findingThatArrivesAfterTheEndDoesNotChangeTheVerdict() {
+    nights.startNight(farm.createHash());
+    nights.startCampaign(farm.createHash());
+    nights.finishNight();
+    farm.advanceSeconds(1);
+
+    farm.publishCase("c1", "x", "key");
+
+    assertThat(nights.computeExitCode(FailOn.ANY)).isZero();
   }
 
   @Test

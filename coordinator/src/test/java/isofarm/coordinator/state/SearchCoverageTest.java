@@ -40,8 +40,14 @@ class SearchCoverageTest {
     Campaign first = readCampaign(CAMPAIGN);
     Campaign restricted = readCampaign(CAMPAIGN.replace(value, replacement));
 
-    assertThat(SearchCoverage.coversCampaign(first, first, first)).isTrue();
-    assertThat(SearchCoverage.coversCampaign(restricted, first, first)).isFalse();
+    assertThat(
+            SearchCoverage.coversGuarantees(first, first)
+                && SearchCoverage.coversSearch(first.search(), first.search()))
+        .isTrue();
+    assertThat(
+            SearchCoverage.coversGuarantees(restricted, first)
+                && SearchCoverage.coversSearch(restricted.search(), first.search()))
+        .isFalse();
   }
 
   private Campaign readCampaign(String text) throws IOException {

@@ -146,15 +146,12 @@ class StateSimulationTest {
     Cause cause = FarmDriver.createCause("key" + random.nextInt(3), "variant" + random.nextInt(3));
     if (task instanceof Task.Fuzz) {
       return FarmDriver.SEED_OUTCOME;
-    } else if (task instanceof Task.Backdate backdate) {
+    } else if (task instanceof Task.Compare) {
       return new Outcome.Plain(
-          new TaskResult.Backdated(
-              backdate.earlierCampaignIds().stream().findFirst().orElse(null),
-              task.campaignId(),
-              backdate.baselineId() == null
-                  ? null
-                  : new BaselineResult(
-                      "", Verdict.values()[random.nextInt(Verdict.values().length)], "", null)));
+          new TaskResult.Compared(
+              new BaselineResult("", pickElement(List.of(Verdict.values())), "", null),
+              replays,
+              replays));
     } else if (task instanceof Task.Confirm) {
       return new Outcome.Plain(new TaskResult.Replayed(Label.CONFIRMED, replays));
     } else if (task instanceof Task.Retest) {
@@ -196,6 +193,7 @@ class StateSimulationTest {
           CampaignRecord campaign = view.state.getCampaign(campaignId);
           Backlog updated = view.state.getBacklog(campaign);
           Backlog rebuilt = new Backlog(view.state, campaign);
+          rebuilt.updateReplayJobs(view.state.evaluateGate(campaign));
           assertThat(updated.listLeasedJobs())
               .containsExactlyInAnyOrderElementsOf(rebuilt.listLeasedJobs());
           return assertThat(updated.listJobs())

@@ -154,9 +154,7 @@ class WorkPolicyTest {
             false);
     farm.labelFinding(id, farm.publishCase(id, "key", "cause"));
     if (isMuted) {
-      farm.apply(
-          new Command.EditGroup(farm.getReport(id).groups().get(0).id(), new GroupEdit.Mute(true)),
-          Identifier.class);
+      farm.editGroup(farm.getReport(id).groups().get(0).id(), new GroupEdit.Mute(true));
     }
     runWorkers(1805, "a");
     assertThat(farm.getSummary(id).state()).isEqualTo(CampaignState.FUZZING);

@@ -10,6 +10,7 @@ import isofarm.api.campaign.CampaignState;
 import isofarm.api.report.CampaignReport;
 import isofarm.api.report.CampaignSummary;
 import isofarm.api.report.CampaignTotals;
+import isofarm.api.report.GateDecision;
 import isofarm.api.report.GroupStatus;
 import isofarm.api.report.GroupSummary;
 import isofarm.api.report.SeedCounts;
@@ -17,6 +18,7 @@ import isofarm.api.work.FailureKind;
 import isofarm.api.work.Verdict;
 import isofarm.history.run.EvidenceRules;
 import isofarm.report.table.GroupRow;
+import isofarm.verdict.Coverage.Reason;
 import isofarm.verdict.ExitStatus;
 import isofarm.verdict.FailOn;
 import java.util.Collection;
@@ -25,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.StringJoiner;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -107,7 +110,17 @@ public record ReportVerdict(Outcome outcome, String reason) {
     List<GroupSummary> groups =
         report.groups().stream().filter(group -> failsBuild(group, failOn)).toList();
     if (!groups.isEmpty()) {
-      return new ReportVerdict(Outcome.ANOMALY, "Anomalies found: " + countByStatus(groups) + ".");
+      return new ReportVerdict(
+          Outcome.ANOMALY,
+          "Anomalies found: "
+              + countByStatus(groups)
+              + "."
+              + describeDecisions(
+                      groups,
+                      failOn,
+                      decision -> !decision.reason().equals(Reason.NOT_LISTED.getDescription()))
+                  .map(clauses -> " F" + clauses.substring(1) + ".")
+                  .orElse(""));
     }
     CampaignSummary summary = report.summary();
     if (summary.failure() != null) {
@@ -176,13 +189,25 @@ public record ReportVerdict(Outcome outcome, String reason) {
     return EvidenceRules.findCampaignDeficit(totals.statistics());
   }
 
-  /** Returns each reason for exit code 3 that groups have, with their ids. */
   private static Optional<String> findUndecidedGroups(
       CampaignReport report, Collection<FailOn> failOn) {
+    String acceptance = Reason.NEEDS_ACCEPTANCE.getDescription();
+    return describeDecisions(report.groups(), failOn, decision -> true)
+        .map(
+            clauses ->
+                clauses.contains(acceptance)
+                    ? clauses + "; `isofarm accept " + report.summary().id() + "` accepts this one"
+                    : clauses);
+  }
+
+  /** Returns a clause for each reason of the included decisions, with the ids of its groups. */
+  private static Optional<String> describeDecisions(
+      List<GroupSummary> groups, Collection<FailOn> failOn, Predicate<GateDecision> isIncluded) {
     Map<String, StringJoiner> idsByReason = new LinkedHashMap<>();
-    for (GroupSummary group : report.groups()) {
+    for (GroupSummary group : groups) {
       group
           .findDecision(failOn)
+          .filter(isIncluded)
           .ifPresent(
               decision ->
                   idsByReason

@@ -51,9 +51,9 @@ class ReportVerdictTest {
 
   @ParameterizedTest
   @CsvSource({
-    "ABSENT,false,1,1 introduced group",
+    "ABSENT,false,1,'1 introduced group. For group-a, the waived build does not have it.'",
     "REPRODUCED,false,0,1 new group",
-    ",false,3,no replay on a baseline",
+    ",false,3,no build has been accepted; `isofarm accept nightly-1`",
     ",true,0,muted"
   })
   void failOnIntroducedNeedsEvidenceFromTheBaseline(

@@ -10,8 +10,9 @@ import isofarm.history.step.SandboxSteps;
 import isofarm.shrinker.BaselineComparison;
 import isofarm.shrinker.schedule.Recording;
 import isofarm.shrinker.schedule.Schedule;
+import java.util.List;
 
-/** Replays failing schedules on the baseline, the build that precedes the tested one. */
+/** Replays failing schedules on baselines, which are builds that precede the tested one. */
 public final class BaselineCheck {
   /**
    * Identical builds are told apart with a probability of at most 2^-19, whatever their failure
@@ -32,10 +33,11 @@ public final class BaselineCheck {
   /** Chance, such as a dropped connection, seldom disturbs more replays in a row. */
   private static final int ATTEMPT_COUNT = 3;
 
-  private final ReplayEvaluator baseline;
+  private final List<ReplayEvaluator> baselines;
 
-  public BaselineCheck(Replayer replayer) {
-    baseline = new ReplayEvaluator(replayer);
+  /** A schedule passes only if it passes on each of {@code replayers}. */
+  public BaselineCheck(List<Replayer> replayers) {
+    baselines = replayers.stream().map(ReplayEvaluator::new).toList();
   }
 
   /** Returns whether a few replays of {@code hit} pass. This guides a search, and is no claim. */
@@ -46,7 +48,7 @@ public final class BaselineCheck {
             ? 1
             : CANDIDATE_PASS_COUNT;
     for (int count = 0; count < passCount; count++) {
-      if (replayOnBaseline(hit.schedule(), oracle, mode) != BaselineComparison.INTRODUCED) {
+      if (replayOnBaselines(hit.schedule(), oracle, mode) != BaselineComparison.INTRODUCED) {
         return false;
       }
     }
@@ -59,19 +61,19 @@ public final class BaselineCheck {
       throws InterruptedException {
     Schedule schedule = slice.schedule();
     if (SandboxSteps.findSeed(schedule.getSteps()).isPresent()) {
-      if (replayOnBaseline(schedule, oracle, mode) == BaselineComparison.PRESENT) {
+      if (replayOnBaselines(schedule, oracle, mode) == BaselineComparison.PRESENT) {
         return BaselineComparison.PRESENT;
       }
       // One seed passes on most changed builds, so only independent trials can tell two builds
       // apart.
       schedule = schedule.removeSteps(step -> step.action() instanceof Action.Seed);
     }
-    baseline.setSkipsQuietPeriods(tested.skipsQuietPeriods());
+    baselines.forEach(baseline -> baseline.setSkipsQuietPeriods(tested.skipsQuietPeriods()));
     int decisiveCount = slice.isCostly() ? COSTLY_DECISIVE_HIT_COUNT : DECISIVE_HIT_COUNT;
     int hitCount = 0;
     int missStreak = 0;
     for (int pairCount = 1; missStreak < MISS_STREAK_LIMIT; pairCount++) {
-      BaselineComparison result = replayOnBaseline(schedule, oracle, mode);
+      BaselineComparison result = replayOnBaselines(schedule, oracle, mode);
       if (result != BaselineComparison.INTRODUCED) {
         return result;
       }
@@ -85,8 +87,20 @@ public final class BaselineCheck {
     return BaselineComparison.UNKNOWN;
   }
 
+  private BaselineComparison replayOnBaselines(Schedule schedule, Oracle oracle, ReplayMode mode)
+      throws InterruptedException {
+    for (ReplayEvaluator baseline : baselines) {
+      BaselineComparison result = replayOnBaseline(baseline, schedule, oracle, mode);
+      if (result != BaselineComparison.INTRODUCED) {
+        return result;
+      }
+    }
+    return BaselineComparison.INTRODUCED;
+  }
+
   /** Returns what one executed replay suggests; {@code INTRODUCED} stands for a pass. */
-  private BaselineComparison replayOnBaseline(Schedule schedule, Oracle oracle, ReplayMode mode)
+  private static BaselineComparison replayOnBaseline(
+      ReplayEvaluator baseline, Schedule schedule, Oracle oracle, ReplayMode mode)
       throws InterruptedException {
     try {
       for (int attempt = 0; attempt < ATTEMPT_COUNT; attempt++) {

@@ -293,16 +293,16 @@ final class FaultRun implements AutoCloseable {
     return verdict;
   }
 
-  /** Asserts that no correct build has a finding, and that each backdating names one of them. */
+  /** Asserts that no correct build has a finding, and that each comparison shows absence on one. */
   void checkBackdatings(Verdict verdict) throws InterruptedException {
     long expectedCount = 0;
     for (Map.Entry<String, String> ids : brokenIdsByCorrectId.entrySet()) {
       assertThat(client.listFindings(ids.getKey())).isEmpty();
       expectedCount +=
           verdict.getEventCount(
-              RecordChecker.BACKDATING_FORMAT.formatted(ids.getKey(), ids.getValue()));
+              RecordChecker.ABSENCE_FORMAT.formatted(ids.getValue(), ids.getKey()));
     }
-    assertThat(verdict.getEventCount(RecordChecker.BACKDATINGS))
+    assertThat(verdict.getEventCount(RecordChecker.COMPARISONS))
         .isPositive()
         .isEqualTo(expectedCount);
   }

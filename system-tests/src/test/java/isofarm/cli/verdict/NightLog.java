@@ -29,10 +29,9 @@ final class NightLog {
   }
 
   /**
-   * Returns the verdict of a reliable case on a correct build with a bundle: {@code fixed} for its
-   * first absence since it failed, and {@code absent} afterwards. Both verdicts are returned only
-   * if a night that may have ended before the retest, or masked its result, would have changed the
-   * expectation.
+   * Returns the verdict of a reliable case on a correct build: {@code fixed} for its first absence
+   * since it failed, and {@code absent} afterwards. Both verdicts are returned only if a night that
+   * may have ended before the retest, or masked its result, would have changed the expectation.
    */
   Set<String> predictVerdicts(int campaignNumber, Kind kind) {
     Set<String> expected = new HashSet<>(Set.of("fixed"));
@@ -47,15 +46,14 @@ final class NightLog {
 
   /**
    * Returns whether an earlier night can have left a schedule of {@code kind} that only a lapse
-   * decides: one of a nondeterministic build, or a pending finding without a control.
+   * decides: one of a nondeterministic build.
    */
-  boolean mayNeedLapse(Kind kind, boolean usesBundle) {
-    return nights.stream()
-        .anyMatch(night -> night.hasKind(kind) && (!usesBundle || night.isNondeterministic()));
+  boolean mayNeedLapse(Kind kind) {
+    return nights.stream().anyMatch(night -> night.hasKind(kind) && night.isNondeterministic());
   }
 
   /** Returns the permitted statuses of the next night's failing groups of {@code kind}. */
-  Set<String> predictFailingStatuses(Kind kind, boolean usesBundle) {
+  Set<String> predictFailingStatuses(Kind kind) {
     Set<String> expected = new HashSet<>(Set.of("new"));
     boolean hasFailed = false;
     for (int index = 0; index < nights.size(); index++) {
@@ -66,7 +64,7 @@ final class NightLog {
         }
       } else if (hasFailed) {
         expected.add("regressed");
-        if (decidesRetests(index, kind) && !mayNeedLapse(kind, usesBundle)) {
+        if (decidesRetests(index, kind) && !mayNeedLapse(kind)) {
           expected.remove("still-failing");
         }
       }

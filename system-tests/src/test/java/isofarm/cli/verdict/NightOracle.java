@@ -56,7 +56,6 @@ final class NightOracle {
     }
   }
 
-  private final boolean usesBundle;
   private final Map<Kind, BugState> bugStates = new EnumMap<>(Kind.class);
   private final Map<String, Group> lastDecidedGroups = new HashMap<>();
   private final Map<String, String> lastEdits = new HashMap<>();
@@ -64,10 +63,6 @@ final class NightOracle {
   private final NightLog log = new NightLog();
   private final Map<String, Integer> editIndexes = new HashMap<>();
   private List<Group> previousGroups = List.of();
-
-  NightOracle(boolean usesBundle) {
-    this.usesBundle = usesBundle;
-  }
 
   /** Returns the {@code isofarm group} subcommand for each group that {@code night} edits. */
   Map<String, String> planEdits(Night night) {
@@ -139,17 +134,15 @@ final class NightOracle {
         assertThat(retest.at("/result/verdict").asText())
             .as("%s on a correct build", retest)
             .isIn(
-                usesBundle
-                    ? log.predictVerdicts(
-                        Integer.parseInt(retest.at("/case/campaign_id").asText().substring(1)),
-                        Group.parseGroup(group).kind())
-                    : Set.of("absent"));
+                log.predictVerdicts(
+                    Integer.parseInt(retest.at("/case/campaign_id").asText().substring(1)),
+                    Group.parseGroup(group).kind()));
       }
     }
     // On a build with another bug, that one can make a pending finding undecidable.
     if (!mayBeUndecidable
         || (night.isCorrectExcept(Kind.CORRECT)
-            && !log.mayNeedLapse(Group.parseGroup(group).kind(), usesBundle))) {
+            && !log.mayNeedLapse(Group.parseGroup(group).kind()))) {
       assertThat(group.get("verdict").asText()).as("%s", group).isNotEqualTo("undecidable");
     }
   }
@@ -196,7 +189,7 @@ final class NightOracle {
     if (night.hasKind(group.kind())) {
       assertThat(group.isAbsent()).as("absence of %s, whose bug is present", group).isFalse();
     } else if (night.isCorrectExcept(Kind.CORRECT) && !group.verdict().equals("undecidable")) {
-      assertThat(group.status()).as("%s", group).isEqualTo(usesBundle ? "fixed" : "inconclusive");
+      assertThat(group.status()).as("%s", group).isEqualTo("fixed");
     }
     Group previous = lastDecidedGroups.get(group.id());
     if (group.isFailing() && previous != null) {
@@ -220,7 +213,7 @@ final class NightOracle {
       assertThat(statuses).as(description).isNotEmpty();
     }
     if (!statuses.isEmpty()) {
-      assertThat(statuses).as(description).isSubsetOf(log.predictFailingStatuses(kind, usesBundle));
+      assertThat(statuses).as(description).isSubsetOf(log.predictFailingStatuses(kind));
       switch (state) {
         case UNREPORTED -> assertThat(statuses).as(description).containsOnly("new");
         case FAILING -> assertThat(statuses).as(description).doesNotContain("regressed");

@@ -80,7 +80,7 @@ class NightSequenceIT {
       throws Exception {
     boolean usesBundle = seed % 2 == 0;
     NightRunner runner = new NightRunner(directory, usesBundle, "strict-serializable");
-    NightOracle oracle = new NightOracle(usesBundle);
+    NightOracle oracle = new NightOracle();
     long campaignSeed = 1_000_000 * seed;
     for (Night night : nights) {
       campaignSeed += 1_000;
@@ -92,7 +92,7 @@ class NightSequenceIT {
   @Test
   void lostDeleteFailsAtReadCommittedUntilItIsFixed(@TempDir Path directory) throws Exception {
     NightRunner runner = new NightRunner(directory, true, "read-committed");
-    NightOracle oracle = new NightOracle(true);
+    NightOracle oracle = new NightOracle();
     for (Behavior behavior : List.of(Behavior.DROPPED_DELETES, Behavior.PLAIN)) {
       checkNight(new Night(List.of(behavior), "any", Ending.DRAINED, false), 1, runner, oracle);
     }

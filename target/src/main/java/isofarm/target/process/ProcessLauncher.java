@@ -8,6 +8,7 @@ import isofarm.config.TargetSpec;
 import isofarm.target.DeploymentConnector;
 import isofarm.target.Launcher;
 import isofarm.target.bundle.BundleUnpacker;
+import isofarm.target.syscall.CallHandler;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,10 +16,12 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** Starts the processes of one target, none of which outlives this launcher. Thread-safe. */
 public final class ProcessLauncher implements Launcher, AutoCloseable {
@@ -40,6 +43,7 @@ public final class ProcessLauncher implements Launcher, AutoCloseable {
   private final AtomicInteger processCount = new AtomicInteger();
   private volatile boolean isClosed;
   private volatile boolean alwaysRedirects;
+  private volatile @Nullable CallHandler callHandler;
 
   /** Set once a server is known to have a signal handler that may read the time. */
   private volatile boolean usesSignalSafeClock;
@@ -102,6 +106,16 @@ public final class ProcessLauncher implements Launcher, AutoCloseable {
     alwaysRedirects = true;
   }
 
+  /** Passes the system calls of all later processes to {@code handler}. */
+  public void setCallHandler(CallHandler handler) {
+    callHandler = handler;
+  }
+
+  /** Returns whether a program that does not descend from the command has listened for it. */
+  public boolean delegatesListening() {
+    return delegatesListening;
+  }
+
   /** Returns the directory against which the relative paths of commands resolve. */
   public Path getWorkingDirectory() {
     return workingDirectory;
@@ -144,11 +158,14 @@ public final class ProcessLauncher implements Launcher, AutoCloseable {
       throws InterruptedException {
     checkOpen();
     int processNumber = processCount.incrementAndGet();
-    return new TargetProcess(
-        this,
-        directory.resolve(Integer.toString(processNumber)),
-        marker.createCommandMarker(processNumber),
-        initializer);
+    TargetProcess process =
+        new TargetProcess(
+            this,
+            directory.resolve(Integer.toString(processNumber)),
+            marker.createCommandMarker(processNumber),
+            initializer);
+    Optional.ofNullable(callHandler).ifPresent(process.getSupervisor()::addHandler);
+    return process;
   }
 
   private InconclusiveException createStartFailure(List<String> command, IOException cause)

@@ -4,6 +4,7 @@ package isofarm.target.syscall;
 public enum SystemCall {
   WRITE(1),
   OPEN(2, 1, Flags.O_CREAT | Flags.O_TRUNC),
+  ANY_OPEN(2),
   MMAP(9, 3, Flags.MAP_SHARED),
   RT_SIGACTION(13),
   PWRITE64(18),
@@ -16,6 +17,7 @@ public enum SystemCall {
   BIND(49),
   LISTEN(50),
   GETPEERNAME(52),
+  EXECVE(59),
   FSYNC(74),
   FDATASYNC(75),
   TRUNCATE(76),
@@ -31,6 +33,7 @@ public enum SystemCall {
   SYNC(162),
   IO_SUBMIT(209),
   OPENAT(257, 2, Flags.O_CREAT | Flags.O_TRUNC),
+  ANY_OPENAT(257),
   MKDIRAT(258),
   MKNODAT(259),
   UNLINKAT(263),

@@ -3,22 +3,22 @@ package isofarm.worker.build;
 import isofarm.api.campaign.CampaignDefinition;
 import isofarm.base.TimeSource;
 import isofarm.config.Campaign;
+import isofarm.config.TargetSpec;
 import isofarm.execution.doctor.Preflight;
 import isofarm.shrinker.cause.CauseClassifier;
 import isofarm.target.CpuAffinity;
-import isofarm.target.Instance;
 import isofarm.target.InstancePool;
 import isofarm.target.Target;
 import isofarm.target.TargetInfo;
-import isofarm.target.bundle.ProgramDigest;
 import isofarm.worker.triage.Triage;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,7 +30,7 @@ public final class Build {
   private static final Logger LOGGER = LoggerFactory.getLogger(Build.class);
   private static final int CORE_COUNT = CpuAffinity.listAllowedCores().size();
 
-  /** Keeps the failed starts of a baseline to about a tenth of the time. */
+  /** Keeps the failed starts of a waived build to about a tenth of the time. */
   private static final int BACKOFF_FACTOR = 10;
 
   private static final Duration MINIMUM_BACKOFF = Duration.ofSeconds(5);
@@ -47,18 +47,31 @@ public final class Build {
   private final CampaignDefinition definition;
   private final Target target;
   private final Triage triage;
-  private volatile boolean ignoresBaseline;
-  private volatile @Nullable Long baselineRetryNanos;
+  private final boolean isStored;
+  private final BooleanSupplier changeDetector;
+
+  /** By id, the time at which a waived build that did not start is tried again. */
+  private final Map<String, Long> retryNanosByWaivedId = new ConcurrentHashMap<>();
 
   /** By the target's settings, least recently used first. */
   private final Map<Map<String, String>, Profile> profiles = new LinkedHashMap<>(4, 1, true);
 
   private final ReentrantLock setupLock = new ReentrantLock();
   private volatile @Nullable Campaign checkedCampaign;
-  private final Instant openedAt = Instant.now();
-  private @Nullable String programDigest;
 
-  Build(CampaignDefinition definition, Target target) {
+  /**
+   * Takes over {@code target}.
+   *
+   * @param isStored see {@link Builds.Key}
+   * @param changeDetector implements {@link #hasChangedFiles}
+   */
+  Build(
+      CampaignDefinition definition,
+      Target target,
+      boolean isStored,
+      BooleanSupplier changeDetector) {
+    this.isStored = isStored;
+    this.changeDetector = changeDetector;
     this.definition = definition;
     this.target = target;
     // Replays of faults mostly wait, so the worker adds slots, whose restarts would starve
@@ -114,43 +127,41 @@ public final class Build {
     return profile;
   }
 
-  /** Returns null if the build has a bundle, or if {@code instance} has no process. */
-  public synchronized @Nullable String findProgramDigest(Instance instance) {
-    if (programDigest == null && definition.bundleHash() == null) {
-      List<Long> processIds = instance.listProcessIds();
-      if (!processIds.isEmpty()) {
-        programDigest =
-            ProgramDigest.computeDigest(definition.campaign().target(), processIds, openedAt);
-      }
-    }
-    return programDigest;
+  /** Returns the target with the drawn settings of {@code recorded}. */
+  Target selectTarget(TargetSpec recorded) {
+    return target.withSettingsOf(
+        isStored ? recorded.omitSettingsUnknownTo(target.getSpec()) : recorded);
+  }
+
+  /** Returns whether the target runs in place, from files that its implicit bundle lacks. */
+  public boolean hasChangedFiles() {
+    return changeDetector.getAsBoolean();
   }
 
   public Triage getTriage() {
     return triage;
   }
 
-  /** Returns whether the campaign has a baseline that is not known to be this build. */
-  public boolean mayHaveBaseline() {
-    return definition.baselineId() != null && !ignoresBaseline;
+  /** See {@link CampaignDefinition#waivedIds}. */
+  public List<String> listWaivedIds() {
+    return definition.waivedIds();
   }
 
-  /** Records that the baseline is this build, so that there is nothing to compare. */
-  void ignoreBaseline() {
-    ignoresBaseline = true;
-  }
-
-  /** Returns whether triage should go on without the baseline. Jobs still try it. */
-  public boolean isBaselineSuspended(TimeSource clock) {
-    Long retryNanos = baselineRetryNanos;
-    return retryNanos != null && clock.getNanos() - retryNanos < 0;
-  }
-
-  /** Backs off from a baseline whose attempts since {@code startNanos} have all failed. */
-  void suspendBaseline(Exception cause, long startNanos, TimeSource clock) {
-    LOGGER.warn("campaign {} cannot use its baseline: {}", definition.id(), cause.toString());
+  /** Returns the waived builds without which triage goes on for now. Comparisons still try them. */
+  public List<String> listSuspendedIds(TimeSource clock) {
     long nowNanos = clock.getNanos();
-    baselineRetryNanos =
-        nowNanos + Math.max(MINIMUM_BACKOFF.toNanos(), BACKOFF_FACTOR * (nowNanos - startNanos));
+    return listWaivedIds().stream()
+        .filter(id -> nowNanos - retryNanosByWaivedId.getOrDefault(id, nowNanos) < 0)
+        .toList();
+  }
+
+  /** Backs off from a waived build whose attempts since {@code startNanos} have all failed. */
+  void suspendWaivedBuild(String waivedId, Exception cause, long startNanos, TimeSource clock) {
+    LOGGER.warn(
+        "campaign {} cannot use the build of {}: {}", definition.id(), waivedId, cause.toString());
+    long nowNanos = clock.getNanos();
+    retryNanosByWaivedId.put(
+        waivedId,
+        nowNanos + Math.max(MINIMUM_BACKOFF.toNanos(), BACKOFF_FACTOR * (nowNanos - startNanos)));
   }
 }

@@ -7,9 +7,14 @@ import isofarm.base.InconclusiveException;
 import isofarm.config.TargetSpec;
 import isofarm.target.InstanceLimit;
 import isofarm.target.Target;
+import isofarm.target.capture.ChangeDetector;
+import isofarm.target.capture.EscapeCheck;
+import isofarm.target.capture.ImplicitBundle;
+import isofarm.target.capture.RestoredBuild;
 import isofarm.worker.outbox.CoordinatorLink;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Objects;
@@ -30,13 +35,21 @@ public final class Builds implements AutoCloseable {
   private final Path instanceDirectory;
   private final long memoryBudgetBytes;
   private final ReentrantLock lock = new ReentrantLock();
-  private final Map<String, Build> builds = new ConcurrentHashMap<>();
-  private final Map<String, Integer> holderCounts = new ConcurrentHashMap<>();
+  private final Map<Key, Build> builds = new ConcurrentHashMap<>();
+  private final Map<Key, Integer> holderCounts = new ConcurrentHashMap<>();
 
   /**
    * By {@code max_instances}. A build shares its limit with its control and with earlier builds.
    */
   private final Map<Integer, InstanceLimit> instanceLimits = new ConcurrentHashMap<>();
+
+  /**
+   * Names an open build.
+   *
+   * @param isStored whether another campaign compares with it. It then runs from its stored files,
+   *     and ignores the settings that it lacks
+   */
+  record Key(String qualifiedId, boolean isStored) {}
 
   public Builds(
       CoordinatorLink link,
@@ -52,52 +65,81 @@ public final class Builds implements AutoCloseable {
   }
 
   /** Returns the campaign's build, fetching its definition and its bundle if necessary. */
-  Build acquireBuild(String campaignId) throws IOException, InterruptedException {
+  Build acquireBuild(Key key) throws IOException, InterruptedException {
     lock.lockInterruptibly();
     try {
-      Build build = builds.get(campaignId);
+      Build build = builds.get(key);
       if (build == null) {
-        build = openBuild(link.awaitCall(client -> client.getDefinition(campaignId)));
-        builds.put(campaignId, build);
+        build =
+            openBuild(
+                link.awaitCall(client -> client.getDefinition(key.qualifiedId())), key.isStored());
+        builds.put(key, build);
       }
-      holderCounts.merge(campaignId, 1, Integer::sum);
+      holderCounts.merge(key, 1, Integer::sum);
       return build;
     } finally {
       lock.unlock();
     }
   }
 
-  void releaseBuild(String campaignId) {
+  void releaseBuild(Key key) {
     lock.lock();
     try {
-      if (holderCounts.computeIfPresent(
-              campaignId, (unused, count) -> count == 1 ? null : count - 1)
+      if (holderCounts.computeIfPresent(key, (unused, count) -> count == 1 ? null : count - 1)
           == null) {
-        requireNonNull(builds.remove(campaignId)).getTarget().close();
+        requireNonNull(builds.remove(key)).getTarget().close();
       }
     } finally {
       lock.unlock();
     }
   }
 
-  private Build openBuild(CampaignDefinition definition) throws IOException, InterruptedException {
+  private Build openBuild(CampaignDefinition definition, boolean isStored)
+      throws IOException, InterruptedException {
     TargetSpec spec = definition.campaign().target();
     String hash = definition.bundleHash();
-    if (hash != null) {
-      Set<String> usedHashes =
-          builds.values().stream()
-              .map(build -> build.getDefinition().bundleHash())
-              .filter(Objects::nonNull)
-              .collect(Collectors.toSet());
-      try {
-        spec = spec.withUnpackedBundle(bundles.fetchBundle(hash, usedHashes));
-      } catch (IOException | UncheckedIOException e) {
-        throw new InconclusiveException("cannot store bundle " + hash + ": " + e, e);
-      }
+    if (hash == null) {
+      return new Build(definition, openTarget(spec), isStored, () -> false);
     }
-    return new Build(
-        definition,
-        targetOpener.apply(spec, instanceDirectory).withInstanceLimit(chooseInstanceLimit(spec)));
+    try {
+      Path content = bundles.fetchBundle(hash, listUsedHashes());
+      if (!ImplicitBundle.isImplicit(spec, content)) {
+        TargetSpec unpacked = spec.withUnpackedBundle(content);
+        if (isStored && spec.bundle() != null) {
+          EscapeCheck.checkBundle(unpacked, Path.of(spec.bundle()));
+        }
+        return new Build(definition, openTarget(unpacked), isStored, () -> false);
+      } else if (isStored) {
+        return new Build(definition, openRestoredTarget(spec, content), isStored, () -> false);
+      }
+      ChangeDetector detector = new ChangeDetector(spec, content);
+      return new Build(definition, openTarget(spec), isStored, detector::hasChangedFiles);
+    } catch (IOException | UncheckedIOException e) {
+      throw new InconclusiveException("cannot store bundle " + hash + ": " + e, e);
+    }
+  }
+
+  private Set<String> listUsedHashes() {
+    return builds.values().stream()
+        .map(build -> build.getDefinition().bundleHash())
+        .filter(Objects::nonNull)
+        .collect(Collectors.toSet());
+  }
+
+  private Target openRestoredTarget(TargetSpec spec, Path content)
+      throws IOException, InterruptedException {
+    Path root = Files.createTempDirectory(Files.createDirectories(instanceDirectory), "build-");
+    Runnable deleteFiles = () -> FileUtils.deleteQuietly(root.toFile());
+    try {
+      return openTarget(RestoredBuild.restoreBuild(spec, content, root)).withCleanup(deleteFiles);
+    } catch (IOException | InterruptedException | RuntimeException e) {
+      deleteFiles.run();
+      throw e;
+    }
+  }
+
+  private Target openTarget(TargetSpec spec) {
+    return targetOpener.apply(spec, instanceDirectory).withInstanceLimit(chooseInstanceLimit(spec));
   }
 
   /**

@@ -8,18 +8,20 @@ import isofarm.worker.load.SlotCores;
 import isofarm.worker.load.StartConcurrency;
 import java.io.IOException;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
-/** The builds that one slot used last. Two stay open, because a retest needs a control. */
+/** The builds that one slot used last. None is closed during a task. */
 public final class SlotBuilds implements AutoCloseable {
-  private static final int OPEN_BUILD_LIMIT = 2;
+  /** This many builds keep an idle instance between tasks: the tested one, and one other. */
+  private static final int RECENT_BUILD_COUNT = 2;
 
   private final Builds builds;
   private final StartConcurrency startConcurrency;
   private final SlotCores cores;
-  private final Map<String, SlotInstances> leastRecentFirst = new LinkedHashMap<>(4, 1, true);
+  private final Map<Builds.Key, SlotInstances> leastRecentFirst = new LinkedHashMap<>(4, 1, true);
 
   private final AtomicReference<@Nullable TargetSpec> selection = new AtomicReference<>();
 
@@ -31,9 +33,20 @@ public final class SlotBuilds implements AutoCloseable {
     this.startConcurrency = startConcurrency;
   }
 
-  /** Sets the {@link isofarm.api.work.LeaseReply#qualifiedIds} of the slot's next task. */
+  /**
+   * Sets the {@link isofarm.api.work.LeaseReply#qualifiedIds} of the slot's next task. Of the
+   * builds that were not used last, those that it names only stop their instances.
+   */
   public void selectCampaigns(Map<String, String> newQualifiedIds) {
     qualifiedIds = newQualifiedIds;
+    List<Map.Entry<Builds.Key, SlotInstances>> entries = List.copyOf(leastRecentFirst.entrySet());
+    for (var entry : entries.subList(0, Math.max(0, entries.size() - RECENT_BUILD_COUNT))) {
+      if (!qualifiedIds.containsValue(entry.getKey().qualifiedId())) {
+        closeBuild(entry.getKey());
+      } else if (entry.getKey().isStored()) {
+        entry.getValue().stopInstances();
+      }
+    }
   }
 
   /** Returns the id under which the worker caches and uploads the data of {@code campaignId}. */
@@ -41,18 +54,45 @@ public final class SlotBuilds implements AutoCloseable {
     return qualifiedIds.getOrDefault(campaignId, campaignId);
   }
 
+  /** Returns the instances of the build that {@code campaignId} tests. */
   public SlotInstances getInstances(String campaignId) throws IOException, InterruptedException {
-    SlotInstances instances = leastRecentFirst.get(qualifyId(campaignId));
+    return openInstances(new Builds.Key(qualifyId(campaignId), /* isStored= */ false));
+  }
+
+  /** Returns the instances of an earlier build or a baseline, which runs from its stored files. */
+  public SlotInstances getStoredInstances(String definitionId)
+      throws IOException, InterruptedException {
+    return openInstances(new Builds.Key(qualifyId(definitionId), /* isStored= */ true));
+  }
+
+  private SlotInstances openInstances(Builds.Key key) throws IOException, InterruptedException {
+    SlotInstances instances = leastRecentFirst.get(key);
     if (instances == null) {
-      if (leastRecentFirst.size() == OPEN_BUILD_LIMIT) {
-        closeLeastRecent();
-      }
-      instances =
-          new SlotInstances(
-              builds.acquireBuild(qualifyId(campaignId)), startConcurrency, cores, selection);
-      leastRecentFirst.put(qualifyId(campaignId), instances);
+      instances = new SlotInstances(builds.acquireBuild(key), startConcurrency, cores, selection);
+      leastRecentFirst.put(key, instances);
     }
     return instances;
+  }
+
+  /**
+   * Returns by id, oldest first, the waived builds of the campaign of {@code instances} that this
+   * worker can open now.
+   */
+  public Map<String, SlotInstances> openWaivedBuilds(SlotInstances instances, TimeSource clock)
+      throws InterruptedException {
+    Build build = instances.getBuild();
+    Map<String, SlotInstances> waivedBuilds = new LinkedHashMap<>();
+    for (String waivedId : build.listWaivedIds()) {
+      long startNanos = clock.getNanos();
+      try {
+        if (!build.listSuspendedIds(clock).contains(waivedId)) {
+          waivedBuilds.put(waivedId, getStoredInstances(waivedId));
+        }
+      } catch (IOException | RuntimeException e) {
+        build.suspendWaivedBuild(waivedId, e, startNanos, clock);
+      }
+    }
+    return waivedBuilds;
   }
 
   /**
@@ -67,41 +107,14 @@ public final class SlotBuilds implements AutoCloseable {
     return selection.get();
   }
 
-  private void closeLeastRecent() {
-    String qualifiedId = leastRecentFirst.keySet().iterator().next();
-    requireNonNull(leastRecentFirst.remove(qualifiedId)).close();
-    builds.releaseBuild(qualifiedId);
+  private void closeBuild(Builds.Key key) {
+    requireNonNull(leastRecentFirst.remove(key)).close();
+    builds.releaseBuild(key);
   }
 
   /** Stops the slot's instances. {@link #getInstances} may be called again afterwards. */
   @Override
   public void close() {
-    while (!leastRecentFirst.isEmpty()) {
-      closeLeastRecent();
-    }
-  }
-
-  /**
-   * Returns the instances of the baseline of {@code instances}, or null if there is no other usable
-   * build.
-   */
-  public @Nullable SlotInstances findBaseline(SlotInstances instances, TimeSource clock)
-      throws InterruptedException {
-    Build build = instances.getBuild();
-    String baselineId = build.getDefinition().baselineId();
-    if (baselineId == null || !build.mayHaveBaseline()) {
-      return null;
-    }
-    long startNanos = clock.getNanos();
-    try {
-      SlotInstances baseline = getInstances(baselineId);
-      if (!baseline.getBuild().getDefinition().hasSameBuild(build.getDefinition())) {
-        return baseline;
-      }
-      build.ignoreBaseline();
-    } catch (IOException | RuntimeException e) {
-      build.suspendBaseline(e, startNanos, clock);
-    }
-    return null;
+    List.copyOf(leastRecentFirst.keySet()).forEach(this::closeBuild);
   }
 }

@@ -2,6 +2,8 @@ package isofarm.worker.build;
 
 import isofarm.config.Campaign;
 import isofarm.config.TargetSpec;
+import isofarm.execution.ActionSupport;
+import isofarm.execution.FeatureSupport;
 import isofarm.execution.replay.LocalReplayer;
 import isofarm.execution.replay.Replay;
 import isofarm.history.run.RaceMode;
@@ -18,6 +20,7 @@ import isofarm.worker.load.StartConcurrency;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
@@ -71,7 +74,7 @@ public final class SlotInstances implements AutoCloseable {
   /** Returns this build's target with the settings that the slot has selected. */
   private Target getSelectedTarget() {
     TargetSpec recorded = selection.get();
-    return recorded == null ? build.getTarget() : build.getTarget().withSettingsOf(recorded);
+    return recorded == null ? build.getTarget() : build.selectTarget(recorded);
   }
 
   Map<String, String> getPoolSettings() {
@@ -124,6 +127,26 @@ public final class SlotInstances implements AutoCloseable {
     return reply;
   }
 
+  /**
+   * Returns a clause if another build, whose campaign recorded {@code expectedReply}, now answers
+   * BUILD like this one. A path outside its bundle has then made it start this build.
+   */
+  public Optional<String> findTestedBuildReply(String reply, @Nullable String expectedReply)
+      throws InterruptedException {
+    return (expectedReply != null
+            && !reply.equals(expectedReply)
+            && reply.equals(fetchTargetInfo().build()))
+        ? Optional.of("answered BUILD like the tested build, and not with '" + expectedReply + "'")
+        : Optional.empty();
+  }
+
+  /** Returns why this build cannot execute {@code steps}. */
+  public Optional<String> findUnsupportedStep(List<Step> steps) throws InterruptedException {
+    TargetInfo info = fetchTargetInfo();
+    return ActionSupport.findProblem(getCampaign().target(), steps)
+        .or(() -> FeatureSupport.findProblem(info, steps));
+  }
+
   /** Starts an instance only if the worker has had none with the selected settings. */
   Build.Profile fetchProfile() throws InterruptedException {
     Build.Profile profile = build.findProfile(getSelectedTarget().getSpec().settings());
@@ -148,12 +171,21 @@ public final class SlotInstances implements AutoCloseable {
     if ((!poolCores.isEmpty() && !poolCores.equals(pinned))
         || pool.usesSandbox() != target.getSpec().usesSandbox()
         || !poolSettings.equals(target.getSpec().settings())) {
-      close();
-      poolSettings = target.getSpec().settings();
-      pool = new InstancePool(target, 0);
-      replayer = new LocalReplayer(pool, 1);
+      replacePool(target);
     }
     poolCores = pinned;
+  }
+
+  /** Stops the idle instances. The next replay starts a new one. */
+  void stopInstances() {
+    replacePool(build.getTarget());
+  }
+
+  private void replacePool(Target target) {
+    close();
+    poolSettings = target.getSpec().settings();
+    pool = new InstancePool(target, 0);
+    replayer = new LocalReplayer(pool, 1);
   }
 
   @Override

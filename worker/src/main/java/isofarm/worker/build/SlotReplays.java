@@ -14,23 +14,26 @@ import isofarm.shrinker.ShrinkListener;
 import isofarm.shrinker.Shrinker;
 import isofarm.shrinker.trial.RunComparison;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** Replays on one slot's instances of a build and of its baseline, on the calling thread. */
+/** Replays on one slot's instances of a build and of the waived builds, on the calling thread. */
 public final class SlotReplays {
-  private static final int BASELINE_ATTEMPT_COUNT = 3;
+  private static final int START_ATTEMPT_COUNT = 3;
 
   private final SlotInstances instances;
-  private final @Nullable Replayer baseline;
+
+  /** By id, oldest first. A build that does not start is removed. */
+  private final Map<String, Replayer> waivedBuilds = new LinkedHashMap<>();
+
   private final TimeSource clock;
   private final Runnable onReplayed;
-  private boolean hasBaselineFailed;
   private long budgetStartNanos;
   private long budgetNanos = Long.MAX_VALUE;
 
@@ -40,21 +43,21 @@ public final class SlotReplays {
   }
 
   /** Fails a task, without counting as a failed set-up of the tested build. */
-  private static final class BaselineUnavailableException extends RuntimeException {
+  private static final class WaivedBuildUnavailableException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
-    BaselineUnavailableException(@Nullable Exception cause) {
-      super("this worker cannot open or start the baseline", cause);
+    WaivedBuildUnavailableException(@Nullable Exception cause) {
+      super("this worker cannot open or start a waived build", cause);
     }
   }
 
   public SlotReplays(
       SlotInstances instances,
-      @Nullable SlotInstances baseline,
+      Map<String, SlotInstances> waivedInstances,
       TimeSource clock,
       Runnable onReplayed) {
     this.instances = instances;
-    this.baseline = baseline == null ? null : new DirectReplayer(baseline);
+    waivedInstances.forEach((id, each) -> waivedBuilds.put(id, new DirectReplayer(each, id)));
     this.clock = clock;
     this.onReplayed = onReplayed;
   }
@@ -84,7 +87,7 @@ public final class SlotReplays {
   }
 
   public Shrinker createShrinker(ShrinkListener listener) throws InterruptedException {
-    return createShrinker(listener, new DirectReplayer(instances));
+    return createShrinker(listener, new DirectReplayer(instances, null));
   }
 
   /** Creates a shrinker whose replays on the tested build go to {@code replayer}. */
@@ -95,57 +98,80 @@ public final class SlotReplays {
         instances.getCampaign().model(), profile.info(), profile.classifier(), replayer, listener);
   }
 
-  public boolean hasBaseline() {
-    return baseline != null && !hasBaselineFailed;
+  public boolean hasWaivedBuild() {
+    return !waivedBuilds.isEmpty();
   }
 
-  /** Returns whether the campaign has a baseline that this object could not open or start. */
-  public boolean lacksBaseline() {
-    return hasBaselineFailed || (baseline == null && instances.getBuild().mayHaveBaseline());
+  /** Returns the waived builds that have started so far, oldest first. */
+  public List<String> listWaivedIds() {
+    return List.copyOf(waivedBuilds.keySet());
   }
 
-  /** Returns whether {@code slice}, which fails on the tested build, passes on the baseline. */
-  public boolean isIntroduced(Shrinker shrinker, Counterexample slice) throws InterruptedException {
-    try {
-      return baseline != null
-          && hasBaseline()
-          && shrinker.compareWithBaseline(slice, baseline) == BaselineComparison.INTRODUCED;
-    } catch (BaselineUnavailableException e) {
-      return false;
+  /** Returns the campaign's waived builds that this object could not open or start. */
+  public List<String> listMissingIds() {
+    return instances.getBuild().listWaivedIds().stream()
+        .filter(id -> !waivedBuilds.containsKey(id))
+        .toList();
+  }
+
+  /** Replays {@code slice}, which fails on the tested build, until a waived build fails too. */
+  public BuildMatch matchBuilds(Shrinker shrinker, Counterexample slice)
+      throws InterruptedException {
+    List<String> passedIds = new ArrayList<>();
+    for (String waivedId : listWaivedIds()) {
+      BaselineComparison result;
+      try {
+        result = shrinker.compareWithBaseline(slice, getWaivedBuild(waivedId));
+      } catch (WaivedBuildUnavailableException e) {
+        continue;
+      }
+      if (result == BaselineComparison.PRESENT) {
+        return new BuildMatch(passedIds, waivedId);
+      } else if (result == BaselineComparison.INTRODUCED) {
+        passedIds.add(waivedId);
+      }
     }
+    return new BuildMatch(passedIds, null);
   }
 
-  /** Replays {@code steps} of a run on the baseline. Requires {@link #hasBaseline}. */
-  public RunComparison replayRunOnBaseline(List<Step> steps) throws InterruptedException {
+  /** Replays {@code steps} of a run on the waived build {@code waivedId}. */
+  public RunComparison replayRun(String waivedId, List<Step> steps) throws InterruptedException {
     return RunComparison.replayHistory(
-        steps, instances.getCampaign().model(), Objects.requireNonNull(baseline));
+        steps, instances.getCampaign().model(), getWaivedBuild(waivedId));
   }
 
   /**
-   * Makes {@code shrinker} accept only schedules that pass on the baseline, if there is one.
+   * Makes {@code shrinker} accept only schedules that pass on the builds {@code passedIds}.
    *
-   * @throws BaselineUnavailableException if {@link #lacksBaseline}, since the search could then
-   *     reach an old bug
+   * @throws WaivedBuildUnavailableException if one is missing, since the search could then reach an
+   *     old bug
    */
-  public void requirePassOnBaseline(Shrinker shrinker) {
-    if (lacksBaseline()) {
-      throw new BaselineUnavailableException(null);
-    } else if (baseline != null) {
-      shrinker.requirePassOn(baseline);
+  public void requirePassOn(Shrinker shrinker, List<String> passedIds) {
+    if (!passedIds.isEmpty()) {
+      shrinker.requirePassOn(passedIds.stream().map(this::getWaivedBuild).toList());
     }
   }
 
-  private Replay replayOnBaseline(SlotInstances destination, List<Step> schedule, ReplayMode mode)
+  private Replayer getWaivedBuild(String waivedId) {
+    Replayer replayer = waivedBuilds.get(waivedId);
+    if (replayer == null) {
+      throw new WaivedBuildUnavailableException(null);
+    }
+    return replayer;
+  }
+
+  private Replay replayOnWaivedBuild(
+      String waivedId, SlotInstances destination, List<Step> schedule, ReplayMode mode)
       throws InterruptedException {
     long startNanos = clock.getNanos();
     for (int attemptCount = 1; ; attemptCount++) {
       try {
         return destination.replaySchedule(schedule, mode);
       } catch (InconclusiveException e) {
-        if (attemptCount == BASELINE_ATTEMPT_COUNT) {
-          hasBaselineFailed = true;
-          instances.getBuild().suspendBaseline(e, startNanos, clock);
-          throw new BaselineUnavailableException(e);
+        if (attemptCount == START_ATTEMPT_COUNT) {
+          waivedBuilds.remove(waivedId);
+          instances.getBuild().suspendWaivedBuild(waivedId, e, startNanos, clock);
+          throw new WaivedBuildUnavailableException(e);
         }
       }
     }
@@ -153,8 +179,10 @@ public final class SlotReplays {
 
   private final class DirectReplayer implements Replayer {
     private final SlotInstances destination;
+    private final @Nullable String waivedId;
 
-    DirectReplayer(SlotInstances destination) {
+    DirectReplayer(SlotInstances destination, @Nullable String waivedId) {
+      this.waivedId = waivedId;
       this.destination = destination;
     }
 
@@ -170,9 +198,9 @@ public final class SlotReplays {
       }
       try {
         Replay replay =
-            destination.equals(instances)
+            waivedId == null
                 ? destination.replaySchedule(schedule, mode)
-                : replayOnBaseline(destination, schedule, mode);
+                : replayOnWaivedBuild(waivedId, destination, schedule, mode);
         onReplayed.run();
         return CompletableFuture.completedFuture(replay);
       } catch (InterruptedException e) {

@@ -7,6 +7,7 @@ import isofarm.history.finding.Finding;
 import isofarm.history.format.FindingFormat;
 import isofarm.search.Sighting;
 import isofarm.shrinker.ReducedFinding;
+import isofarm.worker.build.BuildMatch;
 import org.apache.commons.codec.digest.DigestUtils;
 import org.jspecify.annotations.Nullable;
 
@@ -27,35 +28,42 @@ public record Candidate(
     return new Candidate(run, sighting, "setting/" + DigestUtils.md5Hex(value), null);
   }
 
-  /** Returns the candidate for a sighting whose slice has just passed on the baseline. */
-  public static Candidate forUnreducedRegression(RunPrefix run, Sighting sighting) {
-    return new Candidate(run, sighting, "unreduced/introduced", null);
+  /** Returns the candidate for a sighting whose slice has just passed on a waived build. */
+  public static Candidate forUnreducedRegression(
+      RunPrefix run, Sighting sighting, BuildMatch match) {
+    return new Candidate(run, sighting, "unreduced/introduced" + match.formatKeySuffix(), null);
   }
 
   /** Returns the candidate for a sighting that triage has not reduced within its budget. */
-  public static Candidate forUndecided(RunPrefix run, Sighting sighting, boolean isIntroduced) {
-    return new Candidate(run, sighting, isIntroduced ? "undecided/introduced" : "undecided", null);
+  public static Candidate forUndecided(RunPrefix run, Sighting sighting, BuildMatch match) {
+    String sampleKey = match.isIntroduced() ? "undecided/introduced" : "undecided";
+    return new Candidate(run, sighting, sampleKey + match.formatKeySuffix(), null);
   }
 
   /**
    * Returns the candidate for a classified sighting. The sample key includes the logarithm of its
    * size, so that a much shorter schedule of a known cause is stored too.
    */
-  public static Candidate forReduced(RunPrefix run, Sighting sighting, ReducedFinding reduced) {
+  public static Candidate forReduced(
+      RunPrefix run, Sighting sighting, ReducedFinding reduced, BuildMatch match) {
     int sizeClass = Integer.highestOneBit(reduced.counterexample().countOperations());
     String sampleKey =
         Offer.formatCauseKey(
             DigestUtils.md5Hex(reduced.cause().key()),
-            DigestUtils.md5Hex(reduced.cause().variant()) + "-" + sizeClass);
+            DigestUtils.md5Hex(reduced.cause().variant())
+                + "-"
+                + sizeClass
+                + match.formatKeySuffix());
     return new Candidate(run, sighting, sampleKey, reduced);
   }
 
   /** Returns the candidate for a classified sighting that stands for one value of a setting. */
   public static Candidate forReducedValue(
-      RunPrefix run, Sighting sighting, ReducedFinding reduced, String value) {
+      RunPrefix run, Sighting sighting, ReducedFinding reduced, BuildMatch match, String value) {
     String sampleKey =
         Offer.formatCauseKey(
-            DigestUtils.md5Hex(reduced.cause().key()), "setting-" + DigestUtils.md5Hex(value));
+            DigestUtils.md5Hex(reduced.cause().key()),
+            "setting-" + DigestUtils.md5Hex(value) + match.formatKeySuffix());
     return new Candidate(run, sighting, sampleKey, reduced);
   }
 

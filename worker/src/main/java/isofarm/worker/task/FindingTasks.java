@@ -16,6 +16,8 @@ import isofarm.shrinker.Shrinker;
 import isofarm.shrinker.publication.LabelSeries;
 import isofarm.worker.build.SlotReplays;
 import isofarm.worker.outbox.CoordinatorLink;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -30,13 +32,14 @@ record FindingTasks(CoordinatorLink link, SlotReplays replays, Replayer replayer
     Counterexample checkpoint = task.hasCheckpoint() ? downloadCheckpoint(task) : null;
     try (CheckpointSender sender = new CheckpointSender(link, task)) {
       Shrinker shrinker = replays.createShrinker(sender, replayer);
-      // A retry omits the baseline, so that a wrong comparison cannot keep a finding unreduced.
+      // A retry omits the waived builds, so that a wrong comparison cannot keep a finding
+      // unreduced.
       Optional<Counterexample> slice =
-          replays.hasBaseline() && task.missCount() == 0
+          replays.hasWaivedBuild() && task.missCount() == 0
               ? shrinker.findFailingSlice(finding, 0)
               : Optional.empty();
-      if (slice.isPresent() && replays.isIntroduced(shrinker, slice.get())) {
-        replays.requirePassOnBaseline(shrinker);
+      if (slice.isPresent()) {
+        replays.requirePassOn(shrinker, replays.matchBuilds(shrinker, slice.get()).passedIds());
       }
 
       Optional<ReducedFinding> reduced =
@@ -46,10 +49,7 @@ record FindingTasks(CoordinatorLink link, SlotReplays replays, Replayer replayer
       return createResult(
           task,
           shrinker,
-          reduced.map(
-              each ->
-                  new TaskResult.Reduced(
-                      each.counterexample(), each.cause(), replays.lacksBaseline())));
+          reduced.map(each -> new TaskResult.Reduced(each.counterexample(), each.cause())));
     }
   }
 
@@ -63,7 +63,7 @@ record FindingTasks(CoordinatorLink link, SlotReplays replays, Replayer replayer
       Shrinker shrinker = replays.createShrinker(sender, replayer);
       shrinker.setFlakyCaseCount(task.flakyCaseCount());
       if (task.cause().isIntroduced()) {
-        replays.requirePassOnBaseline(shrinker);
+        replays.requirePassOn(shrinker, listPassedIds(shrinker, reduced.counterexample()));
       }
       return createResult(
           task,
@@ -72,6 +72,14 @@ record FindingTasks(CoordinatorLink link, SlotReplays replays, Replayer replayer
               .publishCase(finding, reduced, checkpoint, task.missCount())
               .map(FindingTasks::convertCase));
     }
+  }
+
+  /** An introduced cause has passed on a waived build, so a single one needs no comparison. */
+  private List<String> listPassedIds(Shrinker shrinker, Counterexample reduced)
+      throws InterruptedException {
+    List<String> waivedIds = new ArrayList<>(replays.listWaivedIds());
+    waivedIds.addAll(replays.listMissingIds());
+    return waivedIds.size() <= 1 ? waivedIds : replays.matchBuilds(shrinker, reduced).passedIds();
   }
 
   TaskResult confirmFinding(Task.Confirm task) throws InterruptedException {

@@ -12,6 +12,7 @@ import isofarm.search.RunListener;
 import isofarm.search.RunResult;
 import isofarm.search.Sighting;
 import isofarm.target.Instance;
+import isofarm.worker.build.Build;
 import isofarm.worker.build.SlotInstances;
 import isofarm.worker.outbox.Candidate;
 import isofarm.worker.outbox.RunPrefix;
@@ -20,7 +21,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One seed on one fresh instance. It hands its sightings to the outbox and to triage, and never
@@ -37,8 +37,7 @@ final class FuzzRun implements RunListener {
 
   private final Triage triage;
   private final Duration startTime;
-  private final @Nullable String programDigest;
-  private final boolean hasBaseline;
+  private final Build build;
   private long sightingCount;
 
   FuzzRun(
@@ -50,8 +49,7 @@ final class FuzzRun implements RunListener {
       Instance instance) {
     triage = instances.getBuild().getTriage();
     startTime = instances.getStartTime();
-    programDigest = instances.getBuild().findProgramDigest(instance);
-    hasBaseline = instances.getBuild().mayHaveBaseline();
+    build = instances.getBuild();
     this.runner = runner;
     this.task = task;
     this.held = held;
@@ -82,7 +80,7 @@ final class FuzzRun implements RunListener {
     for (Sighting sighting : sightings) {
       runner.outbox().addCandidate(campaignId, Candidate.forUnexamined(prefix, sighting));
     }
-    if (hasBaseline && !sightings.isEmpty()) {
+    if (!build.listWaivedIds().isEmpty() && !sightings.isEmpty()) {
       // An added bug can have an old one's fingerprint key, and differ only in its settings.
       for (String value : origin.target().listDrawnValues()) {
         if (triage.addSightedValue(value)) {
@@ -109,7 +107,8 @@ final class FuzzRun implements RunListener {
         && !runner.clock().hasElapsed(startNanos, task.timeLimit());
   }
 
-  TaskResult.Fuzzed createResult(RunResult run, int replayedSightingCount, boolean lacksBaseline) {
+  TaskResult.Fuzzed createResult(
+      RunResult run, int replayedSightingCount, List<String> missingBuildIds) {
     return new TaskResult.Fuzzed(
         origin.build(),
         run.statistics(),
@@ -119,7 +118,7 @@ final class FuzzRun implements RunListener {
             && TargetFailure.FATAL_NAMES.contains(run.failure().anomaly())
             && !(run.failure() instanceof TargetFailure.Crash crash && crash.hasSanitizerReport()),
         replayedSightingCount,
-        lacksBaseline,
-        programDigest);
+        missingBuildIds,
+        build.hasChangedFiles());
   }
 }

@@ -10,7 +10,6 @@ import isofarm.base.InconclusiveException;
 import isofarm.base.InvalidInputException;
 import isofarm.config.Campaign;
 import isofarm.config.TargetSpec;
-import isofarm.execution.ActionSupport;
 import isofarm.execution.FeatureSupport;
 import isofarm.execution.replay.Replayer;
 import isofarm.history.finding.Case;
@@ -22,7 +21,6 @@ import isofarm.history.finding.Label;
 import isofarm.history.finding.ReplayCounts;
 import isofarm.history.finding.RunOrigin;
 import isofarm.history.format.FindingFormat;
-import isofarm.history.step.Step;
 import isofarm.shrinker.retest.CaseMigration;
 import isofarm.shrinker.retest.ReplaySeries;
 import isofarm.shrinker.retest.Retest;
@@ -78,21 +76,13 @@ record RetestTask(TaskRunner runner, Task.Retest task, SlotInstances instances) 
             : fetchCase(api -> api.getRetestCase(task.findingId(), true)).orElse(null);
     Campaign campaign = instances.getCampaign();
     if (masked == null
-        || findUnsupportedStep(campaign.target(), instances.fetchTargetInfo(), masked)
-            .isPresent()) {
+        || instances.findUnsupportedStep(masked.counterexample().steps()).isPresent()) {
       return false;
     }
     Case migrated = new CaseMigration(masked, campaign.isolation(), campaign.model()).migrateCase();
     Finding finding = new Finding(migrated.origin(), migrated.counterexample());
     ReplaySeries series = new ReplaySeries(finding, migrated.replays(), replayer);
     return series.replayUntilDecided().reproduction() != null;
-  }
-
-  private static Optional<String> findUnsupportedStep(
-      TargetSpec target, TargetInfo info, Case stored) {
-    List<Step> steps = stored.counterexample().steps();
-    return ActionSupport.findProblem(target, steps)
-        .or(() -> FeatureSupport.findProblem(info, steps));
   }
 
   private Optional<Case> fetchCase(CoordinatorLink.Query<Case> query) throws InterruptedException {
@@ -131,7 +121,7 @@ record RetestTask(TaskRunner runner, Task.Retest task, SlotInstances instances) 
       return createResultWithoutRuns(
           Verdict.UNDECIDABLE, findUnlistedSetting(stored.origin().target()).orElseThrow(() -> e));
     }
-    Optional<String> problem = findUnsupportedStep(target, info, stored);
+    Optional<String> problem = instances.findUnsupportedStep(stored.counterexample().steps());
     if (problem.isPresent()) {
       return createResultWithoutRuns(Verdict.UNDECIDABLE, problem.get());
     }
@@ -152,7 +142,7 @@ record RetestTask(TaskRunner runner, Task.Retest task, SlotInstances instances) 
               .withNeighbors(info, task.causeKey())
               .decideVerdict();
     }
-    result = checkControlBuild(migration.adjustResult(result), info.build());
+    result = checkControlBuild(migration.adjustResult(result));
     Verdict verdict = convertVerdict(result);
     Counterexample reproduction = result.reproduction();
     String findingId =
@@ -167,19 +157,18 @@ record RetestTask(TaskRunner runner, Task.Retest task, SlotInstances instances) 
   }
 
   /** A path outside its bundle can make the control start the tested build. */
-  private RetestResult checkControlBuild(RetestResult result, String testedBuild)
+  private RetestResult checkControlBuild(RetestResult result)
       throws IOException, InterruptedException {
     String controlId = task.controlCampaignId();
-    String expected = task.controlBuild();
-    if (result.control() == null
-        || controlId == null
-        || expected == null
-        || expected.equals(testedBuild)
-        || !runner.builds().getInstances(controlId).fetchTargetInfo().build().equals(testedBuild)) {
+    if (result.control() == null || controlId == null) {
       return result;
     }
-    String explanation =
-        "the control answered BUILD like the tested build, and not with '" + expected + "'";
+    String reply = runner.builds().getStoredInstances(controlId).fetchTargetInfo().build();
+    Optional<String> mismatch = instances.findTestedBuildReply(reply, task.controlBuild());
+    if (mismatch.isEmpty()) {
+      return result;
+    }
+    String explanation = "the control " + mismatch.get();
     return result.verdict() == CaseVerdict.FIXED
         ? RetestResult.forUnusableBuild(explanation + ", and reproduced the failure")
         : result.ignorePassingControl(explanation);
@@ -199,7 +188,7 @@ record RetestTask(TaskRunner runner, Task.Retest task, SlotInstances instances) 
       throws IOException, InterruptedException {
     String controlId = task.controlCampaignId();
     try {
-      return controlId == null ? null : runner.openOtherBuild(controlId, held);
+      return controlId == null ? null : runner.openStoredBuild(controlId, held);
     } catch (InconclusiveException | InvalidInputException e) {
       LOGGER.warn("{} cannot open its control {}: {}", task.getJobId(), controlId, e.getMessage());
       return null;

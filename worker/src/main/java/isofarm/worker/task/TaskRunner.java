@@ -23,6 +23,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 
 /** Runs the tasks of one slot. */
 public record TaskRunner(
@@ -48,26 +49,27 @@ public record TaskRunner(
     if (task instanceof Task.Replay replay) {
       return runReplay(replay, held, instances);
     }
-    // Other tasks open a second build of their own, which would close the baseline.
-    SlotInstances baseline =
+    Map<String, SlotInstances> waivedBuilds =
         task instanceof Task.Reduce || task instanceof Task.Publish
-            ? builds.findBaseline(instances, clock)
-            : null;
+            ? builds.openWaivedBuilds(instances, clock)
+            : Map.of();
     held.allowInterrupts();
     try (SpreadReplayer replayer =
         new SpreadReplayer(instances::replaySchedule, clock, held::recordProgress)) {
       replayer.startExchange(link, worker.id(), task.taskId(), builds::getSelection);
       FindingTasks findings =
           new FindingTasks(
-              link, new SlotReplays(instances, baseline, clock, held::recordProgress), replayer);
+              link,
+              new SlotReplays(instances, waivedBuilds, clock, held::recordProgress),
+              replayer);
       if (task instanceof Task.Reduce reduce) {
         return findings.reduceFinding(reduce);
       } else if (task instanceof Task.Publish publish) {
         return findings.publishCase(publish);
       } else if (task instanceof Task.Confirm confirm) {
         return findings.confirmFinding(confirm);
-      } else if (task instanceof Task.Backdate backdate) {
-        return new BackdateTask(this, backdate, replayer).backdateCase(held);
+      } else if (task instanceof Task.Compare compare) {
+        return new CompareTask(this, compare, instances, replayer).compareBuilds(held);
       }
       return new RetestTask(this, (Task.Retest) task, instances).retestCase(replayer, held);
     } finally {
@@ -76,10 +78,10 @@ public record TaskRunner(
   }
 
   /** Its replays stay on this slot, because replay jobs run on their task's own build. */
-  SpreadReplayer openOtherBuild(String campaignId, HeldTask held)
+  SpreadReplayer openStoredBuild(String definitionId, HeldTask held)
       throws IOException, InterruptedException {
     return new SpreadReplayer(
-        builds.getInstances(campaignId)::replaySchedule, clock, held::recordProgress);
+        builds.getStoredInstances(definitionId)::replaySchedule, clock, held::recordProgress);
   }
 
   /** Runs a seed, and then examines the worker's queued sightings on the run's instance. */
@@ -118,30 +120,27 @@ public record TaskRunner(
     }
     triage.addRun(clock.getNanos() - startNanos, result.statistics().statementCount());
     if ((held.isEnding() && !held.isDraining()) || !triage.hasWork()) {
-      return run.createResult(result, 0, /* lacksBaseline= */ false);
+      return run.createResult(result, 0, instances.getBuild().listSuspendedIds(clock));
     }
-    SlotInstances baseline =
-        instances.getBuild().isBaselineSuspended(clock)
-            ? null
-            : builds.findBaseline(instances, clock);
-    SlotReplays replays = new SlotReplays(instances, baseline, clock, held::recordProgress);
+    SlotReplays replays =
+        new SlotReplays(
+            instances, builds.openWaivedBuilds(instances, clock), clock, held::recordProgress);
     SightingExaminer examiner =
         new SightingExaminer(
             triage,
             replays,
             candidate -> outbox.addCandidate(builds.qualifyId(task.campaignId()), candidate));
     runUntilEnd(held, examiner::examineSightings);
-    if (held.isDraining() && replays.hasBaseline()) {
-
+    if (held.isDraining() && replays.hasWaivedBuild()) {
       Duration timeout =
           computeGracePeriod(
               instances.getCampaign(), startAge.plusNanos(clock.getNanos() - startNanos));
       runUntilEnd(HeldTask.createWithTimeout(timeout), examiner::finishComparisons);
     }
-    return run.createResult(result, examiner.getReplayedCount(), replays.lacksBaseline());
+    return run.createResult(result, examiner.getReplayedCount(), replays.listMissingIds());
   }
 
-  /** Returns how long the last sightings may be compared with the baseline during the drain. */
+  /** Returns how long the last sightings may be compared with waived builds during the drain. */
   private static Duration computeGracePeriod(Campaign campaign, Duration fuzzingTime) {
     Duration drainTime =
         Collections.min(

@@ -2,6 +2,7 @@ package isofarm.worker.triage;
 
 import isofarm.history.finding.Counterexample;
 import isofarm.search.Sighting;
+import isofarm.worker.build.BuildMatch;
 import isofarm.worker.outbox.RunPrefix;
 
 /** A sighting and the progress of its triage. It belongs to the queue or to one slot. */
@@ -20,11 +21,11 @@ final class QueuedSighting {
   /** Whether {@link #schedule} has failed in a replay. */
   boolean hasSlice;
 
-  /** Whether {@link #isIntroduced} is the result of a comparison. */
+  /** Whether {@link #match} is the result of a comparison. */
   boolean isCompared;
 
-  /** Whether {@link #schedule} passes on the baseline. */
-  boolean isIntroduced;
+  /** The waived builds on which {@link #schedule} passes, and the first on which it fails. */
+  BuildMatch match = BuildMatch.NONE;
 
   /** The earlier attempts that exceeded their budget or did not reproduce the failure. */
   int attemptCount;
@@ -33,8 +34,8 @@ final class QueuedSighting {
   int missCount;
 
   /**
-   * Whether its run has been compared with the baseline, and no replay has shown its failure there.
-   * It changes only under the lock of {@link Triage}, while the sighting is in no queue.
+   * Whether its run has been compared with the waived builds, and no replay has shown its failure
+   * there. It changes only under the lock of {@link Triage}, while the sighting is in no queue.
    */
   boolean isUnmatched;
 

@@ -35,7 +35,8 @@ final class RunReplayLimit {
   }
 
   /** Returns null if the baseline takes much longer for {@code steps} than their fuzzing did. */
-  @Nullable RunComparison replayRun(SlotReplays replays, List<Step> steps, long nanosPerStatement)
+  @Nullable RunComparison replayRun(
+      SlotReplays replays, String waivedId, List<Step> steps, long nanosPerStatement)
       throws InterruptedException {
     HeldTask timeout =
         HeldTask.createWithTimeout(
@@ -44,7 +45,7 @@ final class RunReplayLimit {
                 .plusNanos(REPLAY_TO_FUZZING_RATIO * nanosPerStatement * steps.size()));
     timeout.allowInterrupts();
     try {
-      RunComparison comparison = replays.replayRunOnBaseline(steps);
+      RunComparison comparison = replays.replayRun(waivedId, steps);
       stepCount.updateAndGet(count -> Math.min(MAX_STEP_COUNT, count + count / DIVISOR));
       return comparison;
     } catch (InterruptedException | RuntimeException e) {

@@ -7,8 +7,8 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * The sightings of one run that are not known to recur on the baseline. It belongs to the queue of
- * {@link Triage} or to one slot.
+ * The sightings of one run that are not known to recur on a waived build. It belongs to the queue
+ * of {@link Triage} or to one slot.
  */
 record RunSightings(List<QueuedSighting> unmatched, boolean hasOneHistory) {
   /** The screening of one sighting takes about as long as the replay of this many steps. */
@@ -22,10 +22,11 @@ record RunSightings(List<QueuedSighting> unmatched, boolean hasOneHistory) {
   }
 
   /**
-   * Replays the run on the baseline, and removes the sightings that recur. Further replays match
-   * those of an intermittent bug.
+   * Replays the run on the build {@code waivedId}, and removes the sightings that recur. Further
+   * replays match those of an intermittent bug.
    */
-  void removeRecurring(SlotReplays replays, Triage triage) throws InterruptedException {
+  void removeRecurring(SlotReplays replays, String waivedId, Triage triage)
+      throws InterruptedException {
     RunReplayLimit limit = triage.runReplayLimit;
     unmatched.sort(Comparator.comparingInt(each -> each.sighting.stepCount()));
     for (int count = countWorthReplaying(limit.getStepCount());
@@ -35,7 +36,8 @@ record RunSightings(List<QueuedSighting> unmatched, boolean hasOneHistory) {
 
       replays.selectSettings(last.run.origin().target());
       RunComparison comparison =
-          limit.replayRun(replays, last.getHistory().steps(), triage.getNanosPerStatement());
+          limit.replayRun(
+              replays, waivedId, last.getHistory().steps(), triage.getNanosPerStatement());
       if (comparison == null) {
         return;
       }

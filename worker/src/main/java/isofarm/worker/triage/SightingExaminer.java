@@ -5,6 +5,7 @@ import isofarm.history.finding.Counterexample;
 import isofarm.shrinker.ReducedFinding;
 import isofarm.shrinker.ShrinkListener;
 import isofarm.shrinker.Shrinker;
+import isofarm.worker.build.BuildMatch;
 import isofarm.worker.build.SlotReplays;
 import isofarm.worker.outbox.Candidate;
 import java.util.List;
@@ -88,7 +89,7 @@ public final class SightingExaminer {
 
     for (Stage stage = chooseStage.get(); stage != null; stage = chooseStage.get()) {
       boolean hasTakenUnmatched = false;
-      boolean isBatched = replays.hasBaseline() && stage.isScreening();
+      boolean isBatched = replays.hasWaivedBuild() && stage.isScreening();
       for (int count = isBatched ? SLICES_PER_BATCH : 1; count > 0; count--) {
         boolean mayChangeSettings =
             replays.getNanos() - settingsChangeNanos
@@ -112,32 +113,37 @@ public final class SightingExaminer {
       RunSightings run = triage.takeRun();
       if (run == null) {
         return;
-      } else if (replays.hasBaseline()) {
+      } else if (replays.hasWaivedBuild()) {
         compareRun(run);
       }
     }
   }
 
   private void compareRun(RunSightings run) throws InterruptedException {
-    long startNanos = replays.getNanos();
+    for (String waivedId : replays.listWaivedIds()) {
+      compareRun(run, waivedId);
+    }
+    triage.prioritizeUnmatched(run);
+  }
 
+  private void compareRun(RunSightings run, String waivedId) throws InterruptedException {
+    long startNanos = replays.getNanos();
     replays.startBudget(Long.MAX_VALUE);
     try {
-      run.removeRecurring(replays, triage);
+      run.removeRecurring(replays, waivedId, triage);
     } catch (InterruptedException | RuntimeException e) {
       if (Thread.interrupted() || e instanceof InterruptedException) {
         triage.queueRun(run);
         throw new InterruptedException();
       }
-      // The baseline may lack a feature of the run, which most slices do not use.
+      // The build may lack a feature of the run, which most slices do not use.
       LOGGER.debug(
-          "the baseline did not replay a run with {} sightings", run.unmatched().size(), e);
+          "{} did not replay a run with {} sightings", waivedId, run.unmatched().size(), e);
     } finally {
       long nanos = replays.getNanos() - startNanos;
       triage.addTime(Stage.CONTROL, nanos);
       triage.addComparisonTime(nanos);
     }
-    triage.prioritizeUnmatched(run);
   }
 
   private boolean hasPoolSettings(QueuedSighting queued) {
@@ -174,7 +180,7 @@ public final class SightingExaminer {
       }
       // The run's result must not be lost, and a reduce job reports the failure if it persists.
       LOGGER.warn("the triage of a sighting of seed {} failed", queued.run.origin().seed(), e);
-      outbox.accept(Candidate.forUndecided(queued.run, queued.sighting, queued.isIntroduced));
+      outbox.accept(Candidate.forUndecided(queued.run, queued.sighting, queued.match));
       nextStage = null;
     } finally {
       long nanos = replays.getNanos() - startNanos;
@@ -200,7 +206,7 @@ public final class SightingExaminer {
 
   private Stage replayControls(QueuedSighting queued) throws InterruptedException {
     Shrinker shrinker = replays.createShrinker(ShrinkListener.NONE);
-    compareWithBaseline(queued);
+    matchWaivedBuilds(queued);
     Set<String> present = shrinker.listConditions(queued.schedule);
     List<Set<String>> controls =
         triage.listKnownConditions(queued, listSampledValues(queued)).stream()
@@ -220,29 +226,29 @@ public final class SightingExaminer {
    * be muted under one value, and newer than the muting under another.
    */
   private List<String> listSampledValues(QueuedSighting queued) {
-    return replays.hasBaseline() ? queued.run.origin().target().listDrawnValues() : List.of();
+    return replays.hasWaivedBuild() ? queued.run.origin().target().listDrawnValues() : List.of();
   }
 
-  private void compareWithBaseline(QueuedSighting queued) throws InterruptedException {
-    queued.isIntroduced =
-        replays.isIntroduced(replays.createShrinker(ShrinkListener.NONE), queued.schedule);
+  private void matchWaivedBuilds(QueuedSighting queued) throws InterruptedException {
+    queued.match =
+        replays.matchBuilds(replays.createShrinker(ShrinkListener.NONE), queued.schedule);
     queued.isCompared = true;
-    if (replays.hasBaseline() && !queued.isIntroduced) {
+    if (replays.hasWaivedBuild() && !queued.match.isRegression()) {
       triage.recordRecurring(List.of(queued));
     }
     // The queue is discarded when fuzzing ends, but the drain waits for a stored finding.
-    if (queued.isIntroduced && !triage.hasIntroducedCause()) {
-      outbox.accept(Candidate.forUnreducedRegression(queued.run, queued.sighting));
+    if (queued.match.isIntroduced() && !triage.hasIntroducedCause(queued.match)) {
+      outbox.accept(Candidate.forUnreducedRegression(queued.run, queued.sighting, queued.match));
     }
   }
 
   private @Nullable Stage reduceSighting(QueuedSighting queued) throws InterruptedException {
     // Screening has exceeded its budget. Without the comparison, a regression could slip to an old
     // bug.
-    if (replays.hasBaseline()
+    if (replays.hasWaivedBuild()
         && !queued.isCompared
         && (queued.hasSlice || findSlice(queued) == Stage.CONTROL)) {
-      compareWithBaseline(queued);
+      matchWaivedBuilds(queued);
     }
     Shrinker shrinker =
         replays.createShrinker(
@@ -257,9 +263,7 @@ public final class SightingExaminer {
                 queued.schedule = smaller;
               }
             });
-    if (queued.isIntroduced) {
-      replays.requirePassOnBaseline(shrinker);
-    }
+    replays.requirePassOn(shrinker, queued.match.passedIds());
     Optional<ReducedFinding> reduced = shrinker.reduceFinding(queued.schedule, queued.missCount);
     if (reduced.isEmpty()) {
       queued.missCount++;
@@ -268,17 +272,22 @@ public final class SightingExaminer {
       return postponeSighting(queued);
     }
     queued.schedule = reduced.get().counterexample();
-    if (!queued.isIntroduced && replays.isIntroduced(shrinker, queued.schedule)) {
-      // It had no slice to compare, or its slice also showed a bug of the baseline.
-      queued.isIntroduced = true;
-      return Stage.UNEXPLAINED;
+    if (!queued.match.isRegression()) {
+      // It had no slice to compare, or its slice also showed a bug of a waived build.
+      BuildMatch match = replays.matchBuilds(shrinker, queued.schedule);
+      if (match.passedIds().size() > queued.match.passedIds().size()) {
+        queued.match = match;
+        return Stage.UNEXPLAINED;
+      }
     }
     triage.recordCause(queued, reduced.get().cause());
     TriageLog.recordCause(queued, reduced.get().cause());
-    outbox.accept(Candidate.forReduced(queued.run, queued.sighting, reduced.get()));
+    outbox.accept(Candidate.forReduced(queued.run, queued.sighting, reduced.get(), queued.match));
     for (String value :
         triage.recordSettingValues(queued, reduced.get().cause(), listSampledValues(queued))) {
-      outbox.accept(Candidate.forReducedValue(queued.run, queued.sighting, reduced.get(), value));
+      outbox.accept(
+          Candidate.forReducedValue(
+              queued.run, queued.sighting, reduced.get(), queued.match, value));
     }
     return null;
   }
@@ -289,8 +298,9 @@ public final class SightingExaminer {
     boolean isLastAttempt =
         ++queued.attemptCount == MAX_ATTEMPT_COUNT || queued.missCount == MAX_MISS_COUNT;
     // These are the costliest findings, and the drain waits for each, so few are uploaded.
-    if (isLastAttempt || (queued.isIntroduced && queued.attemptCount == ATTEMPTS_BEFORE_UPLOAD)) {
-      outbox.accept(Candidate.forUndecided(queued.run, queued.sighting, queued.isIntroduced));
+    if (isLastAttempt
+        || (queued.match.isIntroduced() && queued.attemptCount == ATTEMPTS_BEFORE_UPLOAD)) {
+      outbox.accept(Candidate.forUndecided(queued.run, queued.sighting, queued.match));
     }
     if (isLastAttempt) {
       return null;

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import isofarm.history.finding.Cause;
 import isofarm.history.finding.Fingerprint;
 import isofarm.search.Sighting;
+import isofarm.worker.build.BuildMatch;
 import isofarm.worker.outbox.RunPrefix;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -72,8 +73,11 @@ public final class Triage {
   private final Set<String> sightedValues = new HashSet<>();
   private final KnownCauses allCauses = new KnownCauses();
 
-  /** No cause that the baseline has can explain a slice that passes on the baseline. */
-  private final KnownCauses introducedCauses = new KnownCauses();
+  /** No cause that a waived build has can explain a slice that passes on that build. */
+  private final Map<BuildMatch, KnownCauses> introducedCauses = new HashMap<>();
+
+  /** The matches for which fresh instances have confirmed an introduced cause. */
+  private final Set<BuildMatch> confirmedMatches = new HashSet<>();
 
   /**
    * The sightings that have recurred on the baseline, by fingerprint key. The unmatched sightings
@@ -108,8 +112,6 @@ public final class Triage {
 
   private @Nullable Long firstRunNanos;
   private long statementCount;
-  private boolean hasIntroducedCause;
-
   private boolean hasRegression;
 
   /** Creates a queue whose sightings at most {@code slotLimit} slots examine at once. */
@@ -290,12 +292,12 @@ public final class Triage {
 
   /** Adds {@code queued} to the queue of its stage. A full queue drops its last sighting. */
   synchronized void queueSighting(QueuedSighting queued) {
-    hasRegression |= queued.isIntroduced;
+    hasRegression |= queued.match.isRegression();
     queued.isDropped = false;
-    queued.isUnmatched &= queued.isIntroduced || !queued.isCompared;
+    queued.isUnmatched &= queued.match.isRegression() || !queued.isCompared;
     Fingerprint fingerprint = queued.sighting.fingerprint();
     double score = getCauses(queued).scoreFingerprint(fingerprint);
-    if (queued.isUnmatched && !queued.isIntroduced) {
+    if (queued.isUnmatched && !queued.match.isRegression()) {
       score = Math.min(score, recurringSamples.scoreFingerprint(fingerprint));
     }
     queued.priority = Math.scalb(score, -queued.attemptCount);
@@ -330,12 +332,14 @@ public final class Triage {
     return hasRegression;
   }
 
-  synchronized boolean hasIntroducedCause() {
-    return hasIntroducedCause;
+  synchronized boolean hasIntroducedCause(BuildMatch match) {
+    return confirmedMatches.contains(match);
   }
 
   synchronized void recordCause(QueuedSighting queued, Cause cause) {
-    hasIntroducedCause |= cause.isIntroduced();
+    if (cause.isIntroduced()) {
+      confirmedMatches.add(queued.match);
+    }
     if (!allCauses.hasCause(cause.key())) {
       lastNewCauseNanos = Math.max(lastNewCauseNanos, getTriageNanos());
     }
@@ -352,8 +356,8 @@ public final class Triage {
 
   private void addSample(QueuedSighting queued, String causeKey) {
     boolean hasChanged = allCauses.addSample(causeKey, queued.sighting.fingerprint());
-    if (queued.isIntroduced) {
-      hasChanged |= introducedCauses.addSample(causeKey, queued.sighting.fingerprint());
+    if (queued.match.isIntroduced()) {
+      hasChanged |= getCauses(queued).addSample(causeKey, queued.sighting.fingerprint());
     }
     if (hasChanged) {
       rankSightings();
@@ -410,7 +414,9 @@ public final class Triage {
   }
 
   private KnownCauses getCauses(QueuedSighting queued) {
-    return queued.isIntroduced ? introducedCauses : allCauses;
+    return queued.match.isIntroduced()
+        ? introducedCauses.computeIfAbsent(queued.match, unused -> new KnownCauses())
+        : allCauses;
   }
 
   private boolean hasSightings(Stage stage) {

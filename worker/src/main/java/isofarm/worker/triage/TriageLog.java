@@ -57,7 +57,7 @@ final class TriageLog {
     line.put("sighting", queued.sequenceNumber)
         .put("fingerprint_key", queued.sighting.fingerprint().key())
         .put("stage", EnumNames.formatName(queued.stage))
-        .put("introduced", queued.isIntroduced)
+        .put("introduced", queued.match.isIntroduced())
         .put("unmatched", queued.isUnmatched)
         .put("priority", queued.priority)
         .put("step_count", queued.schedule.steps().size());

@@ -53,7 +53,11 @@ public final class InMemoryBuilds {
             },
             () -> {});
     return new SlotInstances(
-        new Build(new CampaignDefinition("c1", "uid", campaign, null, null, List.of()), target),
+        new Build(
+            new CampaignDefinition("c1", "uid", campaign, null, null, List.of("w1", "w2")),
+            target,
+            false,
+            () -> false),
         StartConcurrency.createSerial(),
         SlotCores.createUnpinned(),
         new AtomicReference<>());

@@ -96,7 +96,9 @@ class SlotInstancesTest {
     Build build =
         new Build(
             new CampaignDefinition("c1", "uid", campaign, null, null, List.of()),
-            new Target(campaign.target(), this::startInstance, () -> {}));
+            new Target(campaign.target(), this::startInstance, () -> {}),
+            false,
+            () -> false);
     return new SlotInstances(
         build,
         new StartConcurrency(() -> 0, () -> 1),

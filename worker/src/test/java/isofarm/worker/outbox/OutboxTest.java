@@ -16,6 +16,7 @@ import isofarm.coordinator.Samples;
 import isofarm.history.finding.Counterexample;
 import isofarm.history.run.RunFeedback;
 import isofarm.search.Sighting;
+import isofarm.worker.build.BuildMatch;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
@@ -164,7 +165,7 @@ class OutboxTest {
     Sighting sighting =
         new Sighting(lostUpdate.failure(), UPLOAD.fingerprint(), lostUpdate.steps().size());
     outbox.addCandidate("c1", Candidate.forUnexamined(run, sighting));
-    outbox.addCandidate("c1", Candidate.forUndecided(run, sighting, false));
+    outbox.addCandidate("c1", Candidate.forUndecided(run, sighting, BuildMatch.NONE));
     AtomicBoolean isDelivered = new AtomicBoolean();
     TaskResult result =
         new TaskResult.Fuzzed(

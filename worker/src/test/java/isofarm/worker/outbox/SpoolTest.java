@@ -40,7 +40,8 @@ class SpoolTest {
   @CsvSource({
     "format-1, c3, 4, late-read|read-skew",
     "format-2, c4, 3, 'non-repeatable-read'",
-    "format-3, c5, 3, phantom"
+    "format-3, c5, 3, phantom",
+    "format-4, c12.0441dbfc31fb63cf, 6, read-skew"
   })
   void opensReleasedSpool(String name, String campaignId, int entryCount, String expectedKey)
       throws IOException {

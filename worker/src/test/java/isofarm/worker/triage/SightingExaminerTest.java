@@ -37,8 +37,11 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -64,6 +67,7 @@ class SightingExaminerTest implements TimeSource {
   private int sightingCount;
   private int minSightingCount = 150;
   private SlotReplays replays;
+  private SlotInstances laterWaivedBuild;
 
   @AfterEach
   void closeBuilds() {
@@ -98,6 +102,35 @@ class SightingExaminerTest implements TimeSource {
         .noneMatch(each -> failsOn(each, Bug.LAST_SHARD_UNCHECKED));
   }
 
+  @Test
+  void bugOfALaterWaivedBuildIsSampledApartFromThatOfTheOldest() throws Exception {
+    laterWaivedBuild = openBuild(Bug.LAST_SHARD_UNCHECKED, Bug.LAST_COMMIT_ONLY);
+
+    examineFlood(
+        openBuild(Bug.LAST_SHARD_UNCHECKED, Bug.LAST_COMMIT_ONLY),
+        openBuild(Bug.LAST_SHARD_UNCHECKED),
+        600);
+
+    assertThat(candidates)
+        .filteredOn(each -> each.reduced() != null && each.sampleKey().endsWith("-w2"))
+        .isNotEmpty()
+        .noneMatch(each -> failsOn(each.reduced(), Bug.LAST_SHARD_UNCHECKED));
+    assertThat(candidates).extracting(Candidate::sampleKey).doesNotContain("unreduced/introduced");
+  }
+
+  @Test
+  void regressionIsReducedToAScheduleThatPassesOnEveryWaivedBuild() throws Exception {
+    laterWaivedBuild = openBuild(Bug.LAST_SHARD_UNCHECKED);
+
+    examineFlood(openBuild(Bug.LAST_SHARD_UNCHECKED, Bug.LAST_COMMIT_ONLY), openBuild(), 600);
+
+    assertThat(candidates)
+        .filteredOn(each -> each.reduced() != null && each.reduced().cause().isIntroduced())
+        .filteredOn(each -> !each.sampleKey().endsWith("-w2"))
+        .isNotEmpty()
+        .noneMatch(each -> failsOn(each.reduced(), Bug.LAST_SHARD_UNCHECKED));
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void oneFailedReplayDoesNotEndTheComparisons(boolean isUnsupportedSchedule) throws Exception {
@@ -115,7 +148,7 @@ class SightingExaminerTest implements TimeSource {
     examineFlood(openBuild(Bug.LOST_UPDATE), baseline, 600);
 
     assertThat(listReductions()).anyMatch(each -> each.cause().isIntroduced());
-    assertThat(replays.lacksBaseline()).isFalse();
+    assertThat(replays.listMissingIds()).doesNotContain("w1");
   }
 
   @Test
@@ -131,10 +164,10 @@ class SightingExaminerTest implements TimeSource {
         600);
 
     assertThat(listReductions()).isNotEmpty();
-    assertThat(replays.lacksBaseline()).isTrue();
-    assertThat(build.getBuild().isBaselineSuspended(this)).isTrue();
+    assertThat(replays.listMissingIds()).contains("w1");
+    assertThat(build.getBuild().listSuspendedIds(this)).containsExactly("w1");
     nanos += Duration.ofMinutes(1).toNanos();
-    assertThat(build.getBuild().isBaselineSuspended(this)).isFalse();
+    assertThat(build.getBuild().listSuspendedIds(this)).isEmpty();
   }
 
   private SlotInstances openBaseline(Runnable onStart) {
@@ -366,7 +399,10 @@ class SightingExaminerTest implements TimeSource {
       throws InterruptedException {
     Triage triage = build.getBuild().getTriage();
     triage.addRun(fuzzingReplayCount * replayTime.toNanos(), 10L * fuzzingReplayCount);
-    replays = new SlotReplays(build, baseline, this, () -> nanos += replayTime.toNanos());
+    Map<String, SlotInstances> waivedBuilds = new LinkedHashMap<>();
+    Optional.ofNullable(baseline).ifPresent(each -> waivedBuilds.put("w1", each));
+    Optional.ofNullable(laterWaivedBuild).ifPresent(each -> waivedBuilds.put("w2", each));
+    replays = new SlotReplays(build, waivedBuilds, this, () -> nanos += replayTime.toNanos());
     SightingExaminer examiner = new SightingExaminer(triage, replays, candidates::add);
     examiner.examineSightings();
     return examiner.getReplayedCount();

@@ -1,6 +1,5 @@
 package isofarm.benchmarks.fault.check;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -17,10 +16,10 @@ public record RecordChecker(Duration leaseTimeout, Duration clockError, boolean 
   /** With a task type, the name of the count of tasks whose worker died while it held them. */
   public static final String UNREPORTED_PREFIX = "tasks never reported by their worker: ";
 
-  /** With the last good and the first bad campaign's ids, the name of a count of backdatings. */
-  public static final String BACKDATING_FORMAT = "cases backdated to between %s and %s";
+  /** With the tested and the other campaign's ids, the name of a count of comparisons. */
+  public static final String ABSENCE_FORMAT = "schedules of %s absent on the build of %s";
 
-  public static final String BACKDATINGS = "cases backdated";
+  public static final String COMPARISONS = "schedules compared with another build";
   public static final String UNANSWERED_UPLOADS = "uploads without a reply";
   public static final String UNDRAINED_CAMPAIGNS = "campaigns with unfinished tasks";
   public static final String REASSIGNMENT_TIME =
@@ -49,18 +48,23 @@ public record RecordChecker(Duration leaseTimeout, Duration clockError, boolean 
     reports.forEach(new CompletionCheck(record, verdict, leases)::checkCampaign);
     InstanceLimitCheck.checkLimits(record, verdict, leases);
     Latencies.measureLatencies(record, verdict, leases);
-    leases.stream()
-        .flatMap(lease -> lease.findPossiblyRecorded("backdated").stream())
-        .forEach(report -> countBackdating(verdict, report.result()));
+    leases.forEach(lease -> countComparison(verdict, lease));
     return verdict;
   }
 
-  private static void countBackdating(Verdict verdict, JsonNode result) {
-    verdict.countEvents(BACKDATINGS, 1);
-    verdict.countEvents(
-        BACKDATING_FORMAT.formatted(
-            result.path("last_good_campaign_id").asText(),
-            result.path("first_bad_campaign_id").asText()),
-        1);
+  private static void countComparison(Verdict verdict, RecordedLease lease) {
+    lease
+        .findPossiblyRecorded("compared")
+        .ifPresent(
+            report -> {
+              verdict.countEvents(COMPARISONS, 1);
+              if (report.result().at("/result/verdict").asText().equals("absent")) {
+                verdict.countEvents(
+                    ABSENCE_FORMAT.formatted(
+                        lease.getTask().path("campaign_id").asText(),
+                        lease.getTask().path("definition_id").asText()),
+                    1);
+              }
+            });
   }
 }

@@ -1,0 +1,141 @@
+package isofarm.coordinator.state;
+
+import static java.util.Objects.requireNonNull;
+
+import isofarm.coordinator.command.WaiverRecord;
+import isofarm.verdict.BuildId;
+import isofarm.verdict.ReplayOutcome;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * The campaigns of one name, with their findings, evidence and groups. It is derived from the
+ * stored facts, and no rule that applies a command reads it.
+ */
+final class CampaignSeries {
+  final FarmState state;
+  final List<CampaignRecord> campaigns;
+  final EvidenceTable evidence;
+
+  private final Map<String, GroupMember> membersById = new LinkedHashMap<>();
+  private final Map<String, FindingRecord> successorsById = new HashMap<>();
+  private final Map<String, String> groupIdsByMemberId = new HashMap<>();
+  private final Map<String, List<GroupMember>> membersByGroupId = new LinkedHashMap<>();
+  private final Map<CampaignRecord, CampaignGate> gates = new HashMap<>();
+
+  CampaignSeries(FarmState state, String name) {
+    this.state = state;
+    campaigns = state.listCampaigns(name);
+    evidence = new EvidenceTable(state, campaigns);
+    for (CampaignRecord campaign : campaigns) {
+      for (GroupMember member : GroupMember.listMembers(state, campaign.findingIds)) {
+        membersById.put(member.getId(), member);
+        if (member.finding().predecessorId != null) {
+          successorsById.put(member.finding().predecessorId, member.finding());
+        }
+      }
+    }
+    for (GroupMember member : membersById.values()) {
+      String groupId = GroupRules.getGroupId(state, findRepresentative(member));
+      groupIdsByMemberId.put(member.getId(), groupId);
+      membersByGroupId.computeIfAbsent(groupId, unused -> new ArrayList<>()).add(member);
+    }
+  }
+
+  CampaignGate getGate(CampaignRecord campaign) {
+    return gates.computeIfAbsent(campaign, unused -> new CampaignGate(this, campaign));
+  }
+
+  /** Returns the findings and masked cases, oldest first. */
+  Collection<GroupMember> listMembers() {
+    return membersById.values();
+  }
+
+  /** Returns the members of a group, oldest first. */
+  List<GroupMember> listMembers(String groupId) {
+    return membersByGroupId.getOrDefault(groupId, List.of());
+  }
+
+  Set<String> listGroupIds() {
+    return membersByGroupId.keySet();
+  }
+
+  GroupMember getMember(String id) {
+    return requireNonNull(membersById.get(id));
+  }
+
+  String getGroupId(GroupMember member) {
+    return requireNonNull(groupIdsByMemberId.get(member.getId()));
+  }
+
+  CampaignRecord getCampaign(GroupMember member) {
+    return state.getCampaign(member.finding());
+  }
+
+  /** Returns the finding that holds a later campaign's reproduction of a pending one. */
+  Optional<FindingRecord> findSuccessor(GroupMember member) {
+    return findSuccessor(member.getId());
+  }
+
+  Optional<FindingRecord> findSuccessor(String memberId) {
+    return Optional.ofNullable(successorsById.get(memberId));
+  }
+
+  /** Returns whether a case of the member's own campaign stands for it. */
+  boolean isDuplicate(GroupMember member) {
+    return !member.isCase()
+        && (member.finding().retired
+            || state.getShrinkBacklog(getCampaign(member)).isDuplicate(member.finding()));
+  }
+
+  List<WaiverRecord> listWaivers() {
+    Set<String> ids = campaigns.stream().map(CampaignRecord::getId).collect(Collectors.toSet());
+    return state.waivers.stream().filter(waiver -> ids.contains(waiver.campaignId())).toList();
+  }
+
+  /**
+   * Returns the member that names the group of {@code member}. A long history can also fail through
+   * a bug that a later build has added, so an unreduced finding follows its reduced reproduction
+   * only if that fails on the finding's own build.
+   */
+  private GroupMember findRepresentative(GroupMember member) {
+    if (member.findCause().isPresent() || member.finding().assignedGroupId != null) {
+      return member;
+    }
+    return findReducedSuccessor(member)
+        .filter(later -> isBugOf(later, getCampaign(member)))
+        .orElse(member);
+  }
+
+  /**
+   * If the build of {@code origin} cannot be compared, equal replies are the remaining evidence.
+   */
+  private boolean isBugOf(GroupMember later, CampaignRecord origin) {
+    BuildId build = origin.getBuildId();
+    List<ReplayOutcome> outcomes =
+        evidence.listRows(later).stream()
+            .filter(row -> row.build().equals(build))
+            .map(row -> row.replay().outcome())
+            .toList();
+    boolean isIncomparable =
+        (origin.findBundleHash() == null || !outcomes.isEmpty())
+            && outcomes.stream().allMatch(ReplayOutcome.UNUSABLE::equals);
+    return evidence.listFailingBuilds(later).contains(build)
+        || (isIncomparable && later.finding().hasRetestedReplies());
+  }
+
+  private Optional<GroupMember> findReducedSuccessor(GroupMember member) {
+    return findSuccessor(member)
+        .map(successor -> new GroupMember(successor, successor.retained != null))
+        .map(
+            later ->
+                later.findCause().isPresent() ? later : findReducedSuccessor(later).orElse(later));
+  }
+}

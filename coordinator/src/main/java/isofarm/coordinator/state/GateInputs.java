@@ -1,0 +1,190 @@
+package isofarm.coordinator.state;
+
+import isofarm.api.campaign.CampaignState;
+import isofarm.config.Campaign;
+import isofarm.coordinator.command.WaiverRecord;
+import isofarm.history.finding.ReplayCounts;
+import isofarm.verdict.CampaignFacts;
+import isofarm.verdict.FindingFacts;
+import isofarm.verdict.Gate;
+import isofarm.verdict.GateInput;
+import isofarm.verdict.Replay;
+import isofarm.verdict.ReplayOutcome;
+import isofarm.verdict.SearchComparison;
+import isofarm.verdict.Waiver;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Converts the stored facts of a name to the input of the {@link Gate} for one campaign. */
+final class GateInputs implements SearchComparison {
+  private final CampaignSeries series;
+  private final FarmState state;
+  private final CampaignRecord tested;
+  private final List<FindingFacts> findings = new ArrayList<>();
+  private final List<Replay> replays = new ArrayList<>();
+
+  GateInputs(CampaignSeries series, CampaignRecord tested) {
+    this.series = series;
+    this.state = series.state;
+    this.tested = tested;
+    Map<String, String> scheduleIdsByMemberId = new HashMap<>();
+    for (GroupMember member : series.listMembers()) {
+      FindingFacts facts =
+          member.describeFacts(
+              state,
+              series.findSuccessor(member).map(successor -> successor.id).orElse(null),
+              isExemptFromRetests(member));
+      addFinding(facts, member.findOwnReplays().orElse(null));
+      scheduleIdsByMemberId.put(facts.id(), facts.scheduleId());
+    }
+    series.campaigns.stream()
+        .flatMap(campaign -> campaign.deletedFindings.stream())
+        .forEach(deleted -> addFinding(linkSuccessor(deleted.facts()), deleted.ownReplays()));
+    series.evidence.streamRows().forEach(row -> addRow(row, scheduleIdsByMemberId));
+  }
+
+  /** Adds a row that no worker has produced. */
+  void addReplay(Replay replay) {
+    replays.add(replay);
+  }
+
+  Gate evaluateGate() {
+    List<CampaignFacts> campaigns = series.campaigns.stream().map(this::describeCampaign).toList();
+    return Gate.evaluateCampaign(
+        new GateInput(campaigns, findings, replays, listWaivers(), this), tested.header.index());
+  }
+
+  @Override
+  public boolean coversGuarantees(int laterIndex, int earlierIndex) {
+    return SearchCoverage.coversGuarantees(getSettings(laterIndex), getSettings(earlierIndex));
+  }
+
+  @Override
+  public boolean coversSearch(int laterIndex, int earlierIndex) {
+    return SearchCoverage.coversSearch(
+        getSettings(laterIndex).search(), getSettings(earlierIndex).search());
+  }
+
+  private Campaign getSettings(int campaignIndex) {
+    return state.campaigns.get(campaignIndex).getCampaign();
+  }
+
+  /**
+   * A duplicate is a failure of its own build, and on any other its case is retested instead. A
+   * finding that an overlapping campaign stores after the end of the tested one is not missed by
+   * it. Before format 5, no duplicate was compared with another build.
+   */
+  private boolean isExemptFromRetests(GroupMember member) {
+    if (tested.isConverted && series.isDuplicate(member)) {
+      return true;
+    }
+    CampaignRecord origin = series.getCampaign(member);
+    boolean isTooLate =
+        tested.openRetestIds == null
+            && tested.endedAt != null
+            && member.finding().acknowledgedAt.isAfter(tested.endedAt);
+    return (isTooLate || series.isDuplicate(member))
+        && !(origin.getBuildId().equals(tested.getBuildId())
+            && origin.getGuarantee().equals(tested.getGuarantee()));
+  }
+
+  /** A muting that lists a deleted unreduced finding still needs the cause of its successor. */
+  private FindingFacts linkSuccessor(FindingFacts deleted) {
+    return new FindingFacts(
+        deleted.id(),
+        deleted.scheduleId(),
+        deleted.campaignIndex(),
+        deleted.anomaly(),
+        deleted.fingerprint(),
+        deleted.cause(),
+        deleted.variant(),
+        deleted.dependsOnTiming(),
+        series.findSuccessor(deleted.id()).map(successor -> successor.id).orElse(null),
+        /* isDeleted= */ true);
+  }
+
+  private void addFinding(FindingFacts facts, @Nullable ReplayCounts ownReplays) {
+    findings.add(facts);
+    CampaignRecord origin = state.campaigns.get(facts.campaignIndex());
+    if (ownReplays != null) {
+      replays.add(
+          new Replay(
+              facts.scheduleId(),
+              origin.getBuildId(),
+              origin.getGuarantee(),
+              facts.campaignIndex(),
+              ReplayOutcome.REPRODUCED,
+              ownReplays.runs(),
+              ownReplays.hits(),
+              /* isControlled= */ false));
+    }
+  }
+
+  /**
+   * Another campaign can shrink its finding after the tested one has ended. The rows of the latter
+   * then stand for the smaller schedule, so that its verdict does not change.
+   */
+  private void addRow(EvidenceTable.Row row, Map<String, String> scheduleIdsByMemberId) {
+    ReplayRecord replay = row.replay();
+    String presentId = scheduleIdsByMemberId.get(replay.memberId());
+    replays.add(row.convertToReplay(replay.scheduleId()));
+    if (presentId != null
+        && !presentId.equals(replay.scheduleId())
+        && row.campaign().equals(tested)
+        && tested.state.hasEnded()
+        && !series.getCampaign(series.getMember(replay.memberId())).equals(tested)
+        && tested.replays.stream().noneMatch(each -> each.scheduleId().equals(presentId))) {
+      replays.add(row.convertToReplay(presentId));
+    }
+  }
+
+  private CampaignFacts describeCampaign(CampaignRecord campaign) {
+    return new CampaignFacts(
+        campaign.header.index(),
+        campaign.getBuildId(),
+        campaign.getGuarantee(),
+        campaign.counters.statistics.committedCount(),
+        campaign.isComplete && campaign.state != CampaignState.CANCELLED,
+        campaign.sightings.runCounts,
+        campaign.openRetestIds,
+        campaign.counters.listUncomparedIds().stream()
+            .map(series.evidence::getBuild)
+            .collect(Collectors.toSet()));
+  }
+
+  private List<Waiver> listWaivers() {
+    List<Waiver> waivers = new ArrayList<>();
+    int testedIndex = tested.header.index();
+    tested
+        .findNamedBaselineId()
+        .map(series.evidence::getBuild)
+        .ifPresent(
+            build -> waivers.add(new Waiver(Waiver.Kind.ACCEPTED, build, testedIndex, List.of())));
+    for (WaiverRecord waiver : series.listWaivers()) {
+      CampaignRecord waived = state.getCampaign(waiver.campaignId());
+      if (waiver.kind() != Waiver.Kind.REPORTED || waived.wasDeliveredBefore(tested)) {
+        waivers.add(
+            new Waiver(
+                waiver.kind(), waived.getBuildId(), waived.header.index(), waiver.memberIds()));
+      }
+    }
+    // A muting also applies to the reports of its group in the campaigns before its own.
+    for (WaiverRecord waiver : state.waivers) {
+      String groupId = waiver.groupId();
+      if (groupId != null && CampaignRecord.parseIndex(waiver.campaignId()) > testedIndex) {
+        List<String> memberIds =
+            series.listMembers(GroupRules.resolveMerges(state, groupId)).stream()
+                .map(GroupMember::getId)
+                .toList();
+        if (!memberIds.isEmpty() && tested.state.hasEnded()) {
+          waivers.add(new Waiver(Waiver.Kind.MUTED, tested.getBuildId(), testedIndex, memberIds));
+        }
+      }
+    }
+    return tested.isConverted ? ConvertedVerdicts.adaptWaivers(series, tested, waivers) : waivers;
+  }
+}

@@ -1,0 +1,49 @@
+package isofarm.coordinator.state;
+
+import isofarm.history.finding.Label;
+import org.jspecify.annotations.Nullable;
+
+/** Queues the webhook calls for groups. */
+final class NotificationRules {
+  private NotificationRules() {}
+
+  /** Queues a call that links to {@code member}, at most once for each campaign and group. */
+  static void announceGroup(
+      FarmState state,
+      CampaignRecord campaign,
+      GroupMember member,
+      @Nullable Boolean isIntroduced) {
+    String webhook = campaign.getCampaign().webhook();
+    GroupRecord group = state.getGroup(GroupRules.getGroupId(state, member));
+    if (webhook != null
+        && campaign.grouping.announcedGroupIds.add(group.id)
+        && !(state.isEntryBeforeFormat4() && Boolean.TRUE.equals(group.muted))) {
+      state.notifications.put(
+          group.id,
+          new Notification(
+              webhook, describeGroup(campaign, group, member).withIntroduced(isIntroduced)));
+    }
+  }
+
+  private static Notification.Payload describeGroup(
+      CampaignRecord campaign, GroupRecord group, GroupMember member) {
+    String name = campaign.getCampaign().name();
+    Label label = member.getCase().label();
+    String title =
+        member.findCause().orElseThrow().title()
+            + (member.masked() ? " (masked by another bug)" : "");
+    return new Notification.Payload(
+        "new-group",
+        "isofarm: new group %s in campaign %s (%s): %s %s"
+            .formatted(group.id, name, campaign.getId(), label, title),
+        name,
+        campaign.getId(),
+        campaign.counters.build,
+        group.id,
+        member.getId(),
+        member.getAnomaly(),
+        label,
+        member.masked(),
+        null);
+  }
+}

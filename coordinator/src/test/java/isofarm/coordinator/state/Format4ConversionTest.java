@@ -1,0 +1,89 @@
+package isofarm.coordinator.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import isofarm.coordinator.command.Command;
+import isofarm.coordinator.command.LogEntry;
+import isofarm.verdict.Waiver;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.zip.ZipFile;
+import org.junit.jupiter.api.Test;
+
+/** Converts the backup of testdata/format-4, whose campaigns testdata/README.md describes. */
+class Format4ConversionTest {
+  private final byte[] snapshot;
+
+  Format4ConversionTest() throws IOException {
+    try (ZipFile backup = new ZipFile("../testdata/format-4/snapshot/backup.zip")) {
+      snapshot = backup.getInputStream(backup.getEntry("state.json")).readAllBytes();
+    }
+  }
+
+  @Test
+  void eachMutingWaivesTheBuildOnWhichItWasSet() throws IOException {
+    // The muting of g2 had ended with its return in c4. That of g10 is inherited.
+    assertThat(listWaivers(Waiver.Kind.MUTED))
+        .containsExactlyInAnyOrder("g1@c3", "g8@c8", "g10@c10");
+  }
+
+  @Test
+  void mutingWithoutABundleBecomesANote() throws IOException {
+    assertThat(StateMachine.parseSnapshot(snapshot).getGroup("g5").note)
+        .isEqualTo("ticket 43\n" + Format4Waivers.UNSTORED_MUTING_NOTE);
+  }
+
+  @Test
+  void baselineOfEachNamesLastCampaignIsAccepted() throws IOException {
+    assertThat(listWaivers(Waiver.Kind.ACCEPTED)).containsExactlyInAnyOrder("c5", "c8", "c10");
+  }
+
+  @Test
+  void lastVerdictOfEachNameIsReported() throws IOException {
+    assertThat(listWaivers(Waiver.Kind.REPORTED))
+        .containsExactlyInAnyOrder("c5", "c6", "c7", "c9", "c11");
+  }
+
+  @Test
+  void replicasConvertAlikeWhateverTheyReadOrStoreBefore() throws IOException {
+    StateMachine direct = readMachine(snapshot);
+    StateMachine reader = readMachine(snapshot);
+    reader.readState(view -> view.getReports().getReport("c5"));
+    StateMachine restarted = readMachine(writeSnapshot(reader));
+    for (StateMachine machine : List.of(direct, reader, restarted)) {
+      machine.applyEntry(
+          new LogEntry(LogEntry.FORMAT, Instant.EPOCH, 0, new Command.SetEndpoints(Map.of())));
+    }
+
+    byte[] converted = writeSnapshot(direct);
+    assertThat(writeSnapshot(reader)).isEqualTo(converted);
+    assertThat(writeSnapshot(restarted)).isEqualTo(converted);
+    assertThat(StateMachine.encodeSnapshot(StateMachine.parseSnapshot(converted)))
+        .isEqualTo(converted);
+  }
+
+  private List<String> listWaivers(Waiver.Kind kind) throws IOException {
+    return StateMachine.parseSnapshot(snapshot).waivers.stream()
+        .filter(waiver -> waiver.kind() == kind)
+        .map(
+            waiver ->
+                (waiver.groupId() == null ? "" : waiver.groupId() + "@") + waiver.campaignId())
+        .toList();
+  }
+
+  private static StateMachine readMachine(byte[] content) throws IOException {
+    StateMachine machine = new StateMachine();
+    machine.readSnapshot(new ByteArrayInputStream(content));
+    return machine;
+  }
+
+  private static byte[] writeSnapshot(StateMachine machine) throws IOException {
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    machine.writeSnapshot(output);
+    return output.toByteArray();
+  }
+}

@@ -1,0 +1,198 @@
+package isofarm.shrinker.retest;
+
+import static isofarm.history.finding.AbsenceRule.MINIMUM_RUN_COUNT;
+
+import isofarm.execution.replay.Replayer;
+import isofarm.history.finding.AbsenceRule;
+import isofarm.history.finding.Case;
+import isofarm.history.finding.Finding;
+import isofarm.history.finding.Label;
+import isofarm.history.finding.ReplayCounts;
+import isofarm.shrinker.retest.ReplayReport.Outcome;
+import isofarm.verdict.ReplayOutcome;
+import java.time.Duration;
+import java.util.Objects;
+
+/**
+ * Replays a schedule that failed on the tested build on an older one. It uses the stored schedule
+ * alone, because its neighbors would meet the older build's other bugs. A label can overstate the
+ * hit rate, so every difference is measured against new replays on the tested build.
+ */
+public final class BuildComparator {
+  /** A build with a hit rate of 1/2 fails all of so many replays once in 256 comparisons. */
+  private static final int FIRST_RUN_COUNT = 8;
+
+  /** Bounds the replays that measure two rates. Absence can take more. */
+  private static final int RATE_RUN_LIMIT = 128;
+
+  /** Absence ends undecided at this multiple of the replays that the stored rate requires. */
+  private static final int ABSENCE_RUN_FACTOR = 4;
+
+  private static final int MINIMUM_HIT_COUNT = 4;
+
+  /**
+   * If both builds fail at one rate and have equal run counts, all of this many hits fall on the
+   * tested build with probability 2^-20, whatever that rate is.
+   */
+  private static final int DECISIVE_HIT_COUNT = 20;
+
+  // Equal builds exceed these z-scores with probabilities of about 3e-7 and 0.05.
+  private static final double DECISIVE_SCORE = 5;
+  private static final double MARGINAL_SCORE = 1.65;
+
+  /** After this time, only a difference above {@link #MARGINAL_SCORE} gets further replays. */
+  private static final Duration TIME_BUDGET = Duration.ofSeconds(30);
+
+  private final Case stored;
+  private final Replayer testedBuild;
+  private final Replayer olderBuild;
+  private final ReplaySeries tested;
+  private final ReplaySeries older;
+  private final long startNanos;
+
+  private BuildComparator(Case stored, Replayer testedBuild, Replayer olderBuild) {
+    this.stored = stored;
+    this.testedBuild = testedBuild;
+    this.olderBuild = olderBuild;
+    tested = createSeries(stored, testedBuild);
+    older = createSeries(stored, olderBuild);
+    startNanos = testedBuild.getNanos();
+  }
+
+  /** {@code stored} may be a pending finding, whose hit rate is then measured first. */
+  public static BuildComparison compareBuilds(
+      Case stored, Replayer testedBuild, Replayer olderBuild) throws InterruptedException {
+    // One scheduler seed passes on most changed builds, so only its failure there is evidence.
+    boolean needsOtherSeeds =
+        stored.lacksTransferableRate()
+            && createSeries(stored, olderBuild).replayOnce().reproduction() == null;
+    return new BuildComparator(
+            needsOtherSeeds ? stored.withoutSeed() : stored, testedBuild, olderBuild)
+        .decideOutcome();
+  }
+
+  private BuildComparison decideOutcome() throws InterruptedException {
+    ReplayReport report = older.replayUntilDecided();
+    if (report.doubt() != null && stored.replays().hits() == 0 && tested.measureHits().hits() > 0) {
+      older.setMeasuredCounts(tested.getCounts());
+      report = older.replayUntilDecided();
+    }
+    if (report.doubt() != null) {
+      tested.extendRuns(MINIMUM_RUN_COUNT);
+      boolean isTooRare =
+          AbsenceRule.countRequiredRuns(AbsenceRule.computeFloor(tested.getCounts())).isEmpty()
+              || (older.isUndecidable() && stored.label() == Label.FLAKY);
+      return createResult(
+          isTooRare ? ReplayOutcome.UNDECIDABLE : ReplayOutcome.UNUSABLE, report.doubt());
+    }
+    if (report.outcome() == Outcome.ABSENT && isReliable()) {
+      return createResult(ReplayOutcome.ABSENT, describeCounts());
+    }
+    VisibilityTimeout timeout = new VisibilityTimeout(stored.origin().target().statementTimeout());
+    if (timeout.needsConfirmation(older.getOwnFailure())) {
+      Case extended =
+          stored.withCounterexample(
+              stored.origin(), timeout.extendQuietPeriods(stored.counterexample()));
+      if (createSeries(extended, olderBuild).replayOnce().reproduction() == null) {
+        return compareBuilds(extended, testedBuild, olderBuild);
+      }
+    }
+    return compareRates();
+  }
+
+  private boolean isReliable() throws InterruptedException {
+    return stored.label() != Label.FLAKY
+        && stored.replays().hits() > 0
+        && tested.replayOnce().reproduction() != null;
+  }
+
+  /** Doubles the replays of both builds until they decide. */
+  private BuildComparison compareRates() throws InterruptedException {
+    int firstRunCount = Math.max(FIRST_RUN_COUNT, older.getCounts().runs());
+    for (int runCount = firstRunCount; ; runCount *= 2) {
+      int passCount = older.extendRuns(runCount).countRuns(Outcome.ABSENT);
+      int olderHitCount = older.getCounts().hits();
+      // No rate of the tested build can exceed that.
+      if (olderHitCount == runCount) {
+        return createResult(ReplayOutcome.REPRODUCED, describeCounts());
+      }
+      tested.extendRuns(runCount);
+      int testedHitCount = tested.getCounts().hits();
+      if (olderHitCount > 0) {
+        if (runCount >= RATE_RUN_LIMIT || areRatesDecided(runCount)) {
+          return createResult(ReplayOutcome.REPRODUCED, describeCounts());
+        }
+      } else if (testedHitCount >= DECISIVE_HIT_COUNT) {
+        return createResult(decideWithoutHit(runCount, passCount), describeCounts());
+      } else if (testedHitCount == 0
+          || runCount >= Math.max(RATE_RUN_LIMIT, ABSENCE_RUN_FACTOR * firstRunCount)) {
+        return createResult(
+            ReplayOutcome.UNDECIDABLE,
+            "the schedule failed in only %d of %d replays on the tested build, which is too rare for a comparison"
+                .formatted(testedHitCount, runCount));
+      }
+    }
+  }
+
+  /** The older build's other failures could each have hidden a hit. */
+  private ReplayOutcome decideWithoutHit(int runCount, int passCount) throws InterruptedException {
+    return older.extendRuns(0).otherFailures().isEmpty()
+            || computeScore(runCount - passCount, runCount) >= DECISIVE_SCORE
+        ? ReplayOutcome.ABSENT
+        : ReplayOutcome.OTHER_FAILURE;
+  }
+
+  private boolean areRatesDecided(int runCount) {
+    int olderHitCount = older.getCounts().hits();
+    int testedHitCount = tested.getCounts().hits();
+    double score = computeScore(olderHitCount, runCount);
+    return olderHitCount >= Math.max(MINIMUM_HIT_COUNT, testedHitCount - testedHitCount / 10)
+        || score >= DECISIVE_SCORE
+        || (score < MARGINAL_SCORE && testedBuild.getNanos() - startNanos > TIME_BUDGET.toNanos());
+  }
+
+  /** Returns the two-proportion z-score by which the tested build's hits exceed {@code count}. */
+  private double computeScore(int count, int runCount) {
+    int testedHitCount = tested.getCounts().hits();
+    double sum = testedHitCount + count;
+    return testedHitCount <= count
+        ? 0
+        : (testedHitCount - count) / Math.sqrt(sum * (1 - sum / (2 * runCount)));
+  }
+
+  private String describeCounts() {
+    ReplayCounts counts = older.getCounts();
+    ReplayCounts testedCounts = tested.getCounts();
+    return counts.hits() == 0
+        ? "none of " + counts.runs() + " replays gave the same failure"
+        : "%d of %d replays gave the same failure".formatted(counts.hits(), counts.runs())
+            + (testedCounts.hits() > counts.hits()
+                ? ", and " + testedCounts.hits() + " on the tested build"
+                : "");
+  }
+
+  private BuildComparison createResult(ReplayOutcome outcome, String reason)
+      throws InterruptedException {
+    ReplayReport report = older.extendRuns(0);
+    return new BuildComparison(
+        outcome,
+        reason
+            + report.otherFailures().stream()
+                .findFirst()
+                .map(each -> "; a replay gave " + each.failure().anomaly())
+                .orElse(""),
+        older.getCounts(),
+        tested.getCounts(),
+        report.runs().stream()
+            .filter(run -> run.outcome() == Outcome.ABSENT)
+            .map(ReplayReport.Run::firstDivergence)
+            .filter(Objects::nonNull)
+            .findFirst()
+            .orElse(null));
+  }
+
+  private static ReplaySeries createSeries(Case stored, Replayer build) {
+    return new ReplaySeries(
+        new Finding(stored.origin(), stored.counterexample()), stored.replays(), build);
+  }
+}

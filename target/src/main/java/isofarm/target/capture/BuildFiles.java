@@ -1,0 +1,265 @@
+package isofarm.target.capture;
+
+import static java.util.Objects.requireNonNull;
+
+import isofarm.base.InconclusiveException;
+import isofarm.config.TargetSpec;
+import isofarm.target.capture.RecordedStart.RunningProcess;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.apache.commons.io.FilenameUtils;
+
+/** Selects the files of a build from a recorded start. All its paths are real. */
+final class BuildFiles {
+  private static final int MAX_ENTRY_COUNT = 100_000;
+
+  /** Above this size, the libraries of a directory are those of a whole installation. */
+  private static final long MAX_SIBLING_BYTES = 64 << 20;
+
+  private static final Set<String> CLASS_PATH_OPTIONS =
+      Set.of("-cp", "-classpath", "--class-path", "-p", "--module-path");
+  private static final Pattern SEARCH_PATH =
+      Pattern.compile("(?s)(?:CLASSPATH|NODE_PATH|PERL5LIB|PYTHONPATH|RUBYLIB)=(.+)");
+  private static final Pattern COMPILED_PYTHON =
+      Pattern.compile("(.*)/__pycache__/([^/.]+)\\.[^/]*pyc");
+
+  /** The files that the target has read, or that its command names. */
+  final NavigableSet<Path> usedFiles = new TreeSet<>();
+
+  /** Those, and the code that the target may load later. */
+  final NavigableSet<Path> files = new TreeSet<>();
+
+  /** The runtimes outside the system's directories, which the target may find by relative paths. */
+  final NavigableSet<Path> runtimes = new TreeSet<>();
+
+  /** The symbolic links that lead to all of these, with their real targets. */
+  final SortedMap<Path, Path> links = new TreeMap<>();
+
+  /** The directories below the working directory that the target lists or writes to. */
+  final NavigableSet<Path> directories = new TreeSet<>();
+
+  private final RecordedStart start;
+  private final Path workingDirectory;
+  private final Predicate<Path> isExcluded;
+  private final Set<Path> outputFiles = new HashSet<>();
+  private int entryCount;
+
+  BuildFiles(TargetSpec spec, RecordedStart start, Predicate<Path> isExcluded) throws IOException {
+    this.start = start;
+    this.isExcluded = isExcluded;
+    workingDirectory = addLinks(Path.of(spec.directory()));
+    for (Path path : start.writtenPaths()) {
+      if (Files.exists(path) && !FileKinds.isVirtual(path)) {
+        outputFiles.add(path.toRealPath());
+        addDirectory(requireNonNull(path.getParent()));
+      }
+    }
+    addReadFiles();
+    addNamedFiles(workingDirectory, listWords(spec));
+    for (RunningProcess process : start.processes()) {
+      addUsedFile(process.executable(), /* includesSystem= */ true);
+      addNamedFiles(process.directory(), process.arguments());
+    }
+    addSiblings();
+    for (RunningProcess process : start.processes()) {
+      addSearchPaths(process);
+    }
+  }
+
+  /** The system's libraries can hold the engine of a native server, but not that of a script. */
+  private void addReadFiles() throws IOException {
+    boolean isNative =
+        start.processes().stream().anyMatch(each -> !FileKinds.isInterpreter(each.executable()));
+    for (Path path : start.readPaths()) {
+      Matcher compiled = COMPILED_PYTHON.matcher(path.toString());
+      if (compiled.matches()) {
+        addUsedFile(Path.of(compiled.group(1), compiled.group(2) + ".py"), false);
+      } else if (Files.isDirectory(path)) {
+        addDirectory(path);
+      } else {
+        addUsedFile(path, isNative && FileKinds.isLibrary(path));
+      }
+    }
+  }
+
+  private static List<String> listWords(TargetSpec spec) {
+    List<String> words = new ArrayList<>(spec.command());
+    spec.alternatives()
+        .forEach(
+            (name, values) -> {
+              for (String value : values) {
+                words.add(value);
+                spec.command()
+                    .forEach(word -> words.add(word.replace("{setting:" + name + "}", value)));
+              }
+            });
+    return words;
+  }
+
+  private void addNamedFiles(Path directory, List<String> words) throws IOException {
+    for (String word : words) {
+      for (String name : word.split("[:=,]", -1)) {
+        addUsedFile(directory.resolve(name), /* includesSystem= */ true);
+      }
+    }
+  }
+
+  private void addUsedFile(Path path, boolean includesSystem) throws IOException {
+    addFile(path, includesSystem).ifPresent(usedFiles::add);
+  }
+
+  /** Returns the real path of {@code path}, if it is a file of the build. */
+  private Optional<Path> addFile(Path path, boolean includesSystem) throws IOException {
+    if (FileKinds.isVirtual(path) || !Files.isRegularFile(path) || !Files.isReadable(path)) {
+      return Optional.empty();
+    }
+    Path file = path.toRealPath();
+    Optional<Path> runtime = FileKinds.findRuntime(file);
+    if (runtime.isPresent() || (!includesSystem && isSystemFile(file))) {
+      // The interpreter of a virtual environment is a link to that of the system.
+      if (!FileKinds.isInSystemDirectory(path)) {
+        runtimes.add(runtime.orElse(file));
+        addLinks(path);
+      }
+      return Optional.empty();
+    }
+    if (isOutput(file) || FileKinds.isVirtual(file) || file.toString().contains("/.git/")) {
+      return Optional.empty();
+    }
+    files.add(addLinks(path));
+    return Optional.of(file);
+  }
+
+  /** A project can lie in a directory of the system, as is usual in containers. */
+  private boolean isSystemFile(Path file) {
+    return FileKinds.isInSystemDirectory(file)
+        && !(FileKinds.isInSystemDirectory(workingDirectory) && file.startsWith(workingDirectory));
+  }
+
+  /** A file that was renamed into its place has only its modification time to show for it. */
+  private boolean isOutput(Path file) throws IOException {
+    Instant modified = Files.getLastModifiedTime(file).toInstant();
+    return outputFiles.contains(file)
+        || (modified.isAfter(start.time()) && modified.isBefore(Instant.now()));
+  }
+
+  private void addDirectory(Path path) throws IOException {
+    if (!FileKinds.isVirtual(path) && path.toRealPath().startsWith(workingDirectory)) {
+      directories.add(addLinks(path));
+    }
+  }
+
+  /** Adds, beside each used file of code, the files of its type and their Python packages. */
+  private void addSiblings() throws IOException {
+    Set<List<Object>> visited = new HashSet<>();
+    for (Path file : usedFiles) {
+      Path directory = requireNonNull(file.getParent());
+      String type = getType(file);
+      if (!type.isEmpty()
+          && FileKinds.isCode(file)
+          && !isSystemFile(file)
+          && visited.add(List.of(directory, type))) {
+        List<Path> siblings = new ArrayList<>();
+        listCode(
+            directory,
+            child -> type.equals("py") && Files.exists(child.resolve("__init__.py")),
+            siblings);
+        siblings.removeIf(each -> !getType(each).equals(type));
+        if (siblings.stream().mapToLong(each -> each.toFile().length()).sum()
+            <= MAX_SIBLING_BYTES) {
+          addFiles(siblings);
+        }
+      }
+    }
+  }
+
+  private static String getType(Path file) {
+    return FileKinds.isLibrary(file) ? "so" : FilenameUtils.getExtension(file.toString());
+  }
+
+  private void addSearchPaths(RunningProcess process) throws IOException {
+    List<String> searchPaths = new ArrayList<>();
+    for (int index = 1; index < process.arguments().size(); index++) {
+      if (CLASS_PATH_OPTIONS.contains(process.arguments().get(index - 1))
+          && process.executable().endsWith("java")) {
+        searchPaths.add(process.arguments().get(index));
+      }
+    }
+    process.environment().stream()
+        .map(SEARCH_PATH::matcher)
+        .filter(Matcher::matches)
+        .forEach(matcher -> searchPaths.add(matcher.group(1)));
+    for (String name : String.join(":", searchPaths).split(":", -1)) {
+      Path entry = process.directory().resolve(name.replaceFirst("\\*$", ""));
+      List<Path> code = new ArrayList<>(List.of(entry));
+      if (!name.isEmpty() && Files.isDirectory(entry) && !isSystemFile(entry.toRealPath())) {
+        listCode(entry, unused -> !name.endsWith("*"), code);
+      }
+      code.removeIf(each -> getType(each).isEmpty());
+      addFiles(code);
+    }
+  }
+
+  private void addFiles(List<Path> paths) throws IOException {
+    for (Path path : paths) {
+      var unused = addFile(path, /* includesSystem= */ false);
+    }
+  }
+
+  /** Appends to {@code code}, and descends into the directories that {@code isPackage} accepts. */
+  private void listCode(Path directory, Predicate<Path> isPackage, List<Path> code)
+      throws IOException {
+    if (!Files.isReadable(directory)) {
+      return;
+    }
+    try (Stream<Path> children = Files.list(directory)) {
+      for (Path child : children.toList()) {
+        if (++entryCount > MAX_ENTRY_COUNT) {
+          throw new InconclusiveException(
+              "the directories of its code have more than " + MAX_ENTRY_COUNT + " entries");
+        }
+        if (Files.isHidden(child)) {
+          continue;
+        }
+        if (Files.isRegularFile(child) && FileKinds.isCode(child)) {
+          code.add(child);
+        } else if (Files.isDirectory(child, LinkOption.NOFOLLOW_LINKS)
+            && isPackage.test(child)
+            && !isExcluded.test(child)) {
+          listCode(child, isPackage, code);
+        }
+      }
+    }
+  }
+
+  /** Records the symbolic links on the absolute {@code path}, and returns its real path. */
+  private Path addLinks(Path path) throws IOException {
+    Path current = requireNonNull(path.getRoot());
+    for (Path name : path) {
+      Path next = current.resolve(name).normalize();
+      if (Files.isSymbolicLink(next)) {
+        current = addLinks(current.resolve(Files.readSymbolicLink(next)));
+        links.put(next, current);
+      } else {
+        current = next;
+      }
+    }
+    return current;
+  }
+}

@@ -1,0 +1,67 @@
+package isofarm.target.capture;
+
+import isofarm.base.Json;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.apache.commons.codec.digest.DigestUtils;
+
+/**
+ * The index of an implicit bundle, whose other files are named by their SHA-256. A path is absolute
+ * or relative to the target's directory.
+ *
+ * @param externalPaths the runtimes and credentials, which a restored build links to
+ * @param links by symbolic link, its target
+ * @param buildReplyHash that of the reply to BUILD. It only makes the bundle's hash differ if code
+ *     that no recorded file shows has changed
+ */
+record BuildManifest(
+    List<Entry> files,
+    List<String> externalPaths,
+    Map<String, String> links,
+    List<String> directories,
+    String buildReplyHash) {
+  static final String FILE_NAME = "isofarm-build.json";
+
+  /**
+   * One file of the build.
+   *
+   * @param isCopied whether the bundle has its content; if not, it is pinned
+   * @param isPinned whether the stored build reads the original, which must then have this hash
+   * @param isUsed whether the first start read it, as opposed to code that it may load later
+   */
+  record Entry(
+      String path,
+      String sha256,
+      boolean isExecutable,
+      boolean isCopied,
+      boolean isPinned,
+      boolean isUsed) {
+
+    Path resolvePath(Path directory) {
+      return directory.resolve(path).normalize();
+    }
+
+    /** Returns whether the original file exists, with the recorded content. */
+    boolean isUnchanged(Path directory) {
+      try {
+        return hashFile(resolvePath(directory)).equals(sha256);
+      } catch (IOException e) {
+        return false;
+      }
+    }
+  }
+
+  static BuildManifest readManifest(Path content) throws IOException {
+    return Json.MAPPER.readValue(content.resolve(FILE_NAME).toFile(), BuildManifest.class);
+  }
+
+  static String hashFile(Path file) throws IOException {
+    try (InputStream input = Files.newInputStream(file)) {
+      return DigestUtils.sha256Hex(input);
+    }
+  }
+}

@@ -1,0 +1,171 @@
+package isofarm.target.capture;
+
+import isofarm.base.InconclusiveException;
+import isofarm.base.InvalidInputException;
+import isofarm.base.Json;
+import isofarm.config.JdbcSpec;
+import isofarm.config.TargetSpec;
+import isofarm.target.capture.BuildManifest.Entry;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.apache.commons.codec.digest.DigestUtils;
+import org.apache.commons.io.FileUtils;
+
+/** Writes the content of the implicit bundle of one target. */
+public final class ImplicitBundle {
+  /** The largest files of a larger build are pinned instead of copied. */
+  private static final long MAX_COPIED_BYTES = 256 << 20;
+
+  private final TargetSpec spec;
+  private final Path directory;
+  private final boolean isDirectoryReal;
+  private final Path content;
+
+  private ImplicitBundle(TargetSpec spec, Path content) throws IOException {
+    this.spec = spec;
+    this.content = content;
+    directory = Path.of(spec.directory());
+    isDirectoryReal = directory.toRealPath().equals(directory);
+  }
+
+  /** Returns whether the unpacked bundle {@code content} is an implicit one. */
+  public static boolean isImplicit(TargetSpec spec, Path content) {
+    return spec.bundle() == null && Files.exists(content.resolve(BuildManifest.FILE_NAME));
+  }
+
+  /**
+   * Fills the empty directory {@code content}.
+   *
+   * @param isExcluded accepts the directories in which no code is searched
+   * @return the pinned files
+   * @throws InconclusiveException if the build cannot be stored; its message is a clause about it
+   */
+  public static List<Path> writeContent(TargetSpec spec, Path content, Predicate<Path> isExcluded)
+      throws IOException, InterruptedException {
+    JdbcSpec jdbc = spec.jdbc();
+    if (jdbc != null && spec.command().isEmpty() && jdbc.url().matches(".*(://|@).*")) {
+      throw new InconclusiveException("isofarm does not start the server of target.url");
+    }
+    RecordedStart start = recordStart(spec, "it did not start on this machine");
+    return new ImplicitBundle(spec, content)
+        .writeFiles(new BuildFiles(spec, start, isExcluded), start.buildReply());
+  }
+
+  private static RecordedStart recordStart(TargetSpec spec, String failure)
+      throws IOException, InterruptedException {
+    try {
+      return RecordedStart.recordStart(spec);
+    } catch (InconclusiveException | InvalidInputException e) {
+      String cause = String.valueOf(e.getMessage()).lines().findFirst().orElse("");
+      throw new InconclusiveException(failure + " (" + cause + ")", e);
+    }
+  }
+
+  private List<Path> writeFiles(BuildFiles selected, String buildReply)
+      throws IOException, InterruptedException {
+    List<Entry> files = copyFiles(selected);
+    Map<String, String> links = new TreeMap<>();
+    selected.links.forEach((link, target) -> links.put(formatPath(link), formatPath(target)));
+    List<String> externalPaths =
+        Stream.concat(
+                selected.runtimes.stream(),
+                selected.usedFiles.stream().filter(FileKinds::isCredential))
+            .map(this::formatPath)
+            .toList();
+    List<String> directories =
+        Stream.concat(Stream.of(directory.toRealPath()), selected.directories.stream())
+            .map(this::formatPath)
+            .distinct()
+            .toList();
+    String reply = buildReply;
+    if (files.stream().anyMatch(Entry::isCopied)) {
+      RecordedStart copyStart =
+          startCopy(new BuildManifest(files, externalPaths, links, directories, ""), files);
+      // A reply that differs between two starts says nothing about the build.
+      reply = copyStart.buildReply().equals(buildReply) ? buildReply : "";
+    }
+    Json.MAPPER.writeValue(
+        content.resolve(BuildManifest.FILE_NAME).toFile(),
+        new BuildManifest(files, externalPaths, links, directories, DigestUtils.sha256Hex(reply)));
+    return files.stream().filter(Entry::isPinned).map(file -> file.resolvePath(directory)).toList();
+  }
+
+  /** Returns a mutable list. An unused file that cannot be copied is omitted. */
+  private List<Entry> copyFiles(BuildFiles selected) throws IOException {
+    List<Path> paths = new ArrayList<>(selected.files);
+    paths.removeIf(FileKinds::isCredential);
+    paths.sort(
+        Comparator.comparing((Path path) -> !selected.usedFiles.contains(path))
+            .thenComparingLong(path -> path.toFile().length()));
+    List<Entry> files = new ArrayList<>();
+    long byteCount = 0;
+    for (Path path : paths) {
+      byteCount += Files.size(path);
+      boolean isUsed = selected.usedFiles.contains(path);
+      boolean isCopied = byteCount <= MAX_COPIED_BYTES && !FileKinds.mayHoldSecret(path);
+      if (isCopied || isUsed) {
+        String hash = isCopied ? copyFile(path) : BuildManifest.hashFile(path);
+        files.add(
+            new Entry(
+                formatPath(path), hash, Files.isExecutable(path), isCopied, !isCopied, isUsed));
+      }
+    }
+    return files;
+  }
+
+  /** Returns the hash of the copy, which a concurrent change of {@code path} cannot falsify. */
+  private String copyFile(Path path) throws IOException {
+    Path copy = Files.copy(path, content.resolve("copy"));
+    Files.setPosixFilePermissions(copy, PosixFilePermissions.fromString("rw-------"));
+    String hash = BuildManifest.hashFile(copy);
+    Files.move(copy, content.resolve(hash), StandardCopyOption.REPLACE_EXISTING);
+    return hash;
+  }
+
+  /** Pins those of {@code files} whose originals the copy reads. */
+  private RecordedStart startCopy(BuildManifest manifest, List<Entry> files)
+      throws IOException, InterruptedException {
+    Path root = Files.createTempDirectory("isofarm-build");
+    try {
+      RecordedStart start =
+          recordStart(
+              RestoredBuild.restoreFiles(spec, manifest, content, root),
+              "a copy of its files did not start");
+      Set<Path> originals = EscapeCheck.listOriginals(spec, start, root);
+      files.replaceAll(
+          file ->
+              originals.contains(file.resolvePath(directory))
+                  ? new Entry(
+                      file.path(),
+                      file.sha256(),
+                      file.isExecutable(),
+                      file.isCopied(),
+                      /* isPinned= */ true,
+                      file.isUsed())
+                  : file);
+      return start;
+    } finally {
+      FileUtils.deleteQuietly(root.toFile());
+    }
+  }
+
+  /** A relative path keeps the hash of a build that is checked out in another directory. */
+  private String formatPath(Path path) {
+    boolean isNearby =
+        isDirectoryReal
+            && directory.getNameCount() > 0
+            && path.startsWith(directory.resolve("/").resolve(directory.getName(0)));
+    return (isNearby ? directory.relativize(path) : path).toString();
+  }
+}

@@ -1,0 +1,256 @@
+package isofarm.target.capture;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import isofarm.base.InconclusiveException;
+import isofarm.config.TargetSpec;
+import isofarm.target.Instance;
+import isofarm.target.Target;
+import isofarm.target.Targets;
+import isofarm.target.bundle.BundlePacker;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.apache.commons.io.FileUtils;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The server answers BUILD with the version of its module {@code engine}. */
+class ImplicitBundleTest {
+  private static final String SERVER =
+      """
+      import engine, os, socket, sys, threading
+      def serve(connection):
+          stream = connection.makefile('rb')
+          for line in stream:
+              words = [(stream.readline(), stream.readline().strip())[1] for _ in range(int(line[1:]))]
+              label = os.environ.get('LABEL', engine.VERSION)
+              reply = {b'BUILD': f'${len(label)}\\r\\n{label}', b'PING': '+PONG', b'FEATURES': '*0'}
+              connection.sendall(reply.get(words[0], '+OK').encode() + b'\\r\\n')
+      listener = socket.create_server(('127.0.0.1', int(sys.argv[1])))
+      while True:
+          threading.Thread(target=serve, args=(listener.accept()[0],)).start()
+      """;
+
+  @TempDir Path root;
+  private Path project;
+  private Map<String, String> environment = Map.of();
+
+  @BeforeEach
+  void writeProject() throws IOException {
+    project = root.toRealPath().resolve("project");
+    writeFile("lib/server.py", SERVER);
+    writeFile("lib/engine.py", "VERSION = 'v1'\n");
+    writeFile("start.sh", "exec python3 lib/server.py $1\n");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "start.sh, true",
+    "lib/engine.py, true",
+    "lib/loaded_later.py, true",
+    "lib/package/__init__.py, true",
+    "other/sourced.sh, true",
+    "options, true",
+    "python/storage/table.py, true",
+    "python/data/table.db, false",
+    "notes.txt, false",
+    "lib/notes.txt, false",
+    "nightly.yaml, false",
+    "logs/server.log, false",
+    "tls/server.key, false",
+    ".git/HEAD, false",
+    "out/exports/case.py, false"
+  })
+  void hashChangesOnlyWithTheFilesOfTheBuild(String fileName, boolean expectsChange)
+      throws Exception {
+    environment = Map.of("PYTHONPATH", project.resolve("python").toString(), "LABEL", "constant");
+    writeFile(
+        "start.sh",
+        "echo start >> logs/server.log; cat options tls/server.key .git/HEAD; . other/sourced.sh\n");
+    writeFile("other/sourced.sh", "exec python3 lib/server.py $1\n");
+    for (String name : List.of("options", "tls/server.key", "logs/server.log", "python/x.py")) {
+      writeFile(name, "");
+    }
+    String first = hashContent(storeBuild("sh", "start.sh"));
+
+    Path file = project.resolve(fileName);
+    writeFile(fileName, (Files.exists(file) ? Files.readString(file) : "") + "# changed\n");
+
+    assertThat(!hashContent(storeBuild("sh", "start.sh")).equals(first)).isEqualTo(expectsChange);
+  }
+
+  @Test
+  void hashIsEqualInAnotherCheckout() throws Exception {
+    String first = hashContent(storeBuild("sh", "start.sh"));
+
+    project = Files.move(project, project.resolveSibling("moved"));
+
+    assertThat(hashContent(storeBuild("sh", "start.sh"))).isEqualTo(first);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "sh start.sh",
+        "python3 PROJECT/lib/server.py",
+        "python3 ../project/current/server.py",
+        "serve",
+        "venv/bin/python3 lib/server.py"
+      })
+  void storedBuildRunsItsOwnFilesAfterARebuild(String commandLine) throws Exception {
+    Files.createSymbolicLink(project.resolve("current"), Path.of("lib"));
+    writeFile("bin/serve", "#!/bin/sh\nexec python3 ${0%/*}/../lib/server.py $1\n");
+    project.resolve("bin/serve").toFile().setExecutable(true);
+    Files.createSymbolicLink(
+        Files.createDirectories(project.resolve("venv/bin")).resolve("python3"),
+        Path.of("/usr/bin/python3"));
+    environment = Map.of("PATH", project.resolve("bin") + ":" + System.getenv("PATH"));
+    String[] command = commandLine.replace("PROJECT", project.toString()).split(" ");
+    Path content = storeBuild(command);
+
+    writeFile("lib/engine.py", "VERSION = 'version 2'\n");
+
+    assertThat(queryBuild(createSpec(command))).isEqualTo("version 2");
+    assertThat(queryBuild(restoreBuild(content, command))).isEqualTo("v1");
+  }
+
+  @Test
+  void absolutePathInAScriptPinsItsFiles() throws Exception {
+    writeFile("start.sh", "exec python3 " + project + "/lib/server.py $1\n");
+    Path content = storeBuild("sh", "start.sh");
+    assertThat(queryBuild(restoreBuild(content, "sh", "start.sh"))).isEqualTo("v1");
+
+    writeFile("lib/engine.py", "VERSION = 'version 2'\n");
+
+    assertThat(hashContent(storeBuild("sh", "start.sh"))).isNotEqualTo(hashContent(content));
+    assertThatThrownBy(() -> restoreBuild(content, "sh", "start.sh"))
+        .hasMessageContainingAll("lib/engine.py", "target.bundle");
+  }
+
+  @Test
+  void absolutePathThatNowLeadsToOtherFilesIsRefusedAlthoughTheOldOnesRemain() throws Exception {
+    Path link = Files.createSymbolicLink(project.resolve("current"), Path.of("lib"));
+    writeFile("start.sh", "exec python3 " + link + "/server.py $1\n");
+    Path content = storeBuild("sh", "start.sh");
+    ChangeDetector detector = new ChangeDetector(createSpec("sh", "start.sh"), content);
+
+    writeFile("new/server.py", SERVER);
+    writeFile("new/engine.py", "VERSION = 'v2'\n");
+    Files.delete(link);
+    Files.createSymbolicLink(link, Path.of("new"));
+
+    assertThatThrownBy(() -> restoreBuild(content, "sh", "start.sh"))
+        .hasMessageContainingAll("/new/", "target.bundle");
+    assertThat(detector.hasChangedFiles()).isTrue();
+  }
+
+  @Test
+  void explicitBundleThatReadsAChangedOriginalIsRefused() throws Exception {
+    writeFile("start.sh", "exec python3 " + project + "/lib/server.py $1\n");
+    Path copy = root.resolve("copy");
+    FileUtils.copyDirectory(project.toFile(), copy.toFile());
+    TargetSpec unpacked = createSpec("sh", "start.sh").withUnpackedBundle(copy);
+    EscapeCheck.checkBundle(unpacked, project);
+
+    writeFile("lib/engine.py", "VERSION = 'version 2'\n");
+
+    assertThatThrownBy(() -> EscapeCheck.checkBundle(unpacked, project))
+        .hasMessageContaining("lib/engine.py");
+  }
+
+  @Test
+  void secretsAreReadInPlaceAndNotStored() throws Exception {
+    List<String> readNames = List.of(".env", "password.txt", "server.conf", "tls/server.pem");
+    for (String name : readNames) {
+      writeFile(name, "password = hunter22\n");
+    }
+    writeFile("unread.txt", "hunter22");
+    writeFile("lib/secrets_of_deployment.py", "KEY = 'hunter22'");
+    writeFile(
+        "start.sh", "cat " + String.join(" ", readNames) + " && exec python3 lib/server.py $1\n");
+
+    Path content = storeBuild("sh", "start.sh");
+
+    try (Stream<Path> files = Files.list(content)) {
+      assertThat(files).allSatisfy(file -> assertThat(file).content().doesNotContain("hunter22"));
+    }
+    writeFile("tls/server.pem", "renewed");
+    assertThat(queryBuild(restoreBuild(content, "sh", "start.sh"))).isEqualTo("v1");
+  }
+
+  @Test
+  void buildWhoseCopyDoesNotStartIsNotStored() throws Exception {
+    writeFile("marker", "");
+    writeFile("start.sh", "test -e marker && exec python3 lib/server.py $1\n");
+
+    assertThatThrownBy(() -> storeBuild("sh", "start.sh"))
+        .isInstanceOf(InconclusiveException.class)
+        .hasMessageContaining("a copy of its files did not start");
+  }
+
+  @Test
+  void programThatOnlyWorkersHaveIsNotStored() {
+    assertThatThrownBy(() -> storeBuild("./missing"))
+        .isInstanceOf(InconclusiveException.class)
+        .hasMessageContaining("did not start on this machine");
+  }
+
+  @Test
+  void onlyAChangeOfAUsedFileIsDetected() throws Exception {
+    writeFile("lib/tool.py", "");
+    ChangeDetector detector =
+        new ChangeDetector(createSpec("sh", "start.sh"), storeBuild("sh", "start.sh"));
+    writeFile("lib/tool.py", "# changed");
+    writeFile("lib/engine.py", "VERSION = 'v1'\n");
+    assertThat(detector.hasChangedFiles()).isFalse();
+
+    writeFile("lib/engine.py", "VERSION = 'version 2'\n");
+
+    assertThat(detector.hasChangedFiles()).isTrue();
+  }
+
+  private void writeFile(String name, String text) throws IOException {
+    Path file = project.resolve(name);
+    Files.createDirectories(file.getParent());
+    Files.writeString(file, text);
+  }
+
+  private TargetSpec createSpec(String... command) {
+    return TargetSpec.forCommand(Stream.concat(Stream.of(command), Stream.of("{port}")).toList())
+        .withUnpackedBundle(project)
+        .withEnvironment(environment);
+  }
+
+  private Path storeBuild(String... command) throws Exception {
+    Path content = Files.createTempDirectory(root, "content");
+    ImplicitBundle.writeContent(createSpec(command), content, path -> false);
+    return content;
+  }
+
+  private TargetSpec restoreBuild(Path content, String... command) throws Exception {
+    return RestoredBuild.restoreBuild(
+        createSpec(command), content, Files.createTempDirectory(root, "copy"));
+  }
+
+  private String hashContent(Path content) throws IOException {
+    Path archive = root.resolve("bundle.tar.zst");
+    BundlePacker.packDirectory(content, archive, path -> false);
+    return BundlePacker.hashArchive(archive);
+  }
+
+  private static String queryBuild(TargetSpec spec) throws InterruptedException {
+    try (Target target = Targets.openTemporaryTarget(spec);
+        Instance instance = target.startInstance()) {
+      return instance.getInfo().build();
+    }
+  }
+}

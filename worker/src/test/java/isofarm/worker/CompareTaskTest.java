@@ -1,0 +1,128 @@
+package isofarm.worker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import isofarm.api.campaign.Submission;
+import isofarm.api.work.Task;
+import isofarm.api.work.TaskResult;
+import isofarm.api.work.Verdict;
+import isofarm.config.Campaign;
+import isofarm.config.TargetSpec;
+import isofarm.history.finding.ReplayCounts;
+import isofarm.shim.Feature;
+import isofarm.standin.engine.Bug;
+import isofarm.worker.build.SlotBuilds;
+import isofarm.worker.load.SlotCores;
+import isofarm.worker.load.StartConcurrency;
+import isofarm.worker.task.HeldTask;
+import isofarm.worker.task.TaskRunner;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class CompareTaskTest {
+  @Test
+  void resultHasTheRunsAndHitsOfTheOtherBuild(@TempDir Path directory) throws Exception {
+    try (SimulatedFarm farm =
+        new SimulatedFarm(directory, 1, WorkerSimulationTest.BUGS, Duration.ofHours(1), 1)) {
+      farm.runUntil(report -> !report.cases().isEmpty());
+      farm.addProgram("correct", () -> farm.startInstance(Set.of(), EnumSet.allOf(Feature.class)));
+      Campaign broken = farm.coordinator.getDefinition("c1").campaign();
+      String badId =
+          farm.coordinator.submitCampaign(new Submission("bad", broken, 7, null, true, false));
+      String goodId =
+          farm.coordinator.submitCampaign(
+              new Submission(
+                  "good",
+                  broken.withTarget(TargetSpec.forCommand(List.of("correct", "{port}"))),
+                  7,
+                  null,
+                  true,
+                  false));
+      String caseId = farm.getReport().cases().get(0).id();
+
+      TaskResult.Compared bad = runTask(farm, createTask(caseId, badId, null));
+      TaskResult.Compared good = runTask(farm, createTask(caseId, goodId, null));
+
+      assertThat(bad.result().verdict()).isEqualTo(Verdict.REPRODUCED);
+      assertThat(bad.replays()).isEqualTo(new ReplayCounts(8, 8));
+      assertThat(good.result().verdict()).isEqualTo(Verdict.ABSENT);
+      assertThat(good.replays()).isEqualTo(new ReplayCounts(20, 0));
+      assertThat(good.testedReplays().hits()).isPositive();
+      assertThat(runTask(farm, createTask(caseId, badId, "an earlier reply")).result().verdict())
+          .isEqualTo(Verdict.UNUSABLE);
+    }
+  }
+
+  private static Task createTask(String caseId, String definitionId, String expectedBuild) {
+    return new Task.Compare(0, "c1", caseId, false, "schedule", definitionId, expectedBuild);
+  }
+
+  /** A correct engine loses updates at read committed. */
+  @ParameterizedTest
+  @CsvSource({"snapshot-isolation, ABSENT", "read-committed, REPRODUCED"})
+  void baselineGetsTheIsolationLevelOfThePresentCampaign(
+      String isolation, Verdict expected, @TempDir Path directory) throws Exception {
+    try (SimulatedFarm farm =
+        new SimulatedFarm(directory, 1, Set.of(Bug.LOST_UPDATE), Duration.ofHours(1), 1)) {
+      farm.runUntil(report -> !report.cases().isEmpty());
+      String caseId = farm.getReport().cases().get(0).id();
+      farm.addProgram("correct", () -> farm.startInstance(Set.of(), EnumSet.allOf(Feature.class)));
+      farm.submitCampaign("correct", "snapshot-isolation", "snapshot-isolation");
+      farm.submitCampaign("in-memory", isolation, "snapshot-isolation");
+
+      TaskResult result = runTask(farm, new Task.Compare(0, "c3", caseId, false, "s", "c2", null));
+
+      assertThat(((TaskResult.Compared) result).result().verdict()).isEqualTo(expected);
+    }
+  }
+
+  /** The program of a baseline can lie outside its bundle, and be replaced between campaigns. */
+  @Test
+  void baselineGivesItsPresentBuildReplyAlthoughTheWorkerHasAnEarlierOne(@TempDir Path directory)
+      throws Exception {
+    try (SimulatedFarm farm =
+        new SimulatedFarm(directory, 1, Set.of(Bug.LOST_UPDATE), Duration.ofHours(1), 1)) {
+      farm.runUntil(report -> !report.cases().isEmpty());
+      String caseId = farm.getReport().cases().get(0).id();
+      AtomicReference<String> reply = new AtomicReference<>("earlier");
+      farm.addProgram(
+          "replaced",
+          () -> farm.startInstance(Set.of(), EnumSet.allOf(Feature.class), reply.get()));
+      farm.submitCampaign("replaced", "snapshot-isolation", "snapshot-isolation");
+      WorkerContext context = farm.workers.get(0).context();
+      try (SlotBuilds otherSlot = openSlotBuilds(context)) {
+        assertThat(otherSlot.getStoredInstances("c2").fetchTargetInfo().build())
+            .isEqualTo("earlier");
+        reply.set("present");
+
+        TaskResult result = runTask(farm, createTask(caseId, "c2", null));
+
+        assertThat(((TaskResult.Compared) result).result().build()).isEqualTo("present");
+      }
+    }
+  }
+
+  private static SlotBuilds openSlotBuilds(WorkerContext context) {
+    return new SlotBuilds(
+        context.builds(), StartConcurrency.createSerial(), SlotCores.createUnpinned());
+  }
+
+  private static TaskResult.Compared runTask(SimulatedFarm farm, Task task) throws Exception {
+    WorkerContext context = farm.workers.get(0).context();
+    farm.workers.get(0).slots().forEach(Slot::close);
+    try (SlotBuilds builds = openSlotBuilds(context)) {
+      return (TaskResult.Compared)
+          new TaskRunner(
+                  context.link(), context.outbox(), builds, context.state().getIdentity(), farm)
+              .runTask(task, new HeldTask(0));
+    }
+  }
+}
