@@ -9,3 +9,6 @@
 - **Test:** In `DoctorTest`: `laggingSnapshotPassesUnderAModelWithoutRealTimeOrder`, `lagOfAlmostTheStatementTimeoutPasses`, `defectThatARepetitionWouldNotShowIsReported`
 - **Cost:** The first lost write takes `statement_timeout` to diagnose. A wrong read after several commits, in the checks of `APPEND` and `DELETE`,
   is still repeated once, because a serializable order may reverse them.
+- **Later:** That repetition hid an append that was dropped once. The second transaction of those checks now reads the first one's write, which fixes their
+  order under every model. A wrong read is then either an earlier state, which is polled on the same instance, or a defect that is reported at once.
+  Test: `DoctorTest.wrongReadAfterSeveralCommitsIsRepeatedOnlyIfItLags`.

@@ -20,3 +20,13 @@
   Test: `SecretsTest.logMaskReplacesEncodedSecret`.
 - **Open:** A secret that the target returns as data is not masked: `ReplyMaskTest.secretThatIsReturnedAsAValueIsMasked` is expected to fail. A written
   value can equal a secret, such as `1234`, and its masked read would be a false anomaly. A masked `BUILD` would give two builds one name.
+
+## Returned data and short values
+
+"A masked read would be a false anomaly" holds only for data that a client wrote. `ReturnedDataMask` masks a returned key that the run never wrote, and a
+value that is no concatenation of the values written to its key. Such a read is an anomaly either way. To mask after checking was the first plan, but
+the stored proof cites the value, and every replay would have needed the same step. The steps are indexed only once the mask has matched, and a target
+without secrets pays nothing. Test: `ErrorClassificationTest.returnedSecretIsMaskedUnlessTheRunWroteIt`.
+
+`env` values of 4 to 7 characters are now masked as whole words. To mask every value would turn each `1` of a log into `{secret:SYNC}`, and with
+`RUST_LOG=error` also the first line of a crash report. So values of up to 3 characters, Booleans and log levels are masked only as `NAME=VALUE`.

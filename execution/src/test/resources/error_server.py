@@ -64,6 +64,9 @@ def answer_request(verb, key, write_count):
             return None
     if MODE == "five-writes" and verb == "PUT" and write_count > 5:
         return "-ERR too large"
+    if MODE == "return-secret" and verb in ("GET", "SCAN"):
+        secret = "$15\r\n" + os.environ["DB_PASSWORD"]
+        return secret if verb == "GET" else f"*4\r\n{secret}\r\n$1\r\n1\r\n$1\r\nx\r\n{secret}"
     if MODE == "garbage" and verb == "GET":
         return "$1000000\r\n" + "g" * 1000000
     if MODE.startswith(("close ", "unknown ")):

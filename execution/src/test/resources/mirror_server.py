@@ -133,6 +133,14 @@ class ClientHandler(socketserver.StreamRequestHandler):
             self.writes = {}
         elif verb == "PUT" and "two-writes" in options and len(self.writes) == 2:
             return "-ERR too many writes"
+        elif verb == "FEATURES" and "append" in options:
+            return "*1\r\n$6\r\nappend"
+        elif verb == "APPEND" and value == "3," and "drop-one-append" in options and not os.path.exists(address_path + ".failed"):
+            open(address_path + ".failed", "w").close()
+        elif verb == "APPEND":
+            self.writes[key] = (data | self.writes).get(key, "") + value
+        elif verb == "GET" and "lag-second-commit" in options and data.get(key) == "1,2,3," and time.time() - os.path.getmtime(log_path) < 0.5:
+            return encode_bulk("1,")
         elif verb == "FEATURES" and "batch" in options:
             return "*2\r\n$5\r\nwaits\r\n$5\r\nbatch"
         elif verb == "SESSION" and "batch" in options:

@@ -22,6 +22,8 @@ final class PlaceholderRules {
       Pattern.compile(
           "\\{(?:port|proxy|(?:addresses|proxies)(?=:[^:]*$)):([\\w.-]+)(?::([1-9]\\d{0,8}))?}");
 
+  private static final Pattern CLIENT_PORT = Pattern.compile("(?<!\\$)\\{client_port:([^{}]*)}");
+
   private PlaceholderRules() {}
 
   static void checkTarget(YamlSection section, TargetSpec target) {
@@ -44,6 +46,16 @@ final class PlaceholderRules {
       throw section.describeKeyError(
           key, "unknown placeholder " + misspelled.group() + "; expected {data_dir}");
     }
+    for (Matcher port = CLIENT_PORT.matcher(text); port.find(); ) {
+      if (!port.group(1).matches("[1-9]\\d{0,8}")) {
+        throw section.describeKeyError(
+            key,
+            "unknown placeholder "
+                + port.group()
+                + "; expected {client_port:NODE}, with NODE from 1");
+      }
+      checkNode(section, key, port.group(), port.group(1), target);
+    }
     for (Matcher peer = PEER.matcher(text); peer.find(); ) {
       Matcher parts = VALID_PEER.matcher(peer.group());
       if (!parts.matches()) {
@@ -51,17 +63,24 @@ final class PlaceholderRules {
             key,
             "unknown placeholder %s; expected {port:NAME}, {port:NAME:NODE}, {addresses:NAME}, {proxy:NAME}, {proxy:NAME:NODE} or {proxies:NAME}, with NODE from 1"
                 .formatted(peer.group()));
-      } else if (parts.group(2) != null && Integer.parseInt(parts.group(2)) > target.nodes()) {
-        throw section.describeKeyError(
-            key,
-            "%s names node %s, but target.nodes is %d"
-                .formatted(peer.group(), parts.group(2), target.nodes()));
-      } else if (!joinWords(target).contains("{port:" + parts.group(1) + "}")) {
+      } else if (parts.group(2) != null) {
+        checkNode(section, key, peer.group(), parts.group(2), target);
+      }
+      if (!joinWords(target).contains("{port:" + parts.group(1) + "}")) {
         throw section.describeKeyError(
             key,
             "%s refers to {port:%s}, which neither command nor env contains"
                 .formatted(peer.group(), parts.group(1)));
       }
+    }
+  }
+
+  private static void checkNode(
+      YamlSection section, String key, String placeholder, String node, TargetSpec target) {
+    if (Integer.parseInt(node) > target.nodes()) {
+      throw section.describeKeyError(
+          key,
+          "%s names node %s, but target.nodes is %d".formatted(placeholder, node, target.nodes()));
     }
   }
 

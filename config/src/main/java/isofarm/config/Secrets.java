@@ -33,7 +33,7 @@ public final class Secrets {
       Pattern.compile("(\\w*)" + REFERENCE + "(\\w*)");
   private static final Pattern PLACEHOLDER =
       Pattern.compile(
-          "\\{(?:secret:[^{}]+|(?:port|proxy|proxies|node|data_dir|setting)[\\w:.-]*)}");
+          "\\{(?:secret:[^{}]+|(?:port|client_port|proxy|proxies|node|data_dir|setting)[\\w:.-]*)}");
   private static final Pattern ONLY_PLACEHOLDERS = Pattern.compile("(?:" + PLACEHOLDER + ")*");
   private static final String NUMBERED_PREFIX = "ISOFARM_CREDENTIAL_";
   private static final String CREDENTIAL_WORD =
@@ -95,10 +95,17 @@ public final class Secrets {
       Pattern.compile("(?is)([\\w.-]*" + CREDENTIAL_WORD + "=)(.*)");
 
   /**
-   * A shorter value of {@code env} is more likely a flag than a secret, and occurs in logs by
-   * chance. This is the minimum length of a password in NIST SP 800-63B.
+   * A shorter text occurs inside other words by chance, so it is masked only as a whole word. This
+   * is the minimum length of a password in NIST SP 800-63B.
    */
   private static final int MIN_MASKED_LENGTH = 8;
+
+  /**
+   * Values of {@code env} that logs use as ordinary words. They are masked only after their name.
+   */
+  private static final Pattern FLAG_VALUE =
+      Pattern.compile(
+          "(?is).{0,3}|true|false|none|auto|full|trace|debug|info|warn(ing)?|error|fatal");
 
   private final String variablePrefix;
 
@@ -210,8 +217,13 @@ public final class Secrets {
               replacements.put(word.group(1) + value + word.group(3), word.group());
             }
           }
-          if (field.section().equals("env") && field.text().length() >= MIN_MASKED_LENGTH) {
-            secrets.putIfAbsent(field.name(), field.text());
+          if (field.section().equals("env") && !ONLY_PLACEHOLDERS.matcher(field.text()).matches()) {
+            if (FLAG_VALUE.matcher(field.text()).matches()) {
+              replacements.put(
+                  field.name() + "=" + field.text(), "%1$s={secret:%1$s}".formatted(field.name()));
+            } else {
+              secrets.putIfAbsent(field.name(), field.text());
+            }
           }
           return field.text();
         });

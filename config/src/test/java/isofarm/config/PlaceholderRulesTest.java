@@ -43,6 +43,8 @@ class PlaceholderRulesTest {
         "3 | {proxy:peer:4} | kill | c.yaml:3: target.command: {proxy:peer:4} names node 4",
         "3 | {port:peer:x} | kill | unknown placeholder {port:peer:x}; expected {port:NAME}",
         "3 | {port:peer:4} | kill | {port:peer:4} names node 4",
+        "3 | {client_port:4} | kill | {client_port:4} names node 4",
+        "3 | {client_port:first} | kill | unknown placeholder {client_port:first}",
         "3 | {addresses:peer:1} | kill | unknown placeholder",
         "3 | {proxy:peer:0} | kill | unknown placeholder",
         "3 | {proxies:peer:1} | kill | unknown placeholder",

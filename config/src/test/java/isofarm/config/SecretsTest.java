@@ -130,6 +130,18 @@ class SecretsTest {
         .containsEntry("AUTH_TOKEN", "Bearer hidden-$0");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "hunter2, login hunter2 failed, login {secret:PIN} failed",
+    "4821, 4821 48210, {secret:PIN} 48210",
+    "7, PIN=7 of 7, PIN={secret:PIN} of 7",
+    "error, fatal error: PIN=error, fatal error: PIN={secret:PIN}"
+  })
+  void logMaskReplacesShortEnvironmentValue(String value, String log, String expectedLog) {
+    assertThat(Secrets.createLogMask(withEnvironment(Map.of("PIN", value)), environment).apply(log))
+        .isEqualTo(expectedLog);
+  }
+
   @Test
   void logMaskReplacesEnvironmentValueWithPlaceholder() {
     TargetSpec target = withEnvironment(Map.of("OPTIONS", "--requirepass hidden-7 --port {port}"));

@@ -60,6 +60,7 @@ public final class Executor {
 
   private final TargetClock clock;
   private final ReplySizeCheck replySizes = new ReplySizeCheck();
+  private final ReturnedDataMask dataMask;
   private final StepLog steps = new StepLog();
   private final ErrorReplyLog errorReplies;
 
@@ -88,6 +89,7 @@ public final class Executor {
     stallTimer = new StallTimer(sessions);
     batches = new BatchSender(driver, source);
     LimitCheck limits = new LimitCheck(instance.getLimits(), sessions, this::getSteps);
+    dataMask = new ReturnedDataMask(instance.getReplyMask(), this::getSteps);
     errorReplies = new ErrorReplyLog(instance, limits);
     QuiescenceDetector lockDetector =
         driver.getInfo().features().contains(Feature.WAITS)
@@ -522,7 +524,8 @@ public final class Executor {
     boolean hasLostConnection = false;
     for (int index = 0; index < answered.size(); index++) {
       Session session = answered.get(index);
-      recordReply(session, interner.internReply(requireNonNull(session.reply)));
+      Reply reply = dataMask.maskReply(session.statement, requireNonNull(session.reply));
+      recordReply(session, interner.internReply(reply));
       hasLostConnection |= session.state.isClosed();
     }
     answered.clear();

@@ -4,6 +4,7 @@ import isofarm.base.TimeSource;
 import isofarm.checker.Checker;
 import isofarm.config.Campaign;
 import isofarm.config.ConsistencyModel;
+import isofarm.execution.RaceCounts;
 import isofarm.execution.replay.BlockRunner;
 import isofarm.execution.replay.RepetitionSource;
 import isofarm.execution.replay.Replay;
@@ -259,6 +260,7 @@ final class RaceRunner {
 
   private RunResult createResult() {
     List<Step> history = blocks.getExecutor().getSteps();
+    RaceCounts races = blocks.getRaceCounts();
     return new RunResult(
         history,
         sightingCount == 0 ? List.of() : Checker.checkSteps(history, model).anomalies(),
@@ -266,8 +268,9 @@ final class RaceRunner {
         tally
             .summarizeCounts(new RunEvidence(Map.of(), List.copyOf(violatedModels), Map.of()))
             .withErrors(
-                blocks.getExecutor().getErrorCounts(), blocks.getExecutor().getUndeclaredLimit()),
-        RunFeedback.forRaceRun(blocks.getRaceCounts().showsSerialTarget()),
+                blocks.getExecutor().getErrorCounts(), blocks.getExecutor().getUndeclaredLimit())
+            .withRefusedSuspensionCount(races.showsRefusal() ? races.refusalCount() : 0),
+        RunFeedback.forRaceRun(races.showsSerialTarget()),
         blocks.getExecutor().getFailure(),
         instance.readLog());
   }

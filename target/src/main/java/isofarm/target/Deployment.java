@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.function.IntUnaryOperator;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -101,6 +102,9 @@ public interface Deployment extends FaultController, AutoCloseable {
 
   /** Makes {@code note} precede what each node logs from now on, until the next call. */
   void markLogs(String note);
+
+  /** Returns {@link UnaryOperator#identity} if the target has no secret. */
+  UnaryOperator<String> getSecretMask();
 
   /** Waits until {@link #getSanitizerReports} covers what the nodes have begun to print. */
   void awaitOutput() throws InterruptedException;

@@ -142,6 +142,10 @@ public final class Instance implements AutoCloseable {
     return deployment == null ? "" : deployment.readLog(nodeMapping);
   }
 
+  public ReplyMask getReplyMask() {
+    return deployment == null ? ReplyMask.NONE : new ReplyMask(deployment.getSecretMask());
+  }
+
   /** See {@link Deployment#awaitOutput}. */
   public void awaitOutput() throws InterruptedException {
     if (deployment != null) {

@@ -26,7 +26,7 @@ public record ReplyMask(UnaryOperator<String> textMask) {
     return textMask.apply(text);
   }
 
-  /** Masks an error or a status. Values stay, because the checker compares them. */
+  /** Masks an error or a status. Values stay, because a client may have written them. */
   public Reply maskReply(Reply reply) {
     if (reply instanceof Reply.Failure failure) {
       return new Reply.Failure(maskLine(failure.text()));
@@ -36,16 +36,20 @@ public record ReplyMask(UnaryOperator<String> textMask) {
     return reply;
   }
 
-  /** {@code line} and the result have one character for each byte. */
+  /** {@code bytes} and the result have one character for each byte. */
+  public String maskBytes(String bytes) {
+    if (textMask.equals(NONE.textMask)) {
+      return bytes;
+    }
+    String text = new String(bytes.getBytes(ISO_8859_1), UTF_8);
+    String masked = maskText(text);
+    return masked.equals(text) ? bytes : new String(masked.getBytes(UTF_8), ISO_8859_1);
+  }
+
   private String maskLine(String line) {
     Matcher prefix = PROTOCOL_PREFIX.matcher(line);
     int prefixLength = prefix.lookingAt() ? prefix.end() : 0;
-    String text = new String(line.getBytes(ISO_8859_1), UTF_8);
-    String masked = prefixLength == line.length() ? text : maskText(text);
-    if (masked.equals(text)) {
-      return line;
-    }
-    String maskedLine = new String(masked.getBytes(UTF_8), ISO_8859_1);
+    String maskedLine = prefixLength == line.length() ? line : maskBytes(line);
     return maskedLine.regionMatches(0, line, 0, prefixLength)
         ? maskedLine
         : line.substring(0, prefixLength) + " " + maskedLine;

@@ -10,7 +10,6 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ReplyMaskTest {
   private static ReplyMask createMask(String secret) {
@@ -39,13 +38,6 @@ class ReplyMaskTest {
     assertThat(mask.maskReply(Reply.ROW_DELETED)).isEqualTo(Reply.ROW_DELETED);
     assertThat(mask.maskReply(new Reply.Status("key 1")))
         .isEqualTo(new Reply.Status("key {secret:KEY}"));
-  }
-
-  @Test
-  @ExpectedToFail(value = "known-21", withExceptions = AssertionError.class)
-  void secretThatIsReturnedAsAValueIsMasked() {
-    assertThat(createMask("hidden-key").maskReply(new Reply.Value("hidden-key")))
-        .isEqualTo(new Reply.Value("{secret:KEY}"));
   }
 
   @Test

@@ -69,6 +69,9 @@ final class RunOutput {
     statistics
         .errorCounts()
         .forEach((text, count) -> System.err.printf("isofarm: %,d x -%s%n", count, text));
+    if (statistics.refusedSuspensionCount() > 0) {
+      System.err.println("isofarm: " + RunStatistics.SUSPENSION_REFUSAL);
+    }
     Optional<String> deficit = EvidenceRules.findRunDeficit(statistics);
     if (result.failure() != null) {
       System.err.println("isofarm: " + ControlCharacters.escapeLine(result.failure().cause()));

@@ -71,9 +71,11 @@ public final class Doctor {
    */
   public Diagnosis examineTarget(String checkText) throws InterruptedException {
     selectedText = checkText.toLowerCase(Locale.ROOT);
+    SetupWarnings.warnAboutPortNames(campaign.target());
     int sessionCount;
     try (Instance instance = meter.startInstance()) {
       sessionCount = Preflight.checkInstance(instance, campaign).search().sessions().maximum();
+      SetupWarnings.warnAboutTracing(instance);
     }
     try {
       Instance first = getClient().getInstance();
@@ -246,8 +248,7 @@ public final class Doctor {
       if (read != null) {
         return lag.awaitVisibility(checked, read)
             && lag.computeCommitDelay().compareTo(commitDelay) > 0;
-      } else if (!commitDelay.isZero()
-          || !(violation.isTransient() || checked.mayHaveReorderedCommits())) {
+      } else if (!commitDelay.isZero() || !violation.isTransient()) {
         return false;
       }
       stopInstance();

@@ -74,7 +74,11 @@ final class FeatureRules {
   private static void checkAppend(ScriptClient client) throws RuleViolation, InterruptedException {
     String key = client.createKey("k");
     client.commitWrites(new Request(Verb.APPEND, key, "1,"));
-    client.commitWrites(new Request(Verb.APPEND, key, "2,"), new Request(Verb.APPEND, key, "3,"));
+    client.commitWritesAfterRead(
+        createGet(key),
+        new Reply.Value("1,"),
+        new Request(Verb.APPEND, key, "2,"),
+        new Request(Verb.APPEND, key, "3,"));
     client.expectRead(createGet(key), new Reply.Value("1,2,3,"));
     client.expectOwnRead(
         List.of(new Request(Verb.APPEND, key, "4,")), createGet(key), new Reply.Value("1,2,3,4,"));
@@ -84,7 +88,9 @@ final class FeatureRules {
     String key = client.createKey("k");
     client.commitWrites(createPut(key, "1"));
     client.expectOwnRead(List.of(new Request(Verb.DELETE, key, "")), createGet(key), Reply.NIL);
-    client.commitWrites(
+    client.commitWritesAfterRead(
+        createGet(key),
+        new Reply.Value("1"),
         new Request(Verb.DELETE, key, ""),
         new Request(Verb.DELETE, client.createKey("absent"), ""));
     client.expectRead(createGet(key), Reply.NIL);

@@ -39,7 +39,10 @@ final class ScriptClient {
   private int writeCommitCount;
   private long commitNanos;
   private SnapshotLag.@Nullable StaleRead staleRead;
-  private boolean hasWrongRead;
+
+  /** What each read of {@link #commitWritesAfterRead} returned. */
+  private final Map<Request, Reply> earlierReads = new HashMap<>();
+
   private Duration commitDelay = Duration.ZERO;
   private int sessionCount;
   private int checkCount;
@@ -60,7 +63,7 @@ final class ScriptClient {
     checkCount++;
     writeCommitCount = 0;
     staleRead = null;
-    hasWrongRead = false;
+    earlierReads.clear();
     node = 1;
   }
 
@@ -81,22 +84,18 @@ final class ScriptClient {
     return Duration.ofNanos(instance.getClock().getNanos() - commitNanos);
   }
 
-  /** Returns the failed read, if it returned the state before the check's only commit. */
+  /** Returns the failed read, if it returned a state that precedes the check's latest commit. */
   SnapshotLag.@Nullable StaleRead getStaleRead() {
-    return writeCommitCount == 1 ? staleRead : null;
-  }
-
-  /** Returns whether a read failed after several commits, which a lag can reorder. */
-  boolean mayHaveReorderedCommits() {
-    return hasWrongRead && writeCommitCount > 1;
+    return staleRead;
   }
 
   /** Notes that {@code request} got {@code reply}, and returns the violation. */
   RuleViolation recordViolation(Request request, Reply expected, Reply reply) {
-    if (reply.equals(Reply.NIL) || reply.equals(new Reply.Rows(List.of()))) {
+    if (reply.equals(Reply.NIL)
+        || reply.equals(new Reply.Rows(List.of()))
+        || reply.equals(earlierReads.get(request))) {
       staleRead = new SnapshotLag.StaleRead(request, expected);
     }
-    hasWrongRead = !(reply instanceof Reply.Failure);
     return createViolation(request, describeReply(expected), reply);
   }
 
@@ -144,7 +143,23 @@ final class ScriptClient {
 
   /** Runs {@code writes} in a transaction of their own. */
   void commitWrites(Request... writes) throws RuleViolation, InterruptedException {
+    commitWrites(beginTransaction(), writes);
+  }
+
+  /**
+   * Like {@link #commitWrites}, after {@code read}. That orders the transaction after the one whose
+   * write it reads, even under a model without real-time order.
+   */
+  void commitWritesAfterRead(Request read, Reply expected, Request... writes)
+      throws RuleViolation, InterruptedException {
     int session = beginTransaction();
+    expectReply(session, read, expected);
+    earlierReads.put(read, expected);
+    commitWrites(session, writes);
+  }
+
+  private void commitWrites(int session, Request... writes)
+      throws RuleViolation, InterruptedException {
     for (Request write : writes) {
       expectReply(session, write, Reply.OK);
     }
@@ -167,7 +182,6 @@ final class ScriptClient {
     }
     Reply reply = callExpectedStatement(session, read, expected);
     if (!reply.equals(expected)) {
-      hasWrongRead = !(reply instanceof Reply.Failure);
       throw createViolation(
           read,
           describeReply(expected) + " after the transaction's own " + writes.get(0).verb(),

@@ -115,6 +115,17 @@ class DoctorTest {
         .satisfies(check -> assertThat(check.problem()).contains("expected \"1\""));
   }
 
+  @ParameterizedTest
+  @CsvSource({"lag, true", "lag-second-commit, true", "drop-one-append, false"})
+  void wrongReadAfterSeveralCommitsIsRepeatedOnlyIfItLags(String option, boolean passes)
+      throws Exception {
+    TargetSpec spec = TestTargets.createMirrorSpec(1, Duration.ofSeconds(10), "append " + option);
+
+    assertThat(examineTarget(spec, "APPEND concatenates").checks())
+        .singleElement()
+        .satisfies(check -> assertThat(check.problem() == null).as("%s", check).isEqualTo(passes));
+  }
+
   private void assertVisibilityCheckPasses(String option) throws Exception {
     TargetSpec spec = TestTargets.createMirrorSpec(1, LONG_TIMEOUT, option);
 

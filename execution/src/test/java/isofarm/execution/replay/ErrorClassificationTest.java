@@ -340,6 +340,28 @@ class ErrorClassificationTest {
             new TargetFailure.ErrorReply("the target closed the connection at a valid put"));
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "1 PUT y examplepassword, {secret:DB_PASSWORD}",
+    "1 PUT x example, {secret:DB_PASSWORD}",
+    "1 PUT x examplepassword, examplepassword",
+    "1 PUT x example;1 APPEND x password, examplepassword"
+  })
+  void returnedSecretIsMaskedUnlessTheRunWroteIt(String writes, String expectedValue)
+      throws Exception {
+    startServer("return-secret", "env: {DB_PASSWORD: examplepassword}");
+
+    List<Step> steps =
+        executeRun(("1 BEGIN;" + writes + ";1 GET x;1 SCAN a z").replace(';', '\n'), Map.of())
+            .getSteps();
+
+    assertThat(steps)
+        .extracting(Step::reply)
+        .endsWith(
+            new Reply.Value(expectedValue),
+            new Reply.Rows(List.of("{secret:DB_PASSWORD}", "1", "x", expectedValue)));
+  }
+
   @Test
   void secretInAnErrorReplyIsMasked() throws Exception {
     startServer(

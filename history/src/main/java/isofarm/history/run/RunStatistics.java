@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param errorCounts the most frequent errors and unknown outcomes outside faults, by masked text
  * @param undeclaredLimit an error that names a limit although {@code target.limits} declares no
  *     size
+ * @param refusedSuspensionCount the races of runs in which the system refused to suspend threads
  */
 public record RunStatistics(
     long statementCount,
@@ -33,8 +34,13 @@ public record RunStatistics(
     Map<Verb, Long> verbCounts,
     RunEvidence evidence,
     Map<String, Long> errorCounts,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String undeclaredLimit) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String undeclaredLimit,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long refusedSuspensionCount) {
   public static final int MAX_ERROR_TEXT_COUNT = 16;
+
+  public static final String SUSPENSION_REFUSAL =
+      "the system refuses to suspend the target's threads with ptrace, so races are much harder to"
+          + " find; isofarm needs x86-64, and the target's user or CAP_SYS_PTRACE";
 
   public static final RunStatistics ZERO =
       new RunStatistics(0, 0, 0, 0, 0, 0, 0, 0, Map.of(), RunEvidence.NONE);
@@ -69,7 +75,8 @@ public record RunStatistics(
         verbCounts,
         evidence,
         Map.of(),
-        null);
+        null,
+        0);
   }
 
   public RunStatistics withErrors(Map<String, Long> counts, @Nullable String limitError) {
@@ -90,7 +97,25 @@ public record RunStatistics(
         verbCounts,
         evidence,
         mostFrequent,
-        limitError);
+        limitError,
+        refusedSuspensionCount);
+  }
+
+  public RunStatistics withRefusedSuspensionCount(long count) {
+    return new RunStatistics(
+        statementCount,
+        operationCount,
+        transactionCount,
+        committedCount,
+        abortedCount,
+        rolledBackCount,
+        unknownCount,
+        blockedCount,
+        verbCounts,
+        evidence,
+        errorCounts,
+        undeclaredLimit,
+        count);
   }
 
   /**
@@ -128,7 +153,8 @@ public record RunStatistics(
             evidence.addEvidence(other.evidence))
         .withErrors(
             mergeCounts(errorCounts, other.errorCounts),
-            undeclaredLimit != null ? undeclaredLimit : other.undeclaredLimit);
+            undeclaredLimit != null ? undeclaredLimit : other.undeclaredLimit)
+        .withRefusedSuspensionCount(refusedSuspensionCount + other.refusedSuspensionCount);
   }
 
   /** Returns the effective count of an operation verb, and the released count of another. */

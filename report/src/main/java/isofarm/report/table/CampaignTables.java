@@ -139,6 +139,14 @@ public final class CampaignTables {
                   .map(entry -> formatCount(entry.getValue()) + " x -" + entry.getKey())
                   .collect(joining("; "))));
     }
+    if (statistics.refusedSuspensionCount() > 0) {
+      facts.add(
+          new Fact(
+              "Races",
+              formatCount(statistics.refusedSuspensionCount())
+                  + " without a suspension: "
+                  + RunStatistics.SUSPENSION_REFUSAL));
+    }
     if (includesCommands && statistics.statementCount() > 0) {
       facts.add(new Fact("Commands", describeVerbs(statistics)));
     }

@@ -16,7 +16,7 @@ from pathlib import Path
 from typing import Callable
 
 PLACEHOLDER = re.compile(
-    r"\{(node|data_dir|port|addresses|proxy|proxies)(?::([\w.-]+))?(?::(\d+))?}"
+    r"\{(node|data_dir|port|client_port|addresses|proxy|proxies)(?::([\w.-]+))?(?::(\d+))?}"
 )
 PROCESS_ACTIONS = ("start", "kill", "pause", "resume")
 LINK_ACTIONS = ("stall", "heal", "reset")
@@ -121,6 +121,10 @@ class Deployment:
     def expand_command(self, command: list[str], node: int) -> list[str]:
         def expand_placeholder(match: re.Match[str]) -> str:
             kind, name, to = match.groups("")
+            if kind == "client_port":
+                if not name:
+                    return match.group()
+                kind, name, to = "port", "", name
             # A node that advertises an address is known to every peer by that address.
             source = None if any(f"{{proxy:{name}}}" in word for word in command) else node
             if kind == "proxies":

@@ -27,6 +27,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -470,6 +471,11 @@ public final class NativeDeployment implements Deployment {
         .flatMap(process -> process.getKnownProcesses().stream())
         .mapToLong(ProcessStatus::readMemoryBytes)
         .sum();
+  }
+
+  @Override
+  public UnaryOperator<String> getSecretMask() {
+    return getProcess(1).getSecretMask();
   }
 
   @Override

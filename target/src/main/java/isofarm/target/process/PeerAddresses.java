@@ -41,12 +41,16 @@ final class PeerAddresses implements AutoCloseable {
 
   /** Returns whether {@code name} stands for the real ports of other nodes. */
   static boolean isRealPortName(String name) {
-    return name.startsWith("addresses:") || name.matches("port:.*:.*");
+    return name.matches("addresses:.*|port:.*:.*|client_port:\\d+");
   }
 
   /** Returns the value of a placeholder for which {@link #isRealPortName} holds. */
   static String resolveRealPortName(String name, List<TargetProcess> processes) throws IOException {
     String[] parts = name.split(":", -1);
+    if (parts[0].equals("client_port")) {
+      TargetProcess process = processes.get(Integer.parseInt(parts[1]) - 1);
+      return Integer.toString(process.reserveAddress("port").getPort());
+    }
     List<String> ports = new ArrayList<>();
     for (TargetProcess process : processes) {
       ports.add(Integer.toString(process.reserveAddress("port:" + parts[1]).getPort()));

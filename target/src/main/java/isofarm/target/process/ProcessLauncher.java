@@ -19,7 +19,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -38,7 +37,7 @@ public final class ProcessLauncher implements Launcher, AutoCloseable {
   private final ProcessMarker marker = ProcessMarker.createLauncherMarker();
   private final Watchdog watchdog;
   private final ClockMonitor clockMonitor;
-  private final Function<String, String> logMask;
+  private final UnaryOperator<String> logMask;
   private final Thread shutdownHook = new Thread(this::stopProcessesAtShutdown, "target-cleanup");
   private final AtomicInteger processCount = new AtomicInteger();
   private volatile boolean isClosed;
@@ -68,7 +67,11 @@ public final class ProcessLauncher implements Launcher, AutoCloseable {
   public ProcessLauncher(
       TargetSpec spec, Path workDirectory, boolean keepsData, UnaryOperator<String> commandMask) {
     this.spec = Secrets.resolveReferences(spec, System.getenv());
-    logMask = Secrets.createLogMask(spec, System.getenv()).compose(commandMask);
+    UnaryOperator<String> specMask = Secrets.createLogMask(spec, System.getenv());
+    logMask =
+        commandMask.equals(UnaryOperator.identity())
+            ? specMask
+            : text -> specMask.apply(commandMask.apply(text));
     this.keepsData = keepsData;
     clockMonitor =
         new ClockMonitor(WallClock.allowsSignalSafety(spec.computeMaxClockOffsetMillis()));
@@ -253,6 +256,10 @@ public final class ProcessLauncher implements Launcher, AutoCloseable {
 
   public String maskSecrets(String text) {
     return logMask.apply(text);
+  }
+
+  public UnaryOperator<String> getSecretMask() {
+    return logMask;
   }
 
   /** Returns the target with its secrets, which must be neither stored nor shown. */

@@ -30,6 +30,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
 import org.jspecify.annotations.Nullable;
@@ -376,6 +377,10 @@ public final class TargetProcess implements Server, AutoCloseable {
   @Override
   public String maskSecrets(String text) {
     return launcher.maskSecrets(text);
+  }
+
+  UnaryOperator<String> getSecretMask() {
+    return launcher.getSecretMask();
   }
 
   void markLog(String note) {

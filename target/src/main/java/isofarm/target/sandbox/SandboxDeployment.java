@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.OptionalInt;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -258,6 +259,11 @@ final class SandboxDeployment implements Deployment {
   @Override
   public void markLogs(String note) {
     nodes.forEach(node -> node.getLog().setPendingNote(note));
+  }
+
+  @Override
+  public UnaryOperator<String> getSecretMask() {
+    return host.getSecretMask();
   }
 
   @Override

@@ -10,6 +10,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 
 /** One sandbox, with what its nodes and their clients share. */
 final class SandboxHost implements AutoCloseable {
@@ -52,6 +53,10 @@ final class SandboxHost implements AutoCloseable {
 
   Transport openTransport() {
     return new SandboxTransport(sandbox, clock, channels);
+  }
+
+  UnaryOperator<String> getSecretMask() {
+    return launcher.getProcessLauncher().getSecretMask();
   }
 
   String maskSecrets(String text) {

@@ -9,6 +9,7 @@ import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
@@ -60,7 +61,7 @@ public final class JdbcChannel implements SqlChannel {
       int columnCount = rows.getMetaData().getColumnCount();
       while (rows.next()) {
         for (int column = 1; column <= columnCount; column++) {
-          cells.add(rows.getString(column));
+          cells.add(Objects.requireNonNullElse(rows.getString(column), ""));
         }
       }
     }

@@ -16,6 +16,7 @@ public final class MysqlCodec extends WireCodec {
   private static final int EOF_PACKET = 0xfe;
 
   private static final int ERROR_PACKET = 0xff;
+  private static final int NULL_COLUMN = 0xfb;
   private static final int SERVER_MORE_RESULTS_EXIST = 0x08;
   private static final int SQLSTATE_LENGTH = 5;
 
@@ -57,7 +58,9 @@ public final class MysqlCodec extends WireCodec {
       pendingColumnCount--;
     } else {
       while (message.hasRemaining()) {
-        cells.add(readText(message, (int) readInteger(message)));
+        boolean isNull = Byte.toUnsignedInt(message.get(message.position())) == NULL_COLUMN;
+        int length = (int) readInteger(message);
+        cells.add(isNull ? "" : readText(message, length));
       }
     }
     return false;

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The result of one SQL text.
  *
- * @param cells the columns of all returned rows, with one byte in each character
+ * @param cells the columns of all returned rows, with one byte in each character; NULL is empty
  * @param affectedRowCount the rows that its statements inserted, updated or deleted
  * @param error why a statement failed or the connection was lost; null on success
  */

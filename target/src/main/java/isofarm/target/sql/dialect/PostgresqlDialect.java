@@ -42,7 +42,9 @@ public final class PostgresqlDialect implements Dialect {
       "SELECT waiter, 0"
           + WAITERS
           + ", pg_stat_get_activity(waiter)"
-          + " WHERE wait_event IN ('SafeSnapshot', 'BufferPin', 'BufferContent', 'buffer_content')";
+          + " WHERE wait_event IN ('SafeSnapshot', 'BufferPin', 'BufferContent', 'buffer_content',"
+          // The names since version 19.
+          + " 'BufferCleanup', 'BufferShared', 'BufferShareExclusive', 'BufferExclusive')";
 
   @Override
   public Connection openConnection(Endpoint endpoint, Duration timeout) throws SQLException {
