@@ -37,5 +37,14 @@ static void spin_in_generated_code(void) {
 
 SPIN_CASE(generated_loop, spin_in_generated_code())
 
+/* The value stays odd, and does not repeat for 2^62 iterations. */
+CASE(endless_computation) {
+  for (unsigned long value = 1; value != 0; value = value * 6364136223846793005 + 2) continue;
+}
+
+CASE(endless_wait) {
+  while (!flag) continue;
+}
+
 /* Not a spin: it is probed several times, and ends by itself. */
 SPIN_CASE(computation, for (volatile long count = 0; count < 150000000; count++) continue; while (!flag) usleep(100))

@@ -81,6 +81,21 @@ CASE(posix_timer_sends_its_signal_and_value) {
   SHOW(timer_gettime(timer, &period));
 }
 
+CASE(posix_timers_queue_one_signal_each) {
+  sigset_t set = block_signal(SIGRTMIN);
+  struct itimerspec period = create_period(MILLISECOND, MILLISECOND);
+  siginfo_t information;
+  timer_t timer;
+  int sum = 0;
+  for (int value = 1; value <= 2; value++) {
+    timer_create(CLOCK_MONOTONIC, &(struct sigevent){{value}, SIGRTMIN, SIGEV_SIGNAL}, &timer);
+    timer_settime(timer, 0, &period, NULL);
+    usleep(20000);
+  }
+  for (int index = 0; index < 2; index++) sigwaitinfo(&set, &information), sum += information.si_int;
+  SHOW(sum);
+}
+
 static void post_semaphore(union sigval value) { sem_post(value.sival_ptr); }
 
 CASE(posix_timers_start_threads) {

@@ -1,12 +1,16 @@
 package isofarm.sandbox;
 
+import static isofarm.sandbox.time.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import isofarm.sandbox.error.UnsupportedTargetException;
 import isofarm.sandbox.spin.YieldPoint;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -47,6 +51,27 @@ class SpinTest {
       script.run(sandbox);
       assertThat(sandbox.getLearnedYieldPoints()).isEmpty();
       assertThat(sandbox.getTraceHash()).isEqualTo(run.traceHash());
+    }
+  }
+
+  @Test
+  void longComputationIsAnErrorOfTheSandboxAndNotAHang() throws Exception {
+    try (Sandbox sandbox = Sandbox.create(options)) {
+      Programs.startNode(sandbox, program, "endless_computation");
+
+      assertThatThrownBy(() -> sandbox.runFor(SECOND))
+          .isInstanceOf(UnsupportedTargetException.class)
+          .hasMessageContaining("neither ends nor repeats");
+    }
+  }
+
+  @Test
+  void endlessSpinLetsTheTimePassAndIsNotIdle() throws Exception {
+    try (Sandbox sandbox = Sandbox.create(options)) {
+      Node node = Programs.startNode(sandbox, program, "endless_wait");
+
+      assertThat(sandbox.runUntilIdle(SECOND)).isFalse();
+      assertThat(node.isRunning()).isTrue();
     }
   }
 

@@ -3,7 +3,9 @@ package isofarm.sandbox.call;
 import static isofarm.sandbox.call.CallHandler.BLOCKED;
 import static isofarm.sandbox.call.CallHandler.DETACHED;
 import static isofarm.sandbox.call.CallHandler.PASS_THROUGH;
+import static isofarm.sandbox.linux.Errno.EAGAIN;
 import static isofarm.sandbox.linux.Errno.EINVAL;
+import static isofarm.sandbox.linux.Errno.ENOMEM;
 import static isofarm.sandbox.linux.Syscall.CAPSET;
 import static isofarm.sandbox.linux.Syscall.CLONE;
 import static isofarm.sandbox.linux.Syscall.EXECVE;
@@ -38,6 +40,7 @@ import static isofarm.sandbox.linux.Syscall.WAITID;
 import static isofarm.sandbox.time.Nanos.NO_DEADLINE;
 
 import isofarm.sandbox.code.InstructionTraps;
+import isofarm.sandbox.error.SandboxException;
 import isofarm.sandbox.error.UnsupportedTargetException;
 import isofarm.sandbox.guest.GuestProcess;
 import isofarm.sandbox.guest.GuestThread;
@@ -45,6 +48,7 @@ import isofarm.sandbox.guest.Machine;
 import isofarm.sandbox.guest.ProcessTable;
 import isofarm.sandbox.guest.SharedPage;
 import isofarm.sandbox.linux.Errno;
+import isofarm.sandbox.linux.Libc;
 import isofarm.sandbox.linux.ProcFiles;
 import isofarm.sandbox.spin.Breakpoints;
 import java.nio.file.Path;
@@ -119,7 +123,10 @@ final class ProcessCalls {
     }
     boolean isVfork = (flags & CLONE_VFORK) != 0;
     long result = isVfork ? thread.tracee.executeUntilChild() : thread.executeCall();
-    if (result < 0) {
+    if (result == -EAGAIN || result == -ENOMEM) {
+      throw new SandboxException(
+          "the host cannot create a thread or process: " + Libc.strerror((int) -result));
+    } else if (result < 0) {
       return result;
     }
     GuestThread child = processes.addChild(thread, isThread);

@@ -40,13 +40,12 @@ import isofarm.sandbox.file.VirtualFile;
 import isofarm.sandbox.guest.GuestProcess;
 import isofarm.sandbox.guest.GuestThread;
 import isofarm.sandbox.guest.Machine;
+import isofarm.sandbox.guest.TimerSignal;
 import isofarm.sandbox.linux.ErrnoException;
 import isofarm.sandbox.linux.Libc;
-import isofarm.sandbox.linux.Signals;
 import isofarm.sandbox.time.IntervalTimer;
 import isofarm.sandbox.time.NodeClock;
 import java.nio.ByteBuffer;
-import org.jspecify.annotations.Nullable;
 
 /** Clocks, sleeps and timers. */
 final class TimeCalls {
@@ -55,8 +54,7 @@ final class TimeCalls {
   private static final int ITIMER_REAL = 0;
   private static final int SIGEV_NONE = 1;
   private static final int SIGEV_THREAD_ID = 4;
-  private static final int SI_TIMER = -2;
-  private static final int SIGINFO_SIZE = 128;
+
   private static final long CLOCK_TICK = 10 * MILLISECOND;
 
   private final Machine machine;
@@ -226,37 +224,15 @@ final class TimeCalls {
     } else if (signal == SIGKILL || signal == SIGSTOP) {
       throw new UnsupportedTargetException("a timer with signal " + signal);
     }
-    ByteBuffer information =
-        Libc.createStructure(SIGINFO_SIZE)
-            .putInt(0, signal)
-            .putInt(8, SI_TIMER)
-            .putInt(16, id)
-            .putLong(24, event.getLong(0));
     Runnable action =
-        kind == SIGEV_NONE ? () -> {} : () -> queueTimerSignal(process, receiver, information);
+        kind == SIGEV_NONE
+            ? () -> {}
+            : new TimerSignal(machine.tracer, process, receiver, signal, id, event.getLong(0))
+                ::queueSignal;
     thread.memory.writeInt(thread.getArgument(2), id);
     process.timers.put(id, new IntervalTimer(process.node.clock, thread.getIntArgument(0), action));
     process.timerCount++;
     return 0;
-  }
-
-  /** An expiration whose signal is still pending is lost; overruns are not counted. */
-  private void queueTimerSignal(
-      GuestProcess process, @Nullable GuestThread receiver, ByteBuffer information) {
-    int signal = information.getInt(0);
-    GuestThread thread = receiver == null ? process.threads.get(0) : receiver;
-    if (!process.threads.contains(thread)
-        || ((process.signals.getPendingSignals(thread) & Signals.getBit(signal)) != 0
-            && process.timers.size() == 1)) {
-      return;
-    }
-    machine.tracer.queueSignal(
-        process.hostPid, receiver == null ? 0 : receiver.tracee.hostTid, signal, information);
-    if (receiver == null) {
-      process.signals.recordSignal(signal);
-    } else {
-      process.signals.recordSignal(receiver, signal);
-    }
   }
 
   private static IntervalTimer getTimer(GuestThread thread) {

@@ -13,6 +13,8 @@ import isofarm.sandbox.schedule.Task;
 import isofarm.sandbox.time.NodeClock;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A traced thread, and the state of its pending system call. */
@@ -41,6 +43,9 @@ public final class GuestThread extends Task {
 
   /** The thread waits for the child of its vfork. No signal ends that wait. */
   public boolean isInVfork;
+
+  /** Hashes of the registers at the yield points that were passed since the last other call. */
+  public final Set<Integer> spinStates = new HashSet<>();
 
   /** The signals that are directed at this thread. */
   long pendingSignals;

@@ -50,6 +50,7 @@ public final class ProcessSignals {
   final List<SignalFile> files = new ArrayList<>();
   private final GuestProcess process;
   private final Action[] actions = new Action[SIGRTMAX + 1];
+  private final long[] removalCounts = new long[SIGRTMAX + 1];
   private long pendingSignals;
 
   ProcessSignals(GuestProcess process, @Nullable ProcessSignals inherited) {
@@ -114,6 +115,7 @@ public final class ProcessSignals {
 
   /** Records that the kernel has removed {@code signal} from the queues of {@code thread}. */
   public void recordRemoval(GuestThread thread, int signal) {
+    removalCounts[signal]++;
     if (signal >= SIGRTMIN) {
       // Several instances of a real-time signal may be queued.
       thread.pendingSignals = ProcFiles.readSignalSet(thread.tracee.hostTid, "SigPnd");
@@ -123,6 +125,10 @@ public final class ProcessSignals {
     } else {
       pendingSignals &= ~Signals.getBit(signal);
     }
+  }
+
+  long getRemovalCount(int signal) {
+    return removalCounts[signal];
   }
 
   /** Records a signal-delivery stop. */

@@ -22,6 +22,9 @@ public final class Breakpoints {
   private static final int DEBUG_REGISTER_COUNT = 4;
   private static final int DEBUG_CONTROL_REGISTER = 7;
 
+  /** This many yields take 0.4 virtual seconds. */
+  private static final int MAX_STATE_COUNT = 20_000;
+
   private final ProcessTable processes;
   private final Set<YieldPoint> points;
   private final Set<YieldPoint> learnedPoints = new TreeSet<>();
@@ -89,15 +92,31 @@ public final class Breakpoints {
     tracee.loadRegisters();
     long address = tracee.registers.getValue(RIP) - 1;
     Integer originalByte = thread.process.breakpoints.get(address);
-    if (originalByte == null) {
-      return thread.process.hardwareBreakpoints.contains(address + 1);
+    if (originalByte == null && !thread.process.hardwareBreakpoints.contains(address + 1)) {
+      return false;
     }
-    tracee.replaceCodeByte(address, originalByte);
-    tracee.registers.setValue(RIP, address);
-    tracee.storeRegisters();
-    tracee.stepInstruction();
-    tracee.replaceCodeByte(address, Tracee.INT3_OPCODE);
+    requireSpin(thread);
+    if (originalByte != null) {
+      tracee.replaceCodeByte(address, originalByte);
+      tracee.registers.setValue(RIP, address);
+      tracee.storeRegisters();
+      tracee.stepInstruction();
+      tracee.replaceCodeByte(address, Tracee.INT3_OPCODE);
+    }
     return true;
+  }
+
+  /** Each yield takes virtual time, so a long computation would otherwise look like a hang. */
+  private static void requireSpin(GuestThread thread) {
+    if (!thread.hasYielded()) {
+      thread.spinStates.clear();
+    }
+    thread.spinStates.add(thread.tracee.registers.copyValues().hashCode());
+    if (thread.spinStates.size() > MAX_STATE_COUNT) {
+      throw new UnsupportedTargetException(
+          "a loop without system calls that neither ends nor repeats its state, in "
+              + ProcFiles.readProgramName(thread.tracee.hostTid));
+    }
   }
 
   /** Adds the yield point of {@code address} in {@code thread}. */

@@ -16,19 +16,19 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides at each probe, which comes after 20 ms of CPU time without a stop, whether a thread
+ * Decides at each probe, which comes after about 60 ms of CPU time without a stop, whether a thread
  * spins. It single-steps the thread, which the thread cannot observe.
  *
  * <p>A loop is a spin if three consecutive probes find the same sign of one: a PAUSE instruction,
  * or a cycle of equal registers. One probe is not enough, because a finite loop may keep its
- * counter in memory. Any other code is taken for a spin after {@link #MAX_PROBE_COUNT} probes. If
- * that is wrong, the yield point costs time but changes no result.
+ * counter in memory. Any other code is taken for a spin after {@link #MAX_PROBE_COUNT} probes;
+ * {@link Breakpoints#passBreakpoint} ends the run if that was wrong.
  */
 public final class SpinDetector {
   private static final int SHORT_STEP_COUNT = 100;
   private static final int LONG_STEP_COUNT = 5000;
   private static final int CONFIRMING_PROBE_COUNT = 3;
-  private static final int MAX_PROBE_COUNT = 100;
+  private static final int MAX_PROBE_COUNT = 30;
   private static final int PAUSE_OPCODE = 0x90f3;
   private static final int PUSHF_OPCODE = 0x9c;
   private static final int REP_PREFIX = 0xf3;
