@@ -88,6 +88,41 @@ CASE(tcp_transfers_data) {
   SHOW(write(client, (void *)8, 1));
 }
 
+/* Each descriptor is used several times in a row, which the sandbox serves without a stop. */
+CASE(consecutive_calls_on_one_socket) {
+  int pair[2];
+  socketpair(AF_UNIX, SOCK_STREAM, 0, pair);
+  for (int index = 0; index < 4; index++) SHOW(send(pair[0], "abcdefgh" + 2 * index, 2, 0));
+  SHOW(send(pair[0], (void *)8, 1, 0));
+  SHOW(recv(pair[1], buffer, 1, 0));
+  SHOW(recv(pair[1], buffer + 1, 2, 0) + recv(pair[1], buffer + 3, 1, 0) + recv(pair[1], buffer + 4, 1, MSG_PEEK));
+  SHOW(recv(pair[1], buffer + 4, 99, 0) + send(pair[1], "i", 1, 0) + recv(pair[1], buffer, 1, MSG_DONTWAIT));
+  puts(buffer);
+  SHOW(recv(pair[1], buffer, 1, MSG_DONTWAIT));
+  SHOW(write(pair[0], buffer, 30000));
+  SHOW(recv(pair[1], buffer, 1, 0));
+  SHOW(recv(pair[1], buffer, 99999, 0));
+  SHOW(write(pair[1], "j", 1) + close(pair[1]) + write(pair[1], "k", 1));
+  SHOW(recv(pair[0], buffer, 9, 0));
+  SHOW(recv(pair[0], buffer, 9, MSG_DONTWAIT));
+}
+
+CASE(data_sent_just_before_a_crash_or_a_busy_wait_arrives) {
+  connect_pair("127.0.0.1");
+  if (fork() == 0) {
+    send(client, "a", 1, 0);
+    send(client, "b", 1, 0);
+    while (recv(client, buffer, 1, MSG_DONTWAIT) < 0) continue;
+    send(client, "c", 1, 0);
+    __builtin_trap();
+  }
+  close(client);
+  SHOW(recv(server, buffer, 2, MSG_WAITALL));
+  send(server, "d", 1, 0);
+  SHOW(recv(server, buffer + 2, 9, MSG_WAITALL));
+  puts(buffer);
+}
+
 CASE(tcp_reports_addresses_and_options) {
   connect_pair("127.0.0.1");
   show_host(get_address(client));

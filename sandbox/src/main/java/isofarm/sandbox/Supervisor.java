@@ -2,6 +2,7 @@ package isofarm.sandbox;
 
 import static isofarm.sandbox.linux.Registers.RIP;
 import static isofarm.sandbox.linux.Signals.SIGKILL;
+import static isofarm.sandbox.linux.Signals.SIGSEGV;
 import static isofarm.sandbox.linux.Signals.SIGSTOP;
 import static isofarm.sandbox.linux.Signals.SIGTRAP;
 import static isofarm.sandbox.linux.Syscall.PRCTL;
@@ -18,6 +19,7 @@ import isofarm.sandbox.guest.GuestNode;
 import isofarm.sandbox.guest.GuestThread;
 import isofarm.sandbox.guest.Machine;
 import isofarm.sandbox.guest.SharedPage;
+import isofarm.sandbox.guest.SocketBuffer;
 import isofarm.sandbox.guest.Trace;
 import isofarm.sandbox.linux.CoreAffinity;
 import isofarm.sandbox.linux.Tracee;
@@ -153,6 +155,12 @@ final class Supervisor implements AutoCloseable {
   private void resumeThread(GuestThread thread) {
     spinDetector.resetProbes();
     machine.sharedPage.storeTime(thread.process.node.clock);
+    machine.socketBuffer.publishSocket(thread);
+    runToSchedulingPoint(thread);
+    machine.socketBuffer.applyCalls(thread);
+  }
+
+  private void runToSchedulingPoint(GuestThread thread) {
     int signal = 0;
     int emulationCount = 0;
     while (!isCancelled.getAsBoolean()) {
@@ -170,6 +178,7 @@ final class Supervisor implements AutoCloseable {
         case WaitStatus.EVENT_EXEC -> {
           thread.tracee.finishExec();
           prepareProgram(thread);
+          machine.socketBuffer.publishSocket(thread);
         }
         case WaitStatus.EVENT_EXIT -> {
           reapProcess(thread);
@@ -195,10 +204,12 @@ final class Supervisor implements AutoCloseable {
     }
   }
 
-  /** Returns the signal to deliver, or 0 for a probe. */
+  /** Returns the signal to deliver, or 0 for one that the sandbox has caused. */
   private int filterSignal(GuestThread thread, int signal) {
     if (signal == SIGSTOP) {
       spinDetector.probeThread(thread);
+      return 0;
+    } else if (signal == SIGSEGV && SocketBuffer.recoverFromFault(thread)) {
       return 0;
     }
     machine.trace.recordEvent(thread, "signal", signal);
@@ -219,6 +230,7 @@ final class Supervisor implements AutoCloseable {
   }
 
   private void reapProcess(GuestThread thread) {
+    machine.socketBuffer.applyCalls(thread);
     int status = machine.processes.reapProcess(thread.process);
     // The supervisor itself executes every SIGKILL that a guest sends.
     if (WaitStatus.getTerminationSignal(status) == SIGKILL) {

@@ -39,6 +39,7 @@ import static isofarm.sandbox.linux.Syscall.WAIT4;
 import static isofarm.sandbox.linux.Syscall.WAITID;
 import static isofarm.sandbox.time.Nanos.NO_DEADLINE;
 
+import isofarm.sandbox.code.CallRedirection;
 import isofarm.sandbox.code.InstructionTraps;
 import isofarm.sandbox.error.SandboxException;
 import isofarm.sandbox.error.UnsupportedTargetException;
@@ -225,6 +226,8 @@ final class ProcessCalls {
     if (!Errno.isError(result)) {
       Path file = ProcFiles.getPath(thread.tracee.hostTid, "fd/" + thread.getIntArgument(4));
       InstructionTraps.patchMapping(
+          thread, file, result, thread.getArgument(1), thread.getArgument(5));
+      CallRedirection.patchMapping(
           thread, file, result, thread.getArgument(1), thread.getArgument(5));
       breakpoints.updateProcess(thread.process);
     }

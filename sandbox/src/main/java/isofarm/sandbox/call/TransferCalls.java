@@ -123,6 +123,9 @@ final class TransferCalls {
     table.addHandler(
         thread -> {
           VirtualFile file = thread.findFile();
+          if (file instanceof StreamSocket) {
+            thread.lastDescriptor = thread.getIntArgument(0);
+          }
           return file != null && type.isInstance(file)
               ? handler.handleCall(thread, file)
               : PASS_THROUGH;

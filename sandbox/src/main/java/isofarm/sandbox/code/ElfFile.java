@@ -9,12 +9,29 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 
-/** Finds the instructions of a program or library that must be emulated. */
+/** Finds the instructions of a program or library that are to be patched. */
 final class ElfFile {
-  /** An instruction and its offset in the file. */
-  record Site(long offset, Instruction instruction) {}
+  /** Offsets of instructions in a file. */
+  record Offsets(Set<Integer> values) {
+    /** Returns those in the {@code length} bytes at {@code offset} that are at {@code address}. */
+    List<Long> getAddresses(long address, long length, long offset) {
+      return values.stream()
+          .filter(value -> value >= offset && value - offset < length)
+          .map(value -> address + value - offset)
+          .toList();
+    }
+  }
+
+  /** The sites of {@link InstructionTraps} and of {@link CallRedirection}. */
+  record Sites(Offsets traps, Offsets calls) {
+    Sites() {
+      this(new Offsets(new TreeSet<>()), new Offsets(new TreeSet<>()));
+    }
+  }
 
   private record Section(String name, long flags, long address, int offset, int size) {
     boolean containsCode(long start, long length) {
@@ -31,18 +48,18 @@ final class ElfFile {
   private static final int MAX_CACHE_SIZE = 1000;
 
   /** By the identity, size and modification time of a file. */
-  private static final Map<List<Object>, List<Site>> CACHE = new ConcurrentHashMap<>();
+  private static final Map<List<Object>, Sites> CACHE = new ConcurrentHashMap<>();
 
   private final ByteBuffer file;
   private final List<Section> sections = new ArrayList<>();
-  private final List<Site> sites = new ArrayList<>();
+  private final Sites sites = new Sites();
 
   private ElfFile(ByteBuffer file) {
     this.file = file;
   }
 
   /** Returns no site for a file that is unreadable or has no valid section table. */
-  static List<Site> findSites(Path path) {
+  static Sites findSites(Path path) {
     try {
       BasicFileAttributes attributes = Files.readAttributes(path, BasicFileAttributes.class);
       List<Object> key =
@@ -52,22 +69,22 @@ final class ElfFile {
       }
       return attributes.isRegularFile()
           ? CACHE.computeIfAbsent(key, unused -> scanFile(path, attributes.size()))
-          : List.of();
+          : new Sites();
     } catch (IOException e) {
-      return List.of();
+      return new Sites();
     }
   }
 
-  private static List<Site> scanFile(Path path, long size) {
+  private static Sites scanFile(Path path, long size) {
     try (MappedFile mapping =
         new MappedFile(path, (int) Math.min(size, Integer.MAX_VALUE), false)) {
       return new ElfFile(mapping.bytes).scanSections();
     } catch (IOException | IndexOutOfBoundsException e) {
-      return List.of();
+      return new Sites();
     }
   }
 
-  private List<Site> scanSections() {
+  private Sites scanSections() {
     if (file.getInt(0) == MAGIC) {
       readSections();
     }
@@ -82,7 +99,7 @@ final class ElfFile {
         scanUnwindTable(section);
       }
     }
-    return sites.stream().distinct().toList();
+    return sites;
   }
 
   private void readSections() {
@@ -125,22 +142,27 @@ final class ElfFile {
 
   private void scanFunction(int start, int end) {
     int position = start;
-    while (position < end && !Instruction.isCandidate(file, position)) {
+    while (position < end
+        && !Instruction.isCandidate(file, position)
+        && !CallRedirection.isCallSite(file, position)) {
       position++;
     }
     if (position == end) {
       return;
     }
-    List<Site> functionSites = new ArrayList<>();
+    Sites functionSites = new Sites();
     for (position = start; position < end; ) {
       Instruction instruction = Instruction.decodeInstruction(file, position);
       if (instruction.getKind() != Instruction.Kind.OTHER) {
-        functionSites.add(new Site(position, instruction));
+        functionSites.traps().values().add(position);
+      } else if (CallRedirection.isCallSite(file, position)) {
+        functionSites.calls().values().add(position);
       }
       position += instruction.length();
     }
     if (position == end) {
-      sites.addAll(functionSites);
+      sites.traps().values().addAll(functionSites.traps().values());
+      sites.calls().values().addAll(functionSites.calls().values());
     }
   }
 }

@@ -67,12 +67,9 @@ public final class InstructionTraps {
   /** Called after {@code length} bytes at {@code offset} of {@code file} are mapped privately. */
   public static void patchMapping(
       GuestThread thread, Path file, long address, long length, long offset) {
-    for (ElfFile.Site site : ElfFile.findSites(file)) {
-      if (site.offset() >= offset && site.offset() - offset < length) {
-        long siteAddress = address + site.offset() - offset;
-        thread.process.patchedInstructions.put(
-            siteAddress, thread.tracee.replaceCodeByte(siteAddress, Tracee.INT3_OPCODE));
-      }
+    for (long site : ElfFile.findSites(file).traps().getAddresses(address, length, offset)) {
+      thread.process.patchedInstructions.put(
+          site, thread.tracee.replaceCodeByte(site, Tracee.INT3_OPCODE));
     }
   }
 

@@ -44,6 +44,9 @@ public final class GuestThread extends Task {
   /** The thread waits for the child of its vfork. No signal ends that wait. */
   public boolean isInVfork;
 
+  /** The descriptor of the last read or write of a stream socket. */
+  public int lastDescriptor = -1;
+
   /** Hashes of the registers at the yield points that were passed since the last other call. */
   public final Set<Integer> spinStates = new HashSet<>();
 

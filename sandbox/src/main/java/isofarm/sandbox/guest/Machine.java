@@ -13,6 +13,7 @@ public final class Machine {
   public final Tracer tracer;
   public final InitProcess init;
   public final SharedPage sharedPage;
+  public final SocketBuffer socketBuffer;
   public final Trace trace;
   public final Choices choices;
 
@@ -34,6 +35,7 @@ public final class Machine {
     choices = new Choices(seed);
     network = new Network(clock, choices);
     sharedPage = new SharedPage(init);
+    socketBuffer = new SocketBuffer(sharedPage, trace);
   }
 
   /** Releases the supervisor's mappings, which would keep the instance's tmpfs in memory. */

@@ -49,6 +49,11 @@ public final class SharedPage {
   /** A cpuid instruction in every guest. */
   public static final long CPUID_ADDRESS = GUEST_ADDRESS + CODE_OFFSET + 0xad;
 
+  /** The entry of the fast path of {@link SocketBuffer}. */
+  public static final long BUFFERED_CALL_ADDRESS = GUEST_ADDRESS + CODE_OFFSET + 0xaf;
+
+  static final long BUFFERED_CALL_FAULT_ADDRESS = GUEST_ADDRESS + CODE_OFFSET + 0x18e;
+
   /** Memory for the arguments and results of the calls that the supervisor makes in a guest. */
   public static final long SCRATCH_ADDRESS = GUEST_ADDRESS + SCRATCH_OFFSET;
 
@@ -57,12 +62,18 @@ public final class SharedPage {
   /** After this many reads without a stop, a read makes the system call. That ends spin loops. */
   private static final int READ_BUDGET = 2000;
 
-  /** The machine code of src/main/asm/vdso.s. */
+  /** The machine code of src/main/asm/guest.s. */
   private static final String CODE =
-      "83ff0777448d47fe83f801763c48ff0dfcefffff7833488305e2efffff32488b05dbefffff85ff740583ff05"
-          + "7507480305d3efffff31d2b900ca9a3b48f7f14889064889560831c0c3b8e40000000f05c34885f6740748c7"
-          + "06000000004885ff741c4889fe31ffe894ffffff488b460831d2b9e803000048f7f14889460831c0c3574883"
-          + "ec104889e631ffe870ffffff585a5f4885ff7403488907c331c04885ff740289074885f674028906c30fa2";
+      "83ff0777448d47fe83f801763c48ff0dfcefffff7833488305e2efffff32488b05dbefffff85ff740583"
+          + "ff057507480305d3efffff31d2b900ca9a3b48f7f14889064889560831c0c3b8e40000000f05c34885f6"
+          + "740748c706000000004885ff741c4889fe31ffe894ffffff488b460831d2b9e803000048f7f148894608"
+          + "31c0c3574883ec104889e631ffe870ffffff585a5f4885ff7403488907c331c04885ff740289074885f6"
+          + "74028906c30fa23b3d63efffff0f85e10000004885d20f84d80000004889357defffff48893d7eefffff"
+          + "83f82d744283f801740d41f7c2bf3fffff0f85b3000000483b1548efffff0f87a6000000488d3d03af00"
+          + "004889d1f3a448c7052befffff000000004889152cefffff4889d0eb7141f7c2bfffffff757a4d85c075"
+          + "75488b0d02efffff482b0df3eeffff74314839d1480f47ca48890d13efffff4889f7488d35b16e000048"
+          + "0335d2eefffff3a4488b05f9eeffff480105c2eeffffeb224489d10b0dabeeffff850da9eeffff7423c7"
+          + "059deeffff0000000048c7c0f5ffffff4983c302488b35b3eeffff488b3db4eeffff41ffe3";
 
   private static final Map<String, Integer> FUNCTION_OFFSETS =
       Map.of("clock_gettime", 0, "gettimeofday", 0x51, "time", 0x81, "getcpu", 0x9c);
@@ -74,7 +85,7 @@ public final class SharedPage {
   private static final int SYMBOL_SIZE = 24;
 
   private final MappedFile file;
-  private final ByteBuffer mapping;
+  final ByteBuffer mapping;
 
   SharedPage(InitProcess init) throws IOException {
     if (Libc.getauxval(AT_SYSINFO_EHDR) == 0) {

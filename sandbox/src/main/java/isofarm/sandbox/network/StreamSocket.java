@@ -99,6 +99,19 @@ public final class StreamSocket extends Socket {
     acceptQueue.remove();
   }
 
+  /** Whether reads and writes of any length depend only on the two buffers. */
+  public boolean isOpenInBothDirections() {
+    return state == State.CONNECTED
+        && !keepsBoundaries
+        && !hasEndOfStream
+        && !isOutputShutDown
+        && pendingError == 0;
+  }
+
+  public long getWritableByteCount() {
+    return getCapacity() - unreadByteCount;
+  }
+
   public int getPeerPid() {
     return peer == null ? 0 : peer.ownerPid;
   }
@@ -241,13 +254,11 @@ public final class StreamSocket extends Socket {
       return 0;
     } else if (keepsBoundaries && bytes.length > getCapacity()) {
       return -EMSGSIZE;
-    } else if (unreadByteCount >= getCapacity()) {
+    } else if (getWritableByteCount() <= 0) {
       return -EAGAIN;
     }
     int length =
-        keepsBoundaries
-            ? bytes.length
-            : (int) Math.min(bytes.length, getCapacity() - unreadByteCount);
+        keepsBoundaries ? bytes.length : (int) Math.min(bytes.length, getWritableByteCount());
     byte[] segment = length == bytes.length ? bytes : Arrays.copyOf(bytes, length);
     unreadByteCount += length;
     sendPacket(length, () -> receiver.deliverSegment(segment, this));

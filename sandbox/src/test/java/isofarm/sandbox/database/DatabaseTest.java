@@ -21,7 +21,10 @@ class DatabaseTest {
   @ValueSource(strings = {"postgresql", "mariadb", "etcd"})
   void killsAndRestartsRepeatExactly(String name, @TempDir Path directory) throws Exception {
     Database database = Database.createByName(name);
-    assumeTrue(Files.isExecutable(Path.of(database.command().get(0))), name + " is not installed");
+    assumeTrue(
+        "true".equals(System.getenv("CI"))
+            || Files.isExecutable(Path.of(database.command().get(0))),
+        name + " is not installed");
     Path template = directory.resolve("template");
     database.createTemplate(SandboxOptions.ofSeed(1), template);
     Script<List<String>> script =

@@ -8,6 +8,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +18,7 @@ import java.util.concurrent.TimeUnit;
 final class NativeDeployment implements Deployment, AutoCloseable {
   private final Path root;
   private final Map<Integer, Process> processes = new HashMap<>();
+  private final List<java.net.Socket> sockets = new ArrayList<>();
   private final byte[] buffer = new byte[1 << 16];
 
   NativeDeployment(Path root) {
@@ -56,6 +58,7 @@ final class NativeDeployment implements Deployment, AutoCloseable {
   @Override
   public Channel openChannel(int port) throws IOException {
     java.net.Socket socket = new java.net.Socket(InetAddress.getLoopbackAddress(), port);
+    sockets.add(socket);
     socket.setTcpNoDelay(true);
     return new Channel() {
       @Override
@@ -90,8 +93,17 @@ final class NativeDeployment implements Deployment, AutoCloseable {
     TimeUnit.NANOSECONDS.sleep(nanos);
   }
 
+  /** A killed PostgreSQL would leave its shared memory on the host, so SIGTERM comes first. */
   @Override
-  public void close() {
+  public void close() throws IOException {
+    for (java.net.Socket socket : sockets) {
+      socket.close();
+    }
+    processes.values().forEach(Process::destroy);
+    processes
+        .values()
+        .forEach(
+            process -> process.onExit().completeOnTimeout(process, 10, TimeUnit.SECONDS).join());
     List.copyOf(processes.keySet()).forEach(this::killNode);
   }
 }
