@@ -16,16 +16,16 @@ The design began as a Python model of 12-night sequences without rates, lapses o
 intermittent bugs, several bugs under one key, and replays that decide nothing or are wrong. `NightOracle` knows each build's defects and reads only
 exit codes. The 13 weakened rule sets falsify the gate's input instead of switching its code, and the oracle rejects each.
 
-10,000 sequences give 340,071 exit codes: 182,322 times 0, 138,033 times 1 and 19,716 times 3. None is wrong outside these limits. The simulation is
+10,000 sequences give 340,062 exit codes: 182,389 times 0, 138,022 times 1 and 19,651 times 3. None is wrong outside these limits. The simulation is
 built to meet them: half of its sequences give three bugs one key, and 2% of its replays of intermittent bugs are wrongly absent.
 
 | limit | sequences |
 |---|---:|
-| the schedule fails alike on the waived build | 542 |
-| a waived bug returns after a partial fix, and its own schedule is intermittent or was not replayed | 415 |
-| it never replays, and has a waived fingerprint | 375 |
-| a wrong absence | 253 |
-| a fixed bug returns, and its case is outside that night's sample | 88 |
+| the schedule fails alike on the waived build | 538 |
+| a waived bug returns after a partial fix, and its own schedule is intermittent or was not replayed | 401 |
+| it never replays, and has a waived fingerprint | 373 |
+| a wrong absence | 257 |
+| a fixed bug returns, and its case is outside that night's sample | 84 |
 | it never replays, and has lapsed | 45 |
 
 ## What the oracle and the scenarios changed
@@ -43,6 +43,11 @@ built to meet them: half of its sequences give three bugs one key, and 2% of its
 - **A failed start of a reported build counts for one campaign.** No user renews that waiver, so it must give way, but the next campaign tries again.
 - **The last good build comes from the present failures.** A partial fix that had passed only an older case was named as good.
 - **`regressed` needs a pass since the key was last reported.** Otherwise every later bug with the key of a bug that was once fixed escaped `--fail-on new`.
+- **An unfinished retest is made up for.** The oracle counted a fix only if a replay had shown it, so a script on the real programs found this one: the night of
+  the fix timed out before the retest of a muted case, and the bug returned as muted. That case is now replayed on the skipped build, unless that build showed its key.
+- **Repetitions of passed unreduced findings are optional.** With five retests a night, four went to them, and a flood of 30 findings never cleared.
+- **A muting of unreduced findings lists the causes of their successors, and no other waiver does.** I first let every waiver do so. The oracle then found a muted
+  group whose long history also failed through an unmuted bug of that build.
 - **A retry on the same build retests unreduced findings.** They are known to fail, so nothing asked for a replay, and exit code 3 stayed for that build.
 
 ## Other departures from the first design
@@ -55,3 +60,9 @@ built to meet them: half of its sequences give three bugs one key, and 2% of its
 - **An unreduced finding that fails on the muted build gives 3, not 1,** if its fingerprint is unlisted, because its cause may be listed.
 - **A reliable bug does not explain a failure that never replays,** although it has the fingerprint. An added intermittent crash would hide behind an old one.
 - **Rates must differ by a factor too:** 2, or 10 with a race, fault or sleep. The table pools series from machines of different speed.
+
+## Real nights
+
+One replica and one worker with two slots tested the stand-in on a busy machine. Each night had a changed build, and fuzzed for 8 s. With `lost-update` and `read-skew`
+muted after the first night, and a bundle, 18 of 18 nights exited with 0. With `gc-ignores-readers` and the intermittent `coin-toss`, and an implicit bundle, 5 of 5 did.
+Both series were stopped before 20 nights to free the machine. The second one took 87 to 138 s a night, against about 40 s for the first.

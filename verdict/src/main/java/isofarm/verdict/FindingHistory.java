@@ -133,6 +133,11 @@ final class FindingHistory {
         .anyMatch(replay -> replay.campaignIndex() > origin.index());
   }
 
+  /** Returns whether a campaign after {@code campaign} has run any series on its build. */
+  boolean wasAttemptedAfter(CampaignFacts campaign) {
+    return replays.stream().anyMatch(replay -> replay.build().equals(campaign.build()) && replay.campaignIndex() > campaign.index());
+  }
+
   private Stream<Replay> streamResults(BuildId build) {
     Guarantee guarantee = campaigns.getTestedCampaign().guarantee();
     return replays.stream()

@@ -85,12 +85,8 @@ public final class Gate {
       }
       if (verdict.status().isFailing() || verdict.status() == FindingStatus.AWAITING_LAPSE) {
         for (Coverage coverage : List.of(verdict.muted(), verdict.accepted(), verdict.reported())) {
-          if (coverage.reason() == Reason.NEEDS_REPLAY && coverage.waiver() != null) {
-            for (Waiver waiver : waivers.listUncompared(coverage.waiver().kind(), history)) {
-              collector.accept(
-                  history.requestReplay(
-                      MissingReplay.Purpose.COMPARISON, waiver.build(), waiver.campaignIndex()));
-            }
+          if (coverage.needsReplay() && coverage.waiver() != null) {
+            waivers.streamMissingReplays(coverage.waiver().kind(), history).forEach(collector);
           }
         }
       }

@@ -3,7 +3,7 @@ package isofarm.verdict;
 /**
  * A series of replays that the gate needs, under the guarantee of the evaluated campaign.
  *
- * @param buildCampaignIndex the evaluated campaign for a retest, or that of the waiver
+ * @param buildCampaignIndex the evaluated campaign for a retest, or one that tested or named {@code build}
  * @param controlCampaignIndex the latest campaign on whose build the schedule failed
  * @param attemptCount the series that the evaluated campaign has run for it without a decision
  */
@@ -21,7 +21,7 @@ public record MissingReplay(
     RETEST,
     /** Like {@link #RETEST}, for a finding that has passed before. The exit code does not wait. */
     REPETITION,
-    /** To learn whether a waived build has a failure too. It yields a row for each build. */
+    /** To learn whether an earlier build has a failure too. It yields a row for each build. */
     COMPARISON
   }
 }

@@ -72,12 +72,9 @@ final class WaiverSet {
     return best;
   }
 
-  /** Returns the waivers that need a replay of {@code history}, unless another one covers it. */
-  List<Waiver> listUncompared(Waiver.Kind kind, FindingHistory history) {
-    return rulesByKind.getOrDefault(kind, List.of()).stream()
-        .filter(rule -> rule.decideCoverage(history).reason() == Reason.NEEDS_REPLAY)
-        .map(rule -> rule.waiver)
-        .toList();
+  /** Returns the replays after which a waiver of {@code kind} may cover {@code history}. */
+  Stream<MissingReplay> streamMissingReplays(Waiver.Kind kind, FindingHistory history) {
+    return rulesByKind.getOrDefault(kind, List.of()).stream().flatMap(rule -> rule.findMissingReplay(history).stream());
   }
 
   /** Returns the latest campaign that reported or muted the key of {@code finding}, if any. */
