@@ -63,6 +63,8 @@ class ReleasedDataTest {
       List.of(
           // Format 2 called this crash absent after one replay, which showed another failure.
           "format-2/log-only/c2-report/groups/u183f14bf/verdict",
+          // Of the two crashes of c1 that had passed, only one needs a repetition and is pending.
+          "format-2/snapshot/c4-report/pending",
           // A muting ends with the fix, and not only when the bug returns.
           "(format-1/.*/c3|format-2/snapshot/c4)-report/groups/g2/muted",
           // These groups have a pending finding, which was not replayed on the baseline.

@@ -13,7 +13,8 @@ public record Coverage(Reason reason, @Nullable Waiver waiver) {
     SAME_FAILURE("the waived build fails in the same way"),
     SAME_FINGERPRINT("it does not replay, and the waived build has its fingerprint"),
     NEEDS_REPLAY("its replay on the waived build is missing"),
-    NEEDS_RETEST_SINCE("its retest on a build since the waiver, which may have fixed it, is missing"),
+    NEEDS_RETEST_SINCE(
+        "its retest on a build since the waiver, which may have fixed it, is missing"),
     NEEDS_TRIAGE("the waived build did not start for the triage of its sightings"),
     NEEDS_REDUCTION("it is not reduced, so its cause is unknown"),
     NEEDS_ACCEPTANCE("no build has been accepted"),

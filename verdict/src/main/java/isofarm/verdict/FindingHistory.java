@@ -135,7 +135,11 @@ final class FindingHistory {
 
   /** Returns whether a campaign after {@code campaign} has run any series on its build. */
   boolean wasAttemptedAfter(CampaignFacts campaign) {
-    return replays.stream().anyMatch(replay -> replay.build().equals(campaign.build()) && replay.campaignIndex() > campaign.index());
+    return replays.stream()
+        .anyMatch(
+            replay ->
+                replay.build().equals(campaign.build())
+                    && replay.campaignIndex() > campaign.index());
   }
 
   private Stream<Replay> streamResults(BuildId build) {

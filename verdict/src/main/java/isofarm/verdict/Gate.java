@@ -1,6 +1,5 @@
 package isofarm.verdict;
 
-import isofarm.verdict.Coverage.Reason;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;

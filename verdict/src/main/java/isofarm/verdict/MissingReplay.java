@@ -3,7 +3,8 @@ package isofarm.verdict;
 /**
  * A series of replays that the gate needs, under the guarantee of the evaluated campaign.
  *
- * @param buildCampaignIndex the evaluated campaign for a retest, or one that tested or named {@code build}
+ * @param buildCampaignIndex the evaluated campaign for a retest, or one that tested or named {@code
+ *     build}
  * @param controlCampaignIndex the latest campaign on whose build the schedule failed
  * @param attemptCount the series that the evaluated campaign has run for it without a decision
  */

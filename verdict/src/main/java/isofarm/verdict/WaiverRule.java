@@ -107,31 +107,40 @@ final class WaiverRule {
   /** Returns the replay that decides a coverage for which {@link Coverage#needsReplay} holds. */
   Optional<MissingReplay> findMissingReplay(FindingHistory history) {
     return switch (decideCoverage(history).reason()) {
-      case NEEDS_REPLAY -> Optional.of(history.requestReplay(MissingReplay.Purpose.COMPARISON, waiver.build(), waiver.campaignIndex()));
+      case NEEDS_REPLAY ->
+          Optional.of(
+              history.requestReplay(
+                  MissingReplay.Purpose.COMPARISON, waiver.build(), waiver.campaignIndex()));
       case NEEDS_RETEST_SINCE ->
-          findSkippedCampaign(history).map(each -> history.requestReplay(MissingReplay.Purpose.COMPARISON, each.build(), each.index()));
+          findSkippedCampaign(history)
+              .map(
+                  each ->
+                      history.requestReplay(
+                          MissingReplay.Purpose.COMPARISON, each.build(), each.index()));
       default -> Optional.empty();
     };
   }
 
   /**
-   * Returns a campaign since the waiver that did not finish the retest of a present failure, and has
-   * no other failure with its key. Its build may have had the fix. One attempt must do, because no
-   * user can replace that build.
+   * Returns a campaign since the waiver that did not finish the retest of a present failure, and
+   * has no other failure with its key. Its build may have had the fix. One attempt must do, because
+   * no user can replace that build.
    */
   private Optional<CampaignFacts> findSkippedCampaign(FindingHistory history) {
     if (!history.isFailing()) {
       return Optional.empty();
     }
     return laterPositions.stream()
-        .filter(position -> {
-          CampaignFacts later = campaigns.getCampaign(position);
-          Set<String> openIds = later.openRetestIds();
-          return openIds != null
-              && openIds.contains(history.finding.id())
-              && !history.wasAttemptedAfter(later)
-              && findings.listPeers(history.finding).stream().noneMatch(peer -> peer.failingPositions.get(position));
-        })
+        .filter(
+            position -> {
+              CampaignFacts later = campaigns.getCampaign(position);
+              Set<String> openIds = later.openRetestIds();
+              return openIds != null
+                  && openIds.contains(history.finding.id())
+                  && !history.wasAttemptedAfter(later)
+                  && findings.listPeers(history.finding).stream()
+                      .noneMatch(peer -> peer.failingPositions.get(position));
+            })
         .mapToObj(campaigns::getCampaign)
         .findFirst();
   }

@@ -74,7 +74,8 @@ final class WaiverSet {
 
   /** Returns the replays after which a waiver of {@code kind} may cover {@code history}. */
   Stream<MissingReplay> streamMissingReplays(Waiver.Kind kind, FindingHistory history) {
-    return rulesByKind.getOrDefault(kind, List.of()).stream().flatMap(rule -> rule.findMissingReplay(history).stream());
+    return rulesByKind.getOrDefault(kind, List.of()).stream()
+        .flatMap(rule -> rule.findMissingReplay(history).stream());
   }
 
   /** Returns the latest campaign that reported or muted the key of {@code finding}, if any. */
