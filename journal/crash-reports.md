@@ -36,6 +36,15 @@ of a C or C++ source file.
 Cases of earlier formats have only the exit code. They count as reproduced by a crash with that exit code and any report, and the reproduction carries
 the new signature.
 
+## Found by an independent test
+
+That source file was a false pass: an index past the end of a `std::array` is reported in `/usr/include/c++/12/array`, which has no extension, and the
+run exited 0. A name without an extension now counts if it has a line and a column, which Go's logs lack. Accepting every `: runtime error: ` that a
+stack frame follows was rejected, because the open report would swallow Go's `panic: runtime error:`.
+
+Lines were cut at 4 KiB before the secrets were masked, so a secret across that offset left its prefix in the case's log. A line now keeps 12 KiB
+more until it has been masked.
+
 ## Limits
 
 A process that dies without printing has no frames. A value without digits or quotes in a message is not masked, and splits its group. One memory

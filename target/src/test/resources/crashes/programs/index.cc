@@ -1,5 +1,6 @@
 // Usage: index DEFECT NUMBER
 #include <execinfo.h>
+#include <array>
 #include <cassert>
 #include <csignal>
 #include <string>
@@ -16,6 +17,9 @@ struct Index {
     keys.resize(key);
     keys.push_back(first);
   }
+  std::array<Key, 4> separators{};
+  Key next_page = 0;
+  Key GetSeparator(size_t index) { return separators[index]; }
 };
 }  // namespace storage
 
@@ -30,5 +34,6 @@ int main(int, char **arguments) {
   if (defect == "handled-exception") signal(SIGABRT, PrintStack);
   if (defect == "assertion") index.SplitNode(std::stol(arguments[2]), defect);
   if (defect == "freed") index.AppendKey(std::stol(arguments[2]));
+  if (defect == "array") return index.GetSeparator(std::stol(arguments[2]));
   return index.FindKey(std::stol(arguments[2]));
 }

@@ -2,6 +2,7 @@ package isofarm.target.crash;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import isofarm.base.Texts;
 import isofarm.history.proof.TargetFailure.Crash;
 import java.io.ByteArrayOutputStream;
 import java.time.Duration;
@@ -20,7 +21,11 @@ import org.jspecify.annotations.Nullable;
  * them. Not thread-safe.
  */
 public final class CrashScanner {
-  private static final int MAX_LINE_BYTES = 4 << 10;
+  private static final int MAX_LINE_LENGTH = 4 << 10;
+
+  /** A line is masked before its truncation, which could otherwise leave a part of a secret. */
+  private static final int MAX_LINE_BYTES = MAX_LINE_LENGTH + (12 << 10);
+
   private static final int MAX_REPORT_LINE_COUNT = 300;
   private static final int MAX_SANITIZER_REPORT_COUNT = 16;
   private static final Pattern COLOR = Pattern.compile("\\e\\[[\\d;]*m|\\r");
@@ -78,7 +83,8 @@ public final class CrashScanner {
   }
 
   private void endLine() {
-    String line = COLOR.matcher(partialLine.toString(UTF_8)).replaceAll("");
+    String fullLine = COLOR.matcher(partialLine.toString(UTF_8)).replaceAll("");
+    String line = Texts.keepHead(fullLine, MAX_LINE_LENGTH);
     partialLine.reset();
     if (!line.isEmpty() && !Character.isWhitespace(line.charAt(0))) {
       unindentedLineCount++;
@@ -88,7 +94,7 @@ public final class CrashScanner {
     }
     Section section = openSection;
     if (section != null) {
-      section.lines().add(line);
+      section.lines().add(fullLine);
       if (section.lines().size() >= MAX_REPORT_LINE_COUNT
           || (section.format() instanceof Sanitizer sanitizer && sanitizer.isLastLine(line))) {
         endReport();
@@ -132,7 +138,7 @@ public final class CrashScanner {
       return;
     }
     openSection = null;
-    List<String> lines = secretMask.apply(String.join("\n", open.lines()) + "\n").lines().toList();
+    List<String> lines = secretMask.apply(String.join("\n", open.lines()) + "\n").lines().map(line -> Texts.keepHead(line, MAX_LINE_LENGTH)).toList();
     Optional<CrashReport> report = open.format().parseReport(lines);
     if (report.isEmpty()) {
       return;

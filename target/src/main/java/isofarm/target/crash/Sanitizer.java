@@ -19,9 +19,11 @@ enum Sanitizer implements ReportFormat {
 
   private static final int RACE_EXIT_CODE = 66;
 
+  /** A header of the C++ library, such as {@code array}, has no extension but always a column. */
   private static final Pattern SOURCE_LOCATION =
       Pattern.compile(
-          "([^\\s/:]+\\.(?:[cChH]|cc|hh|[chit]pp|[ch]xx|in[cl]|ic|tcc|def|[yl]|yy)):\\d+(?::\\d+)?: runtime error: ");
+          "([^\\s/:]+\\.(?:[cChH]|cc|hh|[chit]pp|[chit]xx|[ch]\\+\\+|cppm|in[cl]|ic|tcc|def|[yl]|yy|ll)"
+              + "|(?<![^/])[a-z_]+(?=:\\d+:\\d)):\\d+(?::\\d+)?: runtime error: ");
 
   /** The rest of a first line describes the address. */
   private static final Pattern ERROR_NAME = Pattern.compile("(.*?)(?: on | \\(|: | 0x|$)");

@@ -47,6 +47,7 @@ class CrashScannerTest {
           cpp-asan-freed-500 | AddressSanitizer: heap-use-after-free in storage::Index::AppendKey, called from main
           c-tsan-race-0 | ThreadSanitizer: data race between count_commit and flush_log
           c-ubsan-addition-1 c-ubsan-addition-70000 | UBSan: signed integer overflow: ? + ? cannot be represented in type ? in add_timestamp, called from main
+          cpp-ubsan-array-5 | UBSan: index ? out of bounds for type 'long int [?]' in storage::Index::GetSeparator, called from main
           go-race-1 go-race-100 | Go's race detector: data race between main.Txn.get and main.Txn.modify
           """)
   void sanitizerReportIsOneFailureWithoutAnExit(String logNames, String description)
@@ -134,6 +135,8 @@ class CrashScannerTest {
       strings = {
         "http: panic serving 127.0.0.1:1: runtime error: index out of range",
         "2027/01/01 00:00:00 server.go:12: runtime error: recovered",
+        "2027/01/01T00:00:00: runtime error: recovered",
+        "scripts/rule.star:3:7: runtime error: division by zero",
         "fatal error: cannot open the log",
         "ThreadSanitizer: reported 0 warnings",
         "org.example.Server: listening"
@@ -151,6 +154,18 @@ class CrashScannerTest {
 
     assertThat(scanner.explainCrash(EXIT, 2).cause()).contains("bad login ? in");
     assertThat(scanner.listReportTexts()).singleElement().asString().doesNotContain("examplepass");
+  }
+
+  @Test
+  void truncationOfALongLineLeavesNoPartOfASecret() throws IOException {
+    String log = readLog("go-commit-2");
+    for (int length : new int[] {4 << 10, 16 << 10}) {
+      String message = "x".repeat(length - "panic: examplepass".length()) + "examplepassword";
+      printText(log.replace("assertion failed", message));
+
+      assertThat(scanner.explainCrash(EXIT, 2).cause()).contains("in main.Txn.commit");
+      assertThat(scanner.listReportTexts()).singleElement().asString().doesNotContain("example");
+    }
   }
 
   @Test
