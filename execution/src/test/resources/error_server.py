@@ -50,6 +50,8 @@ def answer_request(verb, key, write_count):
             print(report.read(), "\n\tlater output" * 10000, file=sys.stderr, flush=True)
         if sys.argv[4] != "0":
             os._exit(int(sys.argv[4]))
+    if MODE == "first-commit-timed-out" and commit_number == 1:
+        return "-UNKNOWN transaction timed out"
     if MODE == "crash-after-unknown" and commit_number:
         return "-UNKNOWN" if commit_number < 3 else os._exit(5)
     if MODE == "idle-timeout-with-waits" and verb == "GET":

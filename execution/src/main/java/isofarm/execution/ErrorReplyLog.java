@@ -1,11 +1,14 @@
 package isofarm.execution;
 
+import static java.util.Objects.requireNonNullElse;
+
 import isofarm.history.proof.TargetFailure;
 import isofarm.history.run.RunStatistics;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Verb;
 import isofarm.target.ErrorTexts;
 import isofarm.target.Instance;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -32,6 +35,11 @@ final class ErrorReplyLog {
   private final UnknownOutcomeLog unknownOutcomes;
   private final Map<String, Long> countsByText = new TreeMap<>();
   private final Map<String, Set<String>> codedTextsByTemplate = new TreeMap<>();
+
+  /** The unknown commits that name an undeclared limit. A rare one is tolerated like any other. */
+  private final Map<TargetFailure, String> limitTextsByOutcome = new HashMap<>();
+
+  private final Set<TargetFailure> failuresWithinLimits = new HashSet<>();
   private final Instance instance;
   private final LimitCheck limits;
   private @Nullable String undeclaredLimit;
@@ -78,16 +86,21 @@ final class ErrorReplyLog {
       return;
     }
     boolean isNew = !stepCountsByFailure.containsKey(failure);
-    if (isNew) {
-      if (limits.explainsError(session, error.text())) {
-        if (undeclaredLimit == null && verb != Verb.BEGIN && !limits.hasDeclaredSizes()) {
-          undeclaredLimit = text;
-        }
+    boolean isOutcome = isTransactionOutcome(verb, error);
+    if (isNew && limits.explainsError(session, error.text())) {
+      if (verb == Verb.BEGIN || limits.hasDeclaredSizes()) {
         return;
       }
+      if (!isOutcome) {
+        undeclaredLimit = requireNonNullElse(undeclaredLimit, text);
+        return;
+      }
+      limitTextsByOutcome.put(failure, text);
+    } else if (isNew) {
       instance.checkDiskSpace(error.text());
+      failuresWithinLimits.add(failure);
     }
-    if (isTransactionOutcome(verb, error)) {
+    if (isOutcome) {
       unknownOutcomes.recordOutcome(session, failure, isClosed, stepCount);
     } else if (isNew) {
       instance.checkInterruptions();
@@ -132,7 +145,12 @@ final class ErrorReplyLog {
   }
 
   void addFailure(TargetFailure failure, int stepCount) {
-    stepCountsByFailure.putIfAbsent(failure, stepCount);
+    String limitText = limitTextsByOutcome.get(failure);
+    if (limitText == null || failuresWithinLimits.contains(failure)) {
+      stepCountsByFailure.putIfAbsent(failure, stepCount);
+    } else {
+      undeclaredLimit = requireNonNullElse(undeclaredLimit, limitText);
+    }
   }
 
   List<UnknownOutcome> listUnknownOutcomes() {

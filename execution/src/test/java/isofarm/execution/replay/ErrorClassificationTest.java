@@ -183,6 +183,22 @@ class ErrorClassificationTest {
     assertThat(executor.getUndeclaredLimit()).isEqualTo(undeclaredLimit);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "first-commit-timed-out, 30, , 0",
+    "COMMIT -UNKNOWN transaction too large, 30, UNKNOWN transaction too large, 0",
+    "COMMIT -UNKNOWN transaction too large, 1, , 1"
+  })
+  void unknownCommitThatNamesALimitIsToleratedIfItIsRare(
+      String mode, int writeCount, String undeclaredLimit, int failureCount) throws Exception {
+    startServer(mode, "");
+
+    Executor executor = executeRun(formatTransaction("PUT k%d 1", writeCount), Map.of());
+
+    assertThat(executor.getUndeclaredLimit()).isEqualTo(undeclaredLimit);
+    assertThat(executor.listFailures()).hasSize(failureCount);
+  }
+
   @Test
   void guardRollsBackAtDeclaredLimit() throws Exception {
     startServer("correct", "");

@@ -138,7 +138,12 @@ public final class CrashScanner {
       return;
     }
     openSection = null;
-    List<String> lines = secretMask.apply(String.join("\n", open.lines()) + "\n").lines().map(line -> Texts.keepHead(line, MAX_LINE_LENGTH)).toList();
+    List<String> lines =
+        secretMask
+            .apply(String.join("\n", open.lines()) + "\n")
+            .lines()
+            .map(line -> Texts.keepHead(line, MAX_LINE_LENGTH))
+            .toList();
     Optional<CrashReport> report = open.format().parseReport(lines);
     if (report.isEmpty()) {
       return;
