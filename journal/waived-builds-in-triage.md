@@ -30,4 +30,7 @@ search for the first bad build loses one comparison and not sixteen.
 Another failure on the older build used to decide nothing. Now it refutes a waiver, so it needs 20 hits on the tested build like an
 absence; otherwise a rare old bug beside a common one would give a false alarm.
 
+Every pending finding is compared, not only cases. On a night with one muted bug, 11 pending findings took 88 starts of the waived build, and
+most of a drain of 66 s on a loaded machine. A pending finding is therefore reproduced after 3 hits in 3 replays, and a case after 8 in 8.
+
 `BaselineCheck` remains as a second loop. It runs on reused instances inside triage's budget, only steers the search, and stores no evidence.

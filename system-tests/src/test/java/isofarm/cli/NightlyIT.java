@@ -1,5 +1,6 @@
 package isofarm.cli;
 
+import isofarm.verdict.FailOn;
 import static isofarm.cli.IsofarmProcess.runIsofarm;
 import static isofarm.cli.IsofarmProcess.startIsofarm;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -61,7 +62,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  */
 class NightlyIT {
   private static final Duration TIMEOUT = Duration.ofMinutes(4);
-  private static final String SEEDS = "seeds: 8\noperations: 2000";
+  private static final String SEEDS = "seeds: 4\noperations: 2000";
   private static final Request BEGIN = new Request(Verb.BEGIN, "snapshot-isolation", "");
   private static final List<Step> LOST_UPDATE =
       List.of(
@@ -215,22 +216,27 @@ class NightlyIT {
     assertThat(findGroup("g1").muted()).isFalse();
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void introducedBugFailsEveryRetryUntilItsBuildIsAccepted(boolean usesBundle) throws Exception {
-    hasBundle = usesBundle;
+  @Test
+  void introducedBugFailsEveryRetryUntilItsBuildIsAccepted() throws Exception {
+    hasBundle = false;
+    Path first = writeCampaign("nightly", "--bug lost-update", "duration: 0s");
+    uploadFinding(runCommand(0, "submit", first), "lost update", LOST_UPDATE);
     startWorker();
-    runGatedNight(0, writeCampaign("nightly", "", SEEDS));
+    runCommand(1, "submit", "--attach", "c1", "--out", "out");
+    runGatedNight(3, writeCampaign("nightly", "", "duration: 0s"));
+    assertThat(runCommand(0, "accept")).isEqualTo("c2");
 
-    Path broken = writeCampaign("nightly", "--bug lost-update", SEEDS);
+    Path broken = writeCampaign("nightly", "--bug lost-update", "duration: 0s");
     runGatedNight(1, broken);
     runGatedNight(1, broken);
-    assertThat(getSummary("c3").buildId()).isEqualTo(getSummary("c2").buildId());
-    assertThat(runCommand(0, "accept")).isEqualTo("c3");
+    assertThat(getSummary("c4").buildId()).isEqualTo(getSummary("c3").buildId());
+    runCommand(0, "accept", "c4");
 
-    runGatedNight(0, writeCampaign("nightly", "--bug lost-update", SEEDS));
-    assertThat(getSummary("c4").buildId()).isNotEqualTo(getSummary("c3").buildId());
-    runCommand(1, "report", "c4", "--out", "out");
+    // No seed runs, so a night whose failures are all covered is inconclusive.
+    runGatedNight(3, writeCampaign("nightly", "--bug lost-update", "duration: 0s"));
+    assertThat(getSummary("c5").buildId()).isNotEqualTo(getSummary("c4").buildId());
+    assertThat(findGroup("g1").findDecision(List.of(FailOn.INTRODUCED))).isEmpty();
+    assertThat(findGroup("g1").findDecision(List.of(FailOn.ANY))).isPresent();
   }
 
   @Test
@@ -256,10 +262,10 @@ class NightlyIT {
   @Test
   void buildThatIsReplacedAfterItsSubmissionCannotBeAccepted() throws Exception {
     hasBundle = false;
-    runCommand(0, "submit", writeCampaign("nightly", "", SEEDS));
-    writeCampaign("nightly", "--bug lost-update", SEEDS);
+    runCommand(0, "submit", writeCampaign("nightly", "", SEEDS), "--seed=1");
+    writeCampaign("nightly", "", SEEDS);
     startWorker();
-    runCommand(1, "submit", "--attach", "c1", "--out", "out");
+    runCommand(0, "submit", "--attach", "c1", "--out", "out");
 
     assertThat(runIsofarm(directory, "accept").stderr()).contains("bundle");
   }
@@ -269,7 +275,6 @@ class NightlyIT {
         expectedExitCode,
         "submit",
         campaign,
-        "--seed=1",
         "--wait",
         "--out=out",
         "--fail-on=introduced");

@@ -22,6 +22,9 @@ public final class BuildComparator {
   /** A build with a hit rate of 1/2 fails all of so many replays once in 256 comparisons. */
   private static final int FIRST_RUN_COUNT = 8;
 
+  /** A campaign has many pending findings of each cause, whose case gets the full comparison. */
+  private static final int PENDING_RUN_COUNT = 3;
+
   /** Bounds the replays that measure two rates. Absence can take more. */
   private static final int RATE_RUN_LIMIT = 128;
 
@@ -108,7 +111,8 @@ public final class BuildComparator {
 
   /** Doubles the replays of both builds until they decide. */
   private BuildComparison compareRates() throws InterruptedException {
-    int firstRunCount = Math.max(FIRST_RUN_COUNT, older.getCounts().runs());
+    int firstRunCount =
+        Math.max(stored.replays().runs() == 0 ? PENDING_RUN_COUNT : FIRST_RUN_COUNT, older.getCounts().runs());
     for (int runCount = firstRunCount; ; runCount *= 2) {
       int passCount = older.extendRuns(runCount).countRuns(Outcome.ABSENT);
       int olderHitCount = older.getCounts().hits();
