@@ -52,7 +52,8 @@ same start if its source directory exists on the worker.
 
 Pinning also serves files that should not be uploaded: those that look as if they held a secret, and the largest ones above 256 MiB. The
 manifest has their SHA-256, which would let a holder of the bundle test guesses of a short file. Keys and password files are not even
-hashed, because they are renewed.
+hashed, because they are renewed. The patterns alone missed a launcher that compared its argument with the literal password, which an
+existing test caught, so files are also searched for the values of the campaign's credentials.
 
 ## `BUILD`
 

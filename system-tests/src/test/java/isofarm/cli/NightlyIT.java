@@ -1,6 +1,5 @@
 package isofarm.cli;
 
-import isofarm.verdict.FailOn;
 import static isofarm.cli.IsofarmProcess.runIsofarm;
 import static isofarm.cli.IsofarmProcess.startIsofarm;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -34,6 +33,7 @@ import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
 import isofarm.history.step.Step;
 import isofarm.history.step.Verb;
+import isofarm.verdict.FailOn;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -271,13 +271,7 @@ class NightlyIT {
   }
 
   private void runGatedNight(int expectedExitCode, Path campaign) throws Exception {
-    runCommand(
-        expectedExitCode,
-        "submit",
-        campaign,
-        "--wait",
-        "--out=out",
-        "--fail-on=introduced");
+    runCommand(expectedExitCode, "submit", campaign, "--wait", "--out=out", "--fail-on=introduced");
   }
 
   @Test

@@ -33,6 +33,7 @@ import isofarm.history.step.Step;
 import isofarm.history.step.Verb;
 import isofarm.replication.ReplicaTuning;
 import isofarm.report.table.ReplayCommand;
+import isofarm.target.bundle.BundlePacker;
 import isofarm.verdict.FailOn;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -317,8 +318,14 @@ class SubmitIT {
   }
 
   private String submitCampaign(String key) throws IOException, InterruptedException {
+    // Only a stored build can be muted.
+    Path archive = root.resolve("bundle.tar.zst");
+    BundlePacker.packDirectory(
+        Files.createDirectories(root.resolve("build")), archive, path -> false);
+    String hash = BundlePacker.hashArchive(archive);
+    client.uploadBundle(hash, archive);
     return client.submitCampaign(
-        new Submission(key, CampaignFile.readCampaign(campaignFile), 1, null, false, false));
+        new Submission(key, CampaignFile.readCampaign(campaignFile), 1, hash, false, false));
   }
 
   private void startEmptyReplica() throws IOException {

@@ -98,7 +98,7 @@ public final class BundleUpload implements AutoCloseable {
           ImplicitBundle.writeContent(target, content, path -> isOmitted(path) || isReport(path));
       if (!pinnedFiles.isEmpty()) {
         System.err.println(
-            "isofarm: later campaigns can run this build only while %s%s unchanged; target.bundle stores all of a build"
+            "note: later campaigns can run this build only while %s%s unchanged; target.bundle stores all of a build"
                 .formatted(
                     pinnedFiles.get(pinnedFiles.size() - 1),
                     pinnedFiles.size() == 1
@@ -134,8 +134,7 @@ public final class BundleUpload implements AutoCloseable {
 
   private static void reportUnstoredBuild(String reason) {
     System.err.println(
-        "isofarm: without target.bundle, this build cannot be muted or accepted, because "
-            + reason);
+        "note: without target.bundle, this build cannot be muted or accepted, because " + reason);
   }
 
   /** Uploads the packed build unless the cluster has it. Returns its hash; null without one. */

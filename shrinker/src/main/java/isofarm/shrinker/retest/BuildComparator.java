@@ -112,7 +112,9 @@ public final class BuildComparator {
   /** Doubles the replays of both builds until they decide. */
   private BuildComparison compareRates() throws InterruptedException {
     int firstRunCount =
-        Math.max(stored.replays().runs() == 0 ? PENDING_RUN_COUNT : FIRST_RUN_COUNT, older.getCounts().runs());
+        Math.max(
+            stored.replays().runs() == 0 ? PENDING_RUN_COUNT : FIRST_RUN_COUNT,
+            older.getCounts().runs());
     for (int runCount = firstRunCount; ; runCount *= 2) {
       int passCount = older.extendRuns(runCount).countRuns(Outcome.ABSENT);
       int olderHitCount = older.getCounts().hits();

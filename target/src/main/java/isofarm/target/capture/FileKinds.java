@@ -1,17 +1,21 @@
 package isofarm.target.capture;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Pattern;
 import org.apache.commons.io.FilenameUtils;
 
 /** Tells code, secrets and the platform apart. Each argument is a real path. */
 final class FileKinds {
   private static final long MAX_SCANNED_BYTES = 1 << 20;
+
+  /** A shorter value, such as "test", occurs in files by chance. */
+  private static final int MIN_SECRET_LENGTH = 8;
 
   private static final Pattern CODE_NAME =
       Pattern.compile(
@@ -87,15 +91,26 @@ final class FileKinds {
     return matchesName(SECRET_NAME, file) && !isCode(file);
   }
 
-  /** Returns whether {@code file} is a part of the build that must not leave this machine. */
-  static boolean mayHoldSecret(Path file) throws IOException {
+  /**
+   * Returns whether {@code file} is a part of the build that must not leave this machine.
+   *
+   * @param secrets the values of the campaign's credentials
+   */
+  static boolean mayHoldSecret(Path file, Set<String> secrets) throws IOException {
     String name = String.valueOf(file.getFileName());
+    String text =
+        Files.size(file) <= MAX_SCANNED_BYTES ? new String(Files.readAllBytes(file), UTF_8) : "";
+    if (secrets.stream()
+        .anyMatch(each -> each.length() >= MIN_SECRET_LENGTH && text.contains(each))) {
+      return true;
+    }
+    // Programs have assignments to variables such as "token" that are no secrets.
     if (isCode(file) && !FilenameUtils.isExtension(name, "sh")) {
       return matchesName(SECRET_NAME, file) && !FilenameUtils.isExtension(name, "class", "jar");
     }
-    return (name.startsWith(".") || matchesName(SECRET_NAME, file))
-        || (Files.size(file) <= MAX_SCANNED_BYTES
-            && SECRET_TEXT.matcher(Files.readString(file, ISO_8859_1)).find());
+    return name.startsWith(".")
+        || matchesName(SECRET_NAME, file)
+        || SECRET_TEXT.matcher(text).find();
   }
 
   private static boolean matchesName(Pattern pattern, Path file) {

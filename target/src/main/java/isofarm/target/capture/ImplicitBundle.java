@@ -4,6 +4,7 @@ import isofarm.base.InconclusiveException;
 import isofarm.base.InvalidInputException;
 import isofarm.base.Json;
 import isofarm.config.JdbcSpec;
+import isofarm.config.Secrets;
 import isofarm.config.TargetSpec;
 import isofarm.target.capture.BuildManifest.Entry;
 import java.io.IOException;
@@ -13,6 +14,8 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -109,11 +112,12 @@ public final class ImplicitBundle {
         Comparator.comparing((Path path) -> !selected.usedFiles.contains(path))
             .thenComparingLong(path -> path.toFile().length()));
     List<Entry> files = new ArrayList<>();
+    Set<String> secrets = listSecrets();
     long byteCount = 0;
     for (Path path : paths) {
       byteCount += Files.size(path);
       boolean isUsed = selected.usedFiles.contains(path);
-      boolean isCopied = byteCount <= MAX_COPIED_BYTES && !FileKinds.mayHoldSecret(path);
+      boolean isCopied = byteCount <= MAX_COPIED_BYTES && !FileKinds.mayHoldSecret(path, secrets);
       if (isCopied || isUsed) {
         String hash = isCopied ? copyFile(path) : BuildManifest.hashFile(path);
         files.add(
@@ -122,6 +126,14 @@ public final class ImplicitBundle {
       }
     }
     return files;
+  }
+
+  /** Returns the target's written-out credentials, and the variables that it refers to. */
+  private Set<String> listSecrets() {
+    Map<String, String> variables = new HashMap<>(System.getenv());
+    String hidden = Secrets.moveCredentials(spec, "", variables).toString();
+    variables.keySet().removeIf(name -> !hidden.contains("{secret:" + name + "}"));
+    return new HashSet<>(variables.values());
   }
 
   /** Returns the hash of the copy, which a concurrent change of {@code path} cannot falsify. */
