@@ -63,6 +63,17 @@ CASE(signal_reaches_a_process_group) {
   SHOW(wait_for_status(second));
 }
 
+CASE(sigcont_reaches_a_running_process) {
+  set_handler(SIGCONT, count_signal, 0);
+  pid_t pid = fork_idle_child();
+  SHOW(kill(getpid(), SIGCONT));
+  SHOW(signal_count);
+  SHOW(kill(pid, SIGCONT));
+  usleep(5000);
+  SHOW(kill(pid, SIGTERM));
+  SHOW(wait_for_status(pid));
+}
+
 CASE(death_of_the_parent_sends_a_signal) {
   for (int signal = SIGKILL; signal <= SIGUSR1; signal++) {
     int ends[2], ready[2];

@@ -199,7 +199,12 @@ final class Supervisor implements AutoCloseable {
           }
           signal = signal == 0 ? 0 : filterSignal(thread, signal);
         }
-        default -> throw new UnsupportedTargetException("stopping a process with a signal");
+        default -> {
+          // SIGCONT causes a PTRACE_EVENT_STOP with SIGTRAP, which needs no action.
+          if (WaitStatus.getStopSignal(status) != SIGTRAP) {
+            throw new UnsupportedTargetException("stopping a process with a signal");
+          }
+        }
       }
     }
   }
