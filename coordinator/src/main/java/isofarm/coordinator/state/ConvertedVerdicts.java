@@ -3,6 +3,7 @@ package isofarm.coordinator.state;
 import isofarm.verdict.Waiver;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Keeps the reports of the campaigns that ended before format 5. Those campaigns did not replay
@@ -44,5 +45,16 @@ final class ConvertedVerdicts {
               List.of()));
     }
     return adapted;
+  }
+
+  /** A listed case without a present cause key gets it from its reproduction. */
+  static List<String> addClassifiedIds(CampaignSeries series, List<String> memberIds) {
+    Stream<String> successorIds =
+        memberIds.stream()
+            .flatMap(id -> Stream.ofNullable(series.state.findings.get(id)))
+            .filter(FindingRecord::hasUnclassifiedCase)
+            .flatMap(finding -> series.findSuccessor(finding.id).stream())
+            .map(successor -> successor.id);
+    return Stream.concat(memberIds.stream(), successorIds).toList();
   }
 }

@@ -169,7 +169,10 @@ final class GateInputs implements SearchComparison {
       if (waiver.kind() != Waiver.Kind.REPORTED || waived.wasDeliveredBefore(tested)) {
         waivers.add(
             new Waiver(
-                waiver.kind(), waived.getBuildId(), waived.header.index(), waiver.memberIds()));
+                waiver.kind(),
+                waived.getBuildId(),
+                waived.header.index(),
+                ConvertedVerdicts.addClassifiedIds(series, waiver.memberIds())));
       }
     }
     // A muting also applies to the reports of its group in the campaigns before its own.

@@ -19,6 +19,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Chooses what stays in memory of the archived campaigns of one name: a sample of each group's
@@ -72,6 +73,10 @@ final class PruningPolicy {
     policy.waivers.stream()
         .filter(waiver -> waiver.kind() == Waiver.Kind.MUTED)
         .forEach(waiver -> waiver.memberIds().forEach(policy::keepSuccessors));
+    policy.waivers.stream()
+        .flatMap(waiver -> ConvertedVerdicts.addClassifiedIds(series, waiver.memberIds()).stream())
+        .flatMap(id -> Stream.ofNullable(state.findings.get(id)))
+        .forEach(policy.keptFindings::add);
     series.listGroupIds().forEach(groupId -> policy.keepSample(latest, groupId));
     series.listGroupIds().forEach(policy::keepRows);
     Map<String, Set<String>> rowKeys = new TreeMap<>();
