@@ -2,6 +2,7 @@ package isofarm.coordinator.state;
 
 import isofarm.api.campaign.GroupEdit;
 import isofarm.coordinator.command.Command;
+import isofarm.history.finding.Cause;
 import isofarm.history.finding.Label;
 import isofarm.verdict.BuildId;
 import isofarm.verdict.FindingStatus;
@@ -82,6 +83,10 @@ final class GroupSplitPolicy {
 
   /** Returns nothing if {@code member} needs a new group. */
   private Optional<String> chooseGroup(GroupMember member, GroupVerdict current) {
+    Optional<String> followedId = findSeparatedPeer(member).map(series::getGroupId);
+    if (followedId.isPresent()) {
+      return followedId;
+    }
     if (isSeparated(member, current.id())) {
       return streamAlternatives(member).min(Comparator.comparing(id -> !hasEarlierFailure(id)));
     }
@@ -93,6 +98,31 @@ final class GroupSplitPolicy {
             .filter(this::hasEarlierFailure)
             .findFirst()
             .or(() -> Optional.of(current.id()));
+  }
+
+  /**
+   * A finding that its reduction has found to be introduced is not compared while the campaign
+   * fuzzes. It follows the case of its variant, whose comparison has confirmed that result.
+   */
+  private Optional<GroupMember> findSeparatedPeer(GroupMember member) {
+    Cause cause = member.findCause().orElseThrow();
+    if (!cause.isIntroduced()
+        || member.isCase()
+        || member.getAssignedGroupId() != null
+        || !series.evidence.listRows(member).isEmpty()) {
+      return Optional.empty();
+    }
+    return GroupMember.listMembers(state, result.campaign.caseIds).stream()
+        .filter(
+            peer ->
+                peer.findCause()
+                    .filter(
+                        each ->
+                            each.key().equals(cause.key())
+                                && each.variant().equals(cause.variant()))
+                    .isPresent())
+        .filter(peer -> state.getGroup(series.getGroupId(peer)).isSeparated())
+        .findFirst();
   }
 
   /** Returns the groups with the member's cause key whose evidence agrees with the member's. */

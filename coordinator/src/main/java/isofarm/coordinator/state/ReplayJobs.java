@@ -10,7 +10,10 @@ import isofarm.coordinator.queue.Urgency;
 import isofarm.history.finding.Cause;
 import isofarm.history.finding.ReplayCounts;
 import isofarm.verdict.BuildId;
+import isofarm.verdict.ExitStatus;
+import isofarm.verdict.FailOn;
 import isofarm.verdict.FindingStatus;
+import isofarm.verdict.FindingVerdict;
 import isofarm.verdict.MissingReplay;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -49,7 +52,7 @@ final class ReplayJobs {
             member,
             result.series.state.campaigns.get(replay.controlCampaignIndex()),
             replay.purpose() == MissingReplay.Purpose.REPETITION);
-      } else {
+      } else if (!jobs.isSuperfluous(member)) {
         jobs.addComparison(member, replay.build());
       }
     }
@@ -102,13 +105,34 @@ final class ReplayJobs {
   }
 
   /**
-   * A reduced schedule needs a comparison of its own. A history that is still being reduced is
-   * therefore compared only in the drain, whose end may interrupt the reduction.
+   * Returns whether no comparison of a finding without a case can change an exit code, because its
+   * group is introduced already. Showing an absence takes dozens of replays.
+   */
+  private boolean isSuperfluous(GroupMember member) {
+    GroupVerdict group = result.findGroup(series.getGroupId(member)).orElse(null);
+    FindingVerdict own = result.gate.findVerdict(member.getId()).orElseThrow();
+    return !member.isCase()
+        && group != null
+        && Boolean.TRUE.equals(group.decideIntroduced())
+        && Stream.of(FailOn.values())
+            .filter(failOn -> own.decideExit(failOn) == ExitStatus.INCONCLUSIVE)
+            .allMatch(
+                failOn ->
+                    group.verdicts().stream()
+                        .anyMatch(each -> each.decideExit(failOn) == ExitStatus.FAILED));
+  }
+
+  /**
+   * A smaller schedule needs a comparison of its own. A history that is still being reduced is
+   * therefore compared only in the drain, whose end may interrupt the reduction. So is a schedule
+   * that its reduction has already found to pass on a waived build, since that gets a case.
    */
   private void addComparison(GroupMember member, BuildId build) {
-    boolean isShrinking = member.findCause().isEmpty() && awaitsShrink(member);
+    boolean isDeferred =
+        !member.isCase()
+            && member.findCause().map(Cause::isIntroduced).orElseGet(() -> awaitsShrink(member));
     String definitionId = series.evidence.findDefinitionId(build, campaign).orElse(null);
-    if (definitionId == null || (isShrinking && campaign.state == CampaignState.FUZZING)) {
+    if (definitionId == null || (isDeferred && campaign.state == CampaignState.FUZZING)) {
       return;
     }
     Task task =
@@ -125,9 +149,9 @@ final class ReplayJobs {
     addJob(
         Job.forTask(
             task,
-            isShrinking ? JobClass.BACKGROUND : JobClass.REDUCTION,
+            isDeferred ? JobClass.BACKGROUND : JobClass.REDUCTION,
             member.isCase() ? Urgency.PROMPT : Urgency.REQUIRED,
-            new Job.Rank(false, member.isCase() ? 0 : 1, isShrinking ? Integer.MAX_VALUE : 0)));
+            new Job.Rank(false, member.isCase() ? 0 : 1, isDeferred ? Integer.MAX_VALUE : 0)));
   }
 
   /**

@@ -13,6 +13,7 @@ import isofarm.api.work.Task;
 import isofarm.api.work.Verdict;
 import isofarm.base.Json;
 import isofarm.history.finding.Cause;
+import isofarm.history.finding.Label;
 import isofarm.verdict.FailOn;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -92,6 +93,26 @@ class IntroducedGroupTest {
     assertThat(nights.listTasks(Task.Publish.class))
         .extracting(Task.Publish::findingId)
         .containsExactly(id);
+  }
+
+  @Test
+  void duplicatesOfAnIntroducedCaseFollowItWithoutComparisons() {
+    builds.startBuild("old");
+    builds.publishCase("old", KEY);
+    builds.startBuild("old", "added");
+    Cause cause = FarmDriver.createCause(KEY, "added").asIntroduced();
+    String caseId = builds.addFinding("added", "added");
+    nights.reduceFinding(caseId, cause);
+    nights.reduceFinding(builds.addFinding("added", "added"), cause);
+    assertThat(nights.listComparisons()).isEmpty();
+
+    nights.publishFinding(caseId, farm.createCase(4, Label.CONFIRMED, cause));
+    builds.runReplays();
+    nights.startDrain();
+
+    assertThat(nights.listComparisons()).isEmpty();
+    assertThat(nights.listTasks(Task.Publish.class)).isEmpty();
+    assertThat(listGroups()).containsExactly("g2 new true", "g1 still-failing false");
   }
 
   @Test
