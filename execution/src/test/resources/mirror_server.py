@@ -37,10 +37,6 @@ if "unpack" in options:
 if "timer" in options:
     signal.signal(signal.SIGALRM, lambda *_: None)
     signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGALRM])
-if "user-signal" in options:
-    signal.signal(signal.SIGUSR1, lambda *_: None)
-if "user-signal" in options or "clock-actions" in options:
-    print("offset file" if "FAKETIME_TIMESTAMP_FILE" in os.environ else "signal-safe", flush=True)
 if "brief-port-loss" in options and is_restart and not os.path.exists(address_path + ".started"):
     open(address_path + ".started", "w").close()
     while not os.path.exists(address_path + ".released"):
@@ -72,28 +68,6 @@ def replicate_writes(writes: dict[str, str]) -> str:
                 os._exit(9)
             return "-ERR peer unavailable"
     return "+OK"
-
-
-def execute_clock_action(name: str, clock_id: str = "0") -> None:
-    """Installs a signal handler, exits, or sets an absolute timer of clock_id that expires in an hour."""
-    libc = ctypes.CDLL(None)
-    deadline_seconds = int(time.clock_gettime(int(clock_id))) + 3600
-    times = (ctypes.c_long * 4)(0, 0, deadline_seconds, 0)
-    if name == "handler":
-        libc.signal(signal.SIGUSR1, libc.getppid)
-    elif name == "exit" or (name == "unsafe_exit" and "FAKETIME_TIMESTAMP_FILE" in os.environ):
-        os._exit(6)
-    elif name == "timerfd_settime":
-        libc.timerfd_settime(libc.timerfd_create(int(clock_id), 0), 1, times, None)
-    elif name == "timer_settime":
-        timer = ctypes.c_void_p()
-        libc.timer_create(int(clock_id), None, ctypes.byref(timer))
-        libc.timer_settime(timer, 1, times, None)
-    elif name == "clock_nanosleep":
-        thread = threading.Thread(target=libc.clock_nanosleep, args=(int(clock_id), 1, (ctypes.c_long * 2)(deadline_seconds, 0), None))
-        thread.start()
-        while f" {int(clock_id):#x} 0x1 " not in open(f"/proc/self/task/{thread.native_id}/syscall").read():
-            os.sched_yield()
 
 
 sessions: list["ClientHandler"] = []
@@ -160,10 +134,8 @@ class ClientHandler(socketserver.StreamRequestHandler):
             signal.setitimer(signal.ITIMER_REAL, 0)
             print("fatal error", flush=True)
             os._exit(8)
-        elif verb == "GET" and "clock-actions" in options:
-            for action in key.split("_then_"):
-                execute_clock_action(*action.split("_of_"))
-            return encode_bulk(None)
+        elif verb == "GET" and "clock" in options:
+            return encode_bulk(str(time.time()))
         elif verb == "GET" and "random" in options:
             return encode_bulk(os.urandom(8).hex())
         elif verb == "GET" and "unsupported-call" in options:

@@ -62,7 +62,7 @@ public final class CampaignFile {
                 directory,
                 root.readList("faults", FaultType::parseName),
                 FaultTolerance.readTolerance(root))
-            .withExecution(root.findValue("execution", ExecutionMode::parseName).orElse(null));
+            .withExecution(ExecutionRules.readMode(root));
 
     PlaceholderRules.checkFaults(root, target);
     ExecutionRules.checkCampaign(root, target, readSearchSettings(root));

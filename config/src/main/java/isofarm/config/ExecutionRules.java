@@ -7,12 +7,30 @@ public final class ExecutionRules {
   /** H2's client opens sockets of the host, on threads of its own. */
   public static final String H2_PROBLEM = "the sandbox cannot run protocol h2; use protocol jdbc";
 
+  public static final String CLOCK_PROBLEM =
+      "the fault clock needs the sandbox; set execution: sandbox, or remove clock from faults";
+
   private ExecutionRules() {}
+
+  /**
+   * Reads the key {@code execution}. Of the listed faults, only {@code clock} makes {@code auto}
+   * choose the sandbox.
+   */
+  static ExecutionMode readMode(YamlSection root) {
+    ExecutionMode mode =
+        root.findValue("execution", ExecutionMode::parseName).orElse(ExecutionMode.AUTO);
+    return mode == ExecutionMode.AUTO
+            && root.readList("faults", FaultType::parseName).contains(FaultType.CLOCK)
+        ? ExecutionMode.SANDBOX
+        : mode;
+  }
 
   /** Returns why the mode of {@code target} cannot run it. */
   private static Optional<String> findProblem(TargetSpec target) {
     if (!target.usesSandbox()) {
-      return Optional.empty();
+      return target.faults().contains(FaultType.CLOCK)
+          ? Optional.of(CLOCK_PROBLEM)
+          : Optional.empty();
     } else if (target.protocol() == Protocol.H2) {
       return Optional.of(H2_PROBLEM);
     } else if (target.getCoreCount() > 1) {
@@ -29,8 +47,9 @@ public final class ExecutionRules {
         .or(() -> target.usesSandbox() ? findSandboxProblem(search) : Optional.empty())
         .ifPresent(
             problem -> {
-              throw root.describeKeyError(
-                  root.hasKey("execution") ? "execution" : "faults", problem);
+              throw root.hasKey("execution")
+                  ? root.describeKeyError("execution", problem)
+                  : root.describeKeyError("faults", "clock needs the sandbox, but " + problem);
             });
   }
 

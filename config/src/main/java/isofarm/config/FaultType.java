@@ -16,7 +16,7 @@ public enum FaultType {
   SLOW_DISK,
   /** A kill that also drops the file data that the node has not synced. */
   POWER_LOSS,
-  /** Steps of a node's wall clock. */
+  /** Steps of a node's wall clock, which only the sandbox has. */
   CLOCK;
 
   public boolean isDiskFault() {

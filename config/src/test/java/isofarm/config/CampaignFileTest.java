@@ -45,7 +45,8 @@ class CampaignFileTest {
     "'', NATIVE",
     "execution: auto, NATIVE",
     "execution: native, NATIVE",
-    "execution: Sandbox, SANDBOX"
+    "execution: Sandbox, SANDBOX",
+    "faults: [clock], SANDBOX"
   })
   void readsExecution(String line, ExecutionMode expected) throws IOException {
     assertThat(readText(MINIMAL + line).target().resolveExecution()).isEqualTo(expected);
@@ -71,6 +72,14 @@ class CampaignFileTest {
         .hasMessageContaining("nightly.yaml:4: seeds: expected a positive integer");
     assertThatThrownBy(() -> readText(MINIMAL + "core_time: 1h\nseeds: 40\n"))
         .hasMessageContaining("nightly.yaml:5: seeds: expected either seeds or core_time");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"faults: [clock]\nexecution: native", "faults: [clock, power-loss]"})
+  void refusesClockWithoutTheSandbox(String lines) {
+    assertThatThrownBy(() -> readText(MINIMAL + lines))
+        .isInstanceOf(InvalidInputException.class)
+        .hasMessageContaining("clock needs the sandbox");
   }
 
   @Test

@@ -89,9 +89,6 @@ public interface Deployment extends FaultController, AutoCloseable {
    */
   void checkInterruptions();
 
-  /** Returns whether later deployments have the signal-safe clock that this one lacks. */
-  boolean hasUnsafeClock();
-
   /** Lists the host's identifiers of the live processes. A kill starts from the latest listing. */
   List<Long> listProcessIds();
 

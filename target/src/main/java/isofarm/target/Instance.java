@@ -214,19 +214,11 @@ public final class Instance implements AutoCloseable {
     return !lines.isEmpty();
   }
 
-  /**
-   * Throws {@link InconclusiveException} if intercepted system or library calls can explain a
-   * failure.
-   */
+  /** Throws {@link InconclusiveException} if intercepted system calls can explain a failure. */
   public void checkInterruptions() {
     if (deployment != null) {
       deployment.checkInterruptions();
     }
-  }
-
-  /** Returns whether a failure must be repeated; see {@link UnsafeClockException}. */
-  public boolean hasUnsafeClock() {
-    return deployment != null && deployment.hasUnsafeClock();
   }
 
   /** Returns the live processes of all nodes; none for an attached server. */

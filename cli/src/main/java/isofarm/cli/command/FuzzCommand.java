@@ -3,7 +3,6 @@ package isofarm.cli.command;
 import isofarm.base.InputFiles;
 import isofarm.base.InvalidInputException;
 import isofarm.base.Json;
-import isofarm.cli.ExitCodes;
 import isofarm.config.Campaign;
 import isofarm.execution.doctor.Preflight;
 import isofarm.history.run.RunParameters;
@@ -14,7 +13,6 @@ import isofarm.target.CpuAffinity;
 import isofarm.target.Instance;
 import isofarm.target.Target;
 import isofarm.target.Targets;
-import isofarm.target.UnsafeClockException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -69,8 +67,7 @@ public final class FuzzCommand implements Callable<Integer> {
       try (Instance instance = target.startInstance(SandboxSteps.deriveSeed(seed))) {
         campaign = Preflight.checkInstance(instance, campaign);
       }
-      Campaign checked = campaign;
-      return UnsafeClockException.repeatRun(() -> executeRun(target, checked, parameters));
+      return executeRun(target, campaign, parameters);
     }
   }
 
@@ -80,24 +77,15 @@ public final class FuzzCommand implements Callable<Integer> {
       RunOutput output =
           new RunOutput(outputDirectory, campaign, seed, parameters, instance.getInfo().build());
       FindingWriter findings = output.createFindingWriter();
-      try {
-        return output.reportRun(
-            SeedRunner.runSeed(
-                instance,
-                target.getStartTime(),
-                campaign,
-                seed,
-                selectLimits(campaign, parameters),
-                findings),
-            instance.getTraceHash());
-      } catch (UnsafeClockException e) {
-        if (!findings.hasFindings()) {
-          throw e;
-        }
-        // A repetition could pass, although these findings precede the handler.
-        System.err.println("isofarm: " + e.getMessage());
-        return ExitCodes.ANOMALY;
-      }
+      return output.reportRun(
+          SeedRunner.runSeed(
+              instance,
+              target.getStartTime(),
+              campaign,
+              seed,
+              selectLimits(campaign, parameters),
+              findings),
+          instance.getTraceHash());
     }
   }
 

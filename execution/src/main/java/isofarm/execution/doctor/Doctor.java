@@ -19,7 +19,6 @@ import isofarm.target.Target;
 import isofarm.target.TargetFailureException;
 import isofarm.target.TargetInfo;
 import isofarm.target.Targets;
-import isofarm.target.UnsafeClockException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -220,15 +219,10 @@ public final class Doctor {
           recordCheck(rule.text(), problem);
           return;
         }
-      } catch (UnsafeClockException e) {
-        stopInstance();
       } catch (TargetFailureException e) {
-        boolean isRepeated = checked.getInstance().hasUnsafeClock();
         stopInstance();
-        if (!isRepeated) {
-          recordCheck(rule.text(), describeProblem(e, checked.takeTranscript()));
-          return;
-        }
+        recordCheck(rule.text(), describeProblem(e, checked.takeTranscript()));
+        return;
       }
     }
   }
@@ -266,7 +260,7 @@ public final class Doctor {
       return null;
     }
     try {
-      Diagnosis.Measurements measurements = UnsafeClockException.repeatRun(meter::measureTarget);
+      Diagnosis.Measurements measurements = meter.measureTarget();
       recordCheck(rule, null);
       return measurements;
     } catch (RuleViolation | TargetFailureException e) {

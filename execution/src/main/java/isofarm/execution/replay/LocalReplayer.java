@@ -11,7 +11,6 @@ import isofarm.history.step.Step;
 import isofarm.target.DaemonThreadFactory;
 import isofarm.target.Instance;
 import isofarm.target.InstancePool;
-import isofarm.target.UnsafeClockException;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
@@ -98,10 +97,7 @@ public final class LocalReplayer implements Replayer, AutoCloseable {
 
   /** Replays on the calling thread. */
   public Replay runReplay(List<Step> schedule, ReplayMode mode) throws InterruptedException {
-    return UnsafeClockException.repeatRun(() -> runReplayOnce(schedule, mode));
-  }
 
-  private Replay runReplayOnce(List<Step> schedule, ReplayMode mode) throws InterruptedException {
     Instance sandboxed = startRequiredSandbox(pool, schedule);
     if (sandboxed != null) {
       // A used instance, or a skipped wait, would give another execution.

@@ -354,29 +354,6 @@ class FaultReplayTest {
     }
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {1, 2})
-  void serverWithASignalHandlerGetsTheSignalSafeClock(int nodeCount) throws Exception {
-    TargetSpec spec =
-        createSpec(nodeCount, "user-signal")
-            .withNodesAndFaults(nodeCount, List.of(FaultType.CLOCK));
-    try (Target target = Targets.openTarget(spec, directory);
-        Instance instance = target.startInstance()) {
-      assertThat(instance.readLog()).contains("signal-safe").doesNotContain("offset file");
-    }
-  }
-
-  @Test
-  void signalHandlerIsRefusedIfNoStepWouldReachASecond() throws Exception {
-    TargetSpec spec =
-        TestTargets.createMirrorSpec(1, Duration.ofMillis(1900), "user-signal")
-            .withNodesAndFaults(1, List.of(FaultType.CLOCK));
-
-    assertThatThrownBy(() -> replaySteps(spec, parseSteps(WRITE)))
-        .isInstanceOf(InvalidInputException.class)
-        .hasMessageContaining("statement_timeout");
-  }
-
   @Test
   void delayExcludesASuspensionOfThisProcess() throws Exception {
     try (Target target = Targets.openTarget(createSpec(1, ""), directory);

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assumptions.assumeThat;
 import isofarm.base.InconclusiveException;
 import isofarm.base.InvalidInputException;
 import isofarm.config.ExecutionMode;
+import isofarm.config.FaultType;
 import isofarm.config.TargetSpec;
 import isofarm.execution.TestTargets;
 import isofarm.history.proof.TargetFailure;
@@ -159,6 +160,29 @@ class SandboxReplayTest {
       }
 
       assertThat(values.get(0)).isEqualTo(values.get(1)).isNotEqualTo(values.get(2));
+    }
+  }
+
+  /** The target is that of a case of an earlier release: it lists the fault, and has no mode. */
+  @Test
+  void clockStepMovesOnlyItsNodeAndSelectsTheSandbox() throws Exception {
+    TargetSpec spec =
+        createMirrorSpec(2, "clock")
+            .withNodesAndFaults(2, List.of(FaultType.CLOCK, FaultType.POWER_LOSS));
+    List<Step> schedule =
+        parseSteps(
+            "2 connect 2; 1 BEGIN; 2 BEGIN; 1 GET x; 0 shiftclock 1 30000; 1 GET x; 2 GET x; 0 restoreclock 1; 1 GET x");
+    try (Target target = Targets.openTarget(spec, directory);
+        InstancePool pool = new InstancePool(target, 0);
+        LocalReplayer replayer = new LocalReplayer(pool, 1)) {
+      List<Double> seconds =
+          replayer.runReplay(schedule, ReplayMode.FRESH).steps().stream()
+              .filter(Step::isOperation)
+              .map(step -> Double.valueOf(((Reply.Value) step.reply()).text()))
+              .toList();
+
+      assertThat(seconds.stream().map(each -> Math.round(each - seconds.get(0))))
+          .containsExactly(0L, 30L, 0L, 0L);
     }
   }
 

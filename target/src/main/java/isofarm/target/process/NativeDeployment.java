@@ -2,6 +2,8 @@ package isofarm.target.process;
 
 import isofarm.base.EnumNames;
 import isofarm.base.InconclusiveException;
+import isofarm.base.InvalidInputException;
+import isofarm.config.ExecutionRules;
 import isofarm.config.FaultType;
 import isofarm.config.TargetSpec;
 import isofarm.history.proof.TargetFailure;
@@ -47,13 +49,12 @@ public final class NativeDeployment implements Deployment {
 
   private final TargetSpec spec;
   private final List<TargetProcess> processes;
-  private final ClockMonitor clockMonitor;
+
   private final List<ServerStartup> startups = new ArrayList<>();
   private @Nullable PeerAddresses proxies;
   private boolean namesOnlyProxies;
 
-  NativeDeployment(TargetSpec spec, List<TargetProcess> processes, ClockMonitor clockMonitor) {
-    this.clockMonitor = clockMonitor;
+  NativeDeployment(TargetSpec spec, List<TargetProcess> processes) {
     this.spec = spec;
     this.processes = processes;
   }
@@ -159,30 +160,14 @@ public final class NativeDeployment implements Deployment {
               .filter(member -> SocketTable.isOpenIn(member.pid(), listeners))
               .toList();
       servers.forEach(server -> process.getSupervisor().getInterruptions().addServer(server.pid()));
-      if (spec.faults().contains(FaultType.CLOCK)) {
-        // First, so that the check below covers each handler that the monitor counts as initial.
-        clockMonitor.addNode(process, servers);
-        for (ProcessStatus server : servers) {
-          WallClock.checkEffect(server);
-          process.getClock().checkSignalSafety(server, process.listProcesses());
-        }
-      }
     }
   }
 
-  /**
-   * Throws {@link InconclusiveException} if the interception may have failed a call with EINTR, or
-   * libfaketime can explain a failure.
-   */
+  /** Throws {@link InconclusiveException} if the interception may have failed a call with EINTR. */
   @Override
   public void checkInterruptions() {
-    clockMonitor.checkFailure(processes);
-    processes.forEach(process -> process.getSupervisor().getInterruptions().checkCalls());
-  }
 
-  @Override
-  public boolean hasUnsafeClock() {
-    return clockMonitor.needsSignalSafeClock() && ClockMonitor.lacksSignalSafety(processes);
+    processes.forEach(process -> process.getSupervisor().getInterruptions().checkCalls());
   }
 
   @Override
@@ -217,10 +202,6 @@ public final class NativeDeployment implements Deployment {
 
   boolean namesOnlyProxies() {
     return namesOnlyProxies;
-  }
-
-  boolean needsSignalSafeClock() {
-    return processes.stream().anyMatch(process -> process.getClock().hasUnsafeHandler());
   }
 
   boolean hasLostPort() {
@@ -307,14 +288,12 @@ public final class NativeDeployment implements Deployment {
 
   @Override
   public void setClockOffset(int node, int offsetMillis) {
-    // The step can end a sleep, or crash the node, before the next sample.
-    clockMonitor.sampleNode(getProcess(node));
-    getProcess(node).getClock().setOffset(offsetMillis);
+    throw new InvalidInputException(ExecutionRules.CLOCK_PROBLEM);
   }
 
   @Override
   public boolean hasClockOffset(int node) {
-    return getProcess(node).getClock().hasOffset();
+    return false;
   }
 
   @Override
@@ -392,7 +371,7 @@ public final class NativeDeployment implements Deployment {
         }
       }
       getDisk(node).endHold();
-      getProcess(node).getClock().setOffset(0);
+
       if (getNodeState(node) != NodeState.RUNNING) {
         changeNodeState(node, NodeState.RUNNING);
       }
@@ -404,10 +383,7 @@ public final class NativeDeployment implements Deployment {
     Network network = getNetwork();
     return processes.stream()
             .anyMatch(
-                process ->
-                    process.getState() != NodeState.RUNNING
-                        || process.getDisk().hasHold()
-                        || process.getClock().hasOffset())
+                process -> process.getState() != NodeState.RUNNING || process.getDisk().hasHold())
         || (network != null && network.hasAnyStall());
   }
 

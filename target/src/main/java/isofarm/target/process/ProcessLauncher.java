@@ -36,16 +36,12 @@ public final class ProcessLauncher implements Launcher, AutoCloseable {
   private final Path workingDirectory;
   private final ProcessMarker marker = ProcessMarker.createLauncherMarker();
   private final Watchdog watchdog;
-  private final ClockMonitor clockMonitor;
   private final UnaryOperator<String> logMask;
   private final Thread shutdownHook = new Thread(this::stopProcessesAtShutdown, "target-cleanup");
   private final AtomicInteger processCount = new AtomicInteger();
   private volatile boolean isClosed;
   private volatile boolean alwaysRedirects;
   private volatile @Nullable CallHandler callHandler;
-
-  /** Set once a server is known to have a signal handler that may read the time. */
-  private volatile boolean usesSignalSafeClock;
 
   /** Set once the command is known to have another program listen for it, as containers do. */
   private volatile boolean delegatesListening;
@@ -73,8 +69,7 @@ public final class ProcessLauncher implements Launcher, AutoCloseable {
             ? specMask
             : text -> specMask.apply(commandMask.apply(text));
     this.keepsData = keepsData;
-    clockMonitor =
-        new ClockMonitor(WallClock.allowsSignalSafety(spec.computeMaxClockOffsetMillis()));
+
     try {
       directory =
           Files.createTempDirectory(
@@ -213,7 +208,7 @@ public final class ProcessLauncher implements Launcher, AutoCloseable {
       while (processes.size() < spec.nodes()) {
         processes.add(createProcess(initializer));
       }
-      NativeDeployment deployment = new NativeDeployment(spec, processes, clockMonitor);
+      NativeDeployment deployment = new NativeDeployment(spec, processes);
       try {
         deployment.startCommands(command, environment, alwaysRedirects);
         checkOpen();
@@ -242,16 +237,9 @@ public final class ProcessLauncher implements Launcher, AutoCloseable {
         }
       } catch (InterruptedException | RuntimeException e) {
         deployment.close();
-        if (!deployment.needsSignalSafeClock()) {
-          throw e;
-        }
-        usesSignalSafeClock = true;
+        throw e;
       }
     }
-  }
-
-  boolean usesSignalSafeClock() {
-    return usesSignalSafeClock || clockMonitor.needsSignalSafeClock();
   }
 
   public String maskSecrets(String text) {

@@ -13,10 +13,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +27,6 @@ record ProcessStatus(long pid, long parentPid, long sessionId, long startTicks) 
   private static final long JVM_START_TICKS =
       requireNonNull(readStatus(ProcessHandle.current().pid())).startTicks();
 
-  private static final Pattern HANDLED_SIGNALS_FIELD = Pattern.compile("SigCgt:\\s+(\\w+)");
   private static final Pattern MEMORY_FIELD = Pattern.compile("Rss(?:Anon|Shmem):\\s+(\\d+) kB");
 
   /** Returns the live processes that {@code window} admits from {@code firstPid}, oldest first. */
@@ -91,12 +88,6 @@ record ProcessStatus(long pid, long parentPid, long sessionId, long startTicks) 
         .sum();
   }
 
-  /** Returns the mask of the signals that have a handler; bit 0 is signal 1. */
-  long readHandledSignals() {
-    Matcher field = HANDLED_SIGNALS_FIELD.matcher(readProcessFile(pid, "status"));
-    return field.find() ? Long.parseUnsignedLong(field.group(1), 16) : 0;
-  }
-
   /** Returns the path of the program, or an empty text if the process has exited. */
   String readExecutable() {
     try {
@@ -104,11 +95,6 @@ record ProcessStatus(long pid, long parentPid, long sessionId, long startTicks) 
     } catch (IOException e) {
       return "";
     }
-  }
-
-  /** False during execve(2), which resets the handlers before it sets the command line. */
-  boolean runsAny(Set<String> executables) {
-    return executables.contains(readExecutable()) && !readProcessFile(pid, "cmdline").isEmpty();
   }
 
   boolean isYoungerThanJvm() {

@@ -3,7 +3,6 @@ package isofarm.target.process;
 import static java.util.Objects.requireNonNull;
 
 import isofarm.config.FaultType;
-import isofarm.config.Protocol;
 import isofarm.history.proof.TargetFailure;
 import isofarm.target.DaemonThreadFactory;
 import isofarm.target.Deployment;
@@ -76,7 +75,7 @@ public final class TargetProcess implements Server, AutoCloseable {
   private final SharedMemory sharedMemory = new SharedMemory();
   private final AtomicBoolean isClosed = new AtomicBoolean();
   private final Supervisor supervisor = new Supervisor();
-  private final WallClock clock;
+
   private @Nullable Disk disk;
   private List<String> command = List.of();
   private int port;
@@ -106,7 +105,6 @@ public final class TargetProcess implements Server, AutoCloseable {
     this.directory = directory;
     this.marker = marker;
     temporaryDirectory = new TemporaryDirectory(directory.resolve("tmp"));
-    clock = new WallClock(directory.resolve("clock"));
   }
 
   void startCommand(List<String> template, Map<String, String> values, List<FaultType> faults)
@@ -139,20 +137,7 @@ public final class TargetProcess implements Server, AutoCloseable {
     if (faults.stream().anyMatch(FaultType::isDiskFault)) {
       supervisor.addHandler(disk);
     }
-    if (faults.contains(FaultType.CLOCK)) {
-      // These servers handle timer signals.
-      if (launcher.getSpec().protocol().isSql()
-          && launcher.getSpec().protocol() != Protocol.H2
-          && launcher.getSpec().nodes() == 1) {
-        clock.enableSignalSafety(launcher.getSpec().computeMaxClockOffsetMillis());
-      } else if (launcher.usesSignalSafeClock()) {
-        clock.enableSignalSafety(launcher.getSpec().computeMaxClockOffsetMillis());
-        if (launcher.getSpec().nodes() > 1) {
-          clock.enableStartAlignment();
-        }
-      }
-      clock.addToEnvironment(builder.environment());
-    }
+
     marker.markCommand(builder);
     usesPort = placeholders.isDefined("port");
     port = reserveAddress("port").getPort();
@@ -164,7 +149,7 @@ public final class TargetProcess implements Server, AutoCloseable {
     isStarting = true;
     hadTakenPort = hasTakenPort();
     supervisor.getInterruptions().setSuspended(false);
-    clock.prepareStart();
+
     PidWindow pidWindow = PidWindow.openWindow();
     process =
         supervisor.startProcess(
@@ -193,10 +178,6 @@ public final class TargetProcess implements Server, AutoCloseable {
 
   Disk getDisk() {
     return requireNonNull(disk);
-  }
-
-  WallClock getClock() {
-    return clock;
   }
 
   /** Returns whether no thread of the known processes can run. */
@@ -229,7 +210,7 @@ public final class TargetProcess implements Server, AutoCloseable {
     getProcess().waitFor();
     getTree().getSession().releaseIdentifier();
     temporaryDirectory.removeFiles();
-    clock.removeSharedMemory(getProcess().pid());
+
     initializer.cleanAfterKill(getDataDirectory());
   }
 
@@ -498,9 +479,6 @@ public final class TargetProcess implements Server, AutoCloseable {
         tree.getSession().releaseIdentifier();
         cleanAfterStop();
         sharedMemory.removeObjects();
-        if (state != NodeState.KILLED) {
-          clock.removeSharedMemory(getProcess().pid());
-        }
       }
       if (launcher.keepsData()) {
         log.awaitEndOfStream();

@@ -235,11 +235,6 @@ final class SandboxDeployment implements Deployment {
     clock.checkFailure();
   }
 
-  @Override
-  public boolean hasUnsafeClock() {
-    return false;
-  }
-
   /** Only the sandbox may signal or trace its processes. */
   @Override
   public List<Long> listProcessIds() {

@@ -9,7 +9,6 @@ import isofarm.config.TargetSpec;
 import isofarm.search.RunResult;
 import isofarm.search.SeedRunner;
 import isofarm.target.Instance;
-import isofarm.target.UnsafeClockException;
 import isofarm.worker.build.SlotBuilds;
 import isofarm.worker.build.SlotInstances;
 import isofarm.worker.build.SlotReplays;
@@ -87,11 +86,7 @@ public record TaskRunner(
   /** Runs a seed, and then examines the worker's queued sightings on the run's instance. */
   public TaskResult.Fuzzed runSeed(Task.Fuzz task, HeldTask held)
       throws IOException, InterruptedException {
-    return UnsafeClockException.repeatRun(() -> runSeedOnce(task, held));
-  }
 
-  private TaskResult.Fuzzed runSeedOnce(Task.Fuzz task, HeldTask held)
-      throws IOException, InterruptedException {
     SlotInstances instances = builds.getInstances(task.campaignId());
     long startNanos = clock.getNanos();
     Triage triage = instances.getBuild().getTriage();

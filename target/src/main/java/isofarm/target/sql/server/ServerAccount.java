@@ -14,17 +14,8 @@ import java.util.stream.Stream;
 final class ServerAccount {
   private static final int NOBODY = 65_534;
 
-  /**
-   * With the fault clock, the variable names a semaphore of libfaketime that only root can open.
-   */
   private static final List<String> SWITCH_USER =
-      List.of(
-          "env",
-          "--unset=FAKETIME_SHARED",
-          "setpriv",
-          "--reuid=" + NOBODY,
-          "--regid=" + NOBODY,
-          "--clear-groups");
+      List.of("setpriv", "--reuid=" + NOBODY, "--regid=" + NOBODY, "--clear-groups");
 
   /** In ascending order of privilege. Docker's default capability set has only the second. */
   private static final List<String> PATH_CAPABILITIES = List.of("dac_read_search", "dac_override");
