@@ -177,6 +177,7 @@ public record TargetSpec(
         bundle != null && Path.of(bundle).normalize().equals(Path.of(directory).normalize());
     return withLocation(
         newDirectory,
+        newDirectory.toAbsolutePath().toString(),
         word -> {
           if (!isDirectoryBundled || !word.startsWith(directory + "/")) {
             return word;
@@ -214,6 +215,11 @@ public record TargetSpec(
    * {@code binDir} and each word of the command and of the JDBC driver.
    */
   public TargetSpec withLocation(Path newDirectory, UnaryOperator<String> relocatePath) {
+    return withLocation(newDirectory, null, relocatePath);
+  }
+
+  private TargetSpec withLocation(
+      Path newDirectory, @Nullable String newBundle, UnaryOperator<String> relocatePath) {
     return new TargetSpec(
         protocol,
         command.stream().map(relocatePath).toList(),
@@ -225,7 +231,7 @@ public record TargetSpec(
         statementTimeout,
         stopTimeout,
         maxInstances,
-        null,
+        newBundle,
         nodes,
         cores,
         faults,

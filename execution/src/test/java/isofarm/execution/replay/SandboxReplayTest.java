@@ -187,6 +187,26 @@ class SandboxReplayTest {
   }
 
   @Test
+  void traceDoesNotDependOnWhereABundleIsUnpacked() throws Exception {
+    List<String> command = new ArrayList<>(createMirrorSpec(1, "").command());
+    Path script = Path.of(command.set(1, "server.py"));
+    List<String> hashes = new ArrayList<>();
+
+    for (String name : List.of("first", "second/worker")) {
+      Path bundle = Files.createDirectories(directory.resolve(name));
+      Files.copy(script, bundle.resolve("server.py"));
+      try (Target target =
+              openTarget(TestTargets.createSpec(command, ONE_HOUR).withUnpackedBundle(bundle));
+          Instance instance = target.startInstance(1)) {
+        ScheduleReplay.replaySchedule(instance, parseSteps(WRITE), ReplayObserver.NONE);
+        hashes.add(instance.getTraceHash());
+      }
+    }
+
+    assertThat(hashes.get(0)).isNotNull().isEqualTo(hashes.get(1));
+  }
+
+  @Test
   void instancesWithoutAGivenSeedAreIndependent() throws Exception {
     try (Target target = openTarget(createMirrorSpec(1, ""));
         Instance first = target.startInstance();

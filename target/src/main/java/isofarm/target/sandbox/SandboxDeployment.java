@@ -55,7 +55,7 @@ final class SandboxDeployment implements Deployment {
       ProcessLauncher launcher,
       SandboxHost host,
       SandboxCommand command,
-      Path workingDirectory,
+      GuestPaths paths,
       int seed)
       throws IOException, InterruptedException {
     this.launcher = launcher;
@@ -66,7 +66,7 @@ final class SandboxDeployment implements Deployment {
     host.writeFiles(command.files());
     SandboxPlaceholders placeholders = new SandboxPlaceholders(spec.nodes());
     for (int node = 1; node <= spec.nodes(); node++) {
-      nodes.add(createNode(node, command, workingDirectory, placeholders));
+      nodes.add(createNode(node, command, paths, placeholders));
     }
     links = new SandboxLinks(host.getSandbox(), nodes.stream().map(SandboxNode::getNode).toList());
     for (SandboxNode node : nodes) {
@@ -75,7 +75,7 @@ final class SandboxDeployment implements Deployment {
   }
 
   private SandboxNode createNode(
-      int node, SandboxCommand command, Path workingDirectory, SandboxPlaceholders placeholders)
+      int node, SandboxCommand command, GuestPaths paths, SandboxPlaceholders placeholders)
       throws IOException {
     Path dataDirectory = SandboxPlaceholders.getDataDirectory(node);
     host.createDirectory(dataDirectory);
@@ -83,7 +83,9 @@ final class SandboxDeployment implements Deployment {
       host.getSandbox().copyDirectory(command.template(), dataDirectory);
     }
     List<String> words =
-        command.words().stream().map(word -> placeholders.substituteValues(word, node)).toList();
+        paths.relocateWords(command.words()).stream()
+            .map(word -> placeholders.substituteValues(word, node))
+            .toList();
     Map<String, String> variables = new TreeMap<>(spec.env());
     variables.putAll(command.environment());
     Map<String, String> environment = SandboxHost.createEnvironment();
@@ -96,7 +98,7 @@ final class SandboxDeployment implements Deployment {
     }
     CrashScanner.addToEnvironment(environment);
     return new SandboxNode(
-        host, words, environment, workingDirectory, placeholders.getClientPort(node));
+        host, words, environment, paths.getWorkingDirectory(), placeholders.getClientPort(node));
   }
 
   private SandboxNode getNode(int node) {

@@ -13,14 +13,11 @@ import isofarm.target.process.ProcessLauncher;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.regex.Pattern;
-import java.util.stream.Stream;
 
 /** Starts the sandboxes of one target, none of which outlives this launcher. Thread-safe. */
 public final class SandboxLauncher implements Launcher, AutoCloseable {
@@ -28,10 +25,9 @@ public final class SandboxLauncher implements Launcher, AutoCloseable {
   public static final Path TEMPLATE_DIRECTORY = Sandbox.DATA_ROOT.resolve("template");
 
   private static final int MAX_START_ATTEMPTS = 5;
-  private static final Pattern TEMPORARY_PATH =
-      Pattern.compile("(?:/var)?/tmp/[^/:\\x00]+|/dev/shm/[^/:\\x00]+");
 
   private final ProcessLauncher processLauncher;
+  private final GuestPaths paths;
   private final Set<SandboxHost> hosts = ConcurrentHashMap.newKeySet();
 
   /** The spin loops of earlier starts. */
@@ -48,6 +44,7 @@ public final class SandboxLauncher implements Launcher, AutoCloseable {
   /** Takes over {@code processLauncher}, which supplies the directories and the secrets. */
   public SandboxLauncher(ProcessLauncher processLauncher) {
     this.processLauncher = processLauncher;
+    paths = new GuestPaths(processLauncher.getSpec(), processLauncher.getWorkingDirectory());
   }
 
   public ProcessLauncher getProcessLauncher() {
@@ -77,12 +74,7 @@ public final class SandboxLauncher implements Launcher, AutoCloseable {
               host -> {
                 T connected =
                     connector.connectToDeployment(
-                        new SandboxDeployment(
-                            processLauncher,
-                            host,
-                            command,
-                            processLauncher.getWorkingDirectory(),
-                            seed));
+                        new SandboxDeployment(processLauncher, host, command, paths, seed));
                 Set<YieldPoint> learned = host.getSandbox().getLearnedYieldPoints();
                 if (learned.isEmpty() || isLastAttempt) {
                   return Optional.of(connected);
@@ -113,7 +105,7 @@ public final class SandboxLauncher implements Launcher, AutoCloseable {
             host.writeFiles(files);
             host.createDirectory(TEMPLATE_DIRECTORY);
             for (List<String> command : commands) {
-              runInitCommand(host, command);
+              runInitCommand(host, paths.relocateWords(command));
             }
             Path template = Files.createTempDirectory(processLauncher.getDirectory(), "template-");
             host.exportDirectory(TEMPLATE_DIRECTORY, template);
@@ -148,9 +140,8 @@ public final class SandboxLauncher implements Launcher, AutoCloseable {
           new SandboxHost(
               this,
               Sandbox.create(
-                  SandboxOptions.ofSeed(seed)
-                      .withYieldPoints(yieldPoints)
-                      .withSharedPaths(listSharedPaths(words))));
+                  paths.addMounts(
+                      SandboxOptions.ofSeed(seed).withYieldPoints(yieldPoints), words)));
       hosts.add(host);
       if (isClosed) {
         throw new InterruptedException("the target is being stopped");
@@ -167,24 +158,6 @@ public final class SandboxLauncher implements Launcher, AutoCloseable {
         host.close();
       }
     }
-  }
-
-  /**
-   * A sandbox has its own /tmp. Returns the entries of the host's under which the target has a
-   * file; a program there may need its siblings too.
-   */
-  private List<Path> listSharedPaths(List<String> words) {
-    return Stream.of(
-            List.of(processLauncher.getWorkingDirectory().toString()),
-            words,
-            processLauncher.getSpec().env().values(),
-            SandboxHost.createEnvironment().values())
-        .flatMap(Collection::stream)
-        .flatMap(word -> TEMPORARY_PATH.matcher(word).results())
-        .map(match -> Path.of(match.group()))
-        .filter(Files::exists)
-        .distinct()
-        .toList();
   }
 
   void forgetHost(SandboxHost host) {
