@@ -34,7 +34,7 @@ then reuses instances and uses the native statistics. The five cases that I insp
 repeated stall.
 
 With these, 34 of 38 runs with faults replayed to the same trace hash. I traced the differences to one cause: the 500 µs that a racing
-maintenance task gets was also waited when no step followed, which the schedule does not show. RESULTS
+maintenance task gets was also waited when no step followed, which the schedule does not show.
 
 ## Lock waits
 
