@@ -64,3 +64,8 @@ has an empty tally, so a block goes on repeating while its recorded outcome has 
 
 An error that names a limit in a large transaction can be a correct refusal or a leak, and only the user knows which. It now gives exit code 2.
 To throw at the first such error was rejected, because the rest of the night would find no other bug. The run's statistics carry the text instead.
+
+### Replays of other cases
+
+At first an excessive rate made every replay with such an outcome fail. A lost update's replay on a build whose commits are all unknown then exited with 3
+or with 1, depending on whether the tally crossed its bound within the 20 runs. A replay now fails only for an outcome that its recording has too.

@@ -3,6 +3,7 @@ package isofarm.execution.replay;
 import isofarm.execution.AdaptiveTimeout;
 import isofarm.execution.Executor;
 import isofarm.execution.UnplannedReleaseException;
+import isofarm.history.proof.TargetFailure;
 import isofarm.history.step.Action;
 import isofarm.history.step.NodePermutation;
 import isofarm.history.step.RaceBlock;
@@ -110,12 +111,12 @@ public final class ScheduleReplay {
     }
 
     executor.checkRefusedCommits();
-    UnknownOutcomeCheck.checkReplay(instance, executor, schedule);
+    List<TargetFailure> failures = UnknownOutcomeCheck.checkReplay(instance, executor, schedule);
     return new Replay(
         steps,
         sourceIndexes,
         findFirstDivergentStep(schedule, steps, sourceIndexes),
-        executor.listFailures(),
+        failures,
         !executor.hasTerminalFailure(),
         instance.readLog(logMapping.andThen(source.getNodeMapping())));
   }

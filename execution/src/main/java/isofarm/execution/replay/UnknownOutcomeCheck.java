@@ -92,18 +92,26 @@ public final class UnknownOutcomeCheck {
   /**
    * Like {@link #checkRun}, for those outcomes of a replay that its recording has too. The process
    * may not have fuzzed this build, so the repetitions also measure its rates.
+   *
+   * @return the replay's failures. Another outcome only makes it diverge, so that its result does
+   *     not depend on the replays before it
    */
-  static void checkReplay(Instance instance, Executor executor, List<Step> schedule)
+  static List<TargetFailure> checkReplay(Instance instance, Executor executor, List<Step> schedule)
       throws InterruptedException {
     UnknownOutcomeCheck check = new UnknownOutcomeCheck(instance, executor, () -> {});
+    List<TargetFailure> unrecordedFailures = new ArrayList<>();
     for (UnknownOutcome outcome : executor.listUnknownOutcomes()) {
-      if (check.isFailure(outcome)
-          || (outcome.isRecordedIn(schedule)
-              && (check.recursAtItsStep(outcome, REPLAY_MISS_ALLOWANCE)
-                  || check.measuresExcessiveRate(outcome)))) {
+      if (!outcome.isRecordedIn(schedule)) {
+        unrecordedFailures.add(outcome.failure());
+      } else if (check.isFailure(outcome)
+          || check.recursAtItsStep(outcome, REPLAY_MISS_ALLOWANCE)
+          || check.measuresExcessiveRate(outcome)) {
         executor.addFailure(outcome.failure(), outcome.stepCount());
       }
     }
+    return executor.listFailures().stream()
+        .filter(failure -> !unrecordedFailures.contains(failure))
+        .toList();
   }
 
   /**

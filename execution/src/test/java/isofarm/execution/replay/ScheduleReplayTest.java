@@ -346,7 +346,7 @@ class ScheduleReplayTest {
             createStandinSpec("--dropped-connections 20"),
             parseSteps("1 YIELDS ON\n" + "1 BEGIN\n1 GET x\n1 COMMIT\n".repeat(100)));
 
-    assertThat(replay.isComplete()).isTrue();
+    assertThat(replay.failure()).isNull();
     assertThat(replay.steps()).filteredOn(step -> step.request().verb() == Verb.BEGIN).hasSize(100);
     assertThat(replay.steps())
         .filteredOn(step -> step.session() == 2)
