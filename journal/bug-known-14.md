@@ -49,6 +49,13 @@ Three things would have biased the counts against correct targets:
 - **Idle timeouts.** A fixed 100 ms would exempt every statement of a slow target. A statement is left out, answered or not, only if its idle time
   also exceeds the mean that connections have survived, which any timeout does.
 
+An independent test found a fourth: **stale connections**. A node that closes a client's connection when its own to a peer has been reset does so after
+the recovery and always at the same verb, so the comparison of two verbs counted it against the target. The first guess, a follower that forwards each
+session and so closes at `BEGIN`, passed with 203 closes in four minutes, presumably because those sessions had been idle throughout the fault. A node that
+notices at its next commit of writes has no such exemption. After a disruption, a session's statements are now left out until its first commit of writes or
+its first unknown outcome. Sharing the allowance of one error for each peer was rejected, since a node can have one upstream connection for each session.
+The test is `ErrorClassificationTest.connectionThatAFaultLeftStaleMayClose`.
+
 ### Getting a case
 
 The first version treated the outcome like `-ERR`. At 30% of the commits that gave a flaky case, 5 of 10. At 4% of the deletes the campaign exited

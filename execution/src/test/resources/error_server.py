@@ -9,6 +9,7 @@ The mode "report" takes a FILE to print at the first DELETE, and an EXIT_CODE, o
 import itertools
 import os
 import random
+import signal
 import socketserver
 import sys
 import threading
@@ -30,6 +31,8 @@ commit_numbers = itertools.count(1)
 delete_numbers = itertools.count()
 valid_threads = set()
 mutex = threading.Lock()
+# A blocked SIGCONT still resumes the process, and stays pending as the record of a pause.
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGCONT])
 if MODE.endswith("-after-warning"):
     print("cannot write /d/statistics: No space left on device", flush=True)
 
@@ -43,6 +46,8 @@ def answer_request(verb, key, write_count):
         return "-ERR request failed (4100)"
     if MODE in ("close-at-delete", "short-keys-close") and verb == "DELETE":
         return None
+    if MODE == "close-first-delete-after-pause" and verb == "DELETE":
+        return None if signal.sigtimedwait([signal.SIGCONT], 0) else "+OK"
     if MODE.startswith("close-every-") and verb == "DELETE":
         return None if next(delete_numbers) % int(MODE.split("-")[2]) == 0 else "+OK"
     if MODE == "report" and verb == "DELETE" and next(delete_numbers) == 0:

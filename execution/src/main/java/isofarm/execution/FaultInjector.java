@@ -45,6 +45,7 @@ final class FaultInjector implements FaultState {
   /** By node. Its connection to each peer may be stale after a fault, and fail one statement. */
   private final int[] staleConnectionCounts;
 
+  private int disruptionCount;
   private boolean hasNewConnection;
 
   /**
@@ -181,6 +182,7 @@ final class FaultInjector implements FaultState {
 
   private void recordDisruption() {
     driver.recordFault();
+    disruptionCount++;
     refusedOperations = List.of();
     unrecoveredNodes.set(1, getNodeCount() + 1);
     Arrays.fill(staleConnectionCounts, getNodeCount() - 1);
@@ -313,6 +315,8 @@ final class FaultInjector implements FaultState {
     hasNewConnection |= !driver.isConnected(session.number);
     session.overlapsFault =
         isDisrupted() || (session.overlapsFault && (session.isActive() || session.needsRollback));
+    session.mayBeStale |= session.disruptionCount < disruptionCount;
+    session.disruptionCount = disruptionCount;
   }
 
   void acceptReply(Session session, Reply reply) {

@@ -29,6 +29,15 @@ final class Session {
   /** Whether the target was disrupted at any time during the current transaction. */
   boolean overlapsFault;
 
+  /** The number of disruptions before the latest release. */
+  int disruptionCount;
+
+  /**
+   * Whether the session has had neither a commit of writes nor an unknown outcome since the latest
+   * disruption, which may have broken its connection or one that its node uses for it.
+   */
+  boolean mayBeStale;
+
   /** Whether a kill of its node has ended the session, which its next reply will show. */
   boolean isKilled;
 

@@ -37,8 +37,11 @@ final class UnknownOutcomeLog {
   /** Records that the valid statement of {@code session} has a known outcome. */
   void recordAnswer(Session session) {
     Verb verb = session.state.getStatementVerb();
-    if (!followsLongIdleTime(session)) {
+    if (isCounted(session)) {
       rates.countStatement(verb);
+    }
+    if (session.mayBeStale && verb == Verb.COMMIT) {
+      session.mayBeStale = session.operations.stream().noneMatch(each -> each.verb().isWrite());
     }
     failingVerbs.remove(verb);
     answeredCounts[verb.ordinal()]++;
@@ -59,9 +62,18 @@ final class UnknownOutcomeLog {
     if (firstOutcomes.size() < MAX_OUTCOME_COUNT) {
       firstOutcomes.putIfAbsent(failure, outcome);
     }
-    if (!followsLongIdleTime(session) && failingVerbs.add(verb)) {
+    if (isCounted(session) && failingVerbs.add(verb)) {
       unconfirmedOutcomes.add(outcome);
     }
+    session.mayBeStale = false;
+  }
+
+  /**
+   * A statement is left out of the rates, whatever its outcome, if a fault or an idle timeout could
+   * explain an unknown one.
+   */
+  private boolean isCounted(Session session) {
+    return !session.mayBeStale && !followsLongIdleTime(session);
   }
 
   private static long computeIdleNanos(Session session) {

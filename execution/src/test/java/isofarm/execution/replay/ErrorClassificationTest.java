@@ -265,6 +265,20 @@ class ErrorClassificationTest {
     assertThat(instance.getUnknownOutcomeRates().getOutcomeCount()).isGreaterThan(50);
   }
 
+  @ParameterizedTest
+  @CsvSource({"close-first-delete-after-pause, 0", "close-every-3, 1"})
+  void connectionThatAFaultLeftStaleMayClose(String mode, int failureCount) throws Exception {
+    startServer(mode, "", "faults: [pause]");
+    String transactions = "1 BEGIN\n1 DELETE x\n1 COMMIT\n".repeat(6);
+
+    Executor executor =
+        executeRun(
+            ("0 pause 1\n0 resume 1\n0 await 1\n" + transactions).repeat(30).strip(), Map.of());
+
+    assertThat(executor.getErrorCounts().get("CLOSED at DELETE")).isGreaterThanOrEqualTo(20);
+    assertThat(executor.listFailures()).hasSize(failureCount);
+  }
+
   private List<TargetFailure> executeRunsUntilFailure(int runCount) throws InterruptedException {
     String transactions = "1 BEGIN\n1 GET x\n1 PUT x 1\n1 DELETE y\n1 COMMIT\n".repeat(50).strip();
     for (int run = 0; run < runCount; run++) {
