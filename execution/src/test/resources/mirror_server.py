@@ -140,6 +140,8 @@ class ClientHandler(socketserver.StreamRequestHandler):
             return encode_bulk(os.urandom(8).hex())
         elif verb == "GET" and "unsupported-call" in options:
             ctypes.CDLL(None).mq_timedreceive(-1, None, 0, None, None)
+        elif verb == "GET" and "exit-at-get" in options:
+            os._exit(6)
         elif verb == "WAITS":
             return "*0"
         elif verb == "SESSION":

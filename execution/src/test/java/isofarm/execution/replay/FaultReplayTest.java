@@ -190,6 +190,20 @@ class FaultReplayTest {
         .containsExactly(new TargetFailure.Crash("the target exited with code 7"));
   }
 
+  /** The server is a child of the command, which exits only after its connections have closed. */
+  @ParameterizedTest
+  @ValueSource(strings = {"", "; 0 pause 1; 0 resume 1", "; 0 pause 1; 0 resume 1; 0 await 1"})
+  void exitAtTheLastStatementIsCrash(String faultSteps) throws Exception {
+    for (int runCount = 0; runCount < 5; runCount++) {
+      assertThat(
+              replaySteps(
+                      createSpec(1, "exit-at-get"),
+                      parseSteps("1 BEGIN" + faultSteps + "; 1 GET x"))
+                  .failures())
+          .containsExactly(new TargetFailure.Crash("the target exited with code 6"));
+    }
+  }
+
   @Test
   void exitDuringFaultOfAnotherNodeIsCrash() throws Exception {
     assertThat(

@@ -108,6 +108,21 @@ class SandboxReplayTest {
         .containsExactly(new TargetFailure.Crash("the target exited with code 7"));
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "",
+        "; 0 shiftclock 1 500; 0 restoreclock 1",
+        "; 0 shiftclock 1 500; 0 restoreclock 1; 0 await 1"
+      })
+  void exitAtTheLastStatementIsCrash(String faultSteps) throws Exception {
+    TargetSpec spec =
+        createMirrorSpec(1, "exit-at-get").withNodesAndFaults(1, List.of(FaultType.CLOCK));
+
+    assertThat(replaySteps(spec, "1 BEGIN" + faultSteps + "; 1 GET x").failures())
+        .containsExactly(new TargetFailure.Crash("the target exited with code 6"));
+  }
+
   @Test
   void failedStartShowsTheLog() {
     TargetSpec spec =
