@@ -61,6 +61,20 @@ The reply is a label, but the released manual told users to answer with their co
 has the reply's hash, if both starts agree on it. A changed reply then forces a replay, and a stored build that answers like the tested one
 is unusable. A reply can only split builds, never join them.
 
+## What an independent test found
+
+A model that had not written the code found six faults in the first version, within ten minutes:
+
+- A search path took every kind of code, so `PYTHONPATH=.` uploaded a zip file from a download directory. Code was not searched for passwords,
+  nor were files in hidden directories pinned.
+- Names were matched as substrings, so `tokenizer.py` was pinned as a secret.
+- A server named `node` counted as an interpreter and was not hashed. Names now identify a runtime only in the system's directories.
+- A module in a directory without `__init__.py`, loaded at the first commit, was missed. Small projects are now searched recursively.
+- With an absolute path, only the files of the start were pinned, so the old build loaded new modules later.
+- The check of a stored build was skipped with `max_instances`. It now waits for a permit.
+
+Running transactions during the recording would also find late data files. It is not done, because a broken build can hang in them.
+
 ## Cost
 
 Two recorded starts and the copy, each measured twice on 32 cores with a load average above 100, so these are upper bounds. Both

@@ -94,8 +94,7 @@ public final class BundleUpload implements AutoCloseable {
   /** Returns false if the build cannot be stored. Its campaign runs nevertheless. */
   private boolean writeImplicitBundle(TargetSpec target, Path content) throws InterruptedException {
     try {
-      List<Path> pinnedFiles =
-          ImplicitBundle.writeContent(target, content, path -> isOmitted(path) || isReport(path));
+      List<Path> pinnedFiles = ImplicitBundle.writeContent(target, content, this::isOmitted);
       if (!pinnedFiles.isEmpty()) {
         System.err.println(
             "note: later campaigns can run this build only while %s%s unchanged; target.bundle stores all of a build"
@@ -150,11 +149,6 @@ public final class BundleUpload implements AutoCloseable {
     return omittedPaths.contains(resolveLinks(path))
         || LocalCluster.isStateDirectory(path)
         || ClusterDirectory.isSecretFile(resolveLinks(path));
-  }
-
-  /** The exported scripts of an earlier report are no code of the build. */
-  private static boolean isReport(Path directory) {
-    return Files.exists(directory.resolve("report.json"));
   }
 
   private static Path resolveLinks(Path path) {

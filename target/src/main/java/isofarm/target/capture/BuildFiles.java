@@ -6,6 +6,7 @@ import isofarm.base.InconclusiveException;
 import isofarm.config.TargetSpec;
 import isofarm.target.capture.RecordedStart.RunningProcess;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
@@ -13,6 +14,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
@@ -29,13 +31,28 @@ import org.apache.commons.io.FilenameUtils;
 final class BuildFiles {
   private static final int MAX_ENTRY_COUNT = 100_000;
 
+  /** A directory with more entries below it holds more than one program. */
+  private static final int MAX_PROJECT_ENTRY_COUNT = 5_000;
+
   /** Above this size, the libraries of a directory are those of a whole installation. */
   private static final long MAX_SIBLING_BYTES = 64 << 20;
 
   private static final Set<String> CLASS_PATH_OPTIONS =
       Set.of("-cp", "-classpath", "--class-path", "-p", "--module-path");
-  private static final Pattern SEARCH_PATH =
-      Pattern.compile("(?s)(?:CLASSPATH|NODE_PATH|PERL5LIB|PYTHONPATH|RUBYLIB)=(.+)");
+
+  /** By variable, the types of the files that an interpreter loads from below its directories. */
+  private static final Map<String, Set<String>> TYPES_BY_SEARCH_PATH =
+      Map.of(
+          "CLASSPATH", Set.of("class"),
+          "NODE_PATH", Set.of("cjs", "js", "mjs", "node"),
+          "PERL5LIB", Set.of("pm", "so"),
+          "PYTHONPATH", Set.of("py", "so"),
+          "RUBYLIB", Set.of("rb", "so"));
+
+  /** The languages whose programs load modules from the directories below their own. */
+  private static final Set<String> MODULE_TYPES =
+      Set.of("cjs", "js", "lua", "mjs", "php", "pm", "py", "rb", "ts");
+
   private static final Pattern COMPILED_PYTHON =
       Pattern.compile("(.*)/__pycache__/([^/.]+)\\.[^/]*pyc");
 
@@ -84,8 +101,10 @@ final class BuildFiles {
 
   /** The system's libraries can hold the engine of a native server, but not that of a script. */
   private void addReadFiles() throws IOException {
-    boolean isNative =
-        start.processes().stream().anyMatch(each -> !FileKinds.isInterpreter(each.executable()));
+    boolean isNative = false;
+    for (RunningProcess process : start.processes()) {
+      isNative |= FileKinds.findRuntime(process.executable()).isEmpty();
+    }
     for (Path path : start.readPaths()) {
       Matcher compiled = COMPILED_PYTHON.matcher(path.toString());
       if (compiled.matches()) {
@@ -165,7 +184,7 @@ final class BuildFiles {
     }
   }
 
-  /** Adds, beside each used file of code, the files of its type and their Python packages. */
+  /** Adds, beside and below each used file of code, the files of its type. */
   private void addSiblings() throws IOException {
     Set<List<Object>> visited = new HashSet<>();
     for (Path file : usedFiles) {
@@ -176,9 +195,10 @@ final class BuildFiles {
           && !isSystemFile(file)
           && visited.add(List.of(directory, type))) {
         List<Path> siblings = new ArrayList<>();
+        boolean isProject = MODULE_TYPES.contains(type) && isProjectDirectory(directory);
         listCode(
             directory,
-            child -> type.equals("py") && Files.exists(child.resolve("__init__.py")),
+            child -> isProject || (type.equals("py") && Files.exists(child.resolve("__init__.py"))),
             siblings);
         siblings.removeIf(each -> !getType(each).equals(type));
         if (siblings.stream().mapToLong(each -> each.toFile().length()).sum()
@@ -189,29 +209,47 @@ final class BuildFiles {
     }
   }
 
+  private static boolean isProjectDirectory(Path directory) {
+    try (Stream<Path> paths = Files.walk(directory)) {
+      return !directory.equals(Path.of(System.getProperty("user.home")))
+          && paths.skip(MAX_PROJECT_ENTRY_COUNT).findAny().isEmpty();
+    } catch (IOException | UncheckedIOException e) {
+      return false; // It holds the directories of other users.
+    }
+  }
+
   private static String getType(Path file) {
     return FileKinds.isLibrary(file) ? "so" : FilenameUtils.getExtension(file.toString());
   }
 
   private void addSearchPaths(RunningProcess process) throws IOException {
-    List<String> searchPaths = new ArrayList<>();
     for (int index = 1; index < process.arguments().size(); index++) {
       if (CLASS_PATH_OPTIONS.contains(process.arguments().get(index - 1))
           && process.executable().endsWith("java")) {
-        searchPaths.add(process.arguments().get(index));
+        addSearchPath(process.directory(), process.arguments().get(index), Set.of("class"));
       }
     }
-    process.environment().stream()
-        .map(SEARCH_PATH::matcher)
-        .filter(Matcher::matches)
-        .forEach(matcher -> searchPaths.add(matcher.group(1)));
-    for (String name : String.join(":", searchPaths).split(":", -1)) {
-      Path entry = process.directory().resolve(name.replaceFirst("\\*$", ""));
-      List<Path> code = new ArrayList<>(List.of(entry));
-      if (!name.isEmpty() && Files.isDirectory(entry) && !isSystemFile(entry.toRealPath())) {
-        listCode(entry, unused -> !name.endsWith("*"), code);
+    for (String variable : process.environment()) {
+      String[] nameAndValue = variable.split("=", 2);
+      Set<String> types = TYPES_BY_SEARCH_PATH.get(nameAndValue[0]);
+      if (types != null && nameAndValue.length == 2) {
+        addSearchPath(process.directory(), nameAndValue[1], types);
       }
-      code.removeIf(each -> getType(each).isEmpty());
+    }
+  }
+
+  /** An entry is an archive, a directory, or a directory of jars if it ends with an asterisk. */
+  private void addSearchPath(Path directory, String searchPath, Set<String> types)
+      throws IOException {
+    for (String name : searchPath.split(":", -1)) {
+      boolean isWildcard = name.endsWith("*");
+      Path entry = directory.resolve(name.replaceFirst("\\*$", ""));
+      List<Path> code = new ArrayList<>();
+      if (!name.isEmpty() && Files.isDirectory(entry) && !isSystemFile(entry.toRealPath())) {
+        listCode(entry, unused -> !isWildcard, code);
+      }
+      code.removeIf(each -> !(isWildcard ? Set.of("jar") : types).contains(getType(each)));
+      code.add(entry);
       addFiles(code);
     }
   }
@@ -222,7 +260,10 @@ final class BuildFiles {
     }
   }
 
-  /** Appends to {@code code}, and descends into the directories that {@code isPackage} accepts. */
+  /**
+   * Appends to {@code code}, and descends into the directories that {@code isPackage} accepts,
+   * except reports, whose exported scripts change with every campaign.
+   */
   private void listCode(Path directory, Predicate<Path> isPackage, List<Path> code)
       throws IOException {
     if (!Files.isReadable(directory)) {
@@ -241,6 +282,7 @@ final class BuildFiles {
           code.add(child);
         } else if (Files.isDirectory(child, LinkOption.NOFOLLOW_LINKS)
             && isPackage.test(child)
+            && !Files.exists(child.resolve("report.json"))
             && !isExcluded.test(child)) {
           listCode(child, isPackage, code);
         }

@@ -3,10 +3,12 @@ package isofarm.target.capture;
 import isofarm.base.InconclusiveException;
 import isofarm.base.InvalidInputException;
 import isofarm.config.TargetSpec;
+import isofarm.target.InstanceLimit;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /** Finds the files that the copy of a build reads from their original paths. */
 public final class EscapeCheck {
@@ -18,20 +20,20 @@ public final class EscapeCheck {
    *
    * @throws InconclusiveException if it runs code from {@code bundle} that has changed since
    */
-  public static void checkBundle(TargetSpec unpacked, Path bundle)
+  public static void checkBundle(TargetSpec unpacked, Path bundle, InstanceLimit limit)
       throws IOException, InterruptedException {
-    if (!Files.isDirectory(bundle) || unpacked.maxInstances() != null) {
+    if (!Files.isDirectory(bundle)) {
       return;
     }
     Path root = Path.of(unpacked.directory());
     RecordedStart start;
     try {
-      start = RecordedStart.recordStart(unpacked);
+      start = RecordedStart.recordStart(unpacked, limit);
     } catch (InconclusiveException | InvalidInputException e) {
       return; // Its replays report a failed start, and need no recording.
     }
     Path original = bundle.toRealPath();
-    for (Path file : listOriginals(unpacked, start, root)) {
+    for (Path file : listOriginals(unpacked, start, root, path -> false)) {
       if (file.startsWith(original)) {
         Path copy = root.resolve(original.relativize(file));
         if (Files.exists(copy) ? Files.mismatch(file, copy) >= 0 : FileKinds.isCode(file)) {
@@ -43,12 +45,16 @@ public final class EscapeCheck {
     }
   }
 
-  /** Returns the files outside {@code root} that a start of the copy of {@code spec} has used. */
-  static Set<Path> listOriginals(TargetSpec spec, RecordedStart start, Path root)
+  /**
+   * Returns the files outside {@code root} that a start of the copy of {@code spec} has used, and
+   * the code that it may load from beside them.
+   */
+  static Set<Path> listOriginals(
+      TargetSpec spec, RecordedStart start, Path root, Predicate<Path> isExcluded)
       throws IOException {
-    BuildFiles read = new BuildFiles(spec.withLocation(root, word -> ""), start, path -> false);
+    BuildFiles read = new BuildFiles(spec.withLocation(root, word -> ""), start, isExcluded);
     Path realRoot = root.toRealPath();
-    read.usedFiles.removeIf(file -> file.startsWith(realRoot));
-    return read.usedFiles;
+    read.files.removeIf(file -> file.startsWith(realRoot));
+    return read.files;
   }
 }

@@ -8,7 +8,6 @@ import java.nio.file.Path;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
-import org.apache.commons.io.FilenameUtils;
 
 /** Tells code, secrets and the platform apart. Each argument is a real path. */
 final class FileKinds {
@@ -33,13 +32,31 @@ final class FileKinds {
   private static final Pattern SYSTEM_PATH =
       Pattern.compile("/(s?bin|etc|lib\\w*|run|usr(?!/(local|src)/)|var/cache)/.*");
 
+  private static final Pattern HIDDEN_PATH = Pattern.compile("(^|/)\\.[^./]");
+  private static final Pattern KEY_NAME =
+      Pattern.compile("id_(dsa|ecdsa|ed25519|rsa)|.*\\.(crt|jks|key|keystore|keytab|p12|pem|pfx)");
   private static final Pattern SECRET_NAME =
+      Pattern.compile("(?i)(.*[^a-z])?(credential|passw(or)?d|secret|token)s?([^a-z].*)?");
+  private static final Pattern CONFIGURATION_NAME =
+      Pattern.compile(".*\\.(cfg|c?nf|conf|ini|json|properties|toml|xml|ya?ml)");
+
+  private static final String KEY_OR_URL = "(?im)PRIVATE KEY-----\\s|://[^/:\\s]++:[^/@\\s{$%]++@|";
+  private static final String SECRET_WORD =
+      "pass(word|wd|phrase)|secret|(access|api|private|secret)[-_]?key";
+
+  /** An assignment, an XML element or a directive, outside a comment. */
+  private static final Pattern SECRET_SETTING =
       Pattern.compile(
-          "(?i).*(credential|passw(or)?d|secret|token).*|id_\\w+|.*\\.(crt|jks|key|keystore|keytab|p12|pem|pfx)");
-  private static final Pattern SECRET_TEXT =
+          KEY_OR_URL
+              + "^[^#\\n]{0,200}?((%s|token|\"auth|key-data)[\"']?[ \\t]*[=:>]|(masterauth|requirepass) )[ \\t]*[\"']?[^\\s\"'$<]{4}"
+                  .formatted(SECRET_WORD));
+
+  /** Programs assign other variables to those with such names, so only a string literal counts. */
+  private static final Pattern SECRET_LITERAL =
       Pattern.compile(
-          "(?im)PRIVATE KEY-----|://[^/:\\s]++:[^/@\\s]++@"
-              + "|^[^#\\n]{0,200}?(pass(word|wd|phrase)|secret|token|(access|api|private|secret)[-_]?key)[\"']?[ \\t]*[=:][ \\t]*[\"']?[^\\s\"'$]{4}");
+          KEY_OR_URL
+              + "(%s|(access|api|auth)_?token)[\"']?[ \\t]*[=:][ \\t]*[\"'][^\\s\"'{$%%]{6,200}[\"']"
+                  .formatted(SECRET_WORD));
 
   private FileKinds() {}
 
@@ -79,38 +96,49 @@ final class FileKinds {
         return Optional.of(parent); // A Java runtime.
       }
     }
+    // Outside the system's directories, a file named "node" or "libutil.so" can be the database.
     boolean isRuntime =
-        isInterpreter(file)
-            || matchesName(C_RUNTIME_NAME, file)
-            || PYTHON_LIBRARY.matcher(file.toString()).matches();
+        PYTHON_LIBRARY.matcher(file.toString()).matches()
+            || isPythonInterpreter(file)
+            || (isInSystemDirectory(file)
+                && (isInterpreter(file) || matchesName(C_RUNTIME_NAME, file)));
     return isRuntime ? Optional.of(file) : Optional.empty();
+  }
+
+  /** The interpreter of an installation is {@code bin/python3.N}, beside {@code lib/python3.N}. */
+  private static boolean isPythonInterpreter(Path file) {
+    String name = String.valueOf(file.getFileName());
+    return name.startsWith("python")
+        && Files.isRegularFile(file.resolveSibling("../lib/" + name + "/os.py"));
   }
 
   /** Returns whether {@code file} is a key or a password file, which can be renewed. */
   static boolean isCredential(Path file) {
-    return matchesName(SECRET_NAME, file) && !isCode(file);
+    return !isCode(file)
+        && (matchesName(KEY_NAME, file)
+            || (matchesName(SECRET_NAME, file) && !matchesName(CONFIGURATION_NAME, file)));
   }
 
   /**
    * Returns whether {@code file} is a part of the build that must not leave this machine.
    *
+   * @param directory the real working directory, which may itself be hidden
    * @param secrets the values of the campaign's credentials
    */
-  static boolean mayHoldSecret(Path file, Set<String> secrets) throws IOException {
-    String name = String.valueOf(file.getFileName());
+  static boolean mayHoldSecret(Path file, Path directory, Set<String> secrets) throws IOException {
     String text =
         Files.size(file) <= MAX_SCANNED_BYTES ? new String(Files.readAllBytes(file), UTF_8) : "";
     if (secrets.stream()
         .anyMatch(each -> each.length() >= MIN_SECRET_LENGTH && text.contains(each))) {
       return true;
+    } else if (isCode(file) && !file.toString().endsWith(".sh")) {
+      return text.indexOf(0) < 0 && SECRET_LITERAL.matcher(text).find();
     }
-    // Programs have assignments to variables such as "token" that are no secrets.
-    if (isCode(file) && !FilenameUtils.isExtension(name, "sh")) {
-      return matchesName(SECRET_NAME, file) && !FilenameUtils.isExtension(name, "class", "jar");
-    }
-    return name.startsWith(".")
-        || matchesName(SECRET_NAME, file)
-        || SECRET_TEXT.matcher(text).find();
+    boolean isHidden =
+        HIDDEN_PATH.matcher(directory.relativize(file).toString()).find()
+            && !isCode(file)
+            && !file.endsWith("pyvenv.cfg");
+    return isHidden || matchesName(SECRET_NAME, file) || SECRET_SETTING.matcher(text).find();
   }
 
   private static boolean matchesName(Pattern pattern, Path file) {

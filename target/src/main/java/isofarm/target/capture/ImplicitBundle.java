@@ -6,6 +6,7 @@ import isofarm.base.Json;
 import isofarm.config.JdbcSpec;
 import isofarm.config.Secrets;
 import isofarm.config.TargetSpec;
+import isofarm.target.InstanceLimit;
 import isofarm.target.capture.BuildManifest.Entry;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -34,10 +35,13 @@ public final class ImplicitBundle {
   private final Path directory;
   private final boolean isDirectoryReal;
   private final Path content;
+  private final Predicate<Path> isExcluded;
 
-  private ImplicitBundle(TargetSpec spec, Path content) throws IOException {
+  private ImplicitBundle(TargetSpec spec, Path content, Predicate<Path> isExcluded)
+      throws IOException {
     this.spec = spec;
     this.content = content;
+    this.isExcluded = isExcluded;
     directory = Path.of(spec.directory());
     isDirectoryReal = directory.toRealPath().equals(directory);
   }
@@ -61,14 +65,14 @@ public final class ImplicitBundle {
       throw new InconclusiveException("isofarm does not start the server of target.url");
     }
     RecordedStart start = recordStart(spec, "it did not start on this machine");
-    return new ImplicitBundle(spec, content)
+    return new ImplicitBundle(spec, content, isExcluded)
         .writeFiles(new BuildFiles(spec, start, isExcluded), start.buildReply());
   }
 
   private static RecordedStart recordStart(TargetSpec spec, String failure)
       throws IOException, InterruptedException {
     try {
-      return RecordedStart.recordStart(spec);
+      return RecordedStart.recordStart(spec, new InstanceLimit(1));
     } catch (InconclusiveException | InvalidInputException e) {
       String cause = String.valueOf(e.getMessage()).lines().findFirst().orElse("");
       throw new InconclusiveException(failure + " (" + cause + ")", e);
@@ -104,7 +108,7 @@ public final class ImplicitBundle {
     return files.stream().filter(Entry::isPinned).map(file -> file.resolvePath(directory)).toList();
   }
 
-  /** Returns a mutable list. An unused file that cannot be copied is omitted. */
+  /** Returns a mutable list. */
   private List<Entry> copyFiles(BuildFiles selected) throws IOException {
     List<Path> paths = new ArrayList<>(selected.files);
     paths.removeIf(FileKinds::isCredential);
@@ -117,13 +121,12 @@ public final class ImplicitBundle {
     for (Path path : paths) {
       byteCount += Files.size(path);
       boolean isUsed = selected.usedFiles.contains(path);
-      boolean isCopied = byteCount <= MAX_COPIED_BYTES && !FileKinds.mayHoldSecret(path, secrets);
-      if (isCopied || isUsed) {
-        String hash = isCopied ? copyFile(path) : BuildManifest.hashFile(path);
-        files.add(
-            new Entry(
-                formatPath(path), hash, Files.isExecutable(path), isCopied, !isCopied, isUsed));
-      }
+      boolean isCopied =
+          byteCount <= MAX_COPIED_BYTES
+              && !FileKinds.mayHoldSecret(path, directory.toRealPath(), secrets);
+      String hash = isCopied ? copyFile(path) : BuildManifest.hashFile(path);
+      files.add(
+          new Entry(formatPath(path), hash, Files.isExecutable(path), isCopied, !isCopied, isUsed));
     }
     return files;
   }
@@ -154,7 +157,7 @@ public final class ImplicitBundle {
           recordStart(
               RestoredBuild.restoreFiles(spec, manifest, content, root),
               "a copy of its files did not start");
-      Set<Path> originals = EscapeCheck.listOriginals(spec, start, root);
+      Set<Path> originals = EscapeCheck.listOriginals(spec, start, root, isExcluded);
       files.replaceAll(
           file ->
               originals.contains(file.resolvePath(directory))

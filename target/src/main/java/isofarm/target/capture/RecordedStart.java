@@ -5,7 +5,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import isofarm.base.InconclusiveException;
 import isofarm.config.ExecutionMode;
 import isofarm.config.TargetSpec;
+import isofarm.target.CpuAffinity;
 import isofarm.target.Instance;
+import isofarm.target.InstanceLimit;
+import isofarm.target.InstancePool;
 import isofarm.target.Target;
 import isofarm.target.Targets;
 import isofarm.target.process.ProcessLauncher;
@@ -41,7 +44,8 @@ record RecordedStart(
    *
    * @throws InconclusiveException if it does not start, or its server cannot be observed
    */
-  static RecordedStart recordStart(TargetSpec target) throws IOException, InterruptedException {
+  static RecordedStart recordStart(TargetSpec target, InstanceLimit limit)
+      throws IOException, InterruptedException {
     // The sandbox and the handlers of faults would intercept the same calls.
     TargetSpec spec =
         target.withNodesAndFaults(target.nodes(), List.of()).withExecution(ExecutionMode.NATIVE);
@@ -50,33 +54,50 @@ record RecordedStart(
     ProcessLauncher launcher =
         new ProcessLauncher(spec, Path.of(System.getProperty("java.io.tmpdir")), false);
     launcher.setCallHandler(recorder);
-    try (Target opened = Targets.openTarget(spec, launcher);
-        Instance instance = opened.startInstance()) {
-      if (launcher.delegatesListening()) {
-        throw new InconclusiveException("its server does not descend from target.command");
+    List<Integer> previousCores = CpuAffinity.listThreadCores();
+    try (Target opened = Targets.openTarget(spec, launcher).withInstanceLimit(limit);
+        InstancePool pool = new InstancePool(opened, 0)) {
+      if (spec.cores() != null) {
+        CpuAffinity.shareCoreWithTarget(spec);
       }
-      recorder.checkFailure();
-      List<RunningProcess> processes = new ArrayList<>();
-      for (long processId : instance.listProcessIds()) {
-        Path directory = Path.of("/proc/" + processId);
-        try {
-          processes.add(
-              new RunningProcess(
-                  Files.readSymbolicLink(directory.resolve("exe")),
-                  Files.readSymbolicLink(directory.resolve("cwd")),
-                  readStrings(directory.resolve("cmdline")),
-                  readStrings(directory.resolve("environ"))));
-        } catch (NoSuchFileException | AccessDeniedException e) {
-          // The process has exited, or has changed its user. The recorder has its files.
+      Instance instance = pool.startFreshInstance();
+      try {
+        if (launcher.delegatesListening()) {
+          throw new InconclusiveException("its server does not descend from target.command");
         }
+        recorder.checkFailure();
+        return new RecordedStart(
+            time,
+            Set.copyOf(recorder.readPaths),
+            Set.copyOf(recorder.writtenPaths),
+            listProcesses(instance),
+            instance.getInfo().build());
+      } finally {
+        pool.discardInstance(instance);
       }
-      return new RecordedStart(
-          time,
-          Set.copyOf(recorder.readPaths),
-          Set.copyOf(recorder.writtenPaths),
-          processes,
-          instance.getInfo().build());
+    } finally {
+      if (spec.cores() != null) {
+        CpuAffinity.pinCurrentThread(previousCores);
+      }
     }
+  }
+
+  private static List<RunningProcess> listProcesses(Instance instance) throws IOException {
+    List<RunningProcess> processes = new ArrayList<>();
+    for (long processId : instance.listProcessIds()) {
+      Path directory = Path.of("/proc/" + processId);
+      try {
+        processes.add(
+            new RunningProcess(
+                Files.readSymbolicLink(directory.resolve("exe")),
+                Files.readSymbolicLink(directory.resolve("cwd")),
+                readStrings(directory.resolve("cmdline")),
+                readStrings(directory.resolve("environ"))));
+      } catch (NoSuchFileException | AccessDeniedException e) {
+        // The process has exited, or has changed its user. The recorder has its files.
+      }
+    }
+    return processes;
   }
 
   private static List<String> readStrings(Path file) throws IOException {

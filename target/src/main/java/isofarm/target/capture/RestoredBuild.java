@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import isofarm.base.InconclusiveException;
 import isofarm.config.TargetSpec;
+import isofarm.target.InstanceLimit;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
@@ -45,9 +46,11 @@ public final class RestoredBuild {
    *
    * @param content the unpacked bundle of {@code spec}
    * @param root an empty directory, which the caller deletes
+   * @param limit also bounds the start that checks a build with pinned files
    * @throws InconclusiveException if a pinned file has changed
    */
-  public static TargetSpec restoreBuild(TargetSpec spec, Path content, Path root)
+  public static TargetSpec restoreBuild(
+      TargetSpec spec, Path content, Path root, InstanceLimit limit)
       throws IOException, InterruptedException {
     BuildManifest manifest = BuildManifest.readManifest(content);
     Path directory = Path.of(spec.directory());
@@ -60,10 +63,12 @@ public final class RestoredBuild {
     }
     TargetSpec restored = restoreFiles(spec, manifest, content, root);
     // A link or a pattern in an absolute path can lead to new files, although the old ones remain.
-    if (pinned.stream().anyMatch(BuildManifest.Entry::isCopied) && spec.maxInstances() == null) {
+    if (pinned.stream().anyMatch(BuildManifest.Entry::isCopied)) {
       Map<Path, BuildManifest.Entry> files = new HashMap<>();
       manifest.files().forEach(file -> files.put(file.resolvePath(directory), file));
-      for (Path path : EscapeCheck.listOriginals(spec, RecordedStart.recordStart(restored), root)) {
+      for (Path path :
+          EscapeCheck.listOriginals(
+              spec, RecordedStart.recordStart(restored, limit), root, unused -> false)) {
         BuildManifest.Entry file = files.get(path);
         if (file == null
             ? !FileKinds.isCredential(path) && !FileKinds.isInSystemDirectory(path)

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import isofarm.base.InconclusiveException;
 import isofarm.config.TargetSpec;
 import isofarm.target.Instance;
+import isofarm.target.InstanceLimit;
 import isofarm.target.Target;
 import isofarm.target.Targets;
 import isofarm.target.bundle.BundlePacker;
@@ -59,6 +60,9 @@ class ImplicitBundleTest {
     "lib/loaded_later.py, true",
     "lib/package/__init__.py, true",
     "other/sourced.sh, true",
+    "lib/engines/late.py, true",
+    "tokenizer.conf, true",
+    "python/Downloads/private.zip, false",
     "options, true",
     "python/storage/table.py, true",
     "python/data/table.db, false",
@@ -75,9 +79,10 @@ class ImplicitBundleTest {
     environment = Map.of("PYTHONPATH", project.resolve("python").toString(), "LABEL", "constant");
     writeFile(
         "start.sh",
-        "echo start >> logs/server.log; cat options tls/server.key .git/HEAD; . other/sourced.sh\n");
+        "echo start >> logs/server.log; cat options tokenizer.conf tls/server.key .git/HEAD; . other/sourced.sh\n");
     writeFile("other/sourced.sh", "exec python3 lib/server.py $1\n");
-    for (String name : List.of("options", "tls/server.key", "logs/server.log", "python/x.py")) {
+    for (String name :
+        List.of("options", "tokenizer.conf", "tls/server.key", "logs/server.log", "python/x.py")) {
       writeFile(name, "");
     }
     String first = hashContent(storeBuild("sh", "start.sh"));
@@ -154,16 +159,41 @@ class ImplicitBundleTest {
   }
 
   @Test
+  void absolutePathPinsTheCodeThatIsLoadedLater() throws Exception {
+    writeFile("start.sh", "exec python3 " + project + "/lib/server.py $1\n");
+    writeFile("lib/loaded_later.py", "");
+    Path content = storeBuild("sh", "start.sh");
+
+    writeFile("lib/loaded_later.py", "# changed");
+
+    assertThatThrownBy(() -> restoreBuild(content, "sh", "start.sh"))
+        .hasMessageContaining("loaded_later.py");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"node", "tokenizer.py"})
+  void programIsCopiedWhateverItsName(String name) throws Exception {
+    writeFile(name, "#!/bin/sh\nLABEL=old exec python3 lib/server.py $1\n");
+    project.resolve(name).toFile().setExecutable(true);
+    Path content = storeBuild("./" + name);
+
+    writeFile(name, "#!/bin/sh\nLABEL=new exec python3 lib/server.py $1\n");
+
+    assertThat(queryBuild(restoreBuild(content, "./" + name))).isEqualTo("old");
+  }
+
+  @Test
   void explicitBundleThatReadsAChangedOriginalIsRefused() throws Exception {
     writeFile("start.sh", "exec python3 " + project + "/lib/server.py $1\n");
+    InstanceLimit limit = new InstanceLimit(1);
     Path copy = root.resolve("copy");
     FileUtils.copyDirectory(project.toFile(), copy.toFile());
     TargetSpec unpacked = createSpec("sh", "start.sh").withUnpackedBundle(copy);
-    EscapeCheck.checkBundle(unpacked, project);
+    EscapeCheck.checkBundle(unpacked, project, limit);
 
     writeFile("lib/engine.py", "VERSION = 'version 2'\n");
 
-    assertThatThrownBy(() -> EscapeCheck.checkBundle(unpacked, project))
+    assertThatThrownBy(() -> EscapeCheck.checkBundle(unpacked, project, limit))
         .hasMessageContaining("lib/engine.py");
   }
 
@@ -173,10 +203,21 @@ class ImplicitBundleTest {
     for (String name : readNames) {
       writeFile(name, "password = hunter22\n");
     }
+    Map<String, String> otherFormats =
+        Map.of(
+            ".kube/config", "data: hunter22",
+            "redis.conf", "requirepass hunter22",
+            "users.xml", "<password>hunter22</password>");
+    for (Map.Entry<String, String> file : otherFormats.entrySet()) {
+      writeFile(file.getKey(), file.getValue());
+    }
     writeFile("unread.txt", "hunter22");
-    writeFile("lib/secrets_of_deployment.py", "KEY = 'hunter22'");
+    writeFile("lib/deployment.py", "DB_PASSWORD = 'hunter22'");
     writeFile(
-        "start.sh", "cat " + String.join(" ", readNames) + " && exec python3 lib/server.py $1\n");
+        "start.sh",
+        "cat .kube/config redis.conf users.xml "
+            + String.join(" ", readNames)
+            + " && exec python3 lib/server.py $1\n");
 
     Path content = storeBuild("sh", "start.sh");
 
@@ -238,7 +279,10 @@ class ImplicitBundleTest {
 
   private TargetSpec restoreBuild(Path content, String... command) throws Exception {
     return RestoredBuild.restoreBuild(
-        createSpec(command), content, Files.createTempDirectory(root, "copy"));
+        createSpec(command),
+        content,
+        Files.createTempDirectory(root, "copy"),
+        new InstanceLimit(1));
   }
 
   private String hashContent(Path content) throws IOException {

@@ -106,7 +106,7 @@ public final class Builds implements AutoCloseable {
       if (!ImplicitBundle.isImplicit(spec, content)) {
         TargetSpec unpacked = spec.withUnpackedBundle(content);
         if (isStored && spec.bundle() != null) {
-          EscapeCheck.checkBundle(unpacked, Path.of(spec.bundle()));
+          EscapeCheck.checkBundle(unpacked, Path.of(spec.bundle()), chooseInstanceLimit(spec));
         }
         return new Build(definition, openTarget(unpacked), isStored, () -> false);
       } else if (isStored) {
@@ -131,7 +131,8 @@ public final class Builds implements AutoCloseable {
     Path root = Files.createTempDirectory(Files.createDirectories(instanceDirectory), "build-");
     Runnable deleteFiles = () -> FileUtils.deleteQuietly(root.toFile());
     try {
-      return openTarget(RestoredBuild.restoreBuild(spec, content, root)).withCleanup(deleteFiles);
+      return openTarget(RestoredBuild.restoreBuild(spec, content, root, chooseInstanceLimit(spec)))
+          .withCleanup(deleteFiles);
     } catch (IOException | InterruptedException | RuntimeException e) {
       deleteFiles.run();
       throw e;
