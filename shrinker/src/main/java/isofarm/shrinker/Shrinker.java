@@ -5,6 +5,7 @@ import isofarm.execution.replay.Replayer;
 import isofarm.history.finding.Cause;
 import isofarm.history.finding.Counterexample;
 import isofarm.history.finding.ReplayCounts;
+import isofarm.history.proof.TargetFailure;
 import isofarm.history.run.ReplayMode;
 import isofarm.history.step.Action;
 import isofarm.shrinker.cause.CauseClassifier;
@@ -370,8 +371,12 @@ public final class Shrinker {
           reduceInModes(context, adoptMasking(finding, masked.get()), modes);
       return reducedMasked.isPresent() ? reducedMasked : reduced;
     }
+    // An error that strikes by chance stays a block, which is shorter than its repetitions.
     Optional<Recording> serial =
-        reduced.isPresent() && reduced.get().isRepeatedRace()
+        reduced.isPresent()
+                && reduced.get().isRepeated()
+                && (reduced.get().isRepeatedRace()
+                    || !(finding.failure() instanceof TargetFailure.ErrorReply))
             ? RacePasses.findSerialFailure(context, reduced.get())
             : Optional.empty();
     Optional<Recording> reducedSerial =

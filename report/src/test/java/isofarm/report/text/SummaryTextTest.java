@@ -50,7 +50,7 @@ class SummaryTextTest {
     source.addPendingGroup(Cases.createCase("a", Cases.WRITE_SKEW), GroupStatus.NEW, false);
     source.targetFailures.add(
         new TargetFailureSummary(
-            0, "exit\u001b 139", 4, 7, "node1", "started\nassertion failed\n"));
+            0, "exit\u001b 139", 4, 7, "node1", "started\nan unrelated line\n"));
 
     assertThat(renderSummary())
         .containsSubsequence(
@@ -58,8 +58,8 @@ class SummaryTextTest {
             "Pending findings",
             "shrinking",
             "Target failures",
-            "exit\\x1b 139",
-            "assertion failed");
+            "exit\\x1b 139")
+        .doesNotContain("an unrelated line");
   }
 
   @Test
