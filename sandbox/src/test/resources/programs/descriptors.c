@@ -214,6 +214,22 @@ CASE(file_locks_block_until_a_close_an_unlock_or_an_exit) {
   }
 }
 
+static int lock_byte(int descriptor, int offset) {
+  return fcntl(descriptor, F_SETLKW, &(struct flock){F_WRLCK, SEEK_SET, offset, 1}) ? errno : 0;
+}
+
+CASE(deadlock_of_range_locks_fails_one_process) {
+  int descriptor = open("lock", O_CREAT | O_RDWR, 0600);
+  pipe(ends);
+  lock_byte(descriptor, 0);
+  pid_t pid = fork();
+  if (pid == 0) lock_byte(descriptor, 1), write(ends[1], "a", 1), _exit(lock_byte(descriptor, 0));
+  read(ends[0], buffer, 1);
+  int error = lock_byte(descriptor, 1);
+  close(descriptor);
+  SHOW(error + (wait_for_status(pid) >> 8));
+}
+
 CASE(regular_files_keep_their_data) {
   int descriptor = open("data", O_CREAT | O_TRUNC | O_RDWR, 0600);
   struct stat status;
@@ -224,6 +240,7 @@ CASE(regular_files_keep_their_data) {
   SHOW(stat("data", &status));
   pipe(ends);
   SHOW(fsync(ends[0]));
+  SHOW(fsync(999));
   SHOW(open((char *)8, O_RDONLY));
 }
 

@@ -1,6 +1,7 @@
 package isofarm.sandbox.call;
 
 import static isofarm.sandbox.call.CallHandler.BUSY;
+import static isofarm.sandbox.linux.Errno.EBADF;
 import static isofarm.sandbox.linux.Errno.EINVAL;
 import static isofarm.sandbox.linux.Syscall.CHMOD;
 import static isofarm.sandbox.linux.Syscall.CHOWN;
@@ -48,6 +49,7 @@ import static isofarm.sandbox.linux.Syscall.UTIMES;
 import static isofarm.sandbox.time.Nanos.MICROSECOND;
 
 import isofarm.sandbox.guest.GuestThread;
+import isofarm.sandbox.linux.ProcFiles;
 
 /**
  * The calls that change regular files and directories, or make changes durable. The kernel executes
@@ -60,8 +62,7 @@ final class DiskCalls {
   private DiskCalls() {}
 
   static void registerHandlers(CallTable table) {
-    table.addHandler(
-        thread -> thread.findFile() == null ? syncFiles(thread) : -EINVAL, FSYNC, FDATASYNC);
+    table.addHandler(DiskCalls::syncFile, FSYNC, FDATASYNC);
     table.addHandler(DiskCalls::syncFiles, SYNC, SYNCFS);
     table.addKernelCalls(
         PWRITE64,
@@ -103,6 +104,16 @@ final class DiskCalls {
         REMOVEXATTR,
         LREMOVEXATTR,
         FREMOVEXATTR);
+  }
+
+  private static long syncFile(GuestThread thread) {
+    if (!thread.isRetry && thread.findFile() != null) {
+      return -EINVAL;
+    }
+    return thread.isRetry
+            || ProcFiles.hasDescriptor(thread.tracee.hostTid, thread.getIntArgument(0))
+        ? syncFiles(thread)
+        : -EBADF;
   }
 
   private static long syncFiles(GuestThread thread) {

@@ -4,6 +4,7 @@ import static isofarm.sandbox.call.CallHandler.BLOCKED;
 import static isofarm.sandbox.call.CallHandler.PASS_THROUGH;
 import static isofarm.sandbox.linux.Errno.E2BIG;
 import static isofarm.sandbox.linux.Errno.EAGAIN;
+import static isofarm.sandbox.linux.Errno.EDEADLK;
 import static isofarm.sandbox.linux.Errno.EIDRM;
 import static isofarm.sandbox.linux.Errno.EINVAL;
 import static isofarm.sandbox.linux.Syscall.FCNTL;
@@ -13,16 +14,22 @@ import static isofarm.sandbox.linux.Syscall.SEMGET;
 import static isofarm.sandbox.linux.Syscall.SEMOP;
 import static isofarm.sandbox.linux.Syscall.SEMTIMEDOP;
 
+import isofarm.sandbox.guest.GuestProcess;
 import isofarm.sandbox.guest.GuestThread;
 import isofarm.sandbox.guest.Machine;
 import isofarm.sandbox.linux.Libc;
 import java.nio.ByteBuffer;
+import java.util.HashSet;
+import java.util.Set;
 
 /**
  * flock and System V semaphores. The kernel keeps their state, and only the waiting is emulated.
  */
 final class LockCalls {
   private static final int LOCK_NB = 4;
+  private static final int FLOCK_SIZE = 32;
+  private static final int FLOCK_PID_OFFSET = 24;
+  private static final int F_GETLK = 5;
   private static final int F_SETLK = 6;
   private static final int F_SETLKW = 7;
   private static final int F_OFD_SETLK = 37;
@@ -51,17 +58,45 @@ final class LockCalls {
         || command == F_OFD_SETLKW;
   }
 
-  /** The lock commands of fcntl. A deadlock is not reported as EDEADLK. */
+  /** The lock commands of fcntl. */
   long lockRange(GuestThread thread) {
     int command = thread.getIntArgument(1);
     if (command == F_SETLK || command == F_OFD_SETLK) {
       return finishAttempt(thread, PASS_THROUGH, false);
     }
     int attempt = command == F_SETLKW ? F_SETLK : F_OFD_SETLK;
-    return finishAttempt(
-        thread,
-        thread.executeCall(FCNTL, thread.getArgument(0), attempt, thread.getArgument(2)),
-        true);
+    long result = thread.executeCall(FCNTL, thread.getArgument(0), attempt, thread.getArgument(2));
+    if (result == -EAGAIN && command == F_SETLKW) {
+      thread.lockOwnerPid = findLockOwner(thread);
+      if (isWaitingFor(thread.lockOwnerPid, thread.process.pid, new HashSet<>())) {
+        return -EDEADLK;
+      }
+    }
+    return finishAttempt(thread, result, true);
+  }
+
+  private int findLockOwner(GuestThread thread) {
+    long address =
+        machine.sharedPage.putScratchBytes(
+            Libc.getBytes(thread.memory.readStructure(thread.getArgument(2), FLOCK_SIZE)));
+    thread.executeCall(FCNTL, thread.getArgument(0), F_GETLK, address);
+    return thread.memory.readInt(address + FLOCK_PID_OFFSET);
+  }
+
+  /** Whether a chain of F_SETLKW calls leads from {@code waiterPid} to {@code ownerPid}. */
+  private boolean isWaitingFor(int waiterPid, int ownerPid, Set<Integer> visitedPids) {
+    GuestProcess waiter = machine.processes.findProcess(waiterPid);
+    if (waiter == null || !visitedPids.add(waiterPid)) {
+      return false;
+    }
+    // A woken thread's owner may be out of date. It checks for a deadlock itself when it tries
+    // again.
+    return waiter.threads.stream()
+        .filter(thread -> thread.isWaiting() && thread.hasPendingCall)
+        .anyMatch(
+            thread ->
+                thread.lockOwnerPid == ownerPid
+                    || isWaitingFor(thread.lockOwnerPid, ownerPid, visitedPids));
   }
 
   private long lockFile(GuestThread thread) {

@@ -41,6 +41,9 @@ public final class GuestThread extends Task {
   /** The progress of a pending call that blocks until it has transferred everything. */
   public long transferredByteCount;
 
+  /** The process whose lock a pending F_SETLKW waits for; 0 for none. */
+  public int lockOwnerPid;
+
   /** The thread waits for the child of its vfork. No signal ends that wait. */
   public boolean isInVfork;
 
@@ -79,6 +82,7 @@ public final class GuestThread extends Task {
     isWallDeadline = false;
     temporaryMaskAddress = 0;
     transferredByteCount = 0;
+    lockOwnerPid = 0;
   }
 
   public long getCallNumber() {

@@ -38,6 +38,10 @@ public abstract class Task {
   /** Called when the task begins or ends a wait that is not an activity. */
   protected abstract void setSleeping(boolean isSleeping);
 
+  public final boolean isWaiting() {
+    return state == State.WAITING;
+  }
+
   public final boolean hasYielded() {
     return yieldCount > 0;
   }
