@@ -34,7 +34,17 @@ then reuses instances and uses the native statistics. The five cases that I insp
 repeated stall.
 
 With these, 34 of 38 runs with faults replayed to the same trace hash. I traced the differences to one cause: the 500 µs that a racing
-maintenance task gets was also waited when no step followed, which the schedule does not show.
+maintenance task gets was also waited when no step followed, which the schedule does not show. After that fix:
+
+| correct target | faults | runs | replays with the same steps and hash | false alarms |
+| --- | --- | --- | --- | --- |
+| replicated stand-in | kill, pause, partition, clock | 41 | 41 | 0 |
+| etcd | the same | 21 | 21 | 0 |
+| PostgreSQL | kill, pause, clock | 27 | 27 | 0 |
+| RocksDB | kill | 17 | 17 | 0 |
+
+These runs had 616 faults in all. Ten separate `fuzz` processes with one seed gave one hash on each of the stand-in, etcd and PostgreSQL, with
+faults, on a machine at over three times its capacity. Four did on MariaDB with faults, and two on MySQL without.
 
 ## Lock waits
 
@@ -77,6 +87,7 @@ for absolute timers. `execution: auto` chooses the sandbox for `clock` and for n
 - A case that keeps its seed is classified, and shown 1-minimal, under that seed alone. Removals and ablations should try several seeds. Its 20 label replays are one execution.
 - Choices are keyed by thread and link but not by step, so a removal disturbs all later ones.
 - A yield point that is learned after the start is not stored. That run has no trace hash, and its replay is not exact.
+- A fix of a seedless fault case took 2 minutes to show absent on three JVMs, because each of its 20 replays starts them.
 - Every seeded replay starts new processes, which dominates a shrink. Snapshots would remove that.
 - Disk faults, preemptions and single delayed messages are no steps yet. `NodeDisk` and `ThreadScheduler` are their interfaces.
 - The memory of a sandboxed instance is not measured, so `max_instances` is not lowered for a large target.
