@@ -76,3 +76,6 @@ To throw at the first such error was rejected, because the rest of the night wou
 
 At first an excessive rate made every replay with such an outcome fail. A lost update's replay on a build whose commits are all unknown then exited with 3
 or with 1, depending on whether the tally crossed its bound within the 20 runs. A replay now fails only for an outcome that its recording has too.
+
+With 3% of all statements closing, the cases were flaky, 5 and 3 of 10: a block ended at its first failure, which was often another verb's. It now ends
+only at the outcome that it records. The exported Python script does not measure rates, and exits with 3 for such a block.

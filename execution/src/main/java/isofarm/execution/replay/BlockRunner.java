@@ -51,7 +51,7 @@ public final class BlockRunner implements AutoCloseable {
     RepetitionSource source = new RepetitionSource();
     try (BlockRunner runner = new BlockRunner(instance, source, source, block.coreCount() == 1)) {
       Executor executor = runner.executor;
-      boolean endsAtError = Traces.hasErrorReply(block.steps()) || !block.hasRace();
+      boolean endsAtError = Traces.hasErrorReply(block.steps());
       // The first repetition alone meets a new store. A race in it would make Clear look needless.
       List<Step> serialSteps = RaceBlock.markRace(block.steps(), 0, 0);
       int index = 0;
@@ -67,7 +67,8 @@ public final class BlockRunner implements AutoCloseable {
       } while ((++index < block.count()
               || UnknownOutcomeCheck.needsRepetitions(instance, executor, block.steps()))
           && !executor.hasTerminalFailure()
-          && !(endsAtError && executor.getFailure() != null));
+          && !(endsAtError && executor.getFailure() != null)
+          && !showsRecordedOutcome(executor, block));
       List<Repetitions.Trace> rarestFirst =
           traces.values().stream()
               .sorted(Comparator.comparingInt(Repetitions.Trace::count))
@@ -86,6 +87,17 @@ public final class BlockRunner implements AutoCloseable {
           instance.readLog(),
           new Repetitions(index, rarestFirst, runner.getRaceCounts()));
     }
+  }
+
+  /**
+   * A connection that closes at another statement is another failure, and does not end the block.
+   */
+  private static boolean showsRecordedOutcome(Executor executor, RaceBlock block) {
+    return executor.listUnknownOutcomes().stream()
+        .anyMatch(
+            outcome ->
+                outcome.isRecordedIn(block.steps())
+                    && executor.listFailures().contains(outcome.failure()));
   }
 
   private static Replay appendRepeatStep(Replay replay, RaceBlock block) {

@@ -11,6 +11,8 @@ import isofarm.execution.LimitGuard;
 import isofarm.execution.StatementSource;
 import isofarm.execution.TestTargets;
 import isofarm.history.proof.TargetFailure;
+import isofarm.history.step.Action;
+import isofarm.history.step.RaceBlock;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Step;
 import isofarm.history.step.Verb;
@@ -300,6 +302,20 @@ class ErrorClassificationTest {
     assertThat(ScheduleReplay.replaySchedule(instance, schedule, ReplayObserver.NONE).failures())
         .containsExactly(
             new TargetFailure.ErrorReply("the target closed the connection at a valid delete"));
+  }
+
+  @Test
+  void blockIsRepeatedUntilItsOwnStatementClosesTheConnection() throws Exception {
+    startServer("close GET,PUT,DELETE 0.3", "");
+    RaceBlock block =
+        new RaceBlock(
+            TestTargets.parseSteps("1 BEGIN\n1 GET x\n1 PUT x 1\n1 DELETE x -> -CLOSED"),
+            new Action.Repeat(1000, 1, 0));
+
+    assertThat(
+            ScheduleReplay.replaySchedule(instance, block.toSchedule(), ReplayObserver.NONE)
+                .failures())
+        .contains(TargetFailure.ErrorReply.forClosedConnection(Verb.DELETE));
   }
 
   @Test
