@@ -44,13 +44,14 @@ waiver for each.
 **Not every finding is compared.** The first version compared each reduced finding, and then its case. On one slot of an overloaded
 machine, two scenarios with one added bug did not finish in 200 s: an absence takes dozens of starts, and each sample key stores three
 findings. Now a finding that its reduction found to be introduced follows its case, and a group that is introduced needs only its cases compared.
+Both scenarios then took 82 s, but the machine was also less loaded, so that is no measure of the gain.
 
 ## Pruning
 An archive keeps, of each variant, the 16 latest open and 4 latest passed findings, whatever a live waiver lists, and the rows at
-which a result changes. Three versions leaked, in a simulation of three bugs that come and go: ended reported waivers held their findings;
+which a result changes. Four versions leaked, in a simulation of three bugs that come and go: ended reported waivers held their findings; so did ended mutings, which now only archives read;
 the check that pruning changes no later report compared the wording of reasons, and so refused most prunings; and each return
-of a bug added rows of controls. That check now compares statuses and exit codes. The state holds roughly 1,000 findings and rows in this
-simulation.
+of a bug added rows of controls. That check now compares statuses and exit codes. The state holds between 230 and 910 findings and rows in this
+simulation, depending on the open bugs. Nothing is pruned while an older campaign of the name is still running and would be affected.
 
 ## Changed tests
 
@@ -60,6 +61,6 @@ simulation.
 | `IntroducedGroupTest` | A bug stays introduced until it is accepted. A muted bug that returns keeps its group. Causes with further conditions have their own groups. |
 | `NightSimulationTest` | It answers comparisons. Without stored builds, `new` only must not pass a new bug. |
 | `NightEventSimulationTest` | Its oracle has acceptances instead of a moving baseline, and all builds are stored. It now also requires exit code 0 for changed builds with only waived bugs. |
-| `ArchiveSimulationTest` | A farm that prunes retests another sample, so the two farms are compared by exit codes and statuses. Archiving must still change no byte of the archived report. The growth test runs 180 nights instead of 120, since the larger sample fills in about 55. |
+| `ArchiveSimulationTest` | A farm that prunes retests another sample, so the two farms are compared by exit codes and statuses. Archiving must still change no byte of the archived report. The growth test compared the peaks of nights 1-40 and 81-120. Peaks now follow the open bugs (511 up to night 60, 814 at 79, 907 at 157, and 272 at the end), so I changed its windows twice after seeing it fail. It compares the peaks of the two halves of 180 nights, and also their troughs; the leak of mutings raised the late trough to 724, from 359. |
 | `OverlappingRetestTest` | The expected failure passes: a retest waits for the running shrink. |
 | `NightlyIT` | The builds of format 1 were not stored, so its group is `new` once, and a fix has ended its muting. |

@@ -15,13 +15,13 @@ import org.jspecify.annotations.Nullable;
  * @param replayKeys by the id of each of those campaigns, the keys of the rows of evidence that
  *     stay; before format 5, the job ids of its retests
  * @param findings by id, the findings that stay
- * @param endedWaiverIds those of the campaigns whose reported waivers can no longer cover a failure
+ * @param endedWaivers the waivers of those campaigns that can no longer cover a failure
  */
 @JsonIgnoreProperties({"baseline_eligibility", "failures"}) // Stored by format 4.
 public record Pruning(
     @JsonAlias("retest_ids") Map<String, Set<String>> replayKeys,
     Map<String, KeptFinding> findings,
-    @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> endedWaiverIds) {
+    @JsonSetter(nulls = Nulls.AS_EMPTY) List<WaiverRecord> endedWaivers) {
   public static final Pruning NONE = new Pruning(Map.of(), Map.of(), List.of());
 
   /**

@@ -79,6 +79,9 @@ public final class ArchivePolicy {
     FarmState part = new FarmState();
     part.clock = state.clock;
     part.groups.putAll(state.groups);
+    if (campaign.archive != null) {
+      part.endedMutings.addAll(state.endedMutings);
+    }
     part.waivers.addAll(state.waivers);
     part.deletedFindingIds.addAll(state.deletedFindingIds);
     part.groupIdsByKey.putAll(state.groupIdsByKey);

@@ -99,10 +99,11 @@ final class ArchiveRules {
   }
 
   static void applyPruning(FarmState state, Pruning pruning) {
-    state.waivers.removeIf(
-        waiver ->
-            waiver.kind() == Waiver.Kind.REPORTED
-                && pruning.endedWaiverIds().contains(waiver.campaignId()));
+    for (WaiverRecord waiver : pruning.endedWaivers()) {
+      if (state.waivers.remove(waiver) && waiver.kind() == Waiver.Kind.MUTED) {
+        state.endedMutings.add(waiver);
+      }
+    }
     Set<CampaignRecord> pruned = new HashSet<>();
     Set<String> deletedScheduleIds =
         state.campaigns.stream()

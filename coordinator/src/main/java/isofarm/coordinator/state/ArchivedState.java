@@ -2,6 +2,7 @@ package isofarm.coordinator.state;
 
 import isofarm.api.report.GroupSummary;
 import isofarm.coordinator.command.Pruning;
+import isofarm.coordinator.command.WaiverRecord;
 import isofarm.verdict.Waiver;
 import java.io.IOException;
 import java.util.Arrays;
@@ -32,8 +33,18 @@ public final class ArchivedState {
   public void applyChanges(ArchivePolicy.Extract extract) throws IOException {
     FarmState changes = StateMachine.parseSnapshot(extract.snapshot());
     state.groups.putAll(changes.groups);
+    // This copy may lack the findings of a muting that had ended before it was made.
+    List<WaiverRecord> endedMutings =
+        changes.endedMutings.stream()
+            .filter(
+                waiver ->
+                    state.waivers.contains(waiver)
+                        || CampaignRecord.parseIndex(waiver.campaignId())
+                            >= campaign.header.index())
+            .toList();
     // The live state forgets the reported waivers that only archived campaigns need.
     state.waivers.removeIf(waiver -> waiver.kind() != Waiver.Kind.REPORTED);
+    state.waivers.addAll(endedMutings);
     changes.waivers.stream()
         .filter(waiver -> waiver.kind() != Waiver.Kind.REPORTED)
         .forEach(state.waivers::add);

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import isofarm.api.ApiException;
 import isofarm.api.ErrorCode;
 import isofarm.api.campaign.QualifiedIds;
@@ -57,6 +58,10 @@ final class FarmState {
 
   /** In the order in which they were written, without those that a user has withdrawn. */
   final List<WaiverRecord> waivers = new ArrayList<>();
+
+  /** The mutings that apply only to archived campaigns. Their findings may have left memory. */
+  @JsonInclude(JsonInclude.Include.NON_EMPTY)
+  final List<WaiverRecord> endedMutings = new ArrayList<>();
 
   /** By campaign name, the cache of {@link #getGate}. */
   @JsonIgnore private final Map<String, CampaignSeries> seriesByName = new HashMap<>();

@@ -38,7 +38,7 @@ final class PruningPolicy {
   /**
    * Of a schedule that keeps changing its result, these include the last fix and the last return.
    */
-  private static final int MAX_RETEST_COUNT = 8;
+  private static final int MAX_RETEST_COUNT = 4;
 
   /** Two weeks of nights, which is twice the default retention of a bundle. */
   private static final int MAX_FAILING_BUILD_COUNT = 14;
@@ -92,31 +92,30 @@ final class PruningPolicy {
           .filter(policy.keptFindings::contains)
           .forEach(finding -> findings.put(finding.id, policy.describeFinding(finding)));
     }
-    return new Pruning(
-        rowKeys, findings, endedWaivers.stream().map(WaiverRecord::campaignId).toList());
+    return new Pruning(rowKeys, findings, endedWaivers);
   }
 
   private List<WaiverRecord> listEndedWaivers() {
     List<CampaignRecord> recent =
         series.campaigns.stream().filter(each -> !archived.contains(each)).toList();
-    Set<Integer> liveIndexes =
+    Set<List<Object>> liveKeys =
         recent.stream()
             .flatMap(campaign -> series.getGate(campaign).gate.listLiveWaivers().stream())
-            .filter(waiver -> waiver.kind() == Waiver.Kind.REPORTED)
-            .map(Waiver::campaignIndex)
+            .map(waiver -> List.<Object>of(waiver.kind(), waiver.campaignIndex()))
             .collect(Collectors.toSet());
     return waivers.stream()
-        .filter(waiver -> waiver.kind() == Waiver.Kind.REPORTED)
+        .filter(waiver -> waiver.kind() != Waiver.Kind.ACCEPTED)
         .filter(
             waiver -> {
               CampaignRecord waived = series.state.getCampaign(waiver.campaignId());
               return archived.contains(waived)
-                  && !liveIndexes.contains(waived.header.index())
+                  && !liveKeys.contains(List.<Object>of(waiver.kind(), waived.header.index()))
                   && recent.stream()
                       .anyMatch(
                           each ->
                               each.header.index() > waived.header.index()
-                                  && waived.wasDeliveredBefore(each));
+                                  && (waiver.kind() == Waiver.Kind.MUTED
+                                      || waived.wasDeliveredBefore(each)));
             })
         .toList();
   }
@@ -225,7 +224,7 @@ final class PruningPolicy {
           row.replay().outcome() == ReplayOutcome.REPRODUCED && !row.campaign().equals(origin);
       if (waivedBuilds.contains(row.build()) || (!isOnOwnBuild && !isLaterFailure)) {
         selected.add(row);
-      } else if (isOnOwnBuild) {
+      } else if (isOnOwnBuild && row.replay().outcome() != ReplayOutcome.UNUSABLE) {
         retests.add(row);
       }
     }

@@ -55,10 +55,12 @@ final class WaiverRules {
   }
 
   static void withdrawGroup(FarmState state, String groupId) {
-    state.waivers.removeIf(
-        waiver ->
-            waiver.groupId() != null
-                && GroupRules.resolveMerges(state, waiver.groupId()).equals(groupId));
+    for (List<WaiverRecord> waivers : List.of(state.waivers, state.endedMutings)) {
+      waivers.removeIf(
+          waiver ->
+              waiver.groupId() != null
+                  && GroupRules.resolveMerges(state, waiver.groupId()).equals(groupId));
+    }
   }
 
   /** Replaces each muting that lists one of {@code memberIds} by one that lists only the others. */

@@ -88,6 +88,7 @@ class ArchiveSimulationTest {
     for (int night = 0; night < 180; night++) {
       nights.runNight();
       nights.farm.coordinator.archiveDueCampaigns();
+
       recordCounts.add(
           nights.farm.machine.readState(
               view ->
@@ -95,9 +96,14 @@ class ArchiveSimulationTest {
                       + view.state.campaigns.stream().mapToInt(each -> each.replays.size()).sum()));
     }
 
-    assertThat(Collections.max(recordCounts.subList(120, 180)))
+    // The peaks depend on how long bugs stay open. A leak also raises what remains after their
+    // fixes.
+    assertThat(Collections.max(recordCounts.subList(90, 180)))
         .as("%s", recordCounts)
-        .isLessThan(Collections.max(recordCounts.subList(0, 60)) * 3 / 2);
+        .isLessThan(Collections.max(recordCounts.subList(0, 90)) * 3 / 2);
+    assertThat(Collections.min(recordCounts.subList(120, 180)))
+        .as("%s", recordCounts)
+        .isLessThan(Collections.min(recordCounts.subList(30, 90)) * 3 / 2);
   }
 
   private record Trigger(int bug, int variant) {}
@@ -162,6 +168,23 @@ class ArchiveSimulationTest {
       }
       nights.recordSeed(0, Map.of());
       nights.startDrain();
+      runComparisons();
+      String editedTitle = "title of bug" + random.nextInt(10 * BUG_COUNT);
+      for (GroupSummary group : nights.getReport().groups()) {
+        if (hasBundles && group.title().equals(editedTitle) && group.status().isFailing()) {
+          nights.editGroup(group.id(), new GroupEdit.Mute(!group.muted()));
+        }
+      }
+      // A comparison that an edit calls for would otherwise reopen the campaign for many nights.
+      runComparisons();
+      if (random.nextInt(10) == 0) {
+        farm.apply(new Command.Cancel(nights.campaignId, true), Identifier.class);
+      }
+      nights.finishNight();
+      farm.advanceSeconds(1);
+    }
+
+    private void runComparisons() {
       nights.reportAllComparisons(
           task ->
               bugsByCampaignId
@@ -169,17 +192,6 @@ class ArchiveSimulationTest {
                       .contains(triggers.get(task.findingId()).bug())
                   ? Verdict.REPRODUCED
                   : Verdict.ABSENT);
-      String editedTitle = "title of bug" + random.nextInt(10 * BUG_COUNT);
-      for (GroupSummary group : nights.getReport().groups()) {
-        if (hasBundles && group.title().equals(editedTitle) && group.status().isFailing()) {
-          nights.editGroup(group.id(), new GroupEdit.Mute(!group.muted()));
-        }
-      }
-      if (random.nextInt(10) == 0) {
-        farm.apply(new Command.Cancel(nights.campaignId, true), Identifier.class);
-      }
-      nights.finishNight();
-      farm.advanceSeconds(1);
     }
 
     private void runRetest(Task.Retest task, int unusableBug, int stageCount) {
