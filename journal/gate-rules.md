@@ -60,6 +60,8 @@ built to meet them: half of its sequences give three bugs one key, and 2% of its
 - **An unreduced finding that fails on the muted build gives 3, not 1,** if its fingerprint is unlisted, because its cause may be listed.
 - **A reliable bug does not explain a failure that never replays,** although it has the fingerprint. An added intermittent crash would hide behind an old one.
 - **Rates must differ by a factor too:** 2, or 10 with a race, fault or sleep. The table pools series from machines of different speed.
+  At first every finding of a campaign with `faults` got the factor 10, so a muted bug that needs no fault could go from 16 to 128 hits in 128 runs and pass.
+  The key of a confirmed anomaly names its faults, and now decides. Storing a flag with each schedule would also cover crashes, but old data lacks it.
 
 ## Real nights
 

@@ -8,6 +8,7 @@ import isofarm.coordinator.command.CaseRef;
 import isofarm.coordinator.command.ScheduleRef;
 import isofarm.history.finding.Cause;
 import isofarm.history.finding.Fingerprint;
+import isofarm.history.finding.Label;
 import isofarm.history.finding.ReplayCounts;
 import isofarm.replication.BlobHash;
 import isofarm.verdict.FindingFacts;
@@ -131,8 +132,19 @@ record GroupMember(FindingRecord finding, boolean masked) {
         finding.getSightingKey().contains(Fingerprint.RACE_PREFIX)
             || key.contains("race")
             || key.contains("sleep")
-            || !finding.upload.origin().target().faults().isEmpty(),
+            || mayNeedFault(key),
         successorId,
         isDeleted);
+  }
+
+  /** Only the {@code key} of a confirmed anomaly names all the faults that it needs. */
+  private boolean mayNeedFault(String key) {
+    return !finding.upload.origin().target().faults().isEmpty()
+        && (key.isEmpty()
+            || !isCase()
+            || getCase().label() != Label.CONFIRMED
+            || ReplayRules.TARGET_FAILURES.contains(getAnomaly())
+            || key.contains("fault")
+            || key.contains("unreachable-node"));
   }
 }

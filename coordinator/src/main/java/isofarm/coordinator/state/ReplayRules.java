@@ -21,7 +21,7 @@ final class ReplayRules {
 
   private static final ReplayCounts NO_RUNS = new ReplayCounts(0, 0);
 
-  private static final Set<String> TARGET_FAILURES =
+  static final Set<String> TARGET_FAILURES =
       Set.of(TargetFailure.Crash.NAME, TargetFailure.Hang.NAME, TargetFailure.ErrorReply.NAME);
 
   private ReplayRules() {}
