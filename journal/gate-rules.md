@@ -68,3 +68,5 @@ built to meet them: half of its sequences give three bugs one key, and 2% of its
 One replica and one worker with two slots tested the stand-in on a busy machine. Each night had a changed build, and fuzzed for 8 s. With `lost-update` and `read-skew`
 muted after the first night, and a bundle, 18 of 18 nights exited with 0. With `gc-ignores-readers` and the intermittent `coin-toss`, and an implicit bundle, 5 of 5 did.
 Both series were stopped before 20 nights to free the machine. The second one took 87 to 138 s a night, against about 40 s for the first.
+
+On one core, with an implicit bundle and 5 s of fuzzing, a correct build passed 21 of 21 nights, and the first pair of muted bugs 14 of 14.
