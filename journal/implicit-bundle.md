@@ -73,6 +73,9 @@ A model that had not written the code found six faults in the first version, wit
 - With an absolute path, only the files of the start were pinned, so the old build loaded new modules later.
 - The check of a stored build was skipped with `max_instances`. It now waits for a permit.
 
+Two of these fixes caused new faults. An unused test with a password literal became pinned, so editing it made the old build unusable; such a
+file now only loses its link. And the size of a project counted `.git`, which switched the recursion off in every real checkout.
+
 Running transactions during the recording would also find late data files. It is not done, because a broken build can hang in them.
 
 ## Cost
@@ -94,4 +97,8 @@ measurements of each target gave the same hash.
 ## Limits
 
 The recorder does not see `stat`, a file that is first read after the start and is no code, a remote service, or an interpreter's
-system-wide packages. An explicit bundle whose script runs a changing program outside it keeps its hash.
+system-wide packages. It also misses inherited environment variables.
+
+An explicit bundle whose script runs a changing program outside it keeps its hash. The released code noticed that by the reply to `BUILD`, so
+the coordinator still does: if the first two runs agree on another reply than an earlier campaign of the same build had, the build is unknown.
+Two runs are needed because a reply may hold a start time. With alternative settings or a constant reply, such a change is missed.

@@ -155,6 +155,24 @@ final class ResultRules {
     }
   }
 
+  /**
+   * Returns whether the first two runs agree on a reply to BUILD that an earlier campaign of this
+   * build did not have. The target then runs code that its bundle lacks.
+   */
+  private static boolean contradictsEarlierReply(
+      FarmState state, CampaignRecord campaign, Outcome.Seed outcome) {
+    String reply = outcome.build();
+    return campaign.counters.seedCount == 1
+        && campaign.getCampaign().target().alternatives().isEmpty()
+        && reply.equals(campaign.counters.build)
+        && state.listCampaigns(campaign.getCampaign().name()).stream()
+            .filter(earlier -> earlier.header.index() < campaign.header.index())
+            .filter(earlier -> earlier.getBuildId().equals(campaign.getBuildId()))
+            .anyMatch(
+                earlier ->
+                    !earlier.counters.build.isEmpty() && !earlier.counters.build.equals(reply));
+  }
+
   private static void countSeed(
       FarmState state,
       CampaignRecord campaign,
@@ -162,6 +180,9 @@ final class ResultRules {
       Outcome.Seed outcome) {
     boolean hadChangedFiles = campaign.counters.hasChangedFiles;
     List<String> uncomparedIds = campaign.counters.listUncomparedIds();
+    if (!state.isEntryBeforeFormat5() && contradictsEarlierReply(state, campaign, outcome)) {
+      campaign.counters.hasChangedFiles = true;
+    }
     campaign.counters.addSeed(outcome);
     if (hadChangedFiles != campaign.counters.hasChangedFiles
         || !uncomparedIds.equals(campaign.counters.listUncomparedIds())) {

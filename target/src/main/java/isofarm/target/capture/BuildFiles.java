@@ -1,17 +1,20 @@
 package isofarm.target.capture;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import isofarm.base.InconclusiveException;
 import isofarm.config.TargetSpec;
 import isofarm.target.capture.RecordedStart.RunningProcess;
+import java.io.File;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -32,7 +35,7 @@ final class BuildFiles {
   private static final int MAX_ENTRY_COUNT = 100_000;
 
   /** A directory with more entries below it holds more than one program. */
-  private static final int MAX_PROJECT_ENTRY_COUNT = 5_000;
+  private static final int MAX_PROJECT_ENTRY_COUNT = 20_000;
 
   /** Above this size, the libraries of a directory are those of a whole installation. */
   private static final long MAX_SIBLING_BYTES = 64 << 20;
@@ -209,13 +212,28 @@ final class BuildFiles {
     }
   }
 
-  private static boolean isProjectDirectory(Path directory) {
-    try (Stream<Path> paths = Files.walk(directory)) {
-      return !directory.equals(Path.of(System.getProperty("user.home")))
-          && paths.skip(MAX_PROJECT_ENTRY_COUNT).findAny().isEmpty();
-    } catch (IOException | UncheckedIOException e) {
-      return false; // It holds the directories of other users.
+  private boolean isProjectDirectory(Path directory) {
+    Deque<Path> pending = new ArrayDeque<>(List.of(directory));
+    int count = 0;
+    while (!pending.isEmpty() && count <= MAX_PROJECT_ENTRY_COUNT) {
+      File[] children = pending.remove().toFile().listFiles();
+      for (File child : requireNonNullElse(children, new File[0])) {
+        count++;
+        if (isSearchedDirectory(child.toPath())) {
+          pending.add(child.toPath());
+        }
+      }
     }
+    return count <= MAX_PROJECT_ENTRY_COUNT
+        && !directory.equals(Path.of(System.getProperty("user.home")));
+  }
+
+  /** The exported scripts of a report change with every campaign. */
+  private boolean isSearchedDirectory(Path path) {
+    return Files.isDirectory(path, LinkOption.NOFOLLOW_LINKS)
+        && !path.toFile().isHidden()
+        && !Files.exists(path.resolve("report.json"))
+        && !isExcluded.test(path);
   }
 
   private static String getType(Path file) {
@@ -260,10 +278,7 @@ final class BuildFiles {
     }
   }
 
-  /**
-   * Appends to {@code code}, and descends into the directories that {@code isPackage} accepts,
-   * except reports, whose exported scripts change with every campaign.
-   */
+  /** Appends to {@code code}, and descends into the directories that {@code isPackage} accepts. */
   private void listCode(Path directory, Predicate<Path> isPackage, List<Path> code)
       throws IOException {
     if (!Files.isReadable(directory)) {
@@ -280,10 +295,7 @@ final class BuildFiles {
         }
         if (Files.isRegularFile(child) && FileKinds.isCode(child)) {
           code.add(child);
-        } else if (Files.isDirectory(child, LinkOption.NOFOLLOW_LINKS)
-            && isPackage.test(child)
-            && !Files.exists(child.resolve("report.json"))
-            && !isExcluded.test(child)) {
+        } else if (isSearchedDirectory(child) && isPackage.test(child)) {
           listCode(child, isPackage, code);
         }
       }

@@ -29,7 +29,8 @@ record BuildManifest(
   /**
    * One file of the build.
    *
-   * @param isCopied whether the bundle has its content; if not, it is pinned
+   * @param isCopied whether the bundle has its content; if not, a restored build links to the
+   *     original while that is unchanged
    * @param isPinned whether the stored build reads the original, which must then have this hash
    * @param isUsed whether the first start read it, as opposed to code that it may load later
    */

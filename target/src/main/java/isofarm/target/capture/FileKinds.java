@@ -48,7 +48,7 @@ final class FileKinds {
   private static final Pattern SECRET_SETTING =
       Pattern.compile(
           KEY_OR_URL
-              + "^[^#\\n]{0,200}?((%s|token|\"auth|key-data)[\"']?[ \\t]*[=:>]|(masterauth|requirepass) )[ \\t]*[\"']?[^\\s\"'$<]{4}"
+              + "^[^#\\n]{0,200}?((%s|((?<![a-z])|access|api|auth)token|\"auth|key-data)[\"']?[ \\t]*[=:>]|(masterauth|requirepass) )[ \\t]*[\"']?[^\\s\"'$<]{4}"
                   .formatted(SECRET_WORD));
 
   /** Programs assign other variables to those with such names, so only a string literal counts. */

@@ -97,8 +97,11 @@ public final class ImplicitBundle {
             .toList();
     String reply = buildReply;
     if (files.stream().anyMatch(Entry::isCopied)) {
+      // The link to an unused original would count as a use of it.
+      List<Entry> linkedFiles =
+          files.stream().filter(file -> file.isCopied() || file.isUsed()).toList();
       RecordedStart copyStart =
-          startCopy(new BuildManifest(files, externalPaths, links, directories, ""), files);
+          startCopy(new BuildManifest(linkedFiles, externalPaths, links, directories, ""), files);
       // A reply that differs between two starts says nothing about the build.
       reply = copyStart.buildReply().equals(buildReply) ? buildReply : "";
     }
@@ -126,7 +129,13 @@ public final class ImplicitBundle {
               && !FileKinds.mayHoldSecret(path, directory.toRealPath(), secrets);
       String hash = isCopied ? copyFile(path) : BuildManifest.hashFile(path);
       files.add(
-          new Entry(formatPath(path), hash, Files.isExecutable(path), isCopied, !isCopied, isUsed));
+          new Entry(
+              formatPath(path),
+              hash,
+              Files.isExecutable(path),
+              isCopied,
+              isUsed && !isCopied,
+              isUsed));
     }
     return files;
   }

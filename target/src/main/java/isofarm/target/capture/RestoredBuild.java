@@ -108,7 +108,7 @@ public final class RestoredBuild {
         for (Path path = copy; !path.equals(root); path = requireNonNull(path.getParent())) {
           copies.add(path);
         }
-      } else {
+      } else if (file.isPinned() || file.isUnchanged(directory)) {
         links.put(copy, file.resolvePath(directory));
       }
     }

@@ -23,6 +23,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The server answers BUILD with the version of its module {@code engine}. */
 class ImplicitBundleTest {
@@ -156,6 +157,41 @@ class ImplicitBundleTest {
     assertThatThrownBy(() -> restoreBuild(content, "sh", "start.sh"))
         .hasMessageContainingAll("/new/", "target.bundle");
     assertThat(detector.hasChangedFiles()).isTrue();
+  }
+
+  @Test
+  void unusedFileWithAPasswordMayChange() throws Exception {
+    writeFile("lib/tests/test_login.py", "password = 'test1234'");
+    Path content = storeBuild("sh", "start.sh");
+
+    writeFile("lib/tests/test_login.py", "password = 'test5678'");
+
+    assertThat(queryBuild(restoreBuild(content, "sh", "start.sh"))).isEqualTo("v1");
+    assertThat(hashContent(storeBuild("sh", "start.sh"))).isNotEqualTo(hashContent(content));
+  }
+
+  @Test
+  void hiddenDirectoriesDoNotMakeAProjectTooLargeToSearch() throws Exception {
+    for (int index = 0; index <= 20_000; index++) {
+      writeFile("lib/.git/" + index, "");
+    }
+    String first = hashContent(storeBuild("sh", "start.sh"));
+
+    writeFile("lib/storage/validation.py", "");
+
+    assertThat(hashContent(storeBuild("sh", "start.sh"))).isNotEqualTo(first);
+  }
+
+  @Test
+  @ExpectedToFail(value = "unrecorded-input", withExceptions = AssertionError.class)
+  void hashChangesWithADataFileThatIsFirstReadAfterTheStart() throws Exception {
+    writeFile("lib/engine.py", "VERSION = 'v1'\ndef commit(): return open('rules').read()\n");
+    writeFile("rules", "old");
+    String first = hashContent(storeBuild("sh", "start.sh"));
+
+    writeFile("rules", "new");
+
+    assertThat(hashContent(storeBuild("sh", "start.sh"))).isNotEqualTo(first);
   }
 
   @Test
