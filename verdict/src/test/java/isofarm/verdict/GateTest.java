@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class GateTest {
   private static final int BUG_COUNT = 10;
@@ -38,6 +39,20 @@ class GateTest {
         .isCloseTo(2.0 / 54, within(1e-12));
     assertThat(createEvidence(20, 20).computeExcessProbability(createEvidence(0, 0)))
         .isCloseTo(1, within(1e-12));
+  }
+
+  /** Only a retest checks a stored history again, so only it can give the outcome ALLOWED. */
+  @Test
+  @ExpectedToFail("allowed-on-same-build")
+  void caseOfAnUnchangedBuildIsCheckedAgain() {
+    SimulatedFarm farm = new SimulatedFarm(new Random(1), UnaryOperator.identity());
+    Defect defect = new Defect(new Bug("bug", "bug", "bug", false, true), 1);
+    Build build = new Build("b0", Map.of(defect, 1.0));
+    Campaign first = farm.startCampaign(build);
+    farm.addSighting(first, List.of(defect), 1);
+    farm.drainCampaign(first, new SimulatedFarm.Conditions() {});
+
+    assertThat(farm.evaluateCampaign(farm.startCampaign(build)).listMissingReplays()).isNotEmpty();
   }
 
   /** Runs a campaign on a changed build that finds each bug again. The first one mutes them. */
