@@ -6,6 +6,7 @@
 #include <sys/random.h>
 #include <sys/select.h>
 #include <sys/stat.h>
+#include <sys/uio.h>
 
 static int ends[2];
 
@@ -242,6 +243,19 @@ CASE(regular_files_keep_their_data) {
   SHOW(fsync(ends[0]));
   SHOW(fsync(999));
   SHOW(open((char *)8, O_RDONLY));
+}
+
+CASE(regular_files_accept_flags_and_copies) {
+  int source = open("source", O_CREAT | O_TRUNC | O_RDWR, 0600);
+  int copy = open("copy", O_CREAT | O_TRUNC | O_RDWR, 0600);
+  SHOW(pwritev2(source, &(struct iovec){"abc", 3}, 1, 0, RWF_DSYNC));
+  SHOW(copy_file_range(source, NULL, copy, NULL, 3, 0));
+  SHOW(preadv2(copy, &(struct iovec){buffer, 9}, 1, 0, RWF_HIPRI));
+  puts(buffer);
+  pipe(ends);
+  SHOW(pwritev2(ends[1], &(struct iovec){"de", 2}, 1, -1, 0));
+  SHOW(preadv2(ends[0], &(struct iovec){buffer, 9}, 1, -1, 0));
+  SHOW(copy_file_range(source, &(off64_t){0}, ends[1], NULL, 3, 0));
 }
 
 CASE(random_sources_give_different_bytes) {

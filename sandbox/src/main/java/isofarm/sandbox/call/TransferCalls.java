@@ -12,6 +12,10 @@ import static isofarm.sandbox.linux.Syscall.RECVFROM;
 import static isofarm.sandbox.linux.Syscall.RECVMMSG;
 import static isofarm.sandbox.linux.Syscall.RECVMSG;
 import static isofarm.sandbox.linux.Syscall.SENDFILE;
+import static isofarm.sandbox.linux.Syscall.COPY_FILE_RANGE;
+import static isofarm.sandbox.linux.Syscall.PREADV2;
+import static isofarm.sandbox.linux.Syscall.PWRITEV2;
+import static isofarm.sandbox.linux.Errno.ENOSYS;
 import static isofarm.sandbox.linux.Syscall.SENDMMSG;
 import static isofarm.sandbox.linux.Syscall.SENDMSG;
 import static isofarm.sandbox.linux.Syscall.SENDTO;
@@ -115,7 +119,10 @@ final class TransferCalls {
         (thread, file) -> countMessage(thread, sendMessage(thread, file, thread.getIntArgument(3))),
         SENDMMSG);
     table.addHandler(thread -> refuseEmulatedFiles(thread, 1), SENDFILE, TEE);
-    table.addHandler(thread -> refuseEmulatedFiles(thread, 2), SPLICE);
+    table.addHandler(thread -> refuseEmulatedFiles(thread, 2), SPLICE, COPY_FILE_RANGE);
+    // After ENOSYS, the C library repeats a call without flags as readv or writev.
+    table.addHandler(
+        thread -> thread.findFile() == null ? PASS_THROUGH : -ENOSYS, PREADV2, PWRITEV2);
   }
 
   private static void addHandler(

@@ -8,7 +8,6 @@ import static isofarm.sandbox.linux.Syscall.BRK;
 import static isofarm.sandbox.linux.Syscall.CAPGET;
 import static isofarm.sandbox.linux.Syscall.CLONE3;
 import static isofarm.sandbox.linux.Syscall.CLOSE_RANGE;
-import static isofarm.sandbox.linux.Syscall.COPY_FILE_RANGE;
 import static isofarm.sandbox.linux.Syscall.FACCESSAT2;
 import static isofarm.sandbox.linux.Syscall.FADVISE64;
 import static isofarm.sandbox.linux.Syscall.FANOTIFY_INIT;
@@ -64,8 +63,6 @@ import static isofarm.sandbox.linux.Syscall.PKEY_FREE;
 import static isofarm.sandbox.linux.Syscall.PKEY_MPROTECT;
 import static isofarm.sandbox.linux.Syscall.PREAD64;
 import static isofarm.sandbox.linux.Syscall.PREADV;
-import static isofarm.sandbox.linux.Syscall.PREADV2;
-import static isofarm.sandbox.linux.Syscall.PWRITEV2;
 import static isofarm.sandbox.linux.Syscall.QUOTACTL;
 import static isofarm.sandbox.linux.Syscall.READAHEAD;
 import static isofarm.sandbox.linux.Syscall.REQUEST_KEY;
@@ -152,9 +149,6 @@ final class SeccompFilter {
           STATX,
           OPENAT2,
           CLOSE_RANGE,
-          COPY_FILE_RANGE,
-          PREADV2,
-          PWRITEV2,
           PIDFD_OPEN,
           PIDFD_GETFD,
           PIDFD_SEND_SIGNAL,
