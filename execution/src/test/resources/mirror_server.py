@@ -140,6 +140,12 @@ class ClientHandler(socketserver.StreamRequestHandler):
             return encode_bulk(os.urandom(8).hex())
         elif verb == "GET" and "unsupported-call" in options:
             ctypes.CDLL(None).mq_timedreceive(-1, None, 0, None, None)
+        elif verb == "GET" and "read-status" in options:
+            try:
+                open("/proc/self/status").close()
+            except OSError:
+                os._exit(5)
+            return encode_bulk(None)
         elif verb == "GET" and "exit-at-get" in options:
             os._exit(6)
         elif verb == "WAITS":

@@ -15,6 +15,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Runs repetitions of {@link RaceBlock}s on one instance. Only its creating thread may use it. */
 public final class BlockRunner implements AutoCloseable {
@@ -22,26 +23,30 @@ public final class BlockRunner implements AutoCloseable {
   private static final int MAXIMUM_TRACE_COUNT = 200;
 
   private final RepetitionSource source;
-  private final ThreadScheduler scheduler;
+
+  /** Null, like {@link #timer}, for a block without a race in a sandbox. */
+  private final @Nullable ThreadScheduler scheduler;
+
   private final Executor executor;
-  private final RaceTimer timer;
+  private final @Nullable RaceTimer timer;
   private List<Step> previousSteps = List.of();
   private int latestStartIndex;
 
   /** {@code observedSource} is {@code source}, or a wrapper that changes no release or reply. */
   public BlockRunner(Instance instance, RepetitionSource source, StatementSource observedSource) {
-    this(instance, source, observedSource, /* sharesOneCore= */ false);
+    this(instance, source, observedSource, /* sharesOneCore= */ false, /* needsScheduler= */ true);
   }
 
   private BlockRunner(
       Instance instance,
       RepetitionSource source,
       StatementSource observedSource,
-      boolean sharesOneCore) {
+      boolean sharesOneCore,
+      boolean needsScheduler) {
     this.source = source;
     executor = new Executor(instance, observedSource);
-    scheduler = instance.openThreadScheduler(sharesOneCore);
-    timer = executor.enableRaceTimer(scheduler);
+    scheduler = needsScheduler ? instance.openThreadScheduler(sharesOneCore) : null;
+    timer = scheduler == null ? null : executor.enableRaceTimer(scheduler);
   }
 
   /** Runs all repetitions of {@code block}, or those up to a crash, a hang or its error reply. */
@@ -49,7 +54,9 @@ public final class BlockRunner implements AutoCloseable {
       throws InterruptedException {
     Map<Long, Repetitions.Trace> traces = new LinkedHashMap<>();
     RepetitionSource source = new RepetitionSource();
-    try (BlockRunner runner = new BlockRunner(instance, source, source, block.coreCount() == 1)) {
+    boolean needsScheduler = block.hasRace() || instance.getSeed().isEmpty();
+    try (BlockRunner runner =
+        new BlockRunner(instance, source, source, block.coreCount() == 1, needsScheduler)) {
       Executor executor = runner.executor;
       boolean endsAtError = Traces.hasErrorReply(block.steps());
       // The first repetition alone meets a new store. A race in it would make Clear look needless.
@@ -113,7 +120,7 @@ public final class BlockRunner implements AutoCloseable {
    */
   public Replay runRepetition(List<Step> steps, ReplayObserver observer)
       throws InterruptedException {
-    if (!steps.equals(previousSteps)) {
+    if (timer != null && !steps.equals(previousSteps)) {
       timer.startBlock();
       previousSteps = steps;
     }
@@ -134,7 +141,9 @@ public final class BlockRunner implements AutoCloseable {
             failures,
             !executor.hasTerminalFailure(),
             "");
-    timer.endRepetition(Traces.hashReplies(replay));
+    if (timer != null) {
+      timer.endRepetition(Traces.hashReplies(replay));
+    }
     return replay;
   }
 
@@ -149,15 +158,17 @@ public final class BlockRunner implements AutoCloseable {
   }
 
   public int getCoreCount() {
-    return scheduler.getCoreCount();
+    return scheduler == null ? 1 : scheduler.getCoreCount();
   }
 
   public RaceCounts getRaceCounts() {
-    return timer.getCounts();
+    return timer == null ? new RaceCounts(0, 0, 0, 0) : timer.getCounts();
   }
 
   @Override
   public void close() {
-    scheduler.close();
+    if (scheduler != null) {
+      scheduler.close();
+    }
   }
 }

@@ -12,6 +12,8 @@ import isofarm.config.TargetSpec;
 import isofarm.execution.TestTargets;
 import isofarm.history.proof.TargetFailure;
 import isofarm.history.run.ReplayMode;
+import isofarm.history.step.Action;
+import isofarm.history.step.RaceBlock;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Step;
 import isofarm.sandbox.Sandbox;
@@ -31,6 +33,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SandboxReplayTest {
   private static final String WRITE = "1 BEGIN; 1 PUT x 1; 1 COMMIT";
@@ -236,6 +239,55 @@ class SandboxReplayTest {
             () -> replaySteps(createMirrorSpec(1, "unsupported-call"), "1 BEGIN; 1 GET x"))
         .isInstanceOf(InvalidInputException.class)
         .hasMessageContaining("the sandbox cannot run this target");
+  }
+
+  /** The shrinker repeats the transaction of a closed connection as such a block. */
+  @Test
+  void blockWithoutARaceIsRepeated() throws Exception {
+    RaceBlock block = new RaceBlock(parseSteps(WRITE), new Action.Repeat(3, 1, 0));
+    try (Target target = openTarget(createMirrorSpec(1, ""));
+        Instance instance = target.startInstance(1)) {
+      Replay replay =
+          ScheduleReplay.replaySchedule(instance, block.toSchedule(), ReplayObserver.NONE);
+
+      assertThat(replay.failures()).isEmpty();
+      assertThat(replay.steps()).isEqualTo(block.toSchedule());
+      assertThat(replay.repetitions().count()).isEqualTo(3);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(value = "sandbox-absent-feature", withExceptions = AssertionError.class)
+  void fileThatTheSandboxHidesCausesNoCrash() throws Exception {
+    List<TargetFailure> failures;
+    try {
+      failures = replaySteps(createMirrorSpec(1, "read-status"), "1 BEGIN; 1 GET x").failures();
+    } catch (InvalidInputException e) {
+      assertThat(e).hasMessageContaining("the sandbox cannot run this target");
+      return;
+    }
+    assertThat(failures).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(value = "sandbox-shared-files", withExceptions = AssertionError.class)
+  void instancesDoNotShareADirectoryThatIsNamedAfterThePort() throws Exception {
+    Path bundle = Files.createDirectory(directory.resolve("bundle"));
+    Files.copy(Path.of(createMirrorSpec(1, "").command().get(1)), bundle.resolve("server.py"));
+    String script =
+        "mkdir -p state/{port}; exec python3 server.py {port} state/{port} {port:peer} {proxies:peer}";
+    TargetSpec spec =
+        TestTargets.createSpec(List.of("sh", "-c", script), ONE_HOUR).withUnpackedBundle(bundle);
+    List<Step> read = parseSteps("1 BEGIN; 1 GET x -> nil");
+    try (Target target = openTarget(spec);
+        Instance first = target.startInstance(1)) {
+      ScheduleReplay.replaySchedule(first, parseSteps(WRITE), ReplayObserver.NONE);
+
+      try (Instance second = target.startInstance(2)) {
+        assertThat(ScheduleReplay.replaySchedule(second, read, ReplayObserver.NONE).steps())
+            .isEqualTo(read);
+      }
+    }
   }
 
   @Test
