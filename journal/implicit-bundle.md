@@ -94,6 +94,18 @@ measurements of each target gave the same hash.
 `run` does this while its replicas start. `submit` now starts the target on the submitting machine, which it did not before. With
 `max_instances` it does so only while no campaign runs, because such a target may hold a fixed port.
 
+## Real nights
+
+Each night was an `isofarm run` of 6 s with two slots on the stand-in, whose launcher script changed every night. The machine was overloaded.
+The muted bug was `lost-update`, muted once after a first night.
+
+| build | with `bundle` | without |
+| --- | --- | --- |
+| correct (on the first version) | exit 0 in 20 of 20 | 20 of 20 |
+| only the muted bug (after the first six fixes) | exit 0 in 20 of 20 | 20 of 20 |
+
+That bug is deterministic and has one cause. Muted races, crashes and several bugs at once were not measured.
+
 ## Limits
 
 The recorder does not see `stat`, a file that is first read after the start and is no code, a remote service, or an interpreter's
