@@ -46,7 +46,7 @@ class ReleasedDataTest {
    */
   private static final Pattern VOLATILE_PATH =
       Pattern.compile(
-          ".*/(elapsed_seconds|fuzz_seconds|progress|fuzzing_slot_count|\\d+/state"
+          ".*/(elapsed_seconds|fuzz_seconds|progress|fuzzing_slot_count|(\\d+|c\\d+-\\w+)/state"
               + "|running_transaction_count|unfinished_task_count"
               + "|groups/(u\\w+/(status|muted)|\\w+/(sighting_count|retests))|(seeds|counts)/(leased|pending))");
 
@@ -64,7 +64,7 @@ class ReleasedDataTest {
           // Format 2 called this crash absent after one replay, which showed another failure.
           "format-2/log-only/c2-report/groups/u183f14bf/verdict",
           // Of the two crashes of c1 that had passed, only one needs a repetition and is pending.
-          "format-2/snapshot/c4-report/pending",
+          "format-2/snapshot/c4-report/pending/c1-e6c9937eba50",
           // A muting ends with the fix, and not only when the bug returns.
           "(format-1/.*/c3|format-2/snapshot/c4)-report/groups/g2/muted",
           // These groups have a pending finding, which was not replayed on the baseline.
@@ -75,7 +75,7 @@ class ReleasedDataTest {
           "format-4/.*/c6-report/groups/g\\d/(muted|note)",
           // A finding follows its reproduction only if that was replayed on the finding's build.
           "format-4/.*/c10-report/groups/g10/(anomaly|title|description|sighting_count)",
-          "format-4/.*/c11-report/pending");
+          "format-4/.*/c11-report/pending/c10-\\w+");
 
   @TempDir Path root;
   @TempDir Path extractedFixture;
@@ -240,6 +240,10 @@ class ReleasedDataTest {
         Json.MAPPER.readTree(directory.resolve(name + ".json").toFile()));
   }
 
+  private static List<String> listIds(JsonNode array) {
+    return array.valueStream().map(element -> element.path("id").asText()).toList();
+  }
+
   /** Later formats add provisional groups, and retest further cases. */
   private void assertContainsById(String path, JsonNode actual, JsonNode expected, String pointer) {
     for (JsonNode element : expected) {
@@ -261,6 +265,17 @@ class ReleasedDataTest {
     }
     if (path.endsWith("-report/groups")) {
       assertContainsById(path, actual, expected, "/id");
+      for (JsonNode group : actual) {
+        if (!group.path("provisional").asBoolean()) {
+          assertThat(listIds(expected)).as(path).contains(group.path("id").asText());
+        }
+      }
+    } else if (path.endsWith("-report/pending")) {
+      assertContainsById(path, actual, expected, "/id");
+      Predicate<String> isChanged = id -> ignoredPaths.test(path + "/" + id);
+      assertThat(listIds(actual).stream().filter(isChanged.negate()))
+          .as(path)
+          .containsExactlyElementsOf(listIds(expected).stream().filter(isChanged.negate()).toList());
     } else if (path.endsWith("/retests")) {
       assertContainsById(path, actual, expected, "/retested_case/id");
     } else if (expected.isObject()) {

@@ -48,6 +48,10 @@ class NightEventSimulationTest {
   private Random random;
   private Build build;
   private String overlappingId;
+  private boolean storesBuilds = true;
+
+  /** Whether an overlapping campaign is cancelled only after the next night. */
+  private boolean keepsOverlap;
 
   /** Whether each finding of the current night gets a case. */
   private boolean isDrained;
@@ -96,14 +100,34 @@ class NightEventSimulationTest {
   @ParameterizedTest
   @MethodSource("listSeeds")
   void noEventHidesABugOrFailsACorrectBuild(int seed) {
+    runNights(seed);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void noEventHidesABugOfABuildThatIsNotStored(int seed) {
+    storesBuilds = false;
+    runNights(seed);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void campaignThatRunsThroughTheNextNightHidesNoBug(int seed) {
+    keepsOverlap = true;
+    runNights(seed);
+  }
+
+  private void runNights(int seed) {
     random = new Random(new SplittableRandom(seed).nextLong());
 
     for (int night = 0; night < NIGHT_COUNT; night++) {
       if (build == null || random.nextInt(3) > 0) {
-        build = new Build("build-" + night, farm.createHash(), drawBugs());
+        build = new Build("build-" + night, storesBuilds ? farm.createHash() : null, drawBugs());
       }
       isDrained = random.nextBoolean();
-      runNight(Event.values()[random.nextInt(Event.values().length)]);
+      Event event = Event.values()[random.nextInt(Event.values().length)];
+      boolean needsStoredBuild = event == Event.MUTING || event == Event.ACCEPTANCE;
+      runNight(needsStoredBuild && !storesBuilds ? Event.NONE : event);
     }
   }
 
@@ -117,8 +141,8 @@ class NightEventSimulationTest {
   private void runNight(Event event) {
     startNight(event);
     // CI cancels a superseded job, or the drain that a late upload has reopened.
-    if (overlappingId != null) {
-      farm.cancelCampaign(overlappingId);
+    if (!keepsOverlap) {
+      cancelOverlappingCampaign();
     }
     while (!nights.listRetests().isEmpty()) {
       Task.Retest task = nights.listRetests().get(0);
@@ -173,8 +197,10 @@ class NightEventSimulationTest {
     } else if (event != Event.OVERLAP) {
       nights.finishNight();
       farm.advanceSeconds(1);
-      checkFinishedNight(event != Event.FAILED_BASELINE_START);
+      // A retest waits for the shrink of a running campaign, which never ends here.
+      checkFinishedNight(event != Event.FAILED_BASELINE_START && !keepsOverlap);
     }
+    cancelOverlappingCampaign();
     overlappingId = event == Event.OVERLAP || event == Event.LATE_UPLOAD ? nights.campaignId : null;
     if (event == Event.LATE_UPLOAD) {
       uploadLateFindings();
@@ -189,14 +215,21 @@ class NightEventSimulationTest {
           .filter(group -> group.status().isFailing())
           .forEach(group -> nights.editGroup(group.id(), new GroupEdit.Mute(true)));
       mutedBugs.addAll(listSightedBugs());
-      assertExitCode(List.of(0), FailOn.values());
+      assertExitCode(keepsOverlap ? List.of(0, 3) : List.of(0), FailOn.values());
     } else if (event == Event.ACCEPTANCE) {
       nights.acceptBuild();
       acceptedBugs.clear();
       acceptedBugs.addAll(build.bugs());
       hasAcceptance = true;
       removedBugs.clear();
-      assertExitCode(List.of(0), FailOn.INTRODUCED);
+      assertExitCode(keepsOverlap ? List.of(0, 3) : List.of(0), FailOn.INTRODUCED);
+    }
+  }
+
+  private void cancelOverlappingCampaign() {
+    if (overlappingId != null) {
+      farm.cancelCampaign(overlappingId);
+      overlappingId = null;
     }
   }
 
@@ -220,8 +253,11 @@ class NightEventSimulationTest {
 
   private void checkFinishedNight(boolean isCompared) {
     Set<Integer> sightedBugs = listSightedBugs();
-    checkExitCode(sightedBugs, Set.of(), isCompared, FailOn.ANY);
-    checkExitCode(sightedBugs, reportedBugs, isCompared, FailOn.NEW, FailOn.REGRESSED);
+    checkExitCode(sightedBugs, Set.of(), isCompared || !storesBuilds, FailOn.ANY);
+    checkExitCode(sightedBugs, reportedBugs, isCompared && storesBuilds, FailOn.NEW, FailOn.REGRESSED);
+    if (!storesBuilds) {
+      checkExitCode(sightedBugs, Set.of(), false, FailOn.INTRODUCED);
+    }
     if (hasAcceptance
         && sightedBugs.stream().filter(acceptedBugs::contains).noneMatch(removedBugs::contains)) {
       checkExitCode(sightedBugs, acceptedBugs, isCompared, FailOn.INTRODUCED);
@@ -229,18 +265,14 @@ class NightEventSimulationTest {
     reportedBugs.addAll(sightedBugs);
   }
 
-  /** A deleted finding can have been the only one that showed a bug, or its fix. */
+  /** A deleted finding can have been the only one that a waiver listed. */
   private void checkExitCode(
       Set<Integer> sightedBugs, Set<Integer> waivedBugs, boolean isCompared, FailOn... failOn) {
-    if (sightedBugs.stream()
-        .anyMatch(
-            bug ->
-                !mutedBugs.contains(bug)
-                    && !waivedBugs.contains(bug)
-                    && !deletedBugs.contains(bug))) {
+    if (sightedBugs.stream().anyMatch(bug -> !mutedBugs.contains(bug) && !waivedBugs.contains(bug))) {
       assertExitCode(isCompared ? List.of(1) : List.of(1, 3), failOn);
-    } else if (sightedBugs.isEmpty()
-        || (isCompared && Collections.disjoint(sightedBugs, deletedBugs))) {
+    } else if (sightedBugs.isEmpty()) {
+      assertExitCode(overlappingId == null ? List.of(0) : List.of(0, 3), failOn);
+    } else if (isCompared && Collections.disjoint(sightedBugs, deletedBugs)) {
       assertExitCode(List.of(0), failOn);
     }
   }

@@ -69,9 +69,9 @@ class NightSimulationTest {
       boolean hasNewBug = !previousBugs.containsAll(sightedBugs);
       if (!areBugsAlike && hasBundles) {
         assertExitCode(hasNewBug ? 1 : 0, FailOn.NEW, FailOn.REGRESSED);
-      } else if (!areBugsAlike && hasNewBug) {
-        // Without the reported build, an ended waiver can remain undecided.
-        assertThat(nights.computeExitCode(FailOn.NEW, FailOn.REGRESSED)).isIn(1, 3);
+      } else if (!areBugsAlike) {
+        // Without the reported build, a waiver can remain undecided.
+        assertThat(nights.computeExitCode(FailOn.NEW, FailOn.REGRESSED)).isIn(hasNewBug ? 1 : 0, 3);
       }
       previousBugs = sightedBugs;
     }
