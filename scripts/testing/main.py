@@ -18,6 +18,7 @@ OUTPUT_DIRECTORY = ROOT / "build/tests"
 MAVEN = ("mvn", "--batch-mode", "--quiet", "--threads=1C", "-Djansi.noreset=true")
 SYSTEM_TEST_MODULE = "system-tests"
 PRINTED_LINE_COUNT = 60
+JUNIT_SUMMARY_PREFIX = "Test run finished after"
 
 
 def parse_options() -> argparse.Namespace:
@@ -50,7 +51,10 @@ def select_tests(options: argparse.Namespace) -> dict[TestClass, list[str]]:
         if not matches:
             sys.exit(f"scripts/test: no module or test class is named {name}")
         for test_class in matches:
-            selection.setdefault(test_class, []).extend([method_name] if method_name else [])
+            if not method_name:
+                selection[test_class] = []
+            elif selection.get(test_class) != []:
+                selection.setdefault(test_class, []).append(method_name)
     return selection
 
 
@@ -93,12 +97,14 @@ def create_test_jobs(test_class: TestClass, method_names: Sequence[str], method_
                          method_seconds.get(OTHER_METHODS, 0))
 
 
-def describe_failures(result: JobResult) -> list[str]:
+def describe_failures(result: JobResult, is_test_job: bool) -> list[str]:
     """Returns one text for each failed test, or the end of the log if the job failed without one."""
     failures = [f"{result.job.name} > {each.display_name}\n" + "\n".join(each.failure_text.splitlines()[:PRINTED_LINE_COUNT])
                 for each in read_results(result.job.output_directory) if each.failure_text is not None]
-    if result.exit_code != 0 and not failures:
-        log_lines = result.job.get_log_path().read_text(errors="replace").splitlines()
+    log_lines = result.job.get_log_path().read_text(errors="replace").splitlines()
+    # Code under test that calls System.exit(0) ends the JVM before JUnit has written its reports.
+    is_truncated = is_test_job and not any(line.startswith(JUNIT_SUMMARY_PREFIX) for line in log_lines)
+    if (result.exit_code != 0 or is_truncated) and not failures:
         return [f"{result.job.name} exited with {result.exit_code}\n" + "\n".join(log_lines[-PRINTED_LINE_COUNT:])]
     return failures
 
@@ -129,7 +135,7 @@ def main() -> int:
     passed_count = skipped_count = 0
     milliseconds_by_method: Counter[tuple[str, str]] = Counter()
     for result in run_jobs(jobs, options.cores):
-        job_failures = describe_failures(result)
+        job_failures = describe_failures(result, result.job in class_by_job)
         failures.extend(f"{failure}\nlog: {result.job.get_log_path()}" for failure in job_failures)
         for test in read_results(result.job.output_directory):
             passed_count += not test.is_skipped and test.failure_text is None

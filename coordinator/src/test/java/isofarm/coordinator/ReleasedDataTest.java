@@ -275,7 +275,8 @@ class ReleasedDataTest {
       Predicate<String> isChanged = id -> ignoredPaths.test(path + "/" + id);
       assertThat(listIds(actual).stream().filter(isChanged.negate()))
           .as(path)
-          .containsExactlyElementsOf(listIds(expected).stream().filter(isChanged.negate()).toList());
+          .containsExactlyElementsOf(
+              listIds(expected).stream().filter(isChanged.negate()).toList());
     } else if (path.endsWith("/retests")) {
       assertContainsById(path, actual, expected, "/retested_case/id");
     } else if (expected.isObject()) {

@@ -254,7 +254,8 @@ class NightEventSimulationTest {
   private void checkFinishedNight(boolean isCompared) {
     Set<Integer> sightedBugs = listSightedBugs();
     checkExitCode(sightedBugs, Set.of(), isCompared || !storesBuilds, FailOn.ANY);
-    checkExitCode(sightedBugs, reportedBugs, isCompared && storesBuilds, FailOn.NEW, FailOn.REGRESSED);
+    checkExitCode(
+        sightedBugs, reportedBugs, isCompared && storesBuilds, FailOn.NEW, FailOn.REGRESSED);
     if (!storesBuilds) {
       checkExitCode(sightedBugs, Set.of(), false, FailOn.INTRODUCED);
     }
@@ -268,7 +269,8 @@ class NightEventSimulationTest {
   /** A deleted finding can have been the only one that a waiver listed. */
   private void checkExitCode(
       Set<Integer> sightedBugs, Set<Integer> waivedBugs, boolean isCompared, FailOn... failOn) {
-    if (sightedBugs.stream().anyMatch(bug -> !mutedBugs.contains(bug) && !waivedBugs.contains(bug))) {
+    if (sightedBugs.stream()
+        .anyMatch(bug -> !mutedBugs.contains(bug) && !waivedBugs.contains(bug))) {
       assertExitCode(isCompared ? List.of(1) : List.of(1, 3), failOn);
     } else if (sightedBugs.isEmpty()) {
       assertExitCode(overlappingId == null ? List.of(0) : List.of(0, 3), failOn);

@@ -64,8 +64,8 @@ class WaivedBuildTest {
 
   @ParameterizedTest
   @CsvSource({"'[1MB, 2MB]',0", "'[1MB, 3MB]',1"})
-  void changedAlternativeIsAChangedBuild(
-      String alternatives, int expected, @TempDir Path directory) throws IOException {
+  void changedAlternativeIsAChangedBuild(String alternatives, int expected, @TempDir Path directory)
+      throws IOException {
     String bundleHash = farm.createHash();
     nights.setAlternatives(directory, "[1MB, 2MB]");
     muteFirstCase(bundleHash);
