@@ -28,6 +28,8 @@ public final class PythonScript {
   private static final String TEMPLATE =
       Resources.readText(PythonScript.class, "replay.py")
           .replace("from deployment import Deployment\n", readModule("deployment.py"))
+          .replace(
+              "from outcome_rates import OutcomeRates\n", "\n\n" + readModule("outcome_rates.py"))
           .replace("from race import RaceTimer\n", "\n\n" + readModule("race.py"));
   private static final Pattern DATA_BLOCK = Pattern.compile("(?s)# BEGIN CASE.*# END CASE\n");
 

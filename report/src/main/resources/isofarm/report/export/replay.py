@@ -29,6 +29,7 @@ from dataclasses import dataclass, replace
 from typing import List, Union
 
 from deployment import Deployment
+from outcome_rates import OutcomeRates
 from race import RaceTimer
 
 # A reply is None (nil), bytes (bulk string), int, a list, or a str that starts with + or -.
@@ -46,6 +47,8 @@ DIVERGED_BLOCK_TIMEOUT = 1.0
 MIN_BLOCK_TIMEOUT = 0.01
 # The seconds that a commit or rollback may take for each statement of its transaction.
 TIMEOUT_PER_STATEMENT = 0.01
+# After this many seconds without a request, an idle timeout may have closed a connection.
+MIN_IDLE_TIMEOUT = 0.1
 FEATURES_BY_VERB = {
     "APPEND": b"append",
     "DELETE": b"delete",
@@ -124,8 +127,11 @@ class Connection:
         self.socket = socket.create_connection(("127.0.0.1", port), timeout)
         self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         self.stream = self.socket.makefile("rb")
+        self.reply_time = time.monotonic()
+        self.idle_time = 0.0  # the seconds between the latest request and the reply before it
 
     def send_request(self, words: list[str]) -> None:
+        self.idle_time = time.monotonic() - self.reply_time
         arguments = (f"${len(word)}\r\n{word}\r\n" for word in words)
         self.socket.sendall(f"*{len(words)}\r\n{''.join(arguments)}".encode("latin-1"))
 
@@ -134,6 +140,7 @@ class Connection:
 
     def read_reply(self) -> Reply:
         line = self.stream.readline()
+        self.reply_time = time.monotonic()
         if not line.endswith(b"\n"):
             raise ConnectionError("the server closed a connection")
         kind, text = line[:1], line[1:-2]
@@ -450,7 +457,7 @@ class Replay:
         try:
             reply = session.connection.read_reply()
         except ConnectionError:
-            if not HAS_FAULTS and not is_unknown_outcome(session.outstanding_index):
+            if not self.tolerates_close(session.outstanding_index):
                 raise
             self.close_session(session)
             return
@@ -463,6 +470,10 @@ class Replay:
         session.paused = isinstance(reply, str) and reply.startswith("+YIELD")
         if not session.paused:
             self.complete_statement(session, remove_prefix(reply, self.prefix))
+
+    def tolerates_close(self, index: int) -> bool:
+        """Returns whether the run continues if the server closes the connection of step index."""
+        return HAS_FAULTS or is_unknown_outcome(index)
 
     def complete_statement(self, session: Session, reply: Reply) -> None:
         step = STEPS[session.statement_index]
@@ -583,12 +594,28 @@ class Replay:
 class RaceReplay(Replay):
     """Repeats the steps on new keys. Which of them block differs between repetitions."""
 
+    def __init__(
+        self, deployment: Deployment, options: argparse.Namespace, prefix: str, rates: OutcomeRates
+    ) -> None:
+        super().__init__(deployment, options, prefix)
+        self.rates = rates
+        self.recorded_outcomes = {
+            (step.request[0], CLOSED if step.closes else "-UNKNOWN")
+            for index, step in enumerate(STEPS)
+            if step.request and is_unknown_outcome(index)
+        }
+        self.repetition_count = 0
+        self.hit_count = 0  # the repetitions that had a recorded unknown outcome
+
     def run_steps(self) -> None:
         session_ids = [process.pid for process in self.deployment.processes.values()]
         with contextlib.closing(RaceTimer(session_ids, CORE_COUNT)) as timer:
-            for repetition in range(REPEAT_COUNT):
-                self.prefix = f"_{repetition}_"
-                self.lines, self.results = [f"repetition {repetition + 1}"], {}
+            while self.repetition_count < REPEAT_COUNT or any(
+                self.rates.needs_samples(*each) for each in self.recorded_outcomes
+            ):
+                self.prefix = f"_{self.repetition_count}_"
+                self.repetition_count += 1
+                self.lines, self.results = [f"repetition {self.repetition_count}"], {}
                 self.late_indexes.clear()
                 if EMPTIES_STORE:
                     self.control.call_command("RESET")
@@ -598,9 +625,41 @@ class RaceReplay(Replay):
                 if any(step.decisive for step in STEPS) and not differences:
                     return
                 timer.end_repetition(str(differences))
-                for session in self.sessions.values():
+                self.reset_sessions()
+                self.check_outcome_rates()
+
+    def reset_sessions(self) -> None:
+        """Ends each session's transaction, and replaces the connections that are closed."""
+        for number, session in list(self.sessions.items()):
+            session.is_in_transaction = False
+            if not session.connection.stream.closed:
+                try:
                     session.connection.call_command("ROLLBACK")
-                    session.is_in_transaction = False
+                    continue
+                except ConnectionError:
+                    session.connection.close()
+            self.open_session(Step(number, [], None, node=session.node))
+
+    def tolerates_close(self, index: int) -> bool:
+        return bool(self.recorded_outcomes) or super().tolerates_close(index)
+
+    def record_result(self, index: int, reply: Reply) -> None:
+        super().record_result(index, reply)
+        step = STEPS[index]
+        outcome = next((each for each in (CLOSED, "-UNKNOWN") if are_equivalent(reply, each)), None)
+        idle_time = self.sessions[step.session].connection.idle_time
+        self.rates.count_statement(step.request[0], outcome, idle_time >= MIN_IDLE_TIMEOUT)
+
+    def check_outcome_rates(self) -> None:
+        """Raises ServerFailure if a recorded unknown outcome has recurred and is too frequent."""
+        if super().repeats_unknown_outcome():
+            self.hit_count += 1
+            for verb, outcome in self.recorded_outcomes:
+                if self.rates.is_excessive(verb, outcome):
+                    raise ServerFailure(f"an unknown outcome, {outcome} at {verb}, is too frequent")
+
+    def repeats_unknown_outcome(self) -> bool:
+        return 2 * self.hit_count > self.repetition_count
 
     def run_repetition(self, timer: RaceTimer) -> None:
         remaining = [(index, step) for index, step in enumerate(STEPS) if step.request]
@@ -1018,6 +1077,7 @@ def replay_case(arguments: argparse.Namespace) -> int:
     was_blocked = False
     launcher = Launcher(arguments)
     unknown_run_count = 0
+    rates = OutcomeRates()
     reuses_data = bool(arguments.port) and not arguments.reset
     run_index = 0
     # A run with a problem is no evidence of absence, so another one replaces it.
@@ -1029,7 +1089,11 @@ def replay_case(arguments: argparse.Namespace) -> int:
             if arguments.reset or (reuses_data and run_index == 0):
                 resources.callback(mark_server_used, arguments.port, arguments.timeout)
             prefix = f"!{run_index}:" if reuses_data and run_index else ""
-            replay = (RaceReplay if REPEAT_COUNT else Replay)(deployment, arguments, prefix)
+            replay = (
+                RaceReplay(deployment, arguments, prefix, rates)
+                if REPEAT_COUNT
+                else Replay(deployment, arguments, prefix)
+            )
             resources.callback(replay.close)
             replay.trust_waits = was_blocked
             failure: Exception | None = None

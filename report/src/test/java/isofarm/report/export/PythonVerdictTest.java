@@ -217,6 +217,32 @@ class PythonVerdictTest {
     assertExit(3, Cases.createCase("a", steps, Protocol.RESP, "1"), "locking=1");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          DELETE x -> -CLOSED | close-at-delete | 1
+          DELETE x -> -CLOSED | close-every-20 | 1
+          DELETE x -> -CLOSED | close-every-200 | 1
+          DELETE x -> -CLOSED | close BEGIN,DELETE,ROLLBACK 0.1 | 1
+          DELETE x -> -CLOSED | close BEGIN,DELETE 0.008 | 3
+          DELETE x -> -CLOSED | correct | 3
+          COMMIT -> -UNKNOWN | unknown COMMIT 0.25 | 1
+          COMMIT -> -UNKNOWN | unknown COMMIT 0.08 | 3
+          """)
+  void repeatedUnknownOutcomeIsJudgedByItsRate(String statement, String mode, int expectedCode)
+      throws Exception {
+    List<Step> steps = new ArrayList<>(Cases.parseSteps("1 BEGIN serializable\n1 " + statement));
+    steps.add(new Step(0, new Action.Repeat(100, 1, 0), Reply.OK, 0));
+    Case exported = createFailureCase(steps, new TargetFailure.ErrorReply("an unknown outcome"));
+    String server = "../execution/src/test/resources/error_server.py";
+
+    assertThat(runScript(expectedCode, exported, List.of("--", "python3", server, "{port}", mode)))
+        .contains(expectedCode == 1 ? "reproduced: an unknown outcome" : "inconclusive: ")
+        .doesNotContain("Bad file descriptor", "case.py");
+  }
+
   @Test
   void listenerOfAnotherProgramIsNotTheServer() throws Exception {
     Case skew = Cases.createCase("a", Cases.WRITE_SKEW);
