@@ -25,6 +25,9 @@ enum Sanitizer implements ReportFormat {
           "([^\\s/:]+\\.(?:[cChH]|cc|hh|[chit]pp|[chit]xx|[ch]\\+\\+|cppm|in[cl]|ic|tcc|def|[yl]|yy|ll)"
               + "|(?<![^/])[a-z_]+(?=:\\d+:\\d)):\\d+(?::\\d+)?: runtime error: ");
 
+  /** Diagnostics of the runtime, such as one about its memory layout, have no process id here. */
+  private static final Pattern THREAD_REPORT_SUFFIX = Pattern.compile(" \\(pid=\\d+\\)");
+
   /** The rest of a first line describes the address. */
   private static final Pattern ERROR_NAME = Pattern.compile("(.*?)(?: on | \\(|: | 0x|$)");
 
@@ -48,7 +51,10 @@ enum Sanitizer implements ReportFormat {
       // Go's recovered panics, which a server may log, also contain the marker.
       case UNDEFINED_BEHAVIOR -> line.contains(marker) && SOURCE_LOCATION.matcher(line).find();
       case GO_RACE -> line.endsWith(marker);
-      default -> line.contains(marker);
+      // These two runtimes also print harmless diagnostics with the marker.
+      case THREAD -> line.contains(marker) && THREAD_REPORT_SUFFIX.matcher(line).find();
+      case MEMORY -> line.contains(marker + "use-of-uninitialized-value");
+      case ADDRESS -> line.contains(marker);
     };
   }
 

@@ -140,6 +140,9 @@ class CrashScannerTest {
         "scripts/rule.star:3:7: runtime error: division by zero",
         "fatal error: cannot open the log",
         "ThreadSanitizer: reported 0 warnings",
+        "WARNING: ThreadSanitizer: memory layout is incompatible, possibly due to high-entropy ASLR.",
+        "==7==WARNING: ThreadSanitizer: unexpected memory mapping 0x7f00-0x7f10",
+        "==7==WARNING: MemorySanitizer: memory layout is incompatible, possibly due to high-entropy ASLR.",
         "org.example.Server: listening"
       })
   void ordinaryLineIsNoReport(String line) {
@@ -147,6 +150,13 @@ class CrashScannerTest {
 
     assertThat(scanner.explainCrash(EXIT, 1)).isEqualTo(EXIT);
     assertThat(scanner.getSanitizerReports()).isEmpty();
+  }
+
+  @Test
+  void uninitializedValueIsAReport() {
+    printText("==7==WARNING: MemorySanitizer: use-of-uninitialized-value\nSUMMARY: end\n");
+
+    assertThat(scanner.getSanitizerReports()).hasSize(1);
   }
 
   @Test
