@@ -1,13 +1,10 @@
 package isofarm.config;
 
-import static java.util.Objects.requireNonNull;
-
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import isofarm.base.InvalidInputException;
 import isofarm.base.Json;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -17,7 +14,6 @@ import java.util.function.UnaryOperator;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -98,7 +94,7 @@ public final class Secrets {
    * A shorter text occurs inside other words by chance, so it is masked only as a whole word. This
    * is the minimum length of a password in NIST SP 800-63B.
    */
-  private static final int MIN_MASKED_LENGTH = 8;
+  static final int MIN_MASKED_LENGTH = 8;
 
   /**
    * Values of {@code env} that logs use as ordinary words. They are masked only after their name.
@@ -270,29 +266,10 @@ public final class Secrets {
     if (replacements.isEmpty()) {
       return UnaryOperator.identity();
     }
-    List<String> texts =
-        replacements.keySet().stream()
-            .sorted(Comparator.comparingInt(String::length).reversed())
-            .toList();
-    Pattern pattern =
-        Pattern.compile(
-            texts.stream()
-                .map(
-                    value ->
-                        value.length() < MIN_MASKED_LENGTH
-                            ? "(?<!\\w)" + SecretEncodings.createEscapeRegex(value) + "(?!\\w)"
-                            : SecretEncodings.createEscapeRegex(value))
-                .collect(Collectors.joining(")|(", "(", ")")));
-    return log ->
-        pattern
-            .matcher(log)
-            .replaceAll(
-                match ->
-                    Matcher.quoteReplacement(
-                        requireNonNull(replacements.get(texts.get(findMatchedGroup(match) - 1)))));
+    return new LogMask(replacements);
   }
 
-  private static int findMatchedGroup(MatchResult match) {
+  static int findMatchedGroup(MatchResult match) {
     int group = 1;
     while (match.start(group) < 0) {
       group++;

@@ -28,7 +28,7 @@ public final class CrashScanner {
 
   private static final int MAX_REPORT_LINE_COUNT = 300;
   private static final int MAX_SANITIZER_REPORT_COUNT = 16;
-  private static final Pattern COLOR = Pattern.compile("\\e\\[[\\d;]*m|\\r");
+  private static final Pattern COLOR = Pattern.compile("\\e\\[[\\d;]*m");
 
   private static final List<ReportFormat> FORMATS =
       Stream.<ReportFormat>concat(
@@ -84,7 +84,7 @@ public final class CrashScanner {
 
   private void endLine() {
     String fullLine = COLOR.matcher(partialLine.toString(UTF_8)).replaceAll("");
-    String line = Texts.keepHead(fullLine, MAX_LINE_LENGTH);
+    String line = normalizeLine(fullLine);
     partialLine.reset();
     if (!line.isEmpty() && !Character.isWhitespace(line.charAt(0))) {
       unindentedLineCount++;
@@ -100,6 +100,11 @@ public final class CrashScanner {
         endReport();
       }
     }
+  }
+
+  /** A stored line is masked first, because a secret can contain a carriage return. */
+  private static String normalizeLine(String line) {
+    return Texts.keepHead(line.replace("\r", ""), MAX_LINE_LENGTH);
   }
 
   private Optional<ReportFormat> findFormat(String line) {
@@ -141,8 +146,9 @@ public final class CrashScanner {
     List<String> lines =
         secretMask
             .apply(String.join("\n", open.lines()) + "\n")
+            .replace("\r", "")
             .lines()
-            .map(line -> Texts.keepHead(line, MAX_LINE_LENGTH))
+            .map(CrashScanner::normalizeLine)
             .toList();
     Optional<CrashReport> report = open.format().parseReport(lines);
     if (report.isEmpty()) {
