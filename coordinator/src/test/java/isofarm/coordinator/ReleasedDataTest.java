@@ -48,7 +48,7 @@ class ReleasedDataTest {
       Pattern.compile(
           ".*/(elapsed_seconds|fuzz_seconds|progress|fuzzing_slot_count|(\\d+|c\\d+-\\w+)/state"
               + "|running_transaction_count|unfinished_task_count"
-              + "|groups/(u\\w+/(status|muted)|\\w+/(sighting_count|retests))|(seeds|counts)/(leased|pending))");
+              + "|groups/(u\\w+/status|\\w+/(sighting_count|retests))|(seeds|counts)/(leased|pending))");
 
   /**
    * Format 5 computes build ids from the content, and files no unreduced finding by its

@@ -1,6 +1,7 @@
 package isofarm.verdict;
 
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -113,6 +114,27 @@ final class FindingHistory {
   boolean isReliable(BuildId build) {
     Evidence evidence = getEvidence(getEvidence(build).hitCount() > 0 ? build : origin.build());
     return !finding.dependsOnTiming() && evidence.getHitRate() >= RELIABLE_HIT_RATE;
+  }
+
+  /**
+   * Returns whether the schedule failed on the last named baseline up to {@code campaignIndex}, and
+   * is absent from a later one. Such builds have no position, since no campaign tested them.
+   */
+  boolean wasFixedOnBaselineAfter(int campaignIndex) {
+    List<Replay> results =
+        replays.stream()
+            .filter(replay -> campaigns.getPositions(replay.build()).isEmpty())
+            .filter(replay -> replay.campaignIndex() <= campaigns.getTestedCampaign().index())
+            .filter(replay -> replay.outcome() != ReplayOutcome.UNUSABLE)
+            .sorted(Comparator.comparingInt(Replay::campaignIndex))
+            .toList();
+    int earlierCount =
+        (int) results.stream().filter(replay -> replay.campaignIndex() <= campaignIndex).count();
+    return earlierCount > 0
+        && results.get(earlierCount - 1).outcome() == ReplayOutcome.REPRODUCED
+        && results.stream()
+            .skip(earlierCount)
+            .anyMatch(replay -> replay.outcome() == ReplayOutcome.ABSENT);
   }
 
   /** Returns the index of the latest campaign that replayed the schedule, or else of the origin. */

@@ -216,8 +216,11 @@ final class WaiverRule {
 
   /** One absence of an unreliable schedule may be chance, so only its key can end the waiver. */
   private boolean hasEnded(FindingHistory history) {
-    return (isInRange(history.absentPositions) && history.isReliable(waiver.build()))
-        || hasKeyEnded(history);
+    boolean hasPassed =
+        isInRange(history.absentPositions)
+            || (waiver.kind() == Waiver.Kind.MUTED
+                && history.wasFixedOnBaselineAfter(waiver.campaignIndex()));
+    return (hasPassed && history.isReliable(waiver.build())) || hasKeyEnded(history);
   }
 
   /** A build that fails {@code history} has not passed its key, even before their comparison. */

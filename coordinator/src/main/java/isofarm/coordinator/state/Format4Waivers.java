@@ -11,7 +11,6 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -162,7 +161,13 @@ final class Format4Waivers {
         campaign ->
             evidence.stream().anyMatch(member -> getIndex(member) == campaign.header.index())
                 || !Collections.disjoint(ids, listRetestedIds(campaign, ReplayOutcome.REPRODUCED));
-    int mutedIndex = Objects.requireNonNullElse(source.mutedCampaignIndex, Integer.MAX_VALUE);
+    // Formats 1 to 3 did not record the campaign. The user has not seen a running one's verdict.
+    int mutedIndex =
+        source.mutedCampaignIndex != null
+            ? source.mutedCampaignIndex
+            : findLast(isFailing.and(campaign -> campaign.state.hasEnded()))
+                .map(campaign -> campaign.header.index())
+                .orElse(Integer.MAX_VALUE);
     int startIndex =
         findLast(isFailing.and(campaign -> campaign.header.index() <= mutedIndex))
             .map(campaign -> campaign.header.index())

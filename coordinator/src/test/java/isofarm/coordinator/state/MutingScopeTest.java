@@ -49,6 +49,27 @@ class MutingScopeTest {
     assertThat(compareAndJudge(Verdict.REPRODUCED, FailOn.ANY)).isZero();
   }
 
+  /** A bug that the baseline never had is the branch's own, and stays muted. */
+  @ParameterizedTest
+  @CsvSource({"REPRODUCED,1", "ABSENT,0"})
+  void mutingEndsWhenANamedBaselineHasFixedTheBug(Verdict firstVerdict, int expected) {
+    setNamedBaseline("old-main");
+    muteFirstCase();
+    nights.reportAllComparisons(firstVerdict);
+    setNamedBaseline("fixed-main");
+    startChangedBuild(Verdict.REPRODUCED);
+    assertThat(compareAndJudge(Verdict.ABSENT, FailOn.INTRODUCED)).isEqualTo(expected);
+
+    nights.editGroup("g1", new GroupEdit.Mute(true));
+    startChangedBuild(Verdict.REPRODUCED);
+    assertThat(compareAndJudge(Verdict.ABSENT, FailOn.INTRODUCED)).isZero();
+  }
+
+  private void setNamedBaseline(String program) {
+    nights.campaign =
+        nights.campaign.withBaseline(TargetSpec.forCommand(List.of(program, "{port}")));
+  }
+
   @Test
   void mutingEndsAlthoughTheFixedCaseWasDeleted() {
     String caseId = muteFirstCase();
