@@ -44,5 +44,11 @@ simulations dominated. In fact the optimizing compiler and G1's threads did, in 
 
 Less inlining, with the launcher's values, saves 40 to 70% at the same wall time. C1 alone makes the simulations up to 2.6 times slower.
 
+With those options and the recorded durations, the full command took 594 s and 175 CPU minutes for 3,979 tests, beside other load of about 70.
+The quick tier took 228 s and 78 CPU minutes on an idle machine, from a fresh clone, and so misses its goal of 180 s. Its CPU time alone needs 146 s
+of 32 cores, so a better order cannot reach the goal: the oracles and simulations must become cheaper, or leave that tier.
+
+A review found that the runner passed a class in which a test failed and a later one called `System.exit(0)`. That now fails the job.
+
 Dumping the largest class archive takes 18 s. Omitting Bouncy Castle's signed classes saved 3 s and the lambda forms 1 s, which did not
 justify a filter. The quick tier skips the archives.
