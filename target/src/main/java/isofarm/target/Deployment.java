@@ -34,6 +34,11 @@ public interface Deployment extends FaultController, AutoCloseable {
     return null;
   }
 
+  /** Returns null if the deployment is native. */
+  default @Nullable Preemptor getPreemptor() {
+    return null;
+  }
+
   /**
    * Returns the result of {@code connector} once {@code node} is ready after its first start.
    *

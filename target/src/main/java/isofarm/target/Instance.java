@@ -85,6 +85,11 @@ public final class Instance implements AutoCloseable {
     return new NativeThreadScheduler(this, sharesOneCore);
   }
 
+  /** Returns null unless this instance is sandboxed. */
+  public @Nullable Preemptor getPreemptor() {
+    return deployment == null ? null : deployment.getPreemptor();
+  }
+
   /** See {@link Deployment#getSeed}. */
   public OptionalInt getSeed() {
     return deployment == null ? OptionalInt.empty() : deployment.getSeed();

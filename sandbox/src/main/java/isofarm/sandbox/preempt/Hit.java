@@ -1,0 +1,21 @@
+package isofarm.sandbox.preempt;
+
+/**
+ * One arrival of a thread at a location.
+ *
+ * @param location an instruction and its call stack, as text without spaces. It is equal in all
+ *     runs and nodes of one build, and does not occur in another build
+ * @param hitCount the number of arrivals of the node's threads at {@code location} since the
+ *     preemption was armed, including this one
+ * @param threadId identifies the thread, or in Go the goroutine, within this run
+ * @param isClientThread whether that thread has received data from a client
+ * @param lockCount how many locks the thread is known to hold
+ */
+public record Hit(
+    int node,
+    String location,
+    SiteKind kind,
+    int hitCount,
+    long threadId,
+    boolean isClientThread,
+    int lockCount) {}

@@ -1,0 +1,39 @@
+package isofarm.target;
+
+import isofarm.history.step.SourceFrame;
+import isofarm.sandbox.preempt.Hit;
+import isofarm.sandbox.preempt.Preemption;
+import isofarm.sandbox.preempt.SiteKind;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/**
+ * Suspends threads of a sandboxed target. Any number of preemptions may exist at once, and an armed
+ * one stays armed across restarts of its node.
+ *
+ * <p>Only a suspension changes the execution and its trace hash. So {@link #armLocation} with the
+ * {@link Hit} that {@link #armSelector} has chosen, at the same step, repeats the run exactly.
+ */
+public interface Preemptor {
+  /**
+   * Suspends the first thread of {@code node} for whose hit {@code selector} returns true. A
+   * selector that always returns false observes the hits.
+   *
+   * @param node 0 for every node
+   * @param selector runs on the sandbox's thread while the caller waits; it must not use the target
+   * @param maxDuration the virtual time after which the suspended thread continues by itself
+   */
+  Preemption armSelector(
+      int node, Set<SiteKind> kinds, Predicate<Hit> selector, Duration maxDuration);
+
+  /**
+   * Suspends the thread of {@code node} that makes hit number {@code hitCount} of {@code location},
+   * counted from 1 and from now. A location of another build is never reached.
+   */
+  Preemption armLocation(int node, String location, int hitCount, Duration maxDuration);
+
+  /** Returns the frames of a location that this instance has hit, the innermost first. */
+  List<SourceFrame> describeLocation(String location);
+}
