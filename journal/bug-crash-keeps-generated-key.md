@@ -5,5 +5,7 @@
 - **Cause:** A crash's signature now holds its message. Generated keys have a digit and are masked, but `x` is not, so the renamed schedule counts as
   another crash.
 - **Rejected:** Masking single letters, which would merge `i < n` and `j < m` in one function.
-- **Left to try:** Masking the keys of the replayed schedule when two messages are compared.
-- **Test:** `CrashScannerTest.panicWithARenamedKeyIsTheSameCrash` is expected to fail.
+  Masking the replayed keys in a message would merge them too, since `a` to `z` are keys.
+- **Fix:** If the letters lose a target's failure, the shrinker tries `k0`, `k1` and so on, which the mask covers. The case is `PUT k0 1; GET k0`.
+- **Test:** `TargetFailureShrinkTest.crashThatPrintsItsKeyGetsAShortKey`. `CrashScannerTest.panicWithARenamedKeyIsTheSameCrash` had demanded the rejected
+  mask of `x`, and now checks `k0`.

@@ -13,17 +13,21 @@ import isofarm.history.step.Reply;
 import isofarm.history.step.Step;
 import isofarm.history.step.Verb;
 import isofarm.shrinker.schedule.Recording;
+import isofarm.shrinker.schedule.Renaming;
 import isofarm.shrinker.schedule.Schedule;
 import isofarm.shrinker.trial.FailureMatcher;
 import isofarm.shrinker.trial.FailureMatcher.Criterion;
 import isofarm.standin.engine.Bug;
+import isofarm.target.ErrorTexts;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -39,6 +43,10 @@ class TargetFailureShrinkTest {
    * Returns a replayer that ends with {@code failure} when a key is deleted for the second time.
    */
   private Replayer failAtSecondDelete(TargetFailure failure) {
+    return failAtSecondDelete(key -> failure);
+  }
+
+  private Replayer failAtSecondDelete(Function<String, TargetFailure> failureByKey) {
     return new SynchronousReplayer(
         (schedule, mode) -> {
           hasLastReplayFailed = false;
@@ -55,7 +63,7 @@ class TargetFailureShrinkTest {
                   IntStream.concat(IntStream.of(prefix.sourceIndexes()), IntStream.of(index))
                       .toArray(),
                   -1,
-                  List.of(failure),
+                  List.of(failureByKey.apply(step.request().first())),
                   false,
                   "log");
             }
@@ -86,6 +94,32 @@ class TargetFailureShrinkTest {
                 .matchReplay(schedule, replay)
                 .map(Recording::failure))
         .isEqualTo(isReproduced ? Optional.of(replayed) : Optional.empty());
+  }
+
+  @Test
+  void crashThatPrintsItsKeyGetsAShortKey() throws Exception {
+    Replayer replayer =
+        failAtSecondDelete(
+            key -> new TargetFailure.Crash(ErrorTexts.maskValues("exit: no entry for " + key)));
+    Replay replay =
+        replayer
+            .replaySchedule(
+                Scripts.parseScript(
+                    "1 DELETE as0p:ys3; 1 COMMIT; 2 DELETE as0p:ys3", correct.getIsolation()),
+                ReplayMode.FRESH)
+            .join();
+    TargetFailure failure = replay.failures().get(0);
+
+    Shrunk result =
+        Shrunk.shrinkFinding(
+            correct.createFinding(new Counterexample(replay.steps(), failure)),
+            null,
+            replayer,
+            new ShrinkListener() {});
+
+    assertThat(result.counterexample().failure()).isEqualTo(failure);
+    assertThat(Renaming.listKeys(Schedule.fromSteps(result.counterexample().steps())))
+        .containsExactly("k0");
   }
 
   static Stream<Arguments> listFailures() {

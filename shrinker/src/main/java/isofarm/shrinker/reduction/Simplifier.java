@@ -1,5 +1,6 @@
 package isofarm.shrinker.reduction;
 
+import isofarm.history.proof.TargetFailure;
 import isofarm.history.step.Request;
 import isofarm.history.step.Step;
 import isofarm.history.step.Verb;
@@ -13,6 +14,7 @@ import isofarm.shrinker.schedule.Schedule;
 import isofarm.shrinker.schedule.ScheduleOrder;
 import isofarm.shrinker.statistics.SequentialTest;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.Function;
@@ -144,8 +146,7 @@ public final class Simplifier {
   /** Shortens the keys and values on which the failure does not depend. */
   private static void shortenNames(Reduction reduction) throws InterruptedException {
     boolean isShort = reduction.getSchedule().isShort();
-    if (!applyRewrite(reduction, schedule -> Renaming.renameKeys(schedule, key -> true))
-        && isShort) {
+    if (!adoptFirst(reduction, listKeyRenamings(reduction, reduction.getSchedule())) && isShort) {
       for (String key : Renaming.listKeys(reduction.getSchedule())) {
         applyRewrite(reduction, schedule -> Renaming.renameKeys(schedule, key::equals));
       }
@@ -162,8 +163,16 @@ public final class Simplifier {
   private static void shortenAllNames(Reduction reduction) throws InterruptedException {
     Schedule renumbered = Reordering.renumberSessions(reduction.getSchedule());
     Schedule withShortValues = Renaming.renameValues(renumbered, write -> true);
-    adoptFirst(
-        reduction,
-        List.of(Renaming.renameKeys(withShortValues, key -> true), withShortValues, renumbered));
+    List<Schedule> candidates = new ArrayList<>(listKeyRenamings(reduction, withShortValues));
+    candidates.addAll(List.of(withShortValues, renumbered));
+    adoptFirst(reduction, candidates);
+  }
+
+  /** A message that prints a key such as x counts as another failure, unlike one that prints k0. */
+  private static List<Schedule> listKeyRenamings(Reduction reduction, Schedule schedule) {
+    Schedule withLetters = Renaming.renameKeys(schedule, key -> true);
+    return reduction.getCurrent().failure() instanceof TargetFailure
+        ? List.of(withLetters, Renaming.numberKeys(schedule))
+        : List.of(withLetters);
   }
 }

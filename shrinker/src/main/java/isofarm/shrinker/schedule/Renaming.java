@@ -80,6 +80,14 @@ public final class Renaming {
     return mapKeys(schedule, names);
   }
 
+  /** Renames all keys to short names with a digit, which the text of a failure masks as a value. */
+  public static Schedule numberKeys(Schedule schedule) {
+    List<String> keys = listKeys(schedule);
+    Map<String, String> names = new HashMap<>();
+    keys.forEach(key -> names.put(key, formatNumberedKeyName(names.size(), keys.size())));
+    return mapKeys(schedule, names);
+  }
+
   /** Renames all keys to short ones that start with {@code prefix} and have the same order. */
   public static Schedule replaceKeys(Schedule schedule, String prefix) {
     List<String> keys = listKeys(schedule);
@@ -105,9 +113,12 @@ public final class Renaming {
   }
 
   private static String formatKeyName(int index, int keyCount) {
-    if (keyCount <= ALPHABET_SIZE) {
-      return String.valueOf((char) ((keyCount <= "xyz".length() ? 'x' : 'a') + index));
-    }
+    return keyCount <= ALPHABET_SIZE
+        ? String.valueOf((char) ((keyCount <= "xyz".length() ? 'x' : 'a') + index))
+        : formatNumberedKeyName(index, keyCount);
+  }
+
+  private static String formatNumberedKeyName(int index, int keyCount) {
     String digits = Integer.toString(index);
     return "k" + "0".repeat(Integer.toString(keyCount - 1).length() - digits.length()) + digits;
   }

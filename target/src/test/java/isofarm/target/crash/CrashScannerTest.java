@@ -12,7 +12,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The logs are real output of the programs in crashes/programs. */
 class CrashScannerTest {
@@ -180,11 +179,10 @@ class CrashScannerTest {
   }
 
   @Test
-  @ExpectedToFail(value = "crash-keeps-generated-key", withExceptions = AssertionError.class)
   void panicWithARenamedKeyIsTheSameCrash() throws IOException {
     printText(readLog("go-commit-2").replace("assertion failed", "no entry for as0p:ys3"));
     Crash withGeneratedKey = scanner.explainCrash(EXIT, 2);
-    printText(readLog("go-commit-2").replace("assertion failed", "no entry for x"));
+    printText(readLog("go-commit-2").replace("assertion failed", "no entry for k0"));
 
     assertThat(scanner.explainCrash(EXIT, 2)).isEqualTo(withGeneratedKey);
   }
