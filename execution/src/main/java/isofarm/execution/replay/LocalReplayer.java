@@ -90,7 +90,7 @@ public final class LocalReplayer implements Replayer, AutoCloseable {
   public static @Nullable Instance startRequiredSandbox(InstancePool pool, List<Step> schedule)
       throws InterruptedException {
     OptionalInt seed = SandboxSteps.findSeed(schedule);
-    return seed.isPresent() || (!pool.usesSandbox() && SandboxSteps.hasClockStep(schedule))
+    return seed.isPresent() || (!pool.usesSandbox() && SandboxSteps.needsSandbox(schedule))
         ? pool.startSandboxedInstance(seed)
         : null;
   }

@@ -44,7 +44,7 @@ public record Case(
     return SandboxSteps.findSeed(steps).isPresent()
         || (replays.runs() > 0
             && !origin.target().usesSandbox()
-            && SandboxSteps.hasClockStep(steps));
+            && SandboxSteps.needsSandbox(steps));
   }
 
   /** Returns this case as a pending finding whose replays each draw a sandbox seed. */

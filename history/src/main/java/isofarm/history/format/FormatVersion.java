@@ -13,12 +13,22 @@ import java.util.List;
  * The version that every stored form of this package carries. A file states the lowest version that
  * can express it: format 2 adds steps that are not requests, transaction modes, failures that are
  * not anomalies, and derivations; format 3 adds drawn settings, roles, rotations and quiet periods;
- * format 4 adds the key {@code execution} and the steps of sandboxed runs.
+ * format 4 adds the key {@code execution} and the steps of sandboxed runs; format 5 adds further
+ * such steps.
  */
 final class FormatVersion {
   private FormatVersion() {}
 
+  private static boolean needsFormat5(Action action) {
+    return (action instanceof Action.Seed seed && !seed.yieldPoints().isEmpty())
+        || (action instanceof Action.Kill kill && kill.afterOutputCount() > 0)
+        || (action instanceof Action.Stall stall && stall.holdsOneMessage());
+  }
+
   static int chooseVersion(List<Step> steps) {
+    if (steps.stream().map(Step::action).anyMatch(FormatVersion::needsFormat5)) {
+      return 5;
+    }
     if (steps.stream()
         .map(Step::action)
         .anyMatch(
@@ -49,7 +59,7 @@ final class FormatVersion {
 
   static int chooseVersion(RunOrigin origin, Counterexample counterexample) {
     if (origin.target().execution() != null) {
-      return 4;
+      return Math.max(4, chooseVersion(counterexample.steps()));
     } else if (!origin.target().alternatives().isEmpty()) {
       return Math.max(3, chooseVersion(counterexample.steps()));
     }
@@ -60,9 +70,9 @@ final class FormatVersion {
   }
 
   static void checkVersion(String version) {
-    if (!List.of("1", "2", "3", "4").contains(version)) {
+    if (!List.of("1", "2", "3", "4", "5").contains(version)) {
       throw new InvalidInputException(
-          "unsupported format " + version + "; this version of isofarm reads formats 1 to 4");
+          "unsupported format " + version + "; this version of isofarm reads formats 1 to 5");
     }
   }
 }

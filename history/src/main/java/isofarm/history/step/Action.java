@@ -117,8 +117,14 @@ public sealed interface Action
   /**
    * Makes a replay in the sandbox start its instance with {@code seed}, which fixes the whole
    * execution on one build. Without this step, each replay draws a seed.
+   *
+   * @param yieldPoints the spin loops that the sandbox knew at the start, sorted
    */
-  record Seed(int seed) implements Action {}
+  record Seed(int seed, List<String> yieldPoints) implements Action {
+    public Seed(int seed) {
+      this(seed, List.of());
+    }
+  }
 
   /**
    * Waits until an outstanding statement replies. Those that overlap a fault time out if none does.
@@ -179,8 +185,18 @@ public sealed interface Action
     NodeAction mapNodes(IntUnaryOperator mapping);
   }
 
-  /** Sends SIGKILL. With {@code losesPower}, then reverts each file to its last sync. */
-  record Kill(int node, @JsonIgnore boolean losesPower) implements NodeAction, FaultStart {
+  /**
+   * Sends SIGKILL. With {@code losesPower}, then reverts each file to its last sync.
+   *
+   * @param afterOutputCount if positive, the node first makes this many further calls that send a
+   *     message or change a file, or runs until its next {@link Start}. That needs the sandbox.
+   */
+  record Kill(int node, @JsonIgnore boolean losesPower, int afterOutputCount)
+      implements NodeAction, FaultStart {
+    public Kill(int node, boolean losesPower) {
+      this(node, losesPower, 0);
+    }
+
     public Kill(int node) {
       this(node, false);
     }
@@ -197,7 +213,7 @@ public sealed interface Action
 
     @Override
     public Kill mapNodes(IntUnaryOperator mapping) {
-      return new Kill(mapping.applyAsInt(node), losesPower);
+      return new Kill(mapping.applyAsInt(node), losesPower, afterOutputCount);
     }
   }
 
@@ -303,8 +319,23 @@ public sealed interface Action
     LinkAction mapNodes(IntUnaryOperator mapping);
   }
 
-  /** Buffers the link's traffic once {@code afterMessageCount} further messages have passed. */
-  record Stall(int from, int to, int afterMessageCount) implements LinkAction, FaultStart {
+  /**
+   * Buffers the link's traffic once {@code afterMessageCount} further messages have passed.
+   *
+   * @param holdsOneMessage whether only the next message is buffered, with the later ones of its
+   *     TCP connection. That needs the sandbox.
+   */
+  record Stall(int from, int to, int afterMessageCount, @JsonIgnore boolean holdsOneMessage)
+      implements LinkAction, FaultStart {
+    public Stall(int from, int to, int afterMessageCount) {
+      this(from, to, afterMessageCount, false);
+    }
+
+    @Override
+    public String getName() {
+      return holdsOneMessage ? "delay-message" : "stall";
+    }
+
     @Override
     public Action createEnd() {
       return new Heal(from, to);
@@ -312,7 +343,8 @@ public sealed interface Action
 
     @Override
     public Stall mapNodes(IntUnaryOperator mapping) {
-      return new Stall(mapping.applyAsInt(from), mapping.applyAsInt(to), afterMessageCount);
+      return new Stall(
+          mapping.applyAsInt(from), mapping.applyAsInt(to), afterMessageCount, holdsOneMessage);
     }
   }
 

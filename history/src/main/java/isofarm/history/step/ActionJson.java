@@ -5,17 +5,28 @@ import com.fasterxml.jackson.databind.JsonNode;
 import isofarm.base.InvalidInputException;
 import isofarm.base.Json;
 import java.io.IOException;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
-/** The JSON form of a step that is not a request: {@code action} and integer fields. */
+/** The JSON form of a step that is not a request: {@code action}, integers and lists of strings. */
 final class ActionJson {
+  /** These fields are omitted if they are 0. */
+  private static final Set<String> OPTIONAL_FIELDS =
+      Set.of("after_message_count", "after_output_count");
+
   private final String name;
   private final Map<String, Integer> fields;
 
-  private ActionJson(String name, Map<String, Integer> fields) {
+  private final Map<String, List<String>> listFields;
+
+  private ActionJson(
+      String name, Map<String, Integer> fields, Map<String, List<String>> listFields) {
+    this.listFields = new TreeMap<>(listFields);
     this.name = name;
     this.fields = new TreeMap<>(fields);
   }
@@ -33,9 +44,12 @@ final class ActionJson {
       generator.writeNumberField("session", step.session());
     }
     for (Map.Entry<String, JsonNode> field : Json.MAPPER.valueToTree(action).properties()) {
-      int value = field.getValue().intValue();
-      if (value != 0 || !field.getKey().equals("after_message_count")) {
-        generator.writeNumberField(field.getKey(), value);
+      JsonNode value = field.getValue();
+      if (value.isArray()
+          ? !value.isEmpty()
+          : value.intValue() != 0 || !OPTIONAL_FIELDS.contains(field.getKey())) {
+        generator.writeFieldName(field.getKey());
+        Json.MAPPER.writeTree(generator, value);
       }
     }
   }
@@ -43,13 +57,15 @@ final class ActionJson {
   /**
    * Throws {@link InvalidInputException} unless {@code fields} are exactly those of {@code name}.
    */
-  static Step parseStep(String name, Map<String, Integer> fields) {
-    ActionJson source = new ActionJson(name, fields);
+  static Step parseStep(
+      String name, Map<String, Integer> fields, Map<String, List<String>> listFields) {
+    ActionJson source = new ActionJson(name, fields, listFields);
     Action action = source.parseAction();
     int session = action.hasSession() ? source.takeField("session") : 0;
-    if (!source.fields.isEmpty()) {
-      throw new InvalidInputException(
-          "action '" + name + "' does not take " + source.fields.keySet());
+    Set<String> unusedNames = new TreeSet<>(source.fields.keySet());
+    unusedNames.addAll(source.listFields.keySet());
+    if (!unusedNames.isEmpty()) {
+      throw new InvalidInputException("action '" + name + "' does not take " + unusedNames);
     }
     return new Step(session, action, Reply.OK, 0);
   }
@@ -62,7 +78,7 @@ final class ActionJson {
       case "quiesce" -> new Action.Quiesce(takeField("millis"));
       case "clear" -> new Action.Clear();
       case "batch" -> new Action.Batch();
-      case "seed" -> new Action.Seed(takeField("seed"));
+      case "seed" -> new Action.Seed(takeField("seed"), takeList("yield_points"));
       case "await-replies" -> new Action.AwaitReplies();
       case "probe-leader" -> new Action.ProbeLeader(takeField("timeout_millis"));
       case "repeat" ->
@@ -72,8 +88,8 @@ final class ActionJson {
               ? new Action.AwaitLeader(takeField("node"), takeField("timeout_millis"))
               : new Action.AwaitRecovery(takeField("node"), takeField("timeout_millis"));
       case "rotate" -> new Action.Rotate(takeField("count"), takeField("node_count"));
-      case "kill" -> new Action.Kill(takeField("node"));
-      case "power-loss" -> new Action.Kill(takeField("node"), /* losesPower= */ true);
+      case "kill" -> parseKill(/* losesPower= */ false);
+      case "power-loss" -> parseKill(/* losesPower= */ true);
       case "start" -> new Action.Start(takeField("node"));
       case "pause" -> new Action.Pause(takeField("node"));
       case "resume" -> new Action.Resume(takeField("node"));
@@ -86,20 +102,32 @@ final class ActionJson {
       case "release-disk" -> new Action.ReleaseDisk(takeField("node"));
       case "shift-clock" -> new Action.ShiftClock(takeField("node"), takeField("offset_millis"));
       case "restore-clock" -> new Action.RestoreClock(takeField("node"));
-      case "stall" ->
-          new Action.Stall(
-              takeField("from"),
-              takeField("to"),
-              Objects.requireNonNullElse(fields.remove("after_message_count"), 0));
+      case "stall" -> parseStall(/* holdsOneMessage= */ false);
+      case "delay-message" -> parseStall(/* holdsOneMessage= */ true);
       case "heal" -> new Action.Heal(takeField("from"), takeField("to"));
       case "reset" -> new Action.Reset(takeField("from"), takeField("to"));
       default -> throw new InvalidInputException("unknown action '" + name + "'");
     };
   }
 
+  private Action parseKill(boolean losesPower) {
+    return new Action.Kill(takeField("node"), losesPower, takeField("after_output_count"));
+  }
+
+  private Action parseStall(boolean holdsOneMessage) {
+    return new Action.Stall(
+        takeField("from"), takeField("to"), takeField("after_message_count"), holdsOneMessage);
+  }
+
+  private List<String> takeList(String fieldName) {
+    return Objects.requireNonNullElse(listFields.remove(fieldName), List.of());
+  }
+
   private int takeField(String fieldName) {
     Integer value = fields.remove(fieldName);
-    if (value == null) {
+    if (value == null && OPTIONAL_FIELDS.contains(fieldName)) {
+      return 0;
+    } else if (value == null) {
       throw new InvalidInputException("action '" + name + "' has no field '" + fieldName + "'");
     }
     return value;

@@ -12,8 +12,15 @@ public final class SandboxSteps {
     return Math.floorMod(runSeed, Integer.MAX_VALUE);
   }
 
-  public static boolean hasClockStep(List<Step> steps) {
-    return steps.stream().anyMatch(step -> step.action() instanceof Action.ShiftClock);
+  /** Returns whether no native instance can execute one of {@code steps}. */
+  public static boolean needsSandbox(List<Step> steps) {
+    return steps.stream().map(Step::action).anyMatch(SandboxSteps::needsSandbox);
+  }
+
+  public static boolean needsSandbox(Action action) {
+    return action instanceof Action.ShiftClock
+        || (action instanceof Action.Kill kill && kill.afterOutputCount() > 0)
+        || (action instanceof Action.Stall stall && stall.holdsOneMessage());
   }
 
   public static OptionalInt findSeed(List<Step> steps) {

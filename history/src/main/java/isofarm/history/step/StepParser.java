@@ -28,6 +28,7 @@ public final class StepParser {
           "from",
           "to",
           "after_message_count",
+          "after_output_count",
           "after_call_count",
           "call_count",
           "offset_millis",
@@ -37,6 +38,7 @@ public final class StepParser {
           "suspended_percent",
           "leader",
           "node_count");
+  private static final Set<String> ACTION_LIST_FIELDS = Set.of("yield_points");
   private static final int ABSENT = -1;
 
   /** Marks a step that is {@code blocked} and gives no {@code delay}. */
@@ -57,7 +59,9 @@ public final class StepParser {
   }
 
   public static boolean isStepField(String name) {
-    return FIELDS.contains(name) || ACTION_FIELDS.contains(name);
+    return FIELDS.contains(name)
+        || ACTION_FIELDS.contains(name)
+        || ACTION_LIST_FIELDS.contains(name);
   }
 
   /** Parses one step. Pass the complete list to {@link #resolveDelays} afterwards. */
@@ -86,6 +90,7 @@ public final class StepParser {
     String sql = null;
     String actionName = null;
     Map<String, Integer> actionFields = new HashMap<>();
+    Map<String, List<String>> listFields = new HashMap<>();
     for (; parser.currentToken() == JsonToken.FIELD_NAME; parser.nextToken()) {
       String name = parser.currentName();
       parser.nextToken();
@@ -103,10 +108,13 @@ public final class StepParser {
         case "sql" -> sql = parseOptionalString(name);
         case "action" -> actionName = parseOptionalString(name);
         default -> {
-          if (!ACTION_FIELDS.contains(name)) {
+          if (ACTION_LIST_FIELDS.contains(name)) {
+            listFields.put(name, parseStrings());
+          } else if (ACTION_FIELDS.contains(name)) {
+            actionFields.put(name, parseCount(name));
+          } else {
             throw new InvalidInputException("unknown step field '" + name + "'");
           }
-          actionFields.put(name, parseCount(name));
         }
       }
     }
@@ -116,12 +124,14 @@ public final class StepParser {
       } else if (session != ABSENT) {
         actionFields.put("session", session);
       }
-      return ActionJson.parseStep(actionName, actionFields);
+      return ActionJson.parseStep(actionName, actionFields, listFields);
     }
     // The node of a request repeats that of the session's connect step.
     actionFields.remove("node");
     if (!actionFields.isEmpty()) {
       throw new InvalidInputException("only an action takes " + actionFields.keySet());
+    } else if (!listFields.isEmpty()) {
+      throw new InvalidInputException("only an action takes " + listFields.keySet());
     }
     if (session == ABSENT || words == null || reply == null) {
       String name = session == ABSENT ? "session" : words == null ? "request" : "reply";

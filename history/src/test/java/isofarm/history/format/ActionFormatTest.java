@@ -87,6 +87,26 @@ class ActionFormatTest {
   }
 
   @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          {"action":"seed","seed":7,"yield_points":["mysqld+0x1f0"]}
+          {"action":"kill","node":1,"after_output_count":3}
+          {"action":"power-loss","node":1,"after_output_count":1}
+          {"action":"delay-message","from":1,"to":2}
+          {"action":"delay-message","from":1,"to":2,"after_message_count":2}
+          """)
+  void laterSandboxActionsStateFormat5(String line, @TempDir Path directory) throws IOException {
+    List<Step> steps = parseSteps(line);
+    Path history = directory.resolve("history.jsonl");
+    ScheduleFormat.writeHistory(history, steps);
+
+    assertThat(StepCodec.decodeSteps(StepCodec.encodeSteps(steps))).isEqualTo(steps);
+    assertThat(history).content().startsWith("{\"format\":5").contains(line);
+  }
+
+  @ParameterizedTest
   @ValueSource(
       strings = {
         "{\"action\":\"seed\",\"seed\":2147483646}",

@@ -10,6 +10,7 @@ import isofarm.history.proof.TargetFailure;
 import isofarm.history.step.Action;
 import isofarm.history.step.RaceBlock;
 import isofarm.history.step.Reply;
+import isofarm.history.step.SandboxSteps;
 import isofarm.history.step.Step;
 import isofarm.history.step.Transactions;
 import isofarm.report.table.Resources;
@@ -168,6 +169,7 @@ public final class PythonScript {
                 .anyMatch(
                     step ->
                         step.action() instanceof Action.Batch
+                            || SandboxSteps.needsSandbox(step.action())
                             || step.action() instanceof Action.Seed
                             || step.action() instanceof Action.AwaitReplies
                             || step.action() instanceof Action.ProbeLeader

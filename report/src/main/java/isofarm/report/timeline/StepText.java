@@ -61,6 +61,8 @@ public final class StepText {
               hold.afterCallCount() == 0 ? "" : " after the next " + hold.afterCallCount());
     } else if (action instanceof Action.ShiftClock shift) {
       return name + " node " + shift.node() + " by " + shift.offsetMillis() + " ms";
+    } else if (action instanceof Action.Kill kill && kill.afterOutputCount() > 0) {
+      return name + " node " + kill.node() + " after output " + kill.afterOutputCount();
     } else if (action instanceof Action.NodeAction fault) {
       return name + " node " + fault.node();
     } else if (action instanceof Action.LinkAction link) {
