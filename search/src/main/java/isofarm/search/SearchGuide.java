@@ -6,6 +6,7 @@ import isofarm.config.SearchSettings;
 import isofarm.history.run.KnownGroup;
 import isofarm.history.run.RaceMode;
 import isofarm.history.run.RunFeedback;
+import isofarm.history.run.RunMode;
 import isofarm.history.run.RunParameters;
 import isofarm.history.run.TargetTimeouts;
 import isofarm.search.RunLengthPolicy.RunLength;
@@ -17,8 +18,10 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /**
  * Chooses the parameters of a campaign's runs from the feedback of earlier ones. Losing its state
@@ -30,7 +33,11 @@ public final class SearchGuide {
 
   private final SearchSettings settings;
   private final Duration duration;
-  private final RunLengthPolicy lengthPolicy;
+
+  /** The modes differ in speed and in start time. */
+  private final Map<RunMode, RunLengthPolicy> lengthPolicies = new EnumMap<>(RunMode.class);
+
+  private final ModePolicy modePolicy;
   private final RacePolicy racePolicy;
 
   private final BitSet patterns = new BitSet();
@@ -53,7 +60,10 @@ public final class SearchGuide {
     racePolicy = new RacePolicy(campaign, allowsDefaultRaces);
     settings = campaign.search();
     duration = campaign.duration();
-    lengthPolicy = new RunLengthPolicy(campaign);
+    modePolicy = new ModePolicy(campaign, allowsDefaultRaces);
+    for (RunMode mode : RunMode.values()) {
+      lengthPolicies.put(mode, new RunLengthPolicy(campaign));
+    }
   }
 
   /** Throws {@link InvalidInputException} unless {@code name} is a strategy's name. */
@@ -61,17 +71,28 @@ public final class SearchGuide {
     StrategyName.parseName(name);
   }
 
+  /**
+   * Returns the parameters of a run that is native, unless {@code execution} is {@code sandbox}.
+   */
   public RunParameters chooseParameters(long seed) {
-    return chooseParameters(seed, List.of());
+    return chooseParameters(seed, List.of(), false);
   }
 
-  public RunParameters chooseParameters(long seed, Collection<KnownGroup> knownGroups) {
+  /**
+   * Returns the parameters of the run of {@code seed}.
+   *
+   * @param hasSandbox whether {@code execution: auto} may choose the sandbox for this run
+   */
+  public RunParameters chooseParameters(
+      long seed, Collection<KnownGroup> knownGroups, boolean hasSandbox) {
     // The complement keeps these draws independent of the run's own.
     SeededRandom random = new SeededRandom(~seed);
     StrategyName strategy = StrategyName.parseName(settings.strategy());
     int sessionCount =
         random.drawInteger(settings.sessions().minimum(), settings.sessions().maximum());
     RaceMode races = racePolicy.chooseMode(seed);
+    RunMode mode = modePolicy.chooseMode(races, hasSandbox);
+    RunLengthPolicy lengthPolicy = getLengthPolicy(mode);
     boolean avoidsKnownBugs = random.drawChance(AVOIDING_PERCENT);
     RunLength ordinary = lengthPolicy.chooseLength(random);
     RunLength length =
@@ -90,7 +111,12 @@ public final class SearchGuide {
         spanLimit,
         avoidsKnownBugs ? BugAvoidance.chooseWeights(knownGroups, random) : Map.of(),
         sleepMillis,
-        measuredTimeouts.isEmpty() ? null : measuredTimeouts.get(measuredTimeouts.size() / 2));
+        measuredTimeouts.isEmpty() ? null : measuredTimeouts.get(measuredTimeouts.size() / 2),
+        mode);
+  }
+
+  private RunLengthPolicy getLengthPolicy(RunMode mode) {
+    return Objects.requireNonNull(lengthPolicies.get(mode));
   }
 
   public void acceptFeedback(RunParameters parameters, RunFeedback feedback) {
@@ -98,7 +124,7 @@ public final class SearchGuide {
       racePolicy.acceptFeedback(parameters.races(), feedback);
       return;
     }
-    lengthPolicy.acceptFeedback(feedback);
+    getLengthPolicy(parameters.mode()).acceptFeedback(feedback);
     if (parameters.timeouts() == null && feedback.timeouts() != null) {
       measuredTimeouts.add(feedback.timeouts());
       measuredTimeouts.sort(Comparator.comparingInt(TargetTimeouts::failoverMillis));

@@ -8,10 +8,12 @@ import isofarm.checker.recovery.MissingWrite;
 import isofarm.checker.recovery.SuspectedWrite;
 import isofarm.config.Campaign;
 import isofarm.config.ConsistencyModel;
+import isofarm.config.TargetSpec;
 import isofarm.execution.Executor;
 import isofarm.execution.replay.UnknownOutcomeCheck;
 import isofarm.history.proof.Anomaly;
 import isofarm.history.proof.Failure;
+import isofarm.history.run.RunMode;
 import isofarm.history.run.RunParameters;
 import isofarm.history.step.Action;
 import isofarm.history.step.Step;
@@ -142,9 +144,17 @@ public final class SeedRunner {
     if (parameters.races().racesStatements()) {
       return RaceRunner.runSeed(instance, campaign, seed, parameters, listener);
     }
-    RunGenerator generator = new RunGenerator(campaign, instance.getInfo(), seed, parameters);
+    RunGenerator generator =
+        new RunGenerator(selectFaults(campaign, parameters), instance.getInfo(), seed, parameters);
     return new SeedRunner(campaign.model(), generator, instance, listener)
         .completeRun(startTime, parameters.timeLimit(), parameters.operationCount());
+  }
+
+  private static Campaign selectFaults(Campaign campaign, RunParameters parameters) {
+    TargetSpec target = campaign.target();
+    return parameters.mode() == RunMode.PLAIN
+        ? campaign.withTarget(target.withNodesAndFaults(target.nodes(), List.of()))
+        : campaign;
   }
 
   /**

@@ -57,7 +57,7 @@ class SearchGuideTest {
   private static List<Map<String, List<Integer>>> chooseWeights(KnownGroup group) {
     SearchGuide guide = new SearchGuide(CAMPAIGN);
     return LongStream.range(0, 1_000)
-        .mapToObj(seed -> guide.chooseParameters(seed, List.of(group)).weights())
+        .mapToObj(seed -> guide.chooseParameters(seed, List.of(group), false).weights())
         .filter(weights -> !weights.isEmpty())
         .toList();
   }
@@ -133,7 +133,7 @@ class SearchGuideTest {
   void parametersAndFeedbackAreSmallJsonRecords() throws IOException {
     SearchGuide guide = new SearchGuide(CAMPAIGN);
     RunFeedback feedback = executeRun(guide, 1);
-    RunParameters parameters = guide.chooseParameters(1, List.of(createScanGroup(30)));
+    RunParameters parameters = guide.chooseParameters(1, List.of(createScanGroup(30)), false);
     String parametersJson = Json.MAPPER.writeValueAsString(parameters);
     String feedbackJson = Json.MAPPER.writeValueAsString(feedback);
 

@@ -48,7 +48,7 @@ final class Corpus implements RunListener {
     for (long seed = firstSeed; needsSightings(); seed++) {
       Instance instance = target.getPool().acquireFreshInstance();
       try {
-        RunParameters parameters = guide.chooseParameters(seed, List.of());
+        RunParameters parameters = guide.chooseParameters(seed);
         RunResult run = SeedRunner.runSeed(instance, START_TIME, campaign, seed, parameters, this);
         guide.acceptFeedback(parameters, run.feedback());
       } finally {

@@ -46,7 +46,7 @@ final class Findings {
     SearchGuide guide = new SearchGuide(campaign);
     try (LocalTarget target = LocalTarget.openTemporary(campaign.target(), 1, 0)) {
       for (long seed = firstSeed; seed < firstSeed + seedCount; seed++) {
-        RunParameters parameters = guide.chooseParameters(seed, List.of());
+        RunParameters parameters = guide.chooseParameters(seed);
         Instance instance = target.getPool().acquireFreshInstance();
         try {
           RunResult result =

@@ -46,7 +46,8 @@ public final class SearchSteering {
   synchronized RunParameters chooseParameters(String campaignId) {
     Steering steering = campaigns.computeIfAbsent(campaignId, this::createSteering);
 
-    return steering.guide.chooseParameters(steering.nextSeed++, steering.fatalGroups.values());
+    return steering.guide.chooseParameters(
+        steering.nextSeed++, steering.fatalGroups.values(), false);
   }
 
   /**

@@ -20,6 +20,11 @@ public enum RaceMode {
     return this == STATEMENTS || this == MULTICORE;
   }
 
+  /** Returns whether only a sandboxed run can have this mode. */
+  public boolean needsSandbox() {
+    return false;
+  }
+
   /** Returns the number of cores that a run in this mode occupies. */
   public int countCores(TargetSpec target) {
     return this == MULTICORE && target.cores() == null

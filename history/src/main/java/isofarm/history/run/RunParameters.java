@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param weights by swarm parameter, the weight of each level; a missing entry means the default
  * @param sleepMillis how long the run once releases nothing, so that timers in the target fire
  * @param timeouts those that earlier runs have measured during faults; null if none has
+ * @param mode in a stored run, the mode in which it executed
  */
 @JsonIgnoreProperties("race_width")
 public record RunParameters(
@@ -34,12 +35,14 @@ public record RunParameters(
     int spanLimit,
     Map<String, List<Integer>> weights,
     int sleepMillis,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable TargetTimeouts timeouts) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable TargetTimeouts timeouts,
+    RunMode mode) {
   public static final int FORMAT = 3;
 
   public RunParameters {
     // Format 1 stored a race_width instead.
     races = Objects.requireNonNullElse(races, RaceMode.NONE);
+    mode = Objects.requireNonNullElse(mode, RunMode.NATIVE);
     if (format < 1 || format > FORMAT) {
       throw new InvalidInputException(
           "run parameters have format " + format + "; this version reads formats 1 to " + FORMAT);
@@ -66,7 +69,8 @@ public record RunParameters(
         spanLimit,
         weights,
         sleepMillis,
-        null);
+        null,
+        RunMode.NATIVE);
   }
 
   public RunParameters withLength(int newOperationCount, Duration newTimeLimit) {
@@ -80,7 +84,25 @@ public record RunParameters(
         spanLimit,
         weights,
         sleepMillis,
-        timeouts);
+        timeouts,
+        mode);
+  }
+
+  /** Returns the parameters of the run that replaces this one where there is no sandbox. */
+  public RunParameters withoutSandbox() {
+    return new RunParameters(
+        format,
+        strategy,
+        sessionCount,
+        operationCount,
+        timeLimit,
+        races.needsSandbox() ? RaceMode.STATEMENTS : races,
+        spanLimit,
+        weights,
+        // A sleep in virtual time can be too long for real time.
+        mode == RunMode.SANDBOX ? 0 : sleepMillis,
+        timeouts,
+        RunMode.NATIVE);
   }
 
   /** Returns these parameters for a run of this version's generator. */
@@ -95,6 +117,7 @@ public record RunParameters(
         spanLimit,
         weights,
         sleepMillis,
-        timeouts);
+        timeouts,
+        mode);
   }
 }

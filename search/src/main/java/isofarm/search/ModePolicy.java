@@ -1,0 +1,43 @@
+package isofarm.search;
+
+import isofarm.config.Campaign;
+import isofarm.config.TargetSpec;
+import isofarm.history.run.RaceMode;
+import isofarm.history.run.RunMode;
+
+/** Chooses which runs of a campaign are sandboxed (journal/sandbox-auto.md). */
+final class ModePolicy {
+  /** With faults, one run in this many is native and has none. */
+  private static final int PLAIN_PERIOD = 4;
+
+  /** Without faults, one run in this many is sandboxed, to reach long timers. */
+  private static final int TIMER_PERIOD = 16;
+
+  private final TargetSpec target;
+  private final boolean isFarm;
+  private long runCount;
+
+  ModePolicy(Campaign campaign, boolean isFarm) {
+    target = campaign.target();
+    this.isFarm = isFarm;
+  }
+
+  /** {@code hasSandbox} is as in {@link SearchGuide#chooseParameters}. */
+  RunMode chooseMode(RaceMode races, boolean hasSandbox) {
+    if (target.usesSandbox()) {
+      return RunMode.SANDBOX;
+    } else if (!hasSandbox) {
+      return RunMode.NATIVE;
+    } else if (races.needsSandbox()) {
+      return RunMode.SANDBOX;
+    } else if (target.faults().isEmpty()) {
+      return isFarm && races == RaceMode.NONE && ++runCount % TIMER_PERIOD == 0
+          ? RunMode.SANDBOX
+          : RunMode.NATIVE;
+    }
+    // The first run has faults, and the second of two slots starts a plain one.
+    return races != RaceMode.NONE || (isFarm && runCount++ % PLAIN_PERIOD == 1)
+        ? RunMode.PLAIN
+        : RunMode.SANDBOX;
+  }
+}
