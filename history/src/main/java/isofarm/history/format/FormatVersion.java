@@ -21,6 +21,8 @@ final class FormatVersion {
 
   private static boolean needsFormat5(Action action) {
     return (action instanceof Action.Seed seed && !seed.yieldPoints().isEmpty())
+        || action instanceof Action.Preempt
+        || action instanceof Action.ResumeThread
         || (action instanceof Action.Kill kill && kill.afterOutputCount() > 0)
         || (action instanceof Action.Stall stall && stall.holdsOneMessage());
   }

@@ -12,7 +12,10 @@ public enum RaceMode {
   /** A run of {@link isofarm.history.step.RaceBlock}s. */
   STATEMENTS,
   /** The same on several cores, for races that need threads that run at once. */
-  MULTICORE;
+  MULTICORE,
+
+  /** An otherwise ordinary run in the sandbox, whose threads are suspended at chosen locations. */
+  PREEMPTIONS;
 
   private static final int MULTICORE_CORE_COUNT = 2;
 
@@ -22,7 +25,7 @@ public enum RaceMode {
 
   /** Returns whether only a sandboxed run can have this mode. */
   public boolean needsSandbox() {
-    return false;
+    return this == PREEMPTIONS;
   }
 
   /** Returns the number of cores that a run in this mode occupies. */

@@ -20,6 +20,8 @@ public sealed interface Action
         Action.AwaitRecovery,
         Action.AwaitLeader,
         Action.Rotate,
+        Action.Preempt,
+        Action.ResumeThread,
         Action.FaultStart,
         Action.NodeAction,
         Action.LinkAction {
@@ -50,8 +52,8 @@ public sealed interface Action
   }
 
   /**
-   * Names the process, disk, clock or link that this fault, or this end of a fault, acts on. Faults
-   * with different subjects are independent. Returns "" for any other action.
+   * Names the process, disk, clock, link or thread that this fault or preemption, or its end, acts
+   * on. Faults with different subjects are independent. Returns "" for any other action.
    */
   default String formatSubject() {
     if (this instanceof DiskHold || this instanceof ReleaseDisk) {
@@ -60,6 +62,10 @@ public sealed interface Action
       return "clock " + listNodes();
     } else if (this instanceof NodeAction) {
       return "process " + listNodes();
+    } else if (this instanceof Preempt preempt) {
+      return "preemption " + preempt.id();
+    } else if (this instanceof ResumeThread resume) {
+      return "preemption " + resume.id();
     }
     return this instanceof LinkAction ? "link " + listNodes() : "";
   }
@@ -170,6 +176,21 @@ public sealed interface Action
 
   /** Lets a replay run its schedule up to {@code count} times; see {@link Rotation}. */
   record Rotate(int count, int nodeCount) implements Action {}
+
+  /**
+   * Suspends the thread that reaches {@code location} for the {@code hitCount}th time, counted from
+   * the release of the preceding step that is no preemption. The step names no thread and no time,
+   * so it keeps its meaning after other steps are removed, and under other seeds.
+   *
+   * @param id distinguishes the preemptions that are in effect at once
+   * @param location an instruction and its call stack in one build
+   * @param stack the frames of {@code location}, the innermost first; empty until they are needed
+   */
+  record Preempt(int id, String location, int hitCount, List<SourceFrame> stack)
+      implements Action {}
+
+  /** Ends the latest {@link Preempt} with {@code id}, whether or not it has suspended a thread. */
+  record ResumeThread(int id) implements Action {}
 
   /** The start of a fault. */
   sealed interface FaultStart extends Action {

@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /** The JSON form of a step that is not a request: {@code action}, integers and lists of strings. */
 final class ActionJson {
@@ -58,9 +59,16 @@ final class ActionJson {
    * Throws {@link InvalidInputException} unless {@code fields} are exactly those of {@code name}.
    */
   static Step parseStep(
-      String name, Map<String, Integer> fields, Map<String, List<String>> listFields) {
+      String name,
+      Map<String, Integer> fields,
+      Map<String, List<String>> listFields,
+      @Nullable String location,
+      @Nullable List<SourceFrame> stack) {
     ActionJson source = new ActionJson(name, fields, listFields);
-    Action action = source.parseAction();
+    Action action =
+        name.equalsIgnoreCase("preempt")
+            ? source.parsePreempt(location, stack)
+            : source.parseAction();
     int session = action.hasSession() ? source.takeField("session") : 0;
     Set<String> unusedNames = new TreeSet<>(source.fields.keySet());
     unusedNames.addAll(source.listFields.keySet());
@@ -87,6 +95,7 @@ final class ActionJson {
           Objects.equals(fields.remove("leader"), 1)
               ? new Action.AwaitLeader(takeField("node"), takeField("timeout_millis"))
               : new Action.AwaitRecovery(takeField("node"), takeField("timeout_millis"));
+      case "resume-thread" -> new Action.ResumeThread(takeField("id"));
       case "rotate" -> new Action.Rotate(takeField("count"), takeField("node_count"));
       case "kill" -> parseKill(/* losesPower= */ false);
       case "power-loss" -> parseKill(/* losesPower= */ true);
@@ -108,6 +117,17 @@ final class ActionJson {
       case "reset" -> new Action.Reset(takeField("from"), takeField("to"));
       default -> throw new InvalidInputException("unknown action '" + name + "'");
     };
+  }
+
+  private Action parsePreempt(@Nullable String location, @Nullable List<SourceFrame> stack) {
+    if (location == null) {
+      throw new InvalidInputException("action '" + name + "' has no field 'location'");
+    }
+    return new Action.Preempt(
+        takeField("id"),
+        location,
+        takeField("hit_count"),
+        Objects.requireNonNullElse(stack, List.of()));
   }
 
   private Action parseKill(boolean losesPower) {

@@ -18,8 +18,18 @@ import org.jspecify.annotations.Nullable;
 public final class StepParser {
   private static final Set<String> FIELDS =
       Set.of(
-          "session", "request", "form", "model", "blocked", "delay", "raced", "reply", "sql",
-          "action");
+          "session",
+          "request",
+          "form",
+          "model",
+          "blocked",
+          "delay",
+          "raced",
+          "reply",
+          "sql",
+          "action",
+          "location",
+          "stack");
   private static final Set<String> ACTION_FIELDS =
       Set.of(
           "node",
@@ -37,7 +47,9 @@ public final class StepParser {
           "cores",
           "suspended_percent",
           "leader",
-          "node_count");
+          "node_count",
+          "id",
+          "hit_count");
   private static final Set<String> ACTION_LIST_FIELDS = Set.of("yield_points");
   private static final int ABSENT = -1;
 
@@ -89,6 +101,8 @@ public final class StepParser {
     Reply reply = null;
     String sql = null;
     String actionName = null;
+    String location = null;
+    List<SourceFrame> stack = null;
     Map<String, Integer> actionFields = new HashMap<>();
     Map<String, List<String>> listFields = new HashMap<>();
     for (; parser.currentToken() == JsonToken.FIELD_NAME; parser.nextToken()) {
@@ -106,6 +120,8 @@ public final class StepParser {
         case "leader" -> actionFields.put(name, parseFlag(name) ? 1 : 0);
         case "offset_millis" -> actionFields.put(name, parseInteger(name));
         case "sql" -> sql = parseOptionalString(name);
+        case "location" -> location = parseOptionalString(name);
+        case "stack" -> stack = parseStack();
         case "action" -> actionName = parseOptionalString(name);
         default -> {
           if (ACTION_LIST_FIELDS.contains(name)) {
@@ -118,13 +134,15 @@ public final class StepParser {
         }
       }
     }
-    if (actionName != null) {
+    if ((location != null || stack != null) && !"preempt".equalsIgnoreCase(actionName)) {
+      throw new InvalidInputException("only the action 'preempt' takes 'location' and 'stack'");
+    } else if (actionName != null) {
       if (words != null || reply != null || isBlocked || isRaced) {
         throw new InvalidInputException("action '" + actionName + "' has a field of a request");
       } else if (session != ABSENT) {
         actionFields.put("session", session);
       }
-      return ActionJson.parseStep(actionName, actionFields, listFields);
+      return ActionJson.parseStep(actionName, actionFields, listFields, location, stack);
     }
     // The node of a request repeats that of the session's connect step.
     actionFields.remove("node");
@@ -223,6 +241,26 @@ public final class StepParser {
       return text.equals("+OK") ? Reply.OK : new Reply.Status(text.substring(1));
     }
     return text.startsWith("-") ? new Reply.Failure(text.substring(1)) : new Reply.Value(text);
+  }
+
+  private List<SourceFrame> parseStack() throws IOException {
+    if (parser.currentToken() != JsonToken.START_ARRAY) {
+      throw describeMismatch("an array of frames as stack");
+    }
+    List<SourceFrame> frames = new ArrayList<>();
+    JsonNode array = Json.MAPPER.readTree(parser);
+    for (JsonNode frame : array) {
+      if (!frame.path("function").isTextual()) {
+        throw new InvalidInputException("expected a frame with a function, got " + frame);
+      }
+      frames.add(
+          new SourceFrame(
+              cache.internString(frame.path("function").asText()),
+              cache.internString(frame.path("file").asText()),
+              frame.path("line").asInt(),
+              frame.path("is_library").asBoolean()));
+    }
+    return List.copyOf(frames);
   }
 
   private List<String> parseStrings() throws IOException {

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 
 import isofarm.checker.render.ProofText;
 import isofarm.history.step.Action;
+import isofarm.history.step.PreemptionSteps;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
 import isofarm.history.step.Step;
@@ -38,6 +39,10 @@ public final class StepText {
       return "use sandbox seed " + seed.seed();
     } else if (action instanceof Action.AwaitReplies) {
       return "await a reply";
+    } else if (action instanceof Action.Preempt preempt) {
+      return "suspend a thread in " + PreemptionSteps.describeLocation(preempt);
+    } else if (action instanceof Action.ResumeThread) {
+      return "resume the thread";
     } else if (action instanceof Action.ProbeLeader) {
       return "look for a leader";
     } else if (action instanceof Action.Connect connect) {

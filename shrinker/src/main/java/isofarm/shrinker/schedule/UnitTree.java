@@ -148,7 +148,9 @@ public final class UnitTree {
                 || step.action() instanceof Action.Batch
                 || step.action() instanceof Action.Seed
                 || step.action() instanceof Action.AwaitReplies
-                || step.action() instanceof Action.ProbeLeader;
+                || step.action() instanceof Action.ProbeLeader
+                || step.action() instanceof Action.Preempt
+                || step.action() instanceof Action.ResumeThread;
         unit =
             new Unit(
                 isBackground ? Unit.Kind.BACKGROUND : Unit.Kind.FAULT,
@@ -169,7 +171,9 @@ public final class UnitTree {
   private static boolean continuesUnit(Step step) {
     Action action = step.action();
     return step.hasVerb(Verb.RESUME)
-        || (!action.formatSubject().isEmpty() && !action.startsFault());
+        || (!action.formatSubject().isEmpty()
+            && !action.startsFault()
+            && !(action instanceof Action.Preempt));
   }
 
   private static String formatSubject(Step step) {
