@@ -5,6 +5,7 @@ import isofarm.history.finding.Counterexample;
 import isofarm.history.finding.RunOrigin;
 import isofarm.history.proof.Anomaly;
 import isofarm.history.step.Action;
+import isofarm.history.step.DiskLoss;
 import isofarm.history.step.Step;
 import isofarm.history.step.TransactionMode;
 import java.util.List;
@@ -23,12 +24,15 @@ final class FormatVersion {
     return (action instanceof Action.Seed seed && !seed.yieldPoints().isEmpty())
         || action instanceof Action.Preempt
         || action instanceof Action.ResumeThread
-        || (action instanceof Action.Kill kill && kill.afterOutputCount() > 0)
+        || action instanceof Action.DiskError
+        || action instanceof Action.RepairDisk
+        || (action instanceof Action.Kill kill
+            && (kill.afterOutputCount() > 0 || !kill.loss().equals(DiskLoss.ALL)))
         || (action instanceof Action.Stall stall && stall.holdsOneMessage());
   }
 
   static int chooseVersion(List<Step> steps) {
-    if (steps.stream().map(Step::action).anyMatch(FormatVersion::needsFormat5)) {
+    if (steps.stream().anyMatch(step -> needsFormat5(step.action()) || !step.effects().isEmpty())) {
       return 5;
     }
     if (steps.stream()

@@ -1,6 +1,7 @@
 package isofarm.history.step;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
+import isofarm.base.EnumNames;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.IntUnaryOperator;
@@ -56,7 +57,10 @@ public sealed interface Action
    * on. Faults with different subjects are independent. Returns "" for any other action.
    */
   default String formatSubject() {
-    if (this instanceof DiskHold || this instanceof ReleaseDisk) {
+    if (this instanceof DiskHold
+        || this instanceof ReleaseDisk
+        || this instanceof DiskError
+        || this instanceof RepairDisk) {
       return "disk " + listNodes();
     } else if (this instanceof ShiftClock || this instanceof RestoreClock) {
       return "clock " + listNodes();
@@ -207,13 +211,48 @@ public sealed interface Action
   }
 
   /**
-   * Sends SIGKILL. With {@code losesPower}, then reverts each file to its last sync.
+   * Sends SIGKILL. With {@code losesPower}, then drops unsynced changes of the data directory.
    *
    * @param afterOutputCount if positive, the node first makes this many further calls that send a
    *     message or change a file, or runs until its next {@link Start}. That needs the sandbox.
+   * @param countedOutput the calls that {@code afterOutputCount} counts
+   * @param loss what a power loss drops
    */
-  record Kill(int node, @JsonIgnore boolean losesPower, int afterOutputCount)
+  record Kill(
+      int node,
+      @JsonIgnore boolean losesPower,
+      @JsonIgnore int afterOutputCount,
+      @JsonIgnore Output countedOutput,
+      @JsonIgnore DiskLoss loss)
       implements NodeAction, FaultStart {
+    /** A kind of call at which a kill can fall. */
+    public enum Output {
+      ANY("after_output_count"),
+      /** The kill falls inside the last counted sync, which has no effect. */
+      SYNC("during_sync"),
+      RENAME("after_rename"),
+      DELETION("after_deletion");
+
+      final String fieldName;
+
+      Output(String fieldName) {
+        this.fieldName = fieldName;
+      }
+    }
+
+    public Kill(int node, boolean losesPower, int afterOutputCount) {
+      this(node, losesPower, afterOutputCount, Output.ANY, DiskLoss.ALL);
+    }
+
+    /** Returns this step at the {@code count}-th further {@code output}, or at once for 0. */
+    public Kill withOutputCount(Output output, int count) {
+      return new Kill(node, losesPower, count, count == 0 ? Output.ANY : output, loss);
+    }
+
+    public Kill withLoss(DiskLoss newLoss) {
+      return new Kill(node, losesPower, afterOutputCount, countedOutput, newLoss);
+    }
+
     public Kill(int node, boolean losesPower) {
       this(node, losesPower, 0);
     }
@@ -234,7 +273,7 @@ public sealed interface Action
 
     @Override
     public Kill mapNodes(IntUnaryOperator mapping) {
-      return new Kill(mapping.applyAsInt(node), losesPower, afterOutputCount);
+      return new Kill(mapping.applyAsInt(node), losesPower, afterOutputCount, countedOutput, loss);
     }
   }
 
@@ -306,6 +345,51 @@ public sealed interface Action
     @Override
     public ReleaseDisk mapNodes(IntUnaryOperator mapping) {
       return new ReleaseDisk(mapping.applyAsInt(node));
+    }
+  }
+
+  /**
+   * Lets {@code afterCallCount} further calls on the node's data directory pass, and makes the next
+   * {@code callCount} fail, or all for {@link DiskHold#ALL_CALLS}. Only the calls count that can
+   * fail in this way. Needs the sandbox.
+   */
+  record DiskError(int node, @JsonIgnore Kind kind, int afterCallCount, int callCount)
+      implements NodeAction, FaultStart {
+    /** How a call fails. */
+    public enum Kind {
+      /** A write returns after a part of its bytes. */
+      SHORTEN_WRITE,
+      /** A call that needs a block gets ENOSPC. */
+      FILL_DISK,
+      /** A write gets EIO. */
+      FAIL_WRITE,
+      /** A sync gets EIO, and a later one still writes its data. */
+      FAIL_SYNC,
+      /** A sync gets EIO, and its data never reaches the disk. */
+      FAIL_WRITEBACK
+    }
+
+    @Override
+    public String getName() {
+      return EnumNames.formatName(kind);
+    }
+
+    @Override
+    public Action createEnd() {
+      return new RepairDisk(node);
+    }
+
+    @Override
+    public DiskError mapNodes(IntUnaryOperator mapping) {
+      return new DiskError(mapping.applyAsInt(node), kind, afterCallCount, callCount);
+    }
+  }
+
+  /** Ends a {@link DiskError}, and restarts the node if a call has failed. A kill ends it too. */
+  record RepairDisk(int node) implements NodeAction {
+    @Override
+    public RepairDisk mapNodes(IntUnaryOperator mapping) {
+      return new RepairDisk(mapping.applyAsInt(node));
     }
   }
 

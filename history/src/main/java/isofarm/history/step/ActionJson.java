@@ -2,6 +2,7 @@ package isofarm.history.step;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
+import isofarm.base.EnumNames;
 import isofarm.base.InvalidInputException;
 import isofarm.base.Json;
 import java.io.IOException;
@@ -17,8 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** The JSON form of a step that is not a request: {@code action}, integers and lists of strings. */
 final class ActionJson {
   /** These fields are omitted if they are 0. */
-  private static final Set<String> OPTIONAL_FIELDS =
-      Set.of("after_message_count", "after_output_count");
+  private static final Set<String> OPTIONAL_FIELDS = Set.of("after_message_count", "loss_seed");
 
   private final String name;
   private final Map<String, Integer> fields;
@@ -53,6 +53,29 @@ final class ActionJson {
         Json.MAPPER.writeTree(generator, value);
       }
     }
+    if (action instanceof Action.Kill kill) {
+      writeKillFields(generator, kill);
+    }
+    writeList(generator, "effects", step.effects());
+  }
+
+  private static void writeKillFields(JsonGenerator generator, Action.Kill kill)
+      throws IOException {
+    if (kill.afterOutputCount() > 0) {
+      generator.writeNumberField(kill.countedOutput().fieldName, kill.afterOutputCount());
+    }
+    if (kill.loss().seed() != 0) {
+      generator.writeNumberField("loss_seed", kill.loss().seed());
+    }
+    writeList(generator, "lost_changes", kill.loss().formatRanges());
+  }
+
+  private static void writeList(JsonGenerator generator, String fieldName, List<String> values)
+      throws IOException {
+    if (!values.isEmpty()) {
+      generator.writeFieldName(fieldName);
+      generator.writeArray(values.toArray(String[]::new), 0, values.size());
+    }
   }
 
   /**
@@ -70,12 +93,13 @@ final class ActionJson {
             ? source.parsePreempt(location, stack)
             : source.parseAction();
     int session = action.hasSession() ? source.takeField("session") : 0;
+    List<String> effects = source.takeList("effects");
     Set<String> unusedNames = new TreeSet<>(source.fields.keySet());
     unusedNames.addAll(source.listFields.keySet());
     if (!unusedNames.isEmpty()) {
       throw new InvalidInputException("action '" + name + "' does not take " + unusedNames);
     }
-    return new Step(session, action, Reply.OK, 0);
+    return new Step(session, action, Reply.OK, 0).withEffects(effects);
   }
 
   private Action parseAction() {
@@ -109,6 +133,13 @@ final class ActionJson {
           new Action.HoldSync(
               takeField("node"), takeField("after_call_count"), takeField("call_count"));
       case "release-disk" -> new Action.ReleaseDisk(takeField("node"));
+      case "shorten-write", "fill-disk", "fail-write", "fail-sync", "fail-writeback" ->
+          new Action.DiskError(
+              takeField("node"),
+              EnumNames.parseName(Action.DiskError.Kind.class, "action", name),
+              takeField("after_call_count"),
+              takeField("call_count"));
+      case "repair-disk" -> new Action.RepairDisk(takeField("node"));
       case "shift-clock" -> new Action.ShiftClock(takeField("node"), takeField("offset_millis"));
       case "restore-clock" -> new Action.RestoreClock(takeField("node"));
       case "stall" -> parseStall(/* holdsOneMessage= */ false);
@@ -131,7 +162,15 @@ final class ActionJson {
   }
 
   private Action parseKill(boolean losesPower) {
-    return new Action.Kill(takeField("node"), losesPower, takeField("after_output_count"));
+    Action.Kill kill = new Action.Kill(takeField("node"), losesPower);
+    for (Action.Kill.Output output : Action.Kill.Output.values()) {
+      if (kill.afterOutputCount() == 0 && fields.containsKey(output.fieldName)) {
+        kill = kill.withOutputCount(output, takeField(output.fieldName));
+      }
+    }
+    return losesPower
+        ? kill.withLoss(DiskLoss.parseRanges(takeField("loss_seed"), takeList("lost_changes")))
+        : kill;
   }
 
   private Action parseStall(boolean holdsOneMessage) {

@@ -20,7 +20,9 @@ public final class SandboxSteps {
   public static boolean needsSandbox(Action action) {
     return action instanceof Action.ShiftClock
         || action instanceof Action.Preempt
-        || (action instanceof Action.Kill kill && kill.afterOutputCount() > 0)
+        || action instanceof Action.DiskError
+        || (action instanceof Action.Kill kill
+            && (kill.afterOutputCount() > 0 || !kill.loss().equals(DiskLoss.ALL)))
         || (action instanceof Action.Stall stall && stall.holdsOneMessage());
   }
 

@@ -2,6 +2,7 @@ package isofarm.history.step;
 
 import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
 import com.fasterxml.jackson.databind.annotation.JsonSerialize;
+import java.util.List;
 import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -14,13 +15,29 @@ import org.jspecify.annotations.Nullable;
  *     blocked or raced
  * @param raced whether the next step was released without waiting for quiescence
  * @param sql the statement that a SQL target ran; present only in case files
+ * @param effects what a disk fault did when this step was recorded, as sentences for the reader
  */
 @JsonSerialize(using = StepJson.Serializer.class)
 @JsonDeserialize(using = StepJson.Deserializer.class)
 public record Step(
-    int session, Action action, Reply reply, int delay, boolean raced, @Nullable String sql) {
+    int session,
+    Action action,
+    Reply reply,
+    int delay,
+    boolean raced,
+    @Nullable String sql,
+    List<String> effects) {
+  public Step(
+      int session, Action action, Reply reply, int delay, boolean raced, @Nullable String sql) {
+    this(session, action, reply, delay, raced, sql, List.of());
+  }
+
   public Step(int session, Action action, Reply reply, int delay) {
     this(session, action, reply, delay, false, null);
+  }
+
+  public Step withEffects(List<String> newEffects) {
+    return new Step(session, action, reply, delay, raced, sql, newEffects);
   }
 
   public boolean isRequest() {
@@ -48,6 +65,8 @@ public record Step(
 
   /** Returns this step with {@code mapping} applied to each node that {@code action} names. */
   public Step mapNodes(IntUnaryOperator mapping) {
-    return isRequest() ? this : new Step(session, action.mapNodes(mapping), reply, delay);
+    return isRequest()
+        ? this
+        : new Step(session, action.mapNodes(mapping), reply, delay).withEffects(effects);
   }
 }

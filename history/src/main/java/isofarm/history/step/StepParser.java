@@ -39,6 +39,10 @@ public final class StepParser {
           "to",
           "after_message_count",
           "after_output_count",
+          "during_sync",
+          "after_rename",
+          "after_deletion",
+          "loss_seed",
           "after_call_count",
           "call_count",
           "offset_millis",
@@ -50,7 +54,8 @@ public final class StepParser {
           "node_count",
           "id",
           "hit_count");
-  private static final Set<String> ACTION_LIST_FIELDS = Set.of("yield_points");
+  private static final Set<String> ACTION_LIST_FIELDS =
+      Set.of("yield_points", "lost_changes", "effects");
   private static final int ABSENT = -1;
 
   /** Marks a step that is {@code blocked} and gives no {@code delay}. */

@@ -94,6 +94,13 @@ class ActionFormatTest {
           {"action":"seed","seed":7,"yield_points":["mysqld+0x1f0"]}
           {"action":"kill","node":1,"after_output_count":3}
           {"action":"power-loss","node":1,"after_output_count":1}
+          {"action":"power-loss","node":1,"during_sync":2,"loss_seed":9}
+          {"action":"power-loss","node":1,"after_rename":1,"lost_changes":["1","4-6"]}
+          {"action":"power-loss","node":1,"effects":["lost the deletion of log"]}
+          {"action":"kill","node":1,"after_deletion":1}
+          {"action":"fail-writeback","node":1,"after_call_count":2,"call_count":1}
+          {"action":"fill-disk","node":1,"after_call_count":0,"call_count":0}
+          {"action":"repair-disk","node":1}
           {"action":"delay-message","from":1,"to":2}
           {"action":"delay-message","from":1,"to":2,"after_message_count":2}
           {"action":"preempt","id":1,"location":"db+1f0","hit_count":2}
@@ -168,6 +175,9 @@ class ActionFormatTest {
       textBlock =
           """
       {"action":"wait"} | unknown action 'wait'
+      {"action":"kill","node":1,"loss_seed":3} | does not take [loss_seed]
+      {"action":"kill","node":1,"during_sync":1,"after_rename":1} | does not take [after_rename]
+      {"action":"power-loss","node":1,"lost_changes":["5-2"]} | from 1 to 1024, got '5-2'
       {"action":"sleep"} | has no field 'millis'
       {"action":"disconnect"} | has no field 'session'
       {"action":"sleep","millis":1,"node":1} | does not take [node]

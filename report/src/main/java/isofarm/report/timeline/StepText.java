@@ -54,20 +54,24 @@ public final class StepText {
     } else if (action instanceof Action.Rotate rotate) {
       return "up to " + rotate.count() + " attempts on other nodes and keys";
     } else if (action instanceof Action.DiskHold hold) {
-      return "%s node %s (%s%s)"
-          .formatted(
-              name,
-              hold.node(),
-              switch (hold.callCount()) {
-                case Action.DiskHold.ALL_CALLS -> "all calls";
-                case 1 -> "1 call";
-                default -> hold.callCount() + " calls";
-              },
-              hold.afterCallCount() == 0 ? "" : " after the next " + hold.afterCallCount());
+      return formatDiskFault(hold, hold.afterCallCount(), hold.callCount());
+    } else if (action instanceof Action.DiskError error) {
+      return formatDiskFault(error, error.afterCallCount(), error.callCount());
+    } else if (action instanceof Action.RepairDisk repair) {
+      return name + " and restart node " + repair.node();
     } else if (action instanceof Action.ShiftClock shift) {
       return name + " node " + shift.node() + " by " + shift.offsetMillis() + " ms";
     } else if (action instanceof Action.Kill kill && kill.afterOutputCount() > 0) {
-      return name + " node " + kill.node() + " after output " + kill.afterOutputCount();
+      return name
+          + " node "
+          + kill.node()
+          + switch (kill.countedOutput()) {
+            case ANY -> " after output ";
+            case SYNC -> " during sync ";
+            case RENAME -> " after rename ";
+            case DELETION -> " after deletion ";
+          }
+          + kill.afterOutputCount();
     } else if (action instanceof Action.NodeAction fault) {
       return name + " node " + fault.node();
     } else if (action instanceof Action.LinkAction link) {
@@ -80,6 +84,20 @@ public final class StepText {
           + (messageCount == 0 ? "" : " after message " + messageCount);
     }
     return name;
+  }
+
+  private static String formatDiskFault(
+      Action.NodeAction fault, int afterCallCount, int callCount) {
+    return "%s node %s (%s%s)"
+        .formatted(
+            fault.getName(),
+            fault.node(),
+            switch (callCount) {
+              case Action.DiskHold.ALL_CALLS -> "all calls";
+              case 1 -> "1 call";
+              default -> callCount + " calls";
+            },
+            afterCallCount == 0 ? "" : " after the next " + afterCallCount);
   }
 
   private static String formatRequest(Request request) {
