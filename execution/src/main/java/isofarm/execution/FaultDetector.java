@@ -61,7 +61,7 @@ final class FaultDetector implements QuiescenceDetector {
   private void awaitIdleTarget(@Nullable Session released) throws InterruptedException {
     sessions.pollReplies(0);
     if (!isSandboxed) {
-      awaitDueReplies();
+      wait.awaitDueReplies(source);
     }
     if (released != null) {
       wait.awaitStatement(released);
@@ -72,12 +72,8 @@ final class FaultDetector implements QuiescenceDetector {
       wait.awaitAllStatements();
     }
     if (isSandboxed) {
-      awaitDueReplies();
+      wait.awaitDueReplies(source);
     }
-  }
-
-  private void awaitDueReplies() throws InterruptedException {
-    wait.awaitReplies(session -> source.isReplyDue(session.number), wait.getReplyTimeoutNanos());
   }
 
   @Override

@@ -40,6 +40,7 @@ final class FaultInjector implements FaultState {
   private final LimitCheck limits;
 
   private final SplitNodes splitNodes = new SplitNodes();
+  private final StepKeys stepKeys = new StepKeys();
   private final BitSet unrecoveredNodes = new BitSet();
 
   /** By node. Its connection to each peer may be stale after a fault, and fail one statement. */
@@ -82,6 +83,7 @@ final class FaultInjector implements FaultState {
               throw new InvalidInputException(problem);
             });
     splitNodes.recordFault(action);
+    keyChoices(session, action);
     if (!action.listNodes().isEmpty()) {
       markLogs(stepIndex, action.getName());
     }
@@ -108,15 +110,30 @@ final class FaultInjector implements FaultState {
 
   }
 
+  private void keyChoices(int session, Action action) {
+    if (isSandboxed()) {
+      deployment.setChoiceKey(stepKeys.computeKey(session, action));
+    }
+  }
+
   /** Pages number steps from 1. */
   private void markLogs(int stepIndex, String name) {
     deployment.markLogs("[isofarm: from step " + (stepIndex + 1) + ", " + name + "]");
   }
 
   private void executeNodeAction(Action.NodeAction action) throws InterruptedException {
+    if (action instanceof Action.Start && deployment.hasDeferredKill(action.node())) {
+      executeNodeAction(new Action.Kill(action.node()));
+    }
     NodeState state = getNodeState(action.node());
     NodeState nextState;
-    if (action instanceof Action.Kill) {
+    if (action instanceof Action.Kill kill
+        && kill.afterOutputCount() > 0
+        && state == NodeState.RUNNING) {
+      recordDisruption();
+      deployment.deferKill(kill);
+      nextState = state;
+    } else if (action instanceof Action.Kill) {
       nextState = NodeState.KILLED;
     } else if (action instanceof Action.Pause) {
       nextState = state == NodeState.RUNNING ? NodeState.PAUSED : state;
@@ -168,6 +185,8 @@ final class FaultInjector implements FaultState {
     int to = action.to();
     if (network == null) {
       throw createUnsupportedError(action);
+    } else if (action instanceof Action.Stall stall && stall.holdsOneMessage()) {
+      network.delayMessage(from, to, stall.afterMessageCount());
     } else if (action instanceof Action.Stall stall) {
       network.stallLink(from, to, stall.afterMessageCount());
     } else if (action instanceof Action.Reset) {
@@ -306,6 +325,7 @@ final class FaultInjector implements FaultState {
   /** Called before the request of {@code release} is sent. */
   void acceptRelease(int stepIndex, Release release) {
     markLogs(stepIndex, release.request().verb().name());
+    keyChoices(release.session(), release.action());
     if (release.raced() && hasNewConnection) {
       // A kill that follows must reach the process that the server forked for this session at once.
       deployment.listProcessIds();

@@ -48,6 +48,6 @@ final class IdleDetector implements QuiescenceDetector {
       wait.awaitAllStatements();
     }
     // This comes last, so that it does nothing in an exact replay.
-    wait.awaitReplies(session -> source.isReplyDue(session.number), wait.getReplyTimeoutNanos());
+    wait.awaitDueReplies(source);
   }
 }

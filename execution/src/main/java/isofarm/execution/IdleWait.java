@@ -83,6 +83,25 @@ final class IdleWait {
     return true;
   }
 
+  /**
+   * Waits for the replies that {@code source} expects now. In the sandbox each reply restarts the
+   * timeout, so that a sleep of the reported length ends at the same time as this wait.
+   */
+  void awaitDueReplies(StatementSource source) throws InterruptedException {
+    Predicate<Session> isDue = session -> source.isReplyDue(session.number);
+    if (driver.getDeployment().getSeed().isEmpty()) {
+      var unused = awaitReplies(isDue, getReplyTimeoutNanos());
+      return;
+    }
+    int timeoutMillis = (int) TimeUnit.NANOSECONDS.toMillis(getReplyTimeoutNanos());
+    while (canAnyReply(isDue)) {
+      if (!sessions.pollReplies(TimeUnit.MILLISECONDS.toNanos(timeoutMillis))) {
+        source.acceptOverdueReply(timeoutMillis);
+        return;
+      }
+    }
+  }
+
   /** Returns whether an outstanding statement passes {@code filter} and is not on a paused node. */
   boolean canAnyReply(Predicate<Session> filter) {
     for (Session session : sessions.getOutstanding()) {

@@ -64,6 +64,9 @@ public interface StatementSource {
     return false;
   }
 
+  /** Reports that a due reply has not arrived in the sandbox within {@code millis} of any other. */
+  default void acceptOverdueReply(int millis) {}
+
   /**
    * Returns false if a recording says that the outstanding statement of {@code session} never
    * replies.

@@ -134,6 +134,9 @@ public final class TestTargets {
       case "sleep" -> new Action.Sleep(Integer.parseInt(first));
       case "connect" -> new Action.Connect(Integer.parseInt(first));
       case "kill" -> new Action.Kill(Integer.parseInt(first));
+      case "killafter" -> new Action.Kill(Integer.parseInt(first), false, Integer.parseInt(second));
+      case "delaymessage" ->
+          new Action.Stall(Integer.parseInt(first), Integer.parseInt(second), 0, true);
       case "powerloss" -> new Action.Kill(Integer.parseInt(first), true);
       case "holdwrite" ->
           new Action.HoldWrite(Integer.parseInt(first), Integer.parseInt(second), 1);

@@ -39,7 +39,21 @@ public final class Node {
 
   /** Kills all processes of the node, and ends a pause. */
   public void kill() {
+    guest.deferKill(0);
     tracerThread.runUnchecked(() -> supervisor.killNode(guest));
+  }
+
+  /**
+   * Kills the node at its first scheduling point after {@code outputCount} further outputs:
+   * messages to other nodes or to clients, and changes of its files. {@link #kill} cancels that.
+   */
+  public void killAfterOutputs(int outputCount) {
+    guest.deferKill(outputCount);
+  }
+
+  /** Whether {@link #killAfterOutputs} has taken effect since the last {@link #kill}. */
+  public boolean hasReachedKill() {
+    return guest.hasReachedKill();
   }
 
   /** Sends {@code signal} to the first process, if that is running. */

@@ -94,13 +94,14 @@ final class Supervisor implements AutoCloseable {
   }
 
   void killNode(GuestNode node) throws IOException {
-    runGuarded(
-        () -> {
-          while (!node.processes.isEmpty()) {
-            machine.processes.killProcess(node.processes.get(node.processes.size() - 1));
-          }
-          node.group.setPaused(false);
-        });
+    runGuarded(() -> killProcesses(node));
+  }
+
+  private void killProcesses(GuestNode node) {
+    while (!node.processes.isEmpty()) {
+      machine.processes.killProcess(node.processes.get(node.processes.size() - 1));
+    }
+    node.group.setPaused(false);
   }
 
   void signalNode(GuestNode node, int signal) throws IOException {
@@ -146,6 +147,9 @@ final class Supervisor implements AutoCloseable {
       GuestThread thread = (GuestThread) machine.scheduler.chooseTask();
       if (!thread.hasPendingCall || dispatcher.dispatchCall(thread)) {
         resumeThread(thread);
+      }
+      while (!machine.nodesToKill.isEmpty()) {
+        killProcesses(machine.nodesToKill.remove());
       }
       machine.clock.runExpiredTimers();
     }

@@ -107,11 +107,12 @@ class FaultTest {
 
   @Test
   void delayedMessageHoldsTheLaterOnesOfItsConnection() throws Exception {
-    link.delayMessage(1, 2500 * MILLISECOND);
+    link.delayMessage(1);
 
     assertThat(exchangeLine("a")).isEqualTo("a\n");
     assertThat(exchangeLine("b") + exchangeLine("c")).isEmpty();
     assertThat(sandbox.isIdle()).isTrue();
+    link.heal();
     assertThat(receiveText()).isEqualTo("b\nc\n");
   }
 

@@ -1,8 +1,10 @@
 package isofarm.target;
 
 import isofarm.base.InconclusiveException;
+import isofarm.base.InvalidInputException;
 import isofarm.config.TargetSpec;
 import isofarm.history.proof.TargetFailure;
+import isofarm.history.step.Action;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -27,6 +29,22 @@ public interface Deployment extends FaultController, AutoCloseable {
    */
   default OptionalInt getSeed() {
     return OptionalInt.empty();
+  }
+
+  /** Makes a sandbox derive its next choices from its seed and {@code key}. */
+  default void setChoiceKey(long key) {}
+
+  /**
+   * Lets a running node make the outputs that {@code kill} counts, and then ends its processes. Its
+   * state stays {@code RUNNING} until it is changed. Only the sandbox can do that.
+   */
+  default void deferKill(Action.Kill kill) {
+    throw new InvalidInputException("the field 'after_output_count' needs the sandbox");
+  }
+
+  /** Returns whether {@code node} has had a {@link #deferKill} since its state was last KILLED. */
+  default boolean hasDeferredKill(int node) {
+    return false;
   }
 
   /** Returns the hash of the execution so far, or null if its seed does not reproduce it. */

@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * @param targetLog the end of the target's log
  * @param repetitions null unless the schedule is a race block; {@code steps} are then its usual
  *     trace
+ * @param traceHash null unless a sandbox started with the schedule's seed, and nothing in it
+ *     depended on real time
  */
 public record Replay(
     List<Step> steps,
@@ -29,7 +31,39 @@ public record Replay(
     List<TargetFailure> failures,
     boolean isComplete,
     String targetLog,
-    @Nullable Repetitions repetitions) {
+    @Nullable Repetitions repetitions,
+    @Nullable String traceHash) {
+  public Replay(
+      List<Step> steps,
+      int[] sourceIndexes,
+      int firstDivergentStep,
+      List<TargetFailure> failures,
+      boolean isComplete,
+      String targetLog,
+      @Nullable Repetitions repetitions) {
+    this(
+        steps,
+        sourceIndexes,
+        firstDivergentStep,
+        failures,
+        isComplete,
+        targetLog,
+        repetitions,
+        null);
+  }
+
+  public Replay withTraceHash(@Nullable String hash) {
+    return new Replay(
+        steps,
+        sourceIndexes,
+        firstDivergentStep,
+        failures,
+        isComplete,
+        targetLog,
+        repetitions,
+        hash);
+  }
+
   public Replay(
       List<Step> steps,
       int[] sourceIndexes,
@@ -78,7 +112,8 @@ public record Replay(
         failures,
         isComplete,
         targetLog,
-        mapped);
+        mapped,
+        traceHash);
   }
 
   /** Returns the failure that ended the replay, or else the first error reply, or else null. */
@@ -89,6 +124,13 @@ public record Replay(
   /** Returns this result with {@code newSteps}, which correspond to {@code steps} one to one. */
   public Replay withSteps(List<Step> newSteps) {
     return new Replay(
-        newSteps, sourceIndexes, firstDivergentStep, failures, isComplete, targetLog, repetitions);
+        newSteps,
+        sourceIndexes,
+        firstDivergentStep,
+        failures,
+        isComplete,
+        targetLog,
+        repetitions,
+        traceHash);
   }
 }

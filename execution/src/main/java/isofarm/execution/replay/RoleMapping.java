@@ -2,7 +2,6 @@ package isofarm.execution.replay;
 
 import isofarm.history.step.Action;
 import isofarm.history.step.NodePermutation;
-import isofarm.history.step.SandboxSteps;
 import isofarm.history.step.Step;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -47,10 +46,7 @@ final class RoleMapping {
         measuredIndexes.set(index);
       }
     }
-    // An exact replay keeps the order of its recording.
-    if (SandboxSteps.findSeed(schedule).isEmpty()) {
-      findDeferredConnects(schedule);
-    }
+    findDeferredConnects(schedule);
   }
 
   private void findDeferredConnects(List<Step> schedule) {

@@ -32,12 +32,14 @@ final class RotationRunner {
   /**
    * Replays {@code schedule}, and repeats it while its replies differ and an election {@link
    * #hasDifferentWinner has another winner}. It is also repeated on an instance without a leader,
-   * since one node can have led all shards by chance.
+   * since one node can have led all shards by chance. An exact replay runs once, because a replay
+   * of its recording would lack the earlier repetitions.
    */
   static Replay replayElection(
       Instance instance, List<Step> schedule, ReplayObserver observer, AdaptiveTimeout timeout)
       throws InterruptedException {
     if (!(instance.getDriver() instanceof RoutingDriver driver)
+        || ScheduleReplay.isExact(instance, schedule)
         || schedule.stream().map(Step::action).noneMatch(Action.AwaitLeader.class::isInstance)) {
       return ScheduleReplay.replayOnce(
           instance, schedule, observer, timeout, IntUnaryOperator.identity());

@@ -9,6 +9,7 @@ import isofarm.history.step.NodePermutation;
 import isofarm.history.step.RaceBlock;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Rotation;
+import isofarm.history.step.SandboxSteps;
 import isofarm.history.step.Step;
 import isofarm.target.Instance;
 import isofarm.target.routing.RoutingDriver;
@@ -80,6 +81,14 @@ public final class ScheduleReplay {
     } catch (UnplannedReleaseException e) {
       return null;
     }
+  }
+
+  /**
+   * Returns whether {@code instance} is a sandbox that started with the seed of {@code schedule}.
+   */
+  static boolean isExact(Instance instance, List<Step> schedule) {
+    return instance.getSeed().isPresent()
+        && instance.getSeed().equals(SandboxSteps.findSeed(schedule));
   }
 
   static boolean needsBatches(List<Step> schedule) {

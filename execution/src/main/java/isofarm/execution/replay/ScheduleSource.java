@@ -8,10 +8,12 @@ import isofarm.execution.StatementSource;
 import isofarm.history.step.Action;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
+import isofarm.history.step.SandboxSteps;
 import isofarm.history.step.Step;
 import isofarm.history.step.Verb;
 import isofarm.target.BatchStep;
 import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -52,6 +54,14 @@ final class ScheduleSource implements StatementSource {
   private int highestSession;
   private int highestReleasedIndex = -1;
   private int releasedIndex;
+
+  /** The value of {@link #highestReleasedIndex} at the latest wait for a due reply that expired. */
+  private int overdueIndex = -1;
+
+  /** The sleep that records that wait, until it is released. */
+  private @Nullable Release elapsedWait;
+
+  private final BitSet nodesWithDeferredKill = new BitSet();
   private boolean isRacing;
   private int remainingRaceCount = Integer.MAX_VALUE;
 
@@ -92,6 +102,13 @@ final class ScheduleSource implements StatementSource {
 
   @Override
   public @Nullable Release chooseRelease() {
+    if (elapsedWait != null) {
+      Release release = elapsedWait;
+      elapsedWait = null;
+      sourceIndexes.add(ADDED_STEP);
+      observer.observeRelease(ADDED_STEP, release);
+      return release;
+    }
     if (roles.measureInitialLeader()) {
       scripts.values().forEach(script -> script.setDefaultNode(getNodeMapping().applyAsInt(1)));
     }
@@ -188,8 +205,8 @@ final class ScheduleSource implements StatementSource {
     Release release = new Release(script.getSession(), action, isRacing);
     if (action instanceof Action.Connect connect) {
       script.acceptConnect(connect.node());
-    } else if (action instanceof Action.Kill kill) {
-      scripts.values().forEach(each -> each.acceptKill(kill.node()));
+    } else if (action instanceof Action.NodeAction nodeAction) {
+      recordNodeAction(nodeAction);
     }
     if (action instanceof Request request) {
       script.acceptRelease(request);
@@ -203,6 +220,17 @@ final class ScheduleSource implements StatementSource {
     sourceIndexes.add(scheduleIndex);
     observer.observeRelease(scheduleIndex, release);
     return release;
+  }
+
+  /** The connections of a node with a deferred kill may work until its start. */
+  private void recordNodeAction(Action.NodeAction action) {
+    if (action instanceof Action.Kill kill && kill.afterOutputCount() > 0) {
+      nodesWithDeferredKill.set(kill.node());
+    } else if (action instanceof Action.Kill
+        || (action instanceof Action.Start && nodesWithDeferredKill.get(action.node()))) {
+      nodesWithDeferredKill.clear(action.node());
+      scripts.values().forEach(each -> each.acceptKill(action.node()));
+    }
   }
 
   /** Plans the recorded steps up to the first that may need a repair, or that blocked or paused. */
@@ -274,10 +302,21 @@ final class ScheduleSource implements StatementSource {
     return index == SessionScript.NO_STEP || !schedule.get(index).reply().equals(Reply.CLOSED);
   }
 
+  /** Without this step, a replay of the new recording would not wait, and so not be exact. */
+  @Override
+  public void acceptOverdueReply(int millis) {
+    if (SandboxSteps.findSeed(schedule).isPresent()) {
+      overdueIndex = highestReleasedIndex;
+      elapsedWait = Release.forElapsedTime(millis);
+    }
+  }
+
   @Override
   public boolean isReplyDue(int session) {
     int index = requireNonNull(scripts.get(session)).getCurrentIndex();
-    if (index == SessionScript.NO_STEP) {
+    if (overdueIndex == highestReleasedIndex) {
+      return false;
+    } else if (index == SessionScript.NO_STEP) {
       return true;
     }
     Step recorded = schedule.get(index);

@@ -6,6 +6,7 @@ import isofarm.sandbox.time.NodeClock;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.Queue;
 
 /** The processes that one command has started, and the state that they share. */
 public final class GuestNode {
@@ -17,11 +18,39 @@ public final class GuestNode {
   int startCount;
   OptionalInt exitCode = OptionalInt.empty();
 
+  private final Queue<GuestNode> nodesToKill;
+
+  /** The outputs after which the node is killed; 0 if no kill is deferred. */
+  private int outputCountBeforeKill;
+
+  private boolean hasReachedKill;
+
   public GuestNode(Machine machine, int number) {
     this.number = number;
     clock = new NodeClock(machine.clock);
     group = machine.scheduler.createGroup();
     choices = machine.choices;
+    nodesToKill = machine.nodesToKill;
+    machine.network.setSendListener(number, this::recordOutput);
+  }
+
+  /** Has the node killed after {@code outputCount} further outputs; 0 cancels that. */
+  public void deferKill(int outputCount) {
+    outputCountBeforeKill = outputCount;
+    hasReachedKill = false;
+  }
+
+  /** Counts a message that the node has sent, or a change of its files. */
+  public void recordOutput() {
+    if (outputCountBeforeKill > 0 && --outputCountBeforeKill == 0) {
+      hasReachedKill = true;
+      nodesToKill.add(this);
+    }
+  }
+
+  /** Whether the node has made the outputs of the latest {@link #deferKill}. */
+  public boolean hasReachedKill() {
+    return hasReachedKill;
   }
 
   /** Returns the exit code of the first process of the last start. */

@@ -7,6 +7,8 @@ import isofarm.sandbox.schedule.Choices;
 import isofarm.sandbox.schedule.Scheduler;
 import isofarm.sandbox.time.VirtualClock;
 import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Queue;
 
 /** The state of one instance. */
 public final class Machine {
@@ -25,6 +27,9 @@ public final class Machine {
   public final FutexTable futexes = new FutexTable();
   public final ProcessTable processes = new ProcessTable(scheduler, futexes);
   public final Network network;
+
+  /** The nodes whose deferred kill is due. The supervisor kills them before any thread runs. */
+  public final Queue<GuestNode> nodesToKill = new ArrayDeque<>();
 
   public Machine(Tracer tracer, InitProcess init, Trace trace, long seed, int cpuCount)
       throws IOException {

@@ -127,7 +127,9 @@ public final class DatagramSocket extends Socket {
       return pendingError != 0 ? -takeError() : -EPIPE;
     }
     bindImplicitly();
-    Link link = network.findLink(this, network.bindings.getNodeNumber(this, destination));
+    int destinationNumber = network.bindings.getNodeNumber(this, destination);
+    network.recordMessage(nodeNumber, destinationNumber);
+    Link link = network.findLink(this, destinationNumber);
     if (link == null) {
       deliverUdpDatagram(bytes, destination);
     } else {

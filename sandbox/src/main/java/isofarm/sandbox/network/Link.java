@@ -5,10 +5,7 @@ import static isofarm.sandbox.time.Nanos.MICROSECOND;
 
 import isofarm.sandbox.schedule.Choices;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,13 +27,16 @@ public final class Link {
   private final int destination;
   private final Choices.Source choices;
 
-  /** The additional latency of single messages, by their number. */
-  private final Map<Long, Long> delays = new HashMap<>();
-
   private final List<Runnable> heldDeliveries = new ArrayList<>();
 
   /** The number of messages that may still arrive. */
   private long countBeforeStall = NO_STALL;
+
+  /** The number of messages that arrive before the one that {@link #delayMessage} holds. */
+  private long countBeforeDelay = NO_STALL;
+
+  /** The connection of the delayed message. */
+  private @Nullable Flow heldFlow;
 
   private long messageCount;
   private long byteCount;
@@ -56,26 +56,28 @@ public final class Link {
     countBeforeStall = Math.min(countBeforeStall, messageCount);
   }
 
-  /** Whether the link is stalled or will stall. */
+  /** Whether the link holds traffic, or will do so. */
   public boolean hasStall() {
-    return countBeforeStall != NO_STALL;
+    return countBeforeStall != NO_STALL || countBeforeDelay != NO_STALL;
   }
 
   /** Ends the stall and delivers the held packets. */
   public void heal() {
     countBeforeStall = NO_STALL;
+    countBeforeDelay = NO_STALL;
+    heldFlow = null;
     List<Runnable> deliveries = List.copyOf(heldDeliveries);
     heldDeliveries.clear();
     deliveries.forEach(Runnable::run);
   }
 
   /**
-   * Delays one message by {@code nanos}, and with it the later packets of its TCP connection.
-   *
-   * @param index 0 for the next message that is sent
+   * Delivers {@code messageCount} more messages, and holds the next one until {@link #heal}, with
+   * the later packets of its TCP connection. Other traffic overtakes it. Does nothing if a message
+   * is delayed already.
    */
-  public void delayMessage(int index, long nanos) {
-    delays.merge(messageCount + index, nanos, Long::sum);
+  public void delayMessage(int messageCount) {
+    countBeforeDelay = Math.min(countBeforeDelay, messageCount);
   }
 
   /** Resets all TCP connections between the two nodes, which discards their bytes in flight. */
@@ -103,11 +105,9 @@ public final class Link {
    * @param length 0 for a TCP packet without data, which is not a message
    */
   void sendPacket(@Nullable Flow flow, int length, Runnable delivery) {
-    long latestUndelayedTime = network.clock.getTime() + MAX_LATENCY;
     long arrivalTime = network.clock.getTime() + choices.chooseValue(MIN_LATENCY, MAX_LATENCY);
     boolean isMessage = flow == null || length > 0;
     if (isMessage) {
-      arrivalTime += Objects.requireNonNullElse(delays.remove(messageCount), 0L);
       messageCount++;
       byteCount += length;
     }
@@ -115,17 +115,17 @@ public final class Link {
       arrivalTime = Math.max(arrivalTime, flow.lastArrivalTime);
       flow.lastArrivalTime = arrivalTime;
     }
-    network.clock.addTimer(
-        arrivalTime,
-        arrivalTime <= latestUndelayedTime,
-        () -> receivePacket(flow != null, isMessage, delivery));
+    network.clock.addTimer(arrivalTime, true, () -> receivePacket(flow, isMessage, delivery));
   }
 
-  private void receivePacket(boolean isReliable, boolean isMessage, Runnable delivery) {
-    if (countBeforeStall > 0) {
-      countBeforeStall -= isMessage && hasStall() ? 1 : 0;
+  private void receivePacket(@Nullable Flow flow, boolean isMessage, Runnable delivery) {
+    if (isMessage && countBeforeDelay != NO_STALL && countBeforeDelay-- == 0) {
+      heldFlow = flow;
+      heldDeliveries.add(delivery);
+    } else if (countBeforeStall > 0 && (flow == null || flow != heldFlow)) {
+      countBeforeStall -= isMessage && countBeforeStall != NO_STALL ? 1 : 0;
       delivery.run();
-    } else if (isReliable) {
+    } else if (flow != null) {
       heldDeliveries.add(delivery);
     }
   }

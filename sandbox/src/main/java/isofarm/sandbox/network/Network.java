@@ -22,9 +22,23 @@ public final class Network {
   private final Choices choices;
   private final Map<Long, Link> links = new HashMap<>();
 
+  /** By node number, what observes each message to another node or to a client. */
+  private final Map<Integer, Runnable> sendListeners = new HashMap<>();
+
   public Network(VirtualClock clock, Choices choices) {
     this.clock = clock;
     this.choices = choices;
+  }
+
+  public void setSendListener(int nodeNumber, Runnable listener) {
+    sendListeners.put(nodeNumber, listener);
+  }
+
+  void recordMessage(int source, int destination) {
+    Runnable listener = sendListeners.get(source);
+    if (listener != null && source != destination) {
+      listener.run();
+    }
   }
 
   public Link getLink(int source, int destination) {

@@ -262,6 +262,7 @@ public final class StreamSocket extends Socket {
     byte[] segment = length == bytes.length ? bytes : Arrays.copyOf(bytes, length);
     unreadByteCount += length;
     sendPacket(length, () -> receiver.deliverSegment(segment, this));
+    network.recordMessage(nodeNumber, remoteNodeNumber);
     return length;
   }
 

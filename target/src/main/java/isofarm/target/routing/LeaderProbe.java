@@ -118,6 +118,7 @@ public final class LeaderProbe {
     List<Integer> running =
         IntStream.rangeClosed(1, deployment.getNodeCount())
             .filter(node -> deployment.getNodeState(node) == NodeState.RUNNING)
+            .filter(node -> !deployment.hasDeferredKill(node))
             .boxed()
             .toList();
     return running.stream()

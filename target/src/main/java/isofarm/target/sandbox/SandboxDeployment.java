@@ -5,6 +5,8 @@ import isofarm.base.InconclusiveException;
 import isofarm.base.InvalidInputException;
 import isofarm.config.TargetSpec;
 import isofarm.history.proof.TargetFailure;
+import isofarm.history.step.Action;
+import isofarm.sandbox.schedule.Choices;
 import isofarm.target.Deployment;
 import isofarm.target.Links;
 import isofarm.target.NodeDisk;
@@ -118,6 +120,21 @@ final class SandboxDeployment implements Deployment {
   @Override
   public OptionalInt getSeed() {
     return OptionalInt.of(seed);
+  }
+
+  @Override
+  public void setChoiceKey(long key) {
+    host.getSandbox().setSeed(Choices.combineKeys(seed, key));
+  }
+
+  @Override
+  public void deferKill(Action.Kill kill) {
+    getNode(kill.node()).deferKill(kill.afterOutputCount());
+  }
+
+  @Override
+  public boolean hasDeferredKill(int node) {
+    return getNode(node).hasDeferredKill();
   }
 
   /** The moment at which the sandbox notices a spinning thread depends on real time. */
@@ -347,7 +364,7 @@ final class SandboxDeployment implements Deployment {
   @Override
   public boolean hasActiveFault() {
     for (SandboxNode node : nodes) {
-      if (node.getState() != NodeState.RUNNING || node.hasClockOffset()) {
+      if (node.getState() != NodeState.RUNNING || node.hasClockOffset() || node.hasDeferredKill()) {
         return true;
       }
     }
@@ -363,6 +380,9 @@ final class SandboxDeployment implements Deployment {
         }
       }
       setClockOffset(node, 0);
+      if (hasDeferredKill(node)) {
+        changeNodeState(node, NodeState.KILLED);
+      }
       if (getNodeState(node) != NodeState.RUNNING) {
         changeNodeState(node, NodeState.RUNNING);
       }

@@ -18,6 +18,11 @@ record SandboxLinks(Sandbox sandbox, List<Node> nodes) implements Links {
   }
 
   @Override
+  public void delayMessage(int from, int to, int afterMessageCount) {
+    getLink(from, to).delayMessage(afterMessageCount);
+  }
+
+  @Override
   public void healLink(int from, int to) {
     getLink(from, to).heal();
   }

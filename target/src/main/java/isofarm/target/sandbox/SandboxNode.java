@@ -38,6 +38,7 @@ final class SandboxNode implements Server {
   private NodeState state = NodeState.RUNNING;
   private long startNanos;
   private int clockOffsetMillis;
+  private boolean hasDeferredKill;
 
   SandboxNode(
       SandboxHost host,
@@ -107,6 +108,18 @@ final class SandboxNode implements Server {
               }
               return newState;
             });
+    hasDeferredKill &= state != NodeState.KILLED;
+  }
+
+  void deferKill(int outputCount) {
+    if (!hasDeferredKill) {
+      hasDeferredKill = true;
+      node.killAfterOutputs(outputCount);
+    }
+  }
+
+  boolean hasDeferredKill() {
+    return hasDeferredKill;
   }
 
   Duration getUptime() {
@@ -128,6 +141,7 @@ final class SandboxNode implements Server {
   boolean hasExited() {
     OptionalInt exitCode = node.getExitCode();
     return state != NodeState.KILLED
+        && !node.hasReachedKill()
         && exitCode.isPresent()
         && (exitCode.getAsInt() != 0 || !node.isRunning());
   }
