@@ -19,7 +19,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -80,30 +79,25 @@ class ArchiveSimulationTest {
         .isEqualTo(FarmDriver.writeSnapshot(actual.farm.machine));
   }
 
+  /** Every period has the same bugs and edits, so that only a leak can raise its peak. */
   @Test
   void findingsAndRetestsInMemoryDoNotGrowWithTheNights() {
     RandomNights nights = new RandomNights(new FarmDriver(directory), 1);
-    List<Integer> recordCounts = new ArrayList<>();
+    List<Integer> peaks = new ArrayList<>();
 
-    for (int night = 0; night < 180; night++) {
-      nights.runNight();
-      nights.farm.coordinator.archiveDueCampaigns();
-
-      recordCounts.add(
-          nights.farm.machine.readState(
-              view ->
-                  view.state.findings.size()
-                      + view.state.campaigns.stream().mapToInt(each -> each.replays.size()).sum()));
+    for (int period = 0; period < 6; period++) {
+      nights.restartSequence(1);
+      int peak = 0;
+      for (int night = 0; night < 40; night++) {
+        nights.runNight();
+        nights.farm.coordinator.archiveDueCampaigns();
+        peak = Math.max(peak, nights.countRecords());
+      }
+      peaks.add(peak);
     }
 
-    // The peaks depend on how long bugs stay open. A leak also raises what remains after their
-    // fixes.
-    assertThat(Collections.max(recordCounts.subList(90, 180)))
-        .as("%s", recordCounts)
-        .isLessThan(Collections.max(recordCounts.subList(0, 90)) * 3 / 2);
-    assertThat(Collections.min(recordCounts.subList(120, 180)))
-        .as("%s", recordCounts)
-        .isLessThan(Collections.min(recordCounts.subList(30, 90)) * 3 / 2);
+    // The bounded samples of the groups fill during the first periods.
+    assertThat(peaks.get(5)).as("%s", peaks).isLessThanOrEqualTo(peaks.get(4));
   }
 
   private record Trigger(int bug, int variant) {}
@@ -142,6 +136,19 @@ class ArchiveSimulationTest {
           .sorted()
           .forEach(results::add);
       return results;
+    }
+
+    int countRecords() {
+      return farm.machine.readState(
+          view ->
+              view.state.findings.size()
+                  + view.state.campaigns.stream().mapToInt(each -> each.replays.size()).sum());
+    }
+
+    void restartSequence(int seed) {
+      random.setSeed(new SplittableRandom(seed).nextLong());
+      enabledBugs.clear();
+      night = 0;
     }
 
     void runNight() {
