@@ -173,7 +173,7 @@ class ArchitectureTest {
         .should()
         .dependOnClassesThat()
         .haveNameMatching(
-            "isofarm\\.(sandbox\\..*|target\\.(CpuAffinity|(disk|host|network|process|sandbox|syscall|thread)\\..*))")
+            "isofarm\\.(sandbox\\.(?!preempt\\.(Hit|Preemption|Preemption\\$State|SiteKind)$).*|target\\.(CpuAffinity|(disk|host|network|process|sandbox|syscall|thread)\\..*))")
         .check(PRODUCT);
   }
 

@@ -56,6 +56,9 @@ public final class Executor {
   /** Null if the target has one node and no faults. */
   private final @Nullable FaultInjector faults;
 
+  /** Null unless the source suspends threads. */
+  private final @Nullable Preemptions preemptions;
+
   private final ReplyInterner interner = new ReplyInterner();
 
   private final TargetClock clock;
@@ -91,19 +94,46 @@ public final class Executor {
     LimitCheck limits = new LimitCheck(instance.getLimits(), sessions, this::getSteps);
     dataMask = new ReturnedDataMask(instance.getReplyMask(), this::getSteps);
     errorReplies = new ErrorReplyLog(instance, limits);
+    preemptions = source.hasPreemptions() ? Preemptions.forInstance(instance) : null;
+    // A probe could wait for a suspended thread.
     QuiescenceDetector lockDetector =
-        driver.getInfo().features().contains(Feature.WAITS)
+        preemptions == null && driver.getInfo().features().contains(Feature.WAITS)
             ? new ProbingDetector(driver, sessions, source, instance::isSandboxIdle)
             : driver instanceof RoutingDriver routing && instance.getSeed().isPresent()
-                ? new IdleDetector(routing, sessions, source)
+                ? new IdleDetector(routing, sessions, source, this::hasSuspendedThread)
                 : new TimeoutDetector(driver, sessions, source, timeout);
     if (driver instanceof RoutingDriver routing) {
       faults = new FaultInjector(routing, sessions, limits);
-      detector = new FaultDetector(routing, sessions, source, lockDetector);
+      QuiescenceDetector faultDetector = new FaultDetector(routing, sessions, source, lockDetector);
+      detector =
+          preemptions == null
+              ? faultDetector
+              : new PreemptionDetector(routing, sessions, faultDetector);
       source.acceptFaultState(faults);
     } else {
       faults = null;
       detector = lockDetector;
+    }
+  }
+
+  private boolean hasSuspendedThread() {
+    return preemptions != null && preemptions.hasSuspendedThread();
+  }
+
+  /** Returns whether a thread was suspended. */
+  private boolean resumeAllThreads() {
+    return preemptions != null && preemptions.resumeAllThreads();
+  }
+
+  private void armPreemptions(Release release) {
+    if (preemptions != null) {
+      source.armPreemptions(release, preemptions);
+    }
+  }
+
+  private void disarmPreemptions() {
+    if (preemptions != null) {
+      preemptions.disarmPreemptions();
     }
   }
 
@@ -171,6 +201,7 @@ public final class Executor {
    * history lacks these writes, so the run cannot continue afterwards.
    */
   public void checkRefusedCommits() throws InterruptedException {
+    resumeAllThreads();
     try {
       if (faults != null && !hasTerminalFailure()) {
         faults.requireRefusedCommits(getSteps());
@@ -334,6 +365,7 @@ public final class Executor {
   }
 
   private void executeNextStep() throws InterruptedException {
+    disarmPreemptions();
     Release release = source.chooseRelease();
     batches.checkRelease(release);
     if (release != null
@@ -353,6 +385,8 @@ public final class Executor {
       // No step followed, so this one did not race after all.
       racing.isRaced = false;
       settleTarget(racing);
+    } else if (resumeAllThreads()) {
+      settleTarget(null);
     } else if (source.isAwaitingInput()) {
       boolean isStalled = stallTimer.hasExpired();
       if (sessions.pollReplies(0)) {
@@ -388,6 +422,7 @@ public final class Executor {
       raceTimer.prepareRelease(release);
     }
     sessions.startRelease(release, steps.getSize(), batchedReply != null);
+    armPreemptions(release);
     steps.reserveStep();
     interner.rememberRequest(release.request());
     Session released = sessions.getSession(release.session());
@@ -426,6 +461,15 @@ public final class Executor {
     int stepIndex = steps.getSize();
     steps.reserveStep();
     steps.setStep(stepIndex, new Step(session, action, Reply.OK, 0));
+    if (action instanceof Action.Preempt) {
+      return; // The source has armed it for the preceding step.
+    }
+    armPreemptions(release);
+    if (action instanceof Action.Quiesce
+        || action instanceof Action.Clear
+        || action instanceof Action.AwaitRecovery) {
+      resumeAllThreads(); // What these steps prove assumes that every thread can run.
+    }
     if (action instanceof Action.Batch || action instanceof Action.Seed) {
       return; // The source plans the batches, and the instance has got its seed at its start.
     } else if (action instanceof Action.ProbeLeader probe) {
@@ -440,6 +484,16 @@ public final class Executor {
         settleTarget(null);
       }
       return;
+    } else if (action instanceof Action.ResumeThread resume) {
+      if (preemptions != null) {
+        preemptions.resumeThread(resume.id());
+        settleTarget(null);
+      }
+      return;
+    } else if (action instanceof Action.Sleep sleep && preemptions != null && !release.raced()) {
+      // A timer may fire at any time of the sleep, and its thread can be suspended only briefly.
+      var unused =
+          clock.sleepUntil(preemptions::hasNewHit, Duration.ofMillis(sleep.millis()).toNanos());
     } else if (action instanceof Action.Delay delay) {
       clock.sleepRunningMillis(release.raced() ? 0 : delay.millis());
     } else if (action instanceof Action.Clear) {
@@ -455,14 +509,20 @@ public final class Executor {
     } else {
       throw FaultInjector.createUnsupportedError(action);
     }
+    disarmPreemptions();
     // The round trip lets the target notice a closed connection, and shows a crash that a timer
-    // caused.
-    checkHealth();
+    // caused. It could wait for a suspended thread.
+    if (hasSuspendedThread() && driver instanceof RoutingDriver routing) {
+      routing.getDeployment().checkProcesses();
+    } else {
+      checkHealth();
+    }
     detector.awaitWakeUps(stepIndex);
     recordReplies();
   }
 
   private void checkHealth() throws InterruptedException {
+    resumeAllThreads();
     if (raceTimer != null) {
       raceTimer.resumeThread(); // The suspended thread may be the one that answers.
     }
@@ -549,7 +609,8 @@ public final class Executor {
     if (faults != null) {
       faults.acceptReply(session, reply);
     }
-    if (faults == null || !faults.explainsError(session, reply)) {
+    if ((preemptions == null || !preemptions.explainsError(session, reply))
+        && (faults == null || !faults.explainsError(session, reply))) {
       errorReplies.recordReply(session, reply, steps.getSize());
     }
     source.acceptReply(session.number, reply);

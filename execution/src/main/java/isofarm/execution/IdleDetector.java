@@ -4,6 +4,7 @@ import isofarm.history.step.Verb;
 import isofarm.target.TargetFailureException;
 import isofarm.target.routing.RoutingDriver;
 import java.time.Duration;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,8 +22,14 @@ final class IdleDetector implements QuiescenceDetector {
   private final Sessions sessions;
   private final StatementSource source;
   private final IdleWait wait;
+  private final BooleanSupplier hasSuspendedThread;
 
-  IdleDetector(RoutingDriver driver, Sessions sessions, StatementSource source) {
+  IdleDetector(
+      RoutingDriver driver,
+      Sessions sessions,
+      StatementSource source,
+      BooleanSupplier hasSuspendedThread) {
+    this.hasSuspendedThread = hasSuspendedThread;
     this.driver = driver;
     this.sessions = sessions;
     this.source = source;
@@ -32,11 +39,8 @@ final class IdleDetector implements QuiescenceDetector {
   @Override
   public void awaitQuiescence(@Nullable Session released) throws InterruptedException {
     if (released != null) {
-      if (sessions.hasPossibleHolder(released)) {
+      if (sessions.hasPossibleHolder(released) || !awaitReplyOrSuspension(released)) {
         wait.awaitStatement(released);
-      } else if (!wait.awaitReplies(released::equals, sessions.computeTimeout().toNanos())) {
-        throw TargetFailureException.forTimeout(
-            released.request.verb().name(), driver.getStatementTimeout());
       }
       // A reply that followed another session's may include a lock wait, such as a deadlock's.
       wait.recordLatency(sessions.getAnswered().size() == 1 ? released : null);
@@ -49,5 +53,21 @@ final class IdleDetector implements QuiescenceDetector {
     }
     // This comes last, so that it does nothing in an exact replay.
     wait.awaitDueReplies(source);
+  }
+
+  /** Returns false if a thread is suspended, which may be what {@code released} waits for. */
+  private boolean awaitReplyOrSuspension(Session released) throws InterruptedException {
+    long deadlineNanos = sessions.getNanos() + sessions.computeTimeout().toNanos();
+    while (!hasSuspendedThread.getAsBoolean()) {
+      long remainingNanos = deadlineNanos - sessions.getNanos();
+      if (remainingNanos <= 0) {
+        throw TargetFailureException.forTimeout(
+            released.request.verb().name(), driver.getStatementTimeout());
+      } else if (wait.awaitReplies(
+          released::equals, Math.min(remainingNanos, MIN_TIMEOUT.toNanos()))) {
+        return true;
+      }
+    }
+    return false;
   }
 }

@@ -37,6 +37,17 @@ public interface StatementSource {
     return false;
   }
 
+  /** Returns whether this source may suspend threads, which changes how each step is awaited. */
+  default boolean hasPreemptions() {
+    return false;
+  }
+
+  /**
+   * Arms the preemptions that can happen during {@code release}, the latest one. Called only if
+   * {@link #hasPreemptions}. An {@link isofarm.history.step.Action.Preempt} step then records each.
+   */
+  default void armPreemptions(Release release, ThreadControl threads) {}
+
   /** Returns whether a {@link Lookahead} must not assume that the latest release succeeds. */
   default boolean needsReply() {
     return false;

@@ -3,6 +3,7 @@ package isofarm.search;
 import isofarm.execution.FaultState;
 import isofarm.execution.Release;
 import isofarm.execution.StatementSource;
+import isofarm.execution.ThreadControl;
 import isofarm.history.step.Action;
 import isofarm.history.step.Reply;
 import java.util.ArrayDeque;
@@ -69,6 +70,16 @@ final class ExactSource implements StatementSource {
   @Override
   public void acceptFaultState(FaultState state) {
     source.acceptFaultState(state);
+  }
+
+  @Override
+  public boolean hasPreemptions() {
+    return source.hasPreemptions();
+  }
+
+  @Override
+  public void armPreemptions(Release release, ThreadControl threads) {
+    source.armPreemptions(release, threads);
   }
 
   @Override

@@ -26,6 +26,7 @@ import isofarm.search.plan.ContinuousPlan;
 import isofarm.search.plan.PlanLimits;
 import isofarm.search.plan.PlanListener;
 import isofarm.search.plan.RoundPlan;
+import isofarm.search.preempt.PreemptionSource;
 import isofarm.search.proxy.ProxySource;
 import isofarm.search.strategy.StrategyName;
 import isofarm.search.swarm.Parameter;
@@ -62,6 +63,7 @@ final class RunGenerator implements PlanListener {
   private final @Nullable Lookahead lookahead;
   private final @Nullable FaultSource faults;
   private final RunTally tally;
+  private final @Nullable PreemptionSource preemptions;
   private Supplier<List<Step>> history = List::of;
   private LongConsumer sleeper = millis -> {};
   private @Nullable ExactSource exactSource;
@@ -70,6 +72,7 @@ final class RunGenerator implements PlanListener {
     StrategyName strategy = StrategyName.parseName(parameters.strategy());
     TargetInfo target = selectUsableFeatures(campaign, info, strategy, seed);
     SeededRandom random = new SeededRandom(seed);
+    boolean preempts = parameters.races() == RaceMode.PREEMPTIONS;
     Workload workload =
         new Workload(target, new TransactionModes(campaign), campaign.model(), random);
     SettingsSampler sampler =
@@ -82,7 +85,9 @@ final class RunGenerator implements PlanListener {
             // The set-up check may have lowered the campaign's sessions.
             Math.min(parameters.sessionCount(), campaign.search().sessions().maximum()),
             parameters.operationCount(),
-            strategy.isScheduled() ? parameters.races() : RaceMode.STATEMENTS,
+            !strategy.isScheduled()
+                ? RaceMode.STATEMENTS
+                : preempts ? RaceMode.NONE : parameters.races(),
             parameters.spanLimit());
     Plan plan =
         strategy.usesRounds()
@@ -123,6 +128,7 @@ final class RunGenerator implements PlanListener {
             : null;
     tally =
         new RunTally(lookahead != null ? lookahead : faults != null ? faults : source, coverage);
+    preemptions = preempts ? new PreemptionSource(tally, dispatcher, seed) : null;
   }
 
   /** Creates a run whose statements come from external clients. */
@@ -131,6 +137,7 @@ final class RunGenerator implements PlanListener {
     lookahead = null;
     faults = null;
     tally = new RunTally(proxy, coverage);
+    preemptions = null;
   }
 
   @Override
@@ -148,7 +155,9 @@ final class RunGenerator implements PlanListener {
    * rounds.
    */
   private void resolveStepIndex(int dispatcherIndex, IntConsumer consumer) {
-    int addedCount = exactSource == null ? 0 : exactSource.getAddedCount();
+    int addedCount =
+        (exactSource == null ? 0 : exactSource.getAddedCount())
+            + (preemptions == null ? 0 : preemptions.getAddedCount());
     if (faults != null) {
       consumer.accept(faults.getStepCount() + addedCount);
     } else if (lookahead == null) {
@@ -177,8 +186,16 @@ final class RunGenerator implements PlanListener {
     history = newHistory;
   }
 
-  boolean hasOutages() {
-    return faults != null && faults.hasOutages();
+  boolean hasSlowSteps() {
+    return preemptions != null || (faults != null && faults.hasOutages());
+  }
+
+  /** Continues the run with the statements of {@code newSource}, and without preemptions. */
+  void replaceSource(StatementSource newSource) {
+    if (preemptions != null) {
+      preemptions.stopPreemptions();
+    }
+    tally.replaceSource(newSource);
   }
 
   RunTally getSource() {
@@ -187,7 +204,7 @@ final class RunGenerator implements PlanListener {
 
   /** Returns the source to execute instead of {@link #getSource} on a sandbox with {@code seed}. */
   ExactSource createExactSource(int seed) {
-    exactSource = new ExactSource(tally, seed);
+    exactSource = new ExactSource(preemptions == null ? tally : preemptions, seed);
     return exactSource;
   }
 
@@ -212,7 +229,7 @@ final class RunGenerator implements PlanListener {
         (int) statistics.operationCount(),
         dispatcher == null ? 0 : dispatcher.getSpanLimit(),
         coverage.encodePatterns(),
-        false,
+        preemptions != null && preemptions.isTargetSerial(),
         faults == null ? null : faults.getTimeouts());
   }
 
@@ -223,6 +240,11 @@ final class RunGenerator implements PlanListener {
     if (campaign.target().protocol() == Protocol.POSTGRESQL
         && !random.drawChance(POSTGRESQL_DISCONNECT_RUN_PERCENT)) {
       weights.put(Parameter.DISCONNECT.toString(), List.of(1, 0));
+      weights.put(Parameter.WAITER_DISCONNECT.toString(), List.of(1, 0));
+    }
+    if (parameters.races() == RaceMode.PREEMPTIONS) {
+      // A preemption replaces a pause point, and would pass for a lock wait that can be cancelled.
+      weights.put(Parameter.YIELDS.toString(), List.of(1, 0, 0));
       weights.put(Parameter.WAITER_DISCONNECT.toString(), List.of(1, 0));
     }
     return weights;

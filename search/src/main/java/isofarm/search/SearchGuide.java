@@ -37,6 +37,7 @@ public final class SearchGuide {
   /** The modes differ in speed and in start time. */
   private final Map<RunMode, RunLengthPolicy> lengthPolicies = new EnumMap<>(RunMode.class);
 
+  private final RunLengthPolicy preemptionLengthPolicy;
   private final ModePolicy modePolicy;
   private final RacePolicy racePolicy;
 
@@ -60,6 +61,7 @@ public final class SearchGuide {
     racePolicy = new RacePolicy(campaign, allowsDefaultRaces);
     settings = campaign.search();
     duration = campaign.duration();
+    preemptionLengthPolicy = new RunLengthPolicy(campaign);
     modePolicy = new ModePolicy(campaign, allowsDefaultRaces);
     for (RunMode mode : RunMode.values()) {
       lengthPolicies.put(mode, new RunLengthPolicy(campaign));
@@ -92,13 +94,13 @@ public final class SearchGuide {
         random.drawInteger(settings.sessions().minimum(), settings.sessions().maximum());
     RaceMode races = racePolicy.chooseMode(seed);
     RunMode mode = modePolicy.chooseMode(races, hasSandbox);
-    RunLengthPolicy lengthPolicy = getLengthPolicy(mode);
+    RunLengthPolicy lengthPolicy = getLengthPolicy(races, mode);
     boolean avoidsKnownBugs = random.drawChance(AVOIDING_PERCENT);
     RunLength ordinary = lengthPolicy.chooseLength(random);
     RunLength length =
         races.racesStatements() ? lengthPolicy.chooseRaceLength(ordinary, races) : ordinary;
     int sleepMillis =
-        races.racesStatements()
+        races.racesStatements() || races == RaceMode.PREEMPTIONS
             ? 0
             : SleepPolicy.drawSleepMillis(lengthPolicy.estimateTime(length), duration, random);
     return new RunParameters(
@@ -115,8 +117,10 @@ public final class SearchGuide {
         mode);
   }
 
-  private RunLengthPolicy getLengthPolicy(RunMode mode) {
-    return Objects.requireNonNull(lengthPolicies.get(mode));
+  private RunLengthPolicy getLengthPolicy(RaceMode races, RunMode mode) {
+    return races == RaceMode.PREEMPTIONS
+        ? preemptionLengthPolicy
+        : Objects.requireNonNull(lengthPolicies.get(mode));
   }
 
   public void acceptFeedback(RunParameters parameters, RunFeedback feedback) {
@@ -124,7 +128,10 @@ public final class SearchGuide {
       racePolicy.acceptFeedback(parameters.races(), feedback);
       return;
     }
-    getLengthPolicy(parameters.mode()).acceptFeedback(feedback);
+    getLengthPolicy(parameters.races(), parameters.mode()).acceptFeedback(feedback);
+    if (parameters.races() == RaceMode.PREEMPTIONS) {
+      racePolicy.acceptFeedback(parameters.races(), feedback);
+    }
     if (parameters.timeouts() == null && feedback.timeouts() != null) {
       measuredTimeouts.add(feedback.timeouts());
       measuredTimeouts.sort(Comparator.comparingInt(TargetTimeouts::failoverMillis));

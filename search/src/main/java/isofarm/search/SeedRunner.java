@@ -16,6 +16,8 @@ import isofarm.history.proof.Failure;
 import isofarm.history.run.RunMode;
 import isofarm.history.run.RunParameters;
 import isofarm.history.step.Action;
+import isofarm.history.step.PreemptionSteps;
+import isofarm.history.step.SourceFrame;
 import isofarm.history.step.Step;
 import isofarm.history.step.Transactions;
 import isofarm.history.table.History;
@@ -24,9 +26,11 @@ import isofarm.search.audit.WriteAudit;
 import isofarm.search.feedback.Fingerprinter;
 import isofarm.search.proxy.ProxySource;
 import isofarm.target.Instance;
+import isofarm.target.Preemptor;
 import isofarm.target.TargetClock;
 import java.time.Duration;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -54,8 +58,8 @@ public final class SeedRunner {
   private static final int SPARSE_GROWTH_FACTOR = 8;
 
   /**
-   * Outages make the average step a hundred times slower, so such a run is checked whenever it has
-   * grown by an eighth.
+   * Outages and preemptions make the average step many times slower, so such a run is checked
+   * whenever it has grown by an eighth.
    */
   private static final int OUTAGE_GROWTH_DIVISOR = 8;
 
@@ -82,6 +86,7 @@ public final class SeedRunner {
   private final WriteAudit audit;
   private final Set<ConsistencyModel> violatedModels = EnumSet.noneOf(ConsistencyModel.class);
   private final Set<SightingKey> reportedSightings = new HashSet<>();
+  private final Map<String, List<SourceFrame>> stacksByLocation = new HashMap<>();
 
   /** Null unless the workload comes from external clients. */
   private @Nullable ProxySource proxy;
@@ -230,13 +235,13 @@ public final class SeedRunner {
     while (executor.executeSteps(checkStepCount, PROGRESS_INTERVAL)) {
       int stepCount = executor.getStepCount();
       if (stepCount >= checkStepCount) {
-        if (stepCount < (generator.hasOutages() ? SPARSE_STEP_COUNT : DOUBLING_STEP_COUNT)
+        if (stepCount < (generator.hasSlowSteps() ? SPARSE_STEP_COUNT : DOUBLING_STEP_COUNT)
             || generator.summarizeCounts().operationCount()
                 < LAST_PREFIX_SHARE * plannedOperationCount) {
           checkPrefix(executor.getSteps());
         }
         checkStepCount =
-            generator.hasOutages() && stepCount < SPARSE_STEP_COUNT
+            generator.hasSlowSteps() && stepCount < SPARSE_STEP_COUNT
                 ? stepCount + stepCount / OUTAGE_GROWTH_DIVISOR
                 : computeNextCheckStepCount(stepCount);
       }
@@ -273,14 +278,12 @@ public final class SeedRunner {
     }
     AtomicInteger lastSession =
         new AtomicInteger(executor.getSteps().stream().mapToInt(Step::session).max().orElse(0));
-    generator
-        .getSource()
-        .replaceSource(
-            audit.auditRun(
-                missingWrites,
-                suspectedWrites,
-                executor.listActiveSessions(),
-                lastSession::incrementAndGet));
+    generator.replaceSource(
+        audit.auditRun(
+            missingWrites,
+            suspectedWrites,
+            executor.listActiveSessions(),
+            lastSession::incrementAndGet));
     executor.reopenRun();
     while (executor.executeSteps(Integer.MAX_VALUE, PROGRESS_INTERVAL)) {
       // To stop at the end of the campaign could turn a lost write into exit code 0.
@@ -326,6 +329,22 @@ public final class SeedRunner {
             });
   }
 
+  /** Adds the source frames of each preemption, which only a failure is worth. */
+  private List<Step> describePreemptions(List<Step> steps) {
+    Preemptor preemptor = instance.getPreemptor();
+    return preemptor == null || !PreemptionSteps.hasPreemption(steps)
+        ? steps
+        : PreemptionSteps.mapPreemptions(
+            steps,
+            preempt ->
+                new Action.Preempt(
+                    preempt.id(),
+                    preempt.location(),
+                    preempt.hitCount(),
+                    stacksByLocation.computeIfAbsent(
+                        preempt.location(), preemptor::describeLocation)));
+  }
+
   /** Reports the keys of {@code failures}. Each maps to the length of a prefix that shows it. */
   private void reportFailures(List<Step> steps, Map<Failure, Integer> failures) {
     if (failures.isEmpty()) {
@@ -337,7 +356,7 @@ public final class SeedRunner {
     Transactions transactions = Transactions.splitSteps(steps);
     Fingerprinter fingerprinter = new Fingerprinter(steps, transactions, generator.getRounds());
     listener.acceptSightings(
-        steps,
+        describePreemptions(steps),
         failures.keySet().stream()
             .map(
                 failure ->

@@ -2,6 +2,7 @@ package isofarm.target;
 
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 
 /**
  * Target time, which governs statements, timeouts and recoveries. Leases and budgets use host time,
@@ -17,6 +18,16 @@ public interface TargetClock {
 
   default void sleepMillis(long durationMillis) throws InterruptedException {
     sleepNanos(TimeUnit.MILLISECONDS.toNanos(durationMillis));
+  }
+
+  /**
+   * Lets the target run until {@code condition} holds, and returns whether it does within {@code
+   * timeoutNanos}. Only a sandbox can end the wait early.
+   */
+  default boolean sleepUntil(BooleanSupplier condition, long timeoutNanos)
+      throws InterruptedException {
+    sleepNanos(timeoutNanos);
+    return condition.getAsBoolean();
   }
 
   /** Returns a monotonic time that does not advance while the whole host is suspended. */

@@ -2,6 +2,7 @@ package isofarm.history.step;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 
 /** Interprets the {@link Action.Preempt} steps of a schedule. */
 public final class PreemptionSteps {
@@ -9,6 +10,17 @@ public final class PreemptionSteps {
 
   public static boolean hasPreemption(List<Step> steps) {
     return steps.stream().anyMatch(step -> step.action() instanceof Action.Preempt);
+  }
+
+  /** Returns {@code steps} with {@code mapping} applied to each preemption, in order. */
+  public static List<Step> mapPreemptions(List<Step> steps, UnaryOperator<Action.Preempt> mapping) {
+    return steps.stream()
+        .map(
+            step ->
+                step.action() instanceof Action.Preempt preempt
+                    ? new Step(0, mapping.apply(preempt), Reply.OK, 0)
+                    : step)
+        .toList();
   }
 
   /** Returns the innermost frame outside the language's runtime and standard library, if any. */

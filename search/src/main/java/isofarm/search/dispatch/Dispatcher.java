@@ -8,7 +8,10 @@ import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
 import isofarm.history.step.Verb;
 import isofarm.search.swarm.SeededRandom;
+import isofarm.search.workload.Conflict;
+import isofarm.search.workload.ConflictProgram;
 import isofarm.search.workload.Program;
+import isofarm.search.workload.RoundContext;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -61,6 +64,7 @@ public final class Dispatcher implements StatementSource {
   private final Queue<Release> pendingActions = new ArrayDeque<>();
 
   private @Nullable RunningStage current;
+  private @Nullable RoundContext latestRound;
   private int backgroundCount;
   private boolean isProbingLimit;
   private int stepCount;
@@ -206,6 +210,35 @@ public final class Dispatcher implements StatementSource {
     return random.drawInteger(probe.findLastBegin() + 2, probe.statements().size());
   }
 
+  /**
+   * Starts the statements of {@code conflict} after {@code delaySteps}, because the latest step has
+   * suspended a thread. Returns null if there are none.
+   */
+  public @Nullable ConflictProgram injectConflict(Conflict conflict, int delaySteps) {
+    RunningProgram suspended = lastReleased;
+    RoundContext round = suspended == null ? null : suspended.getInjector().getRound();
+    round = round == null ? latestRound : round;
+    if (round == null || backgroundCount >= 2 * BACKGROUND_LIMIT || isEnding()) {
+      return null;
+    }
+    ConflictProgram result =
+        ConflictProgram.createProgram(
+            round,
+            conflict,
+            suspended == null || (!suspended.isOutstanding() && random.drawChance(50))
+                ? null
+                : suspended.program);
+    if (result.program().statements().isEmpty()) {
+      return null;
+    }
+    // An earlier conflict may be what the suspended thread serves, or may be unfinished.
+    RunningProgram task = addTask(result.program(), null);
+    tasks.remove(task);
+    tasks.add(0, task);
+    task.suspendTask(delaySteps);
+    return result;
+  }
+
   private static boolean drawDisconnect(RunningProgram task, Verb verb) {
     return task.getInjector().drawDisconnect(verb, task.hasContinuation());
   }
@@ -264,6 +297,8 @@ public final class Dispatcher implements StatementSource {
     }
     while (current != null) {
       Stage stage = current.stage;
+      RoundContext round = stage.injector().getRound();
+      latestRound = round == null ? latestRound : round;
       // The final reads form a stage with a concurrency of 1, which is never cut short.
       while (current.tasks.size() < stage.concurrency()
           && (!isEnding() || stage.concurrency() == 1)

@@ -2,6 +2,7 @@ package isofarm.search.dispatch;
 
 import isofarm.history.step.Verb;
 import isofarm.search.workload.Program;
+import isofarm.search.workload.RoundContext;
 import org.jspecify.annotations.Nullable;
 
 /** Starts background programs between the statements of a stage. They take precedence. */
@@ -19,6 +20,11 @@ public interface Injector {
 
   /** Returns the program to start while {@code paused} is at a pause point, or null. */
   default @Nullable Program injectPauseProbe(Program paused) {
+    return null;
+  }
+
+  /** Returns the round whose keys the stage uses, or null. */
+  default @Nullable RoundContext getRound() {
     return null;
   }
 

@@ -87,6 +87,11 @@ final class RoundInjector implements Injector {
   }
 
   @Override
+  public RoundContext getRound() {
+    return round;
+  }
+
+  @Override
   public @Nullable Program injectPauseProbe(Program paused) {
     return random.drawChance(pauseProbePercent)
         ? AuxiliaryPrograms.createPauseProbe(round, paused)

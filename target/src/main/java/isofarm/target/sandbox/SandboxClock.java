@@ -53,6 +53,12 @@ final class SandboxClock implements TargetClock {
     var unused = runUntil(() -> false, durationNanos);
   }
 
+  @Override
+  public boolean sleepUntil(BooleanSupplier condition, long timeoutNanos)
+      throws InterruptedException {
+    return runUntil(condition, timeoutNanos);
+  }
+
   /** Runs the nodes, and returns whether {@code condition} holds within {@code timeoutNanos}. */
   boolean runUntil(BooleanSupplier condition, long timeoutNanos) throws InterruptedException {
     long nowNanos = getNanos();
