@@ -337,10 +337,7 @@ public final class SeedRunner {
         : PreemptionSteps.mapPreemptions(
             steps,
             preempt ->
-                new Action.Preempt(
-                    preempt.id(),
-                    preempt.location(),
-                    preempt.hitCount(),
+                preempt.withStack(
                     stacksByLocation.computeIfAbsent(
                         preempt.location(), preemptor::describeLocation)));
   }

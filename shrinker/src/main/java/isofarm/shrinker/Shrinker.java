@@ -12,6 +12,7 @@ import isofarm.shrinker.cause.CauseClassifier;
 import isofarm.shrinker.publication.ProgressTracker;
 import isofarm.shrinker.publication.Publisher;
 import isofarm.shrinker.reduction.Precision;
+import isofarm.shrinker.reduction.PreemptionPasses;
 import isofarm.shrinker.reduction.RacePasses;
 import isofarm.shrinker.reduction.Reducer;
 import isofarm.shrinker.reduction.Reduction;
@@ -407,6 +408,7 @@ public final class Shrinker {
           reduction, Precision.REDUCTION, result -> Stabilizer.listVariants(result, target, 0))) {
         return Optional.empty();
       }
+      PreemptionPasses.moveToWindowStarts(reduction);
     } catch (BudgetExceededException e) {
       // A finding that replays must not end as not reproduced. Its publication reduces it further.
       if (!context.isLastResort()) {

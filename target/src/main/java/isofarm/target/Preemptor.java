@@ -34,6 +34,11 @@ public interface Preemptor {
    */
   Preemption armLocation(int node, String location, int hitCount, Duration maxDuration);
 
+  /** Returns whether {@code location} names code of this instance's build. */
+  default boolean isOwnLocation(String location) {
+    return true;
+  }
+
   /** Returns the frames of a location that this instance has hit, the innermost first. */
   List<SourceFrame> describeLocation(String location);
 }

@@ -3,7 +3,7 @@ package isofarm.cli.replay;
 import static isofarm.report.table.ControlCharacters.escapeLine;
 
 import isofarm.execution.Release;
-import isofarm.execution.replay.LocalReplayer;
+import isofarm.execution.replay.Relocation;
 import isofarm.execution.replay.Replay;
 import isofarm.execution.replay.ReplayObserver;
 import isofarm.execution.replay.Replayer;
@@ -35,12 +35,15 @@ public final class SteppingReplayer implements Replayer, ReplayObserver {
     }
     isFirstReplay = false;
     try {
-      Instance sandboxed = LocalReplayer.startRequiredSandbox(target.getPool(), schedule);
-      Instance instance = sandboxed != null ? sandboxed : target.getPool().acquireFreshInstance();
+      Relocation.PreparedReplay sandboxed =
+          new Relocation(target.getPool()).startRequiredSandbox(schedule);
+      Instance instance =
+          sandboxed != null ? sandboxed.instance() : target.getPool().acquireFreshInstance();
       try {
         System.err.println("Enter releases the next step; c and Enter releases all.");
         return CompletableFuture.completedFuture(
-            ScheduleReplay.replaySchedule(instance, schedule, this));
+            ScheduleReplay.replaySchedule(
+                instance, sandboxed != null ? sandboxed.schedule() : schedule, this));
       } finally {
         target.getPool().discardInstance(instance);
       }

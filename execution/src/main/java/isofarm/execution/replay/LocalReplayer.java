@@ -35,6 +35,7 @@ public final class LocalReplayer implements Replayer, AutoCloseable {
 
   private final AtomicInteger unbatchedReplayCount = new AtomicInteger();
   private final InstancePool pool;
+  private final Relocation relocation;
   private final int parallelism;
   private final ExecutorService threads;
 
@@ -47,6 +48,7 @@ public final class LocalReplayer implements Replayer, AutoCloseable {
    */
   public LocalReplayer(InstancePool pool, int parallelism) {
     this.pool = pool;
+    relocation = new Relocation(pool);
     this.parallelism = Math.min(parallelism, pool.getMaxInstances());
     threads = Executors.newFixedThreadPool(this.parallelism, new DaemonThreadFactory("replay"));
   }
@@ -87,7 +89,7 @@ public final class LocalReplayer implements Replayer, AutoCloseable {
    * Returns a new sandbox if {@code schedule} has a seed, or a step that no instance of {@code
    * pool} can execute.
    */
-  public static @Nullable Instance startRequiredSandbox(InstancePool pool, List<Step> schedule)
+  static @Nullable Instance startRequiredSandbox(InstancePool pool, List<Step> schedule)
       throws InterruptedException {
     OptionalInt seed = SandboxSteps.findSeed(schedule);
     return seed.isPresent() || (!pool.usesSandbox() && SandboxSteps.needsSandbox(schedule))
@@ -98,10 +100,11 @@ public final class LocalReplayer implements Replayer, AutoCloseable {
   /** Replays on the calling thread. */
   public Replay runReplay(List<Step> schedule, ReplayMode mode) throws InterruptedException {
 
-    Instance sandboxed = startRequiredSandbox(pool, schedule);
+    Relocation.PreparedReplay sandboxed = relocation.startRequiredSandbox(schedule);
     if (sandboxed != null) {
       // A used instance, or a skipped wait, would give another execution.
-      return Objects.requireNonNull(replayOnInstance(sandboxed, schedule, ReplayMode.FRESH, false));
+      return Objects.requireNonNull(
+          replayOnInstance(sandboxed.instance(), sandboxed.schedule(), ReplayMode.FRESH, false));
     }
     // Every published result rests on fresh replays, so only those wait through a quiet period.
     if (mode == ReplayMode.ACCELERATED && schedule.stream().anyMatch(QuietPeriods::isQuietPeriod)) {

@@ -5,22 +5,28 @@ import static java.util.Objects.requireNonNull;
 import isofarm.execution.FaultState;
 import isofarm.execution.Release;
 import isofarm.execution.StatementSource;
+import isofarm.execution.ThreadControl;
 import isofarm.history.step.Action;
+import isofarm.history.step.PreemptionSteps;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
 import isofarm.history.step.SandboxSteps;
 import isofarm.history.step.Step;
 import isofarm.history.step.Verb;
+import isofarm.sandbox.preempt.Hit;
+import isofarm.sandbox.preempt.SiteKind;
 import isofarm.target.BatchStep;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -63,6 +69,8 @@ final class ScheduleSource implements StatementSource {
 
   private final BitSet nodesWithDeferredKill = new BitSet();
   private boolean isRacing;
+  private @Nullable ThreadControl threads;
+  private @Nullable Consumer<Hit> hitObserver;
   private int remainingRaceCount = Integer.MAX_VALUE;
 
   ScheduleSource(List<Step> schedule, ReplayObserver observer, boolean sendsBatches) {
@@ -98,6 +106,41 @@ final class ScheduleSource implements StatementSource {
   @Override
   public void acceptFaultState(FaultState state) {
     roles.acceptLeaderFinder(state::findLeader);
+  }
+
+  /** Makes the last step, a preemption, report the hits of its step instead of suspending one. */
+  void observeLastPreemption(Consumer<Hit> observer) {
+    hitObserver = observer;
+  }
+
+  @Override
+  public boolean hasPreemptions() {
+    return PreemptionSteps.hasPreemption(schedule);
+  }
+
+  /** A step that had to wait for its session has been overtaken by its preemptions. */
+  @Override
+  public void armPreemptions(Release release, ThreadControl control) {
+    threads = control;
+    if (releasedIndex == ADDED_STEP || releasedIndex != highestReleasedIndex) {
+      return;
+    }
+    for (int index = releasedIndex + 1;
+        index < schedule.size() && schedule.get(index).action() instanceof Action.Preempt preempt;
+        index++) {
+      Consumer<Hit> observer = index == schedule.size() - 1 ? hitObserver : null;
+      if (observer == null) {
+        control.armLocation(preempt);
+      } else {
+        control.armSelector(
+            preempt.id(),
+            EnumSet.allOf(SiteKind.class),
+            hit -> {
+              observer.accept(hit);
+              return false;
+            });
+      }
+    }
   }
 
   @Override
@@ -313,6 +356,9 @@ final class ScheduleSource implements StatementSource {
 
   @Override
   public boolean isReplyDue(int session) {
+    if (threads != null && threads.hasSuspendedThread()) {
+      return false; // After an edit of the schedule, the wait could outlast the suspension.
+    }
     int index = requireNonNull(scripts.get(session)).getCurrentIndex();
     if (overdueIndex == highestReleasedIndex) {
       return false;

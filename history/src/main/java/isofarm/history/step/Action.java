@@ -182,16 +182,40 @@ public sealed interface Action
   record Rotate(int count, int nodeCount) implements Action {}
 
   /**
-   * Suspends the thread that reaches {@code location} for the {@code hitCount}th time, counted from
-   * the release of the preceding step that is no preemption. The step names no thread and no time,
-   * so it keeps its meaning after other steps are removed, and under other seeds.
+   * Suspends the thread that reaches {@code location} for the {@code hitCount}th time during the
+   * preceding step that is no preemption. The step names no thread and no time, so it keeps its
+   * meaning after other steps are removed, and under other seeds.
    *
    * @param id distinguishes the preemptions that are in effect at once
    * @param location an instruction and its call stack in one build
+   * @param background whether the thread has never served a client
    * @param stack the frames of {@code location}, the innermost first; empty until they are needed
+   * @param rank if positive, a replay uses instead the point of that step with this rank in the
+   *     similarity of its stack. On another build, 0 means 1
+   * @param distance if positive, a replay uses instead a point that is this many functions earlier
    */
-  record Preempt(int id, String location, int hitCount, List<SourceFrame> stack)
-      implements Action {}
+  record Preempt(
+      int id,
+      String location,
+      int hitCount,
+      boolean background,
+      List<SourceFrame> stack,
+      int rank,
+      int distance)
+      implements Action {
+    public Preempt(
+        int id, String location, int hitCount, boolean background, List<SourceFrame> stack) {
+      this(id, location, hitCount, background, stack, 0, 0);
+    }
+
+    public Preempt withStack(List<SourceFrame> newStack) {
+      return new Preempt(id, location, hitCount, background, newStack, rank, distance);
+    }
+
+    public Preempt withRelocation(int newRank, int newDistance) {
+      return new Preempt(id, location, hitCount, background, stack, newRank, newDistance);
+    }
+  }
 
   /** Ends the latest {@link Preempt} with {@code id}, whether or not it has suspended a thread. */
   record ResumeThread(int id) implements Action {}

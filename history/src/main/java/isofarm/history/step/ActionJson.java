@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 /** The JSON form of a step that is not a request: {@code action}, integers and lists of strings. */
 final class ActionJson {
   /** These fields are omitted if they are 0. */
-  private static final Set<String> OPTIONAL_FIELDS = Set.of("after_message_count", "loss_seed");
+  private static final Set<String> OPTIONAL_FIELDS =
+      Set.of("background", "rank", "distance", "after_message_count", "loss_seed");
 
   private final String name;
   private final Map<String, Integer> fields;
@@ -48,7 +49,7 @@ final class ActionJson {
       JsonNode value = field.getValue();
       if (value.isArray()
           ? !value.isEmpty()
-          : value.intValue() != 0 || !OPTIONAL_FIELDS.contains(field.getKey())) {
+          : value.asInt() != 0 || !OPTIONAL_FIELDS.contains(field.getKey())) {
         generator.writeFieldName(field.getKey());
         Json.MAPPER.writeTree(generator, value);
       }
@@ -158,7 +159,10 @@ final class ActionJson {
         takeField("id"),
         location,
         takeField("hit_count"),
-        Objects.requireNonNullElse(stack, List.of()));
+        takeField("background") == 1,
+        Objects.requireNonNullElse(stack, List.of()),
+        takeField("rank"),
+        takeField("distance"));
   }
 
   private Action parseKill(boolean losesPower) {

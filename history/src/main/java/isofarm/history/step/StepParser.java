@@ -53,7 +53,10 @@ public final class StepParser {
           "leader",
           "node_count",
           "id",
-          "hit_count");
+          "hit_count",
+          "background",
+          "rank",
+          "distance");
   private static final Set<String> ACTION_LIST_FIELDS =
       Set.of("yield_points", "lost_changes", "effects");
   private static final int ABSENT = -1;
@@ -122,7 +125,7 @@ public final class StepParser {
         case "blocked" -> isBlocked = parseFlag(name);
         case "delay" -> delay = parseCount(name);
         case "raced" -> isRaced = parseFlag(name);
-        case "leader" -> actionFields.put(name, parseFlag(name) ? 1 : 0);
+        case "leader", "background" -> actionFields.put(name, parseFlag(name) ? 1 : 0);
         case "offset_millis" -> actionFields.put(name, parseInteger(name));
         case "sql" -> sql = parseOptionalString(name);
         case "location" -> location = parseOptionalString(name);

@@ -165,7 +165,8 @@ public final class PreemptionSource implements StatementSource {
     armedId = NOT_ARMED;
     if (hit != null) {
       suspensions.add(planSuspension(id, hit));
-      return new Action.Preempt(id, hit.location(), hit.hitCount(), List.of());
+      return new Action.Preempt(
+          id, hit.location(), hit.hitCount(), !hit.isClientThread(), List.of());
     } else if (id != NOT_ARMED) {
       selector.recordMiss();
     }

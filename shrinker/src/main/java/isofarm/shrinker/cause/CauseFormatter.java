@@ -93,16 +93,19 @@ public final class CauseFormatter {
             conditions.stream()
                 .filter(each -> !isEarlierHistory(each, phenomenon, minimal))
                 .toList());
-    if (result.symptom().recording().isRepeated()) {
+    Recording recording = result.symptom().recording();
+    if (recording.isRepeated() || recording.schedule().hasPreemption()) {
       // The effect of a race depends on the statements that follow it.
       return new Cause(
           (failure instanceof Anomaly ? INTERMEDIATE_KEY : formatFailureKey(failure))
               + (findCrashSummary(failure).isPresent() ? "" : joinNames(keyConditions)),
           variant,
           formatTitle(nameFailure(failure), conditions),
-          result.symptom().recording().isRepeatedRace()
-              ? describeConditions(conditions) + " In either order, the statements do not fail."
-              : "It occurs in a share of the repetitions of one transaction.",
+          recording.schedule().hasPreemption()
+              ? describeConditions(conditions)
+              : recording.isRepeatedRace()
+                  ? describeConditions(conditions) + " In either order, the statements do not fail."
+                  : "It occurs in a share of the repetitions of one transaction.",
           conditionNames);
     } else if (phenomenon == null) {
       String sentence =
@@ -313,6 +316,14 @@ public final class CauseFormatter {
             own.conditions().stream()
                 .filter(each -> phenomenon != null || each.feature().rank != Rank.CONTEXT)
                 .toList());
+  }
+
+  /** One race has many effects, and each would cost a case. */
+  static String formatPreemptionVariant(Explanation own) {
+    return (own.symptom().recording().failure() instanceof TargetFailure failure
+            ? failure.anomaly()
+            : "anomaly")
+        + joinNames(own.conditions());
   }
 
   /**

@@ -46,6 +46,16 @@ record Classification(
     if (failsUnderPlainLoad(failure)) {
       return formatCause(new Explanation(failure, List.of()));
     }
+    if (reduced.schedule().hasPreemption()) {
+      // The location names the bug, and an edit of the statements would move that location.
+      Explanation explanation = new Explanation(failure, listReducedConditions(failure));
+      Symptom cited = finder.findCitedSymptom(reduced);
+      return CauseFormatter.formatCause(
+          explanation,
+          reduced.failure(),
+          CauseFormatter.formatPreemptionVariant(explanation),
+          finder.listConditionNames(cited));
+    }
     Symptom first = finder.findSymptom(recordWithoutRandomAborts(failure));
     if (reduced.isRepeated()) {
       // Each experiment takes hundreds of repetitions, and the reduction has run those that matter.
@@ -179,7 +189,7 @@ record Classification(
         .filter(
             each ->
                 switch (each.feature()) {
-                  case FAULT, UNREACHABLE_NODE, DEADLOCK -> true;
+                  case FAULT, UNREACHABLE_NODE, DEADLOCK, PREEMPTION -> true;
                   case RACE -> !reduced.schedule().hasFault();
                   default -> each.feature().isVolume() && !reduced.schedule().isShort();
                 })

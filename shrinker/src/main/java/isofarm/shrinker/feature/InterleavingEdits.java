@@ -109,13 +109,18 @@ public final class InterleavingEdits {
         editor -> editor.moveStep(site.index(), resumeIndex - 1));
   }
 
-  /** During a fault, a statement more likely waits for a node. */
+  /**
+   * During a fault, a statement more likely waits for a node, and during a suspension for that
+   * thread.
+   */
   static boolean waitsForLock(Trace trace, int index) {
     Step step = trace.getStep(index);
     return step.isBlocked()
         && !step.raced()
         && !step.reply().equals(Reply.CLOSED)
-        && trace.listActiveFaults(index).isEmpty();
+        && trace.listActiveFaults(index).isEmpty()
+        && trace.getSteps().subList(index, findReplyIndex(trace, index) + 1).stream()
+            .noneMatch(each -> each.action() instanceof Action.ResumeThread);
   }
 
   /** A waiter that is aborted when its blocker commits is no deadlock victim. */

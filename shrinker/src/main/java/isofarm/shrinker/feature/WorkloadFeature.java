@@ -42,6 +42,12 @@ public enum WorkloadFeature {
       "a read during the fault",
       FaultSites::isReadDuringFault,
       FaultSites::endFaultsBeforeRead),
+  PREEMPTION(
+      Rank.STATE,
+      "a thread suspended in %s",
+      hasAction(Action.Preempt.class),
+      PreemptionEdits::removePreemption,
+      PreemptionEdits::nameLocation),
   RACE(
       Rank.STATE,
       "a race of %s",

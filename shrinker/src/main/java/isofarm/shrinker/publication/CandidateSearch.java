@@ -82,7 +82,7 @@ final class CandidateSearch {
       Optional<Recording> candidate = plain.isEmpty() ? plain : findCandidate(plain.get());
       return candidate.isPresent() ? candidate : RepeatCounts.sizeForCase(context, start);
     }
-    if (start.schedule().hasFault() && !start.isHang()) {
+    if ((start.schedule().hasFault() || start.schedule().hasPreemption()) && !start.isHang()) {
       Recording simplest =
           Simplifier.listSimplifications(createReduction(start, context.chooseMode(start))).get(0);
       causes.copyCause(start, simplest);

@@ -16,7 +16,11 @@ public record Reducer(List<ReductionPass> passes) {
    */
   public static final Reducer FINDINGS =
       new Reducer(
-          List.of(UnitRemoval::removeUnits, Reducer::redirectReads, RacePasses::narrowRace));
+          List.of(
+              UnitRemoval::removeUnits,
+              Reducer::redirectReads,
+              RacePasses::narrowRace,
+              PreemptionPasses::replacePreemptions));
 
   /** Also tries each unit of a long schedule, at a cost that is quadratic in its length. */
   public static final Reducer CASES =

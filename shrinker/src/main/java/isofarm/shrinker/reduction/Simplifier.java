@@ -70,7 +70,8 @@ public final class Simplifier {
    */
   public static List<Recording> listSimplifications(Reduction reduction)
       throws InterruptedException {
-    boolean hasFault = reduction.getSchedule().hasFault();
+    boolean hasFault =
+        reduction.getSchedule().hasFault() || reduction.getSchedule().hasPreemption();
     if (hasFault) {
       reduction.setTest(REPETITION_TEST);
     }

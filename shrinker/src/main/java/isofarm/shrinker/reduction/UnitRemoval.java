@@ -178,6 +178,8 @@ public final class UnitRemoval {
   }
 
   private void removeUncitedUnits() throws InterruptedException {
+    // A preemption depends on the step before it, so it goes before that step can.
+    removeInChunks(selectRoots(root -> root.kind() == Unit.Kind.PREEMPTION));
 
     removeAtOnce(selectRoots(IS_CONCURRENT.and(root -> !root.changesState())));
     if (reduction.getSchedule().hasFault()) {
@@ -192,7 +194,9 @@ public final class UnitRemoval {
       }
       removeFaults();
     } else {
-      removeInChunks(selectRoots(root -> root.kind() != Unit.Kind.TRANSACTION));
+      removeInChunks(
+          selectRoots(
+              root -> root.kind() != Unit.Kind.TRANSACTION && root.kind() != Unit.Kind.PREEMPTION));
     }
     removeInChunks(selectRoots(IS_CONCURRENT));
     removeAtOnce(selectChildren(IS_CONCURRENT, child -> !child.changesState()));

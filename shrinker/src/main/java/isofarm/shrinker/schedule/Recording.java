@@ -33,6 +33,7 @@ public record Recording(Schedule schedule, Failure failure) {
     return TargetFailure.FATAL_NAMES.contains(failure.anomaly())
         || isRepeated()
         || schedule.hasFault()
+        || schedule.hasPreemption()
         || schedule.hasAction(Action.Rotate.class::isInstance)
         || schedule.hasLongSleep();
   }

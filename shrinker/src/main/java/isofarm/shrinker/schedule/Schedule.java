@@ -80,6 +80,10 @@ public final class Schedule {
     return hasAction(Action::startsFault);
   }
 
+  public boolean hasPreemption() {
+    return hasAction(Action.Preempt.class::isInstance);
+  }
+
   public boolean hasSeveralNodes() {
     return hasAction(action -> !action.equals(action.mapNodes(node -> 1)));
   }

@@ -34,6 +34,9 @@ public record Unit(
     OPERATION,
     /** A maintenance step or a sleep, whose effect a timer in the target can also supply. */
     BACKGROUND,
+    /** A suspension of a thread with its end. */
+    PREEMPTION,
+
     /** A fault with its recovery. */
     FAULT
   }

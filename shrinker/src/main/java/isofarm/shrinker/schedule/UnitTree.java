@@ -148,12 +148,15 @@ public final class UnitTree {
                 || step.action() instanceof Action.Batch
                 || step.action() instanceof Action.Seed
                 || step.action() instanceof Action.AwaitReplies
-                || step.action() instanceof Action.ProbeLeader
-                || step.action() instanceof Action.Preempt
-                || step.action() instanceof Action.ResumeThread;
+                || step.action() instanceof Action.ProbeLeader;
         unit =
             new Unit(
-                isBackground ? Unit.Kind.BACKGROUND : Unit.Kind.FAULT,
+                isBackground
+                    ? Unit.Kind.BACKGROUND
+                    : step.action() instanceof Action.Preempt
+                            || step.action() instanceof Action.ResumeThread
+                        ? Unit.Kind.PREEMPTION
+                        : Unit.Kind.FAULT,
                 new IntArrayList(),
                 /* isCited= */ false,
                 /* changesState= */ true,

@@ -32,6 +32,7 @@ public final class FaultSlices {
   private final Schedule history;
   private final List<Unit> roots;
   private final List<Unit> outages;
+  private final PreemptionClosure preemptions;
   private final Set<String> citedKeys = new HashSet<>();
   private final List<Unit> anchors;
 
@@ -42,6 +43,7 @@ public final class FaultSlices {
     history = finding.schedule();
     roots = UnitTree.listRoots(finding);
     outages = UnitTree.listOutages(history, roots);
+    preemptions = new PreemptionClosure(history, Transactions.splitSteps(history.getSteps()));
     finding.failure().proof().listEvidence().forEach(cited -> citedKeys.add(cited.key()));
     if (finding.failure() instanceof TargetFailure) {
       // The last operation most likely failed, and its key may have been written many outages ago.
@@ -156,7 +158,7 @@ public final class FaultSlices {
             keptOutages.stream(),
             roots.stream().filter(isKept.or(Unit::isCited).or(this::writesCitedKey)))
         .forEach(unit -> unit.stepIndexes().intStream().forEach(indexes::set));
-    Schedule slice = history.selectWithSetUp(indexes);
+    Schedule slice = history.selectWithSetUp(preemptions.addPreemptions(indexes, true));
     Schedule.Builder builder = slice.createBuilder();
     for (int index = 0; index < slice.countSteps(); index++) {
       if (slice.getStep(index).action() instanceof Action.Stall stall

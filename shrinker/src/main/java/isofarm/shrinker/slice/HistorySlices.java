@@ -54,6 +54,7 @@ public final class HistorySlices {
   private final Schedule history;
   private final Transactions transactions;
   private final List<Unit> otherUnits;
+  private final PreemptionClosure preemptions;
   private final List<Transaction> anchors;
   private final NavigableSet<String> citedKeys = new TreeSet<>();
 
@@ -67,6 +68,7 @@ public final class HistorySlices {
     UnitTree tree = new UnitTree(finding);
     transactions = tree.getTransactions();
     otherUnits = tree.listOtherUnits();
+    preemptions = new PreemptionClosure(history, transactions);
     Proof proof = finding.failure().proof();
     if (finding.failure() instanceof Anomaly) {
       anchors = proof.listTransactions().stream().map(transactions::getTransaction).toList();
@@ -119,6 +121,17 @@ public final class HistorySlices {
         () -> volume.get().sliceWithAllRows(),
         () -> history.selectWithSetUp(collectSparseSteps(writesInWindow(), windowStart)),
         () -> volume.get().sliceWithSleep(sleepMillis));
+  }
+
+  /** Returns the slices that precede the sparse ones if the history has preemptions. */
+  List<Supplier<Schedule>> listPreemptionSlices() {
+    Supplier<BitSet> narrow = () -> collectOwnSteps(writesInWindow());
+    return history.hasPreemption()
+        ? List.of(
+            // A bug that needs no preemption has sightings among them too.
+            () -> history.selectWithSetUp(narrow.get()),
+            () -> history.selectWithSetUp(preemptions.addPreemptions(narrow.get(), false)))
+        : List.of();
   }
 
   /** Returns the slices whose size does not grow with the unrelated traffic, narrowest first. */
@@ -268,7 +281,7 @@ public final class HistorySlices {
    * Returns the steps of the anchors, of the {@code isKept} transactions, and of the last writer
    * before the window of each key that an anchor accesses.
    */
-  private BitSet collectSteps(Predicate<Transaction> isKept) {
+  private BitSet collectOwnSteps(Predicate<Transaction> isKept) {
     Set<String> keys = new HashSet<>(citedKeys);
     anchors.stream().flatMap(HistorySlices::streamRequests).map(Request::first).forEach(keys::add);
     BitSet indexes = collectAnchorSteps();
@@ -290,6 +303,11 @@ public final class HistorySlices {
     return indexes;
   }
 
+  /** Like {@link #collectOwnSteps}, with the preemptions that concern those. */
+  private BitSet collectSteps(Predicate<Transaction> isKept) {
+    return preemptions.addPreemptions(collectOwnSteps(isKept), true);
+  }
+
   private static void setIndexes(BitSet indexes, IntList added) {
     added.intStream().forEach(indexes::set);
   }
@@ -304,7 +322,7 @@ public final class HistorySlices {
   private Schedule sliceDensely(Predicate<Transaction> isKept, int startIndex) {
     BitSet indexes = collectSteps(isKept);
     streamOtherUnits(startIndex).forEach(unit -> setIndexes(indexes, unit.stepIndexes()));
-    return history.selectWithSetUp(indexes);
+    return history.selectWithSetUp(preemptions.addPreemptions(indexes, false));
   }
 
   private Schedule sliceSparsely(Predicate<Transaction> isKept) {
@@ -319,6 +337,7 @@ public final class HistorySlices {
     BitSet indexes = collectSteps(isKept);
     Map<Map.Entry<Integer, Action>, Unit> lastByGap = new HashMap<>();
     streamOtherUnits(indexes.nextSetBit(0))
+        .filter(unit -> unit.kind() != Unit.Kind.PREEMPTION)
         .filter(
             unit ->
                 unit.getFirstIndex() >= firstSleepIndex

@@ -227,6 +227,7 @@ public final class SliceSearch {
   private List<Supplier<Schedule>> listSparseSlices(HistorySlices slices, ReplayMode mode) {
     int fillerLimit = (int) scaleByEffort(FIRST_FILLER_LIMIT);
     return Stream.of(
+            slices.listPreemptionSlices(),
             addBatchedSlices(slices.listSparseSlices(), mode),
             slices.editShortSlice(Stabilizer.listRotationEdits(finding.schedule())),
             slices.listFillerSlices(fillerLimit),
@@ -238,7 +239,10 @@ public final class SliceSearch {
   }
 
   private List<Supplier<Schedule>> listDenseSlices(HistorySlices slices, ReplayMode mode) {
-    UnaryOperator<Schedule> edit = context.effort() == 0 ? Rewrites::removeSleeps : slice -> slice;
+    UnaryOperator<Schedule> edit =
+        context.effort() == 0 && !finding.schedule().hasPreemption()
+            ? Rewrites::removeSleeps
+            : slice -> slice;
     return addBatchedSlices(
         slices.listDenseSlices().stream()
             .<Supplier<Schedule>>map(slice -> () -> edit.apply(slice.get()))
@@ -251,6 +255,7 @@ public final class SliceSearch {
       List<Supplier<Schedule>> plain, ReplayMode mode) {
     boolean mayDiffer =
         context.target().features().contains(Feature.BATCH)
+            && !finding.schedule().hasPreemption()
             && (mode == ReplayMode.FRESH || finding.failure() instanceof TargetFailure);
     Stream<Supplier<Schedule>> batched =
         plain.stream().map(slice -> () -> Insertions.insertBatchStep(slice.get()));
@@ -324,6 +329,7 @@ public final class SliceSearch {
         slice.isShort()
             && stage.mode == ReplayMode.ACCELERATED
             && !finding.schedule().hasFault()
+            && !finding.schedule().hasPreemption()
             && slice.getSteps().stream().noneMatch(step -> step.action() instanceof Action.Sleep);
     double attemptCount = isCheap ? 2.0 * context.getEffortFactor() : 1;
     Trial trial =
