@@ -10,6 +10,7 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,6 +40,9 @@ public final class CampaignOptions {
   @Option(names = "--standin-argument", description = "An additional argument of the stand-in.")
   private List<String> standinArguments = new ArrayList<>();
 
+  @Option(names = "--native-server", description = "The built server of the engine `native`.")
+  private Path nativeServer = Path.of("yardstick/build/native/bundle/server");
+
   /**
    * Writes campaign.yaml and the bundle of {@code build} to {@code directory}; returns the file.
    */
@@ -52,7 +56,23 @@ public final class CampaignOptions {
   }
 
   private Path writeFiles(Build build, Path directory, boolean isForReplay) throws IOException {
-    Path script = Files.createDirectories(directory.resolve("bundle")).resolve("server");
+    Path server = Files.createDirectories(directory.resolve("bundle")).resolve("server");
+    if (build.engine().equals(NativeEngine.NAME)) {
+      Files.copy(nativeServer, server, StandardCopyOption.REPLACE_EXISTING);
+    } else {
+      writeJvmLauncher(build, server, isForReplay);
+    }
+    Files.setPosixFilePermissions(server, PosixFilePermissions.fromString("rwxr-xr-x"));
+    return Files.writeString(
+        directory.resolve("campaign.yaml"),
+        "name: yardstick\nduration: %s\ndrain_timeout: %s\ntarget:\n%s"
+            .formatted(
+                duration,
+                drainTimeout,
+                formatTarget(build, isForReplay ? "statement_timeout: 3s" : "bundle: bundle")));
+  }
+
+  private void writeJvmLauncher(Build build, Path script, boolean isForReplay) throws IOException {
     // Native libraries are extracted to the temporary directory, and a killed process leaves them.
     Files.writeString(
         script,
@@ -64,14 +84,6 @@ public final class CampaignOptions {
                 isForReplay,
                 quoteWord(getAbsoluteClassPath()),
                 formatServerArguments(build, isForReplay ? 0 : drift)));
-    Files.setPosixFilePermissions(script, PosixFilePermissions.fromString("rwxr-xr-x"));
-    return Files.writeString(
-        directory.resolve("campaign.yaml"),
-        "name: yardstick\nduration: %s\ndrain_timeout: %s\ntarget:\n%s"
-            .formatted(
-                duration,
-                drainTimeout,
-                formatTarget(build, isForReplay ? "statement_timeout: 3s" : "bundle: bundle")));
   }
 
   /** Returns the keys under {@code target}, and the campaign keys that depend on the engine. */
@@ -79,8 +91,18 @@ public final class CampaignOptions {
     if (build.formatName().equals("h2-write-skew")) {
       return "  protocol: h2\nisolation: serializable\nmodel: serializable\n";
     }
-    String start = "  " + extraKey + "\n  command: [./bundle/server, '{port}', '{data_dir}'";
     String strictModel = "isolation: serializable\nmodel: strict-serializable\n";
+    String program = "  " + extraKey + "\n  command: [./bundle/server, ";
+    if (build.engine().equals(NativeEngine.NAME)) {
+      return program
+          + "'--port={port}', '--data-dir={data_dir}', '--bugs=%s']\n"
+              .formatted(NativeEngine.formatSwitches(build))
+          + (NativeEngine.needsFaults(build)
+              ? "faults: [kill, power-loss, slow-disk, disk-error]\n"
+              : "")
+          + strictModel;
+    }
+    String start = program + "'{port}', '{data_dir}'";
     return start
         + switch (build.engine()) {
           case "standin.replicated" ->

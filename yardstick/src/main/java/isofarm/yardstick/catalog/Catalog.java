@@ -36,6 +36,7 @@ public final class Catalog {
     for (Bug bug : EnumSet.complementOf(EnumSet.of(Bug.PROCESS_COIN_TOSS))) {
       bugNames.add(STANDIN_PREFIX + bug.getEngine().getOptionName() + "-" + bug.getOptionName());
     }
+    bugNames.addAll(NativeEngine.listTuningBugs());
     readMutants().forEach(mutant -> bugNames.add(mutant.name()));
     return bugNames;
   }
