@@ -14,6 +14,14 @@
   @for(Timeline.Row row : timeline.rows())
     @if(row instanceof Timeline.Fold fold)
       <tr class="fold"><td></td><td colspan="${timeline.sessions().size()}">${fold.description()}</td></tr>
+    @elseif(row instanceof Timeline.Note note)
+      <tr class="fold suspension"><td class="number">${note.stepNumber()}</td><td colspan="${timeline.sessions().size()}">
+        @if(note.frames().isEmpty())
+          ${note.description()}
+        @else
+          <details><summary>${note.description()}</summary><pre>${String.join("\n", note.frames())}</pre></details>
+        @endif
+      </td></tr>
     @elseif(row instanceof Timeline.Event event)
       <tr>
         <td class="number">@if(event.kind() != Timeline.Kind.WOKEN)${event.stepNumber()}@endif</td>

@@ -9,6 +9,9 @@ import isofarm.api.report.CaseSummary;
 import isofarm.api.report.FindingSummary;
 import isofarm.api.report.RetestSummary;
 import isofarm.base.Json;
+import isofarm.history.step.Action;
+import isofarm.history.step.PreemptionSteps;
+import isofarm.history.step.Step;
 import isofarm.report.ci.ReportVerdict;
 import isofarm.report.table.GroupRow;
 import isofarm.report.table.ReportPaths;
@@ -39,9 +42,13 @@ final class ReportJson {
     root.setAll(convertRecord(summary).remove(List.of("id", "name", "totals")));
     root.set("totals", convertTotals(report));
     ArrayNode cases = root.putArray("cases");
-    report.cases().forEach(each -> cases.add(convertCase(each)));
+    for (CaseSummary each : report.cases()) {
+      cases.add(convertCase(each).set("preemptions", convertPreemptions(each)));
+    }
     ArrayNode maskedCases = root.putArray("masked_cases");
-    report.maskedCases().forEach(each -> maskedCases.add(convertCase(each)));
+    for (CaseSummary each : report.maskedCases()) {
+      maskedCases.add(convertCase(each).set("preemptions", convertPreemptions(each)));
+    }
     ArrayNode groups = root.putArray("groups");
     GroupRow.listGroups(report).forEach(row -> groups.add(convertGroup(row)));
     ArrayNode pending = root.putArray("pending");
@@ -75,6 +82,31 @@ final class ReportJson {
       node.put("history_file", ReportPaths.getHistoryFile(summary.id()));
     }
     return node;
+  }
+
+  private ArrayNode convertPreemptions(CaseSummary summary)
+      throws IOException, InterruptedException {
+    ArrayNode preemptions = Json.MAPPER.createArrayNode();
+    for (Step step :
+        schedules.findCase(summary).map(each -> each.counterexample().steps()).orElse(List.of())) {
+      if (step.action() instanceof Action.Preempt preempt) {
+        ArrayNode stack =
+            preemptions
+                .addObject()
+                .put("location", PreemptionSteps.describeLocation(preempt))
+                .putArray("stack");
+        preempt
+            .stack()
+            .forEach(
+                frame ->
+                    stack
+                        .addObject()
+                        .put("function", frame.function())
+                        .put("file", frame.file())
+                        .put("line", frame.line()));
+      }
+    }
+    return preemptions;
   }
 
   private ObjectNode convertGroup(GroupRow row) {

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 
 import isofarm.config.Protocol;
 import isofarm.history.finding.Case;
+import isofarm.history.step.PreemptionSteps;
 import isofarm.history.step.RaceBlock;
 import isofarm.report.table.ControlCharacters;
 import isofarm.report.text.CaseText;
@@ -30,6 +31,10 @@ final class Comments {
         && exportedCase.counterexample().steps().stream()
             .anyMatch(step -> step.action().startsFault())) {
       text.append("SQL cannot perform the faults of this case; use isofarm replay.\n");
+    }
+    if (PreemptionSteps.hasPreemption(exportedCase.counterexample().steps())) {
+      text.append(
+          "The failure needs a suspended thread, which no client can cause; use isofarm replay.\n");
     }
     return text.toString()
         .lines()

@@ -4,6 +4,7 @@ import isofarm.base.EnumNames;
 import isofarm.base.InvalidInputException;
 import isofarm.config.Protocol;
 import isofarm.history.finding.Case;
+import isofarm.history.step.PreemptionSteps;
 import java.util.List;
 
 /** The forms in which a case runs without isofarm. */
@@ -43,7 +44,10 @@ public enum ExportFormat {
               + listFormats(protocol));
     }
     return switch (this) {
-      case PYTHON -> PythonScript.renderScript(exportedCase);
+      case PYTHON ->
+          PreemptionSteps.hasPreemption(exportedCase.counterexample().steps())
+              ? ReplayScript.renderScript(exportedCase)
+              : PythonScript.renderScript(exportedCase);
       case JAVA -> JdbcProgram.renderProgram(exportedCase);
       case SQL -> SqlScript.renderScript(exportedCase);
       case SPEC -> IsolationSpec.renderSpec(exportedCase);

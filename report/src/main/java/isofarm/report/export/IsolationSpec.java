@@ -9,6 +9,7 @@ import static java.util.stream.Collectors.toList;
 import isofarm.config.Protocol;
 import isofarm.config.sql.SqlSchema;
 import isofarm.history.finding.Case;
+import isofarm.history.step.Action;
 import java.util.List;
 import java.util.TreeMap;
 
@@ -25,7 +26,7 @@ final class IsolationSpec {
             .toList();
     StringBuilder text = new StringBuilder(Comments.describeCase(exportedCase, "#"));
     exportedCase.counterexample().steps().stream()
-        .filter(step -> step.action().startsFault())
+        .filter(step -> step.action().startsFault() || step.action() instanceof Action.Preempt)
         .findFirst()
         .ifPresent(
             step ->

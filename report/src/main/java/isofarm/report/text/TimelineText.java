@@ -18,16 +18,35 @@ final class TimelineText {
     List<List<String>> lines = new ArrayList<>(List.of(header));
     timeline.listEvents().forEach(event -> lines.add(listCells(timeline, event)));
     int[] widths = TableText.measureColumns(lines);
+    List<Timeline.Note> notes =
+        timeline.rows().stream()
+            .filter(Timeline.Note.class::isInstance)
+            .map(Timeline.Note.class::cast)
+            .toList();
+    notes.forEach(
+        note -> widths[0] = Math.max(widths[0], Integer.toString(note.stepNumber()).length()));
     StringBuilder text = new StringBuilder(formatLine(header, widths));
     text.append(Arrays.stream(widths).mapToObj("-"::repeat).collect(joining("-+-", "  ", "\n")));
     for (Timeline.Row row : timeline.rows()) {
       if (row instanceof Timeline.Event event) {
         text.append(formatLine(listCells(timeline, event), widths));
+      } else if (row instanceof Timeline.Note note) {
+        text.append(
+                formatLine(List.of(Integer.toString(note.stepNumber())), widths).stripTrailing())
+            .append(" | ** ")
+            .append(note.description())
+            .append('\n');
       } else if (row instanceof Timeline.Fold fold) {
         text.append(" ".repeat(widths[0] - 1))
             .append("... | ")
             .append(fold.description())
             .append('\n');
+      }
+    }
+    for (Timeline.Note note : notes) {
+      if (!note.frames().isEmpty()) {
+        text.append("\n  Stack at step ").append(note.stepNumber()).append(":\n");
+        note.frames().forEach(frame -> text.append("    ").append(frame).append('\n'));
       }
     }
     return text.toString();

@@ -50,6 +50,13 @@ public record Timeline(
   /** Consecutive steps of transactions that the proof does not cite. */
   public record Fold(String description) implements Row {}
 
+  /**
+   * A step that suspends or resumes a thread.
+   *
+   * @param frames the call stack of a suspension, the innermost first
+   */
+  public record Note(int stepNumber, String description, List<String> frames) implements Row {}
+
   /** What an event shows. */
   public enum Kind {
     BEGIN,

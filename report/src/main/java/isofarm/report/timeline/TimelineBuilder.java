@@ -48,6 +48,7 @@ final class TimelineBuilder {
   private final List<Step> steps;
   private final Transactions transactions;
   private final Failure failure;
+  private final Map<Integer, Timeline.Note> notesByStep;
   private final Set<Long> citedTransactions;
   private final Set<String> citedKeys;
 
@@ -70,6 +71,7 @@ final class TimelineBuilder {
   TimelineBuilder(Counterexample counterexample, boolean mayFold) {
     steps = counterexample.steps();
     transactions = Transactions.splitSteps(steps);
+    notesByStep = SuspensionText.describeSuspensions(steps);
     failure =
         counterexample.failure() instanceof Anomaly anomaly
             ? rotateCycle(anomaly)
@@ -245,6 +247,10 @@ final class TimelineBuilder {
                   "these steps run %,d times on new keys; this repetition failed",
                   repeat.count())));
       return;
+    } else if (notesByStep.containsKey(stepIndex)) {
+      closeFold();
+      rows.add(notesByStep.get(stepIndex));
+      return;
     } else if (!step.isRequest()) {
       addEvent(step.action().startsFault() ? Kind.FAULT : Kind.STATEMENT, stepIndex, "");
       return;
@@ -256,7 +262,10 @@ final class TimelineBuilder {
     if (isFolded(stepIndex)) {
       foldedSteps.add(stepIndex);
     } else if (step.isBlocked()) {
-      addEvent(Kind.BLOCKED, stepIndex, step.raced() ? "(races)" : "(blocks)");
+      addEvent(
+          Kind.BLOCKED,
+          stepIndex,
+          step.raced() ? "(races)" : isSuspended(stepIndex) ? "(is suspended)" : "(blocks)");
       int wakeIndex = Math.min(stepIndex + step.delay(), steps.size() - 1);
       wokenStepsByStep.computeIfAbsent(wakeIndex, unused -> new ArrayList<>()).add(stepIndex);
     } else {
@@ -275,9 +284,18 @@ final class TimelineBuilder {
     }
   }
 
+  private boolean isSuspended(int stepIndex) {
+    return stepIndex + 1 < steps.size()
+        && steps.get(stepIndex + 1).action() instanceof Action.Preempt preempt
+        && !preempt.background();
+  }
+
   private void addWakeUp(int stepIndex) {
     Step step = steps.get(stepIndex);
-    String cause = step.raced() || step.reply().equals(Reply.CLOSED) ? "ends" : "wakes";
+    String cause =
+        step.raced() || isSuspended(stepIndex) || step.reply().equals(Reply.CLOSED)
+            ? "ends"
+            : "wakes";
     addEvent(
         Kind.WOKEN,
         stepIndex,
