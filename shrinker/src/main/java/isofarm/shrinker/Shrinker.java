@@ -334,6 +334,7 @@ public final class Shrinker {
     // A retry must not be answered by the cached misses of the attempt that it follows.
     evaluator.setCache(effort == 0 ? classifier.getCache() : new ReplayCache());
     evaluator.setSkipsQuietPeriods(true);
+    evaluator.setEffort(effort);
     return new SearchContext(
         evaluator, model, target, classifier.getBegin(), effort, requiredBaseline);
   }

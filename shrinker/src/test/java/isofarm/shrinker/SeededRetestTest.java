@@ -13,12 +13,16 @@ import isofarm.history.step.Action;
 import isofarm.history.step.Reply;
 import isofarm.history.step.SandboxSteps;
 import isofarm.history.step.Step;
+import isofarm.shrinker.retest.BuildComparator;
 import isofarm.shrinker.retest.ReplayReport;
 import isofarm.shrinker.retest.ReplaySeries;
 import isofarm.shrinker.retest.Retest;
+import isofarm.shrinker.retest.RetestResult;
 import isofarm.standin.engine.Bug;
+import isofarm.verdict.ReplayOutcome;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalInt;
 import org.junit.jupiter.api.Test;
 
 /** A rebuilt target has another execution under the seed of a case. */
@@ -26,13 +30,13 @@ class SeededRetestTest {
   private final InMemoryBuild buggy = InMemoryBuild.withBugs(Bug.LOST_UPDATE);
   private final Replayer fixed = buggy.withoutBugs();
   private final Replayer rebuilt = buggy.failWhen((steps, mode) -> !hasSeed(steps));
-  private final Case stored = createCase();
+  private final Case stored = createCase(new ReplayCounts(20, 20));
 
   private static boolean hasSeed(List<Step> steps) {
-    return SandboxSteps.findSeed(steps).isPresent();
+    return SandboxSteps.findSeed(steps).equals(OptionalInt.of(7));
   }
 
-  private Case createCase() {
+  private Case createCase(ReplayCounts replays) {
     List<Step> schedule = new ArrayList<>(List.of(new Step(0, new Action.Seed(7), Reply.OK, 0)));
     schedule.addAll(Scripts.parseScript(Scripts.LOST_UPDATE, buggy.getIsolation()));
     List<Step> steps = buggy.recordSteps(schedule);
@@ -44,7 +48,7 @@ class SeededRetestTest {
         finding.origin(),
         finding.counterexample(),
         Label.CONFIRMED,
-        new ReplayCounts(20, 20),
+        replays,
         null,
         0,
         "");
@@ -73,11 +77,62 @@ class SeededRetestTest {
   void passesWithTheStoredSeedAreNoEvidence() throws Exception {
     ReplayReport report =
         new ReplaySeries(
-                new Finding(stored.origin(), stored.counterexample()), stored.replays(), rebuilt)
+                new Finding(stored.origin(), stored.counterexample()), stored.replays(), fixed)
             .replayUntilDecided();
 
     assertThat(report.outcome()).isEqualTo(ReplayReport.Outcome.DIVERGED);
     assertThat(report.doubt()).contains("sandbox seed");
+  }
+
+  @Test
+  void storedRateDecidesWithoutAControl() throws Exception {
+    Case measured = createCase(new ReplayCounts(10, 10, new ReplayCounts(20, 4)));
+
+    RetestResult result = new Retest(measured, fixed).decideVerdict();
+
+    assertThat(result.verdict()).isEqualTo(CaseVerdict.ABSENT);
+    assertThat(result.stored()).isEqualTo(new ReplayCounts(103, 0));
+    for (long buildNumber = 0; buildNumber < 50; buildNumber++) {
+      Replayer rare = new SeededBuild(buggy, buildNumber, steps -> 0.2);
+      assertThat(new Retest(measured, rare).decideVerdict().verdict())
+          .isEqualTo(CaseVerdict.STILL_FAILING);
+    }
+  }
+
+  @Test
+  void caseThatNoOtherSeedFailedIsNeverAbsent() throws Exception {
+    Case measured = createCase(new ReplayCounts(10, 10, new ReplayCounts(32, 0)));
+
+    RetestResult result = new Retest(measured, fixed).decideVerdict();
+
+    assertThat(result.verdict()).isEqualTo(CaseVerdict.INCONCLUSIVE);
+    assertThat(result.undecidable()).isTrue();
+  }
+
+  @Test
+  void runsOnTheOwnBuildAllHaveTheStoredSeed() throws Exception {
+    Replayer own = buggy.failWhen((steps, mode) -> hasSeed(steps));
+
+    assertThat(new Retest(stored, own).replayCase(20).countRuns(ReplayReport.Outcome.REPRODUCED))
+        .isEqualTo(20);
+  }
+
+  @Test
+  void comparisonCountsOnlyOtherSeeds() throws Exception {
+    Replayer own = buggy.failWhen((steps, mode) -> hasSeed(steps));
+    Case measured = createCase(new ReplayCounts(10, 10, new ReplayCounts(4, 4)));
+
+    assertThat(BuildComparator.compareBuilds(stored, own, fixed).outcome())
+        .isEqualTo(ReplayOutcome.UNDECIDABLE);
+    assertThat(
+            buggy
+                .createShrinker(buggy.createClassifier(), own, ShrinkListener.NONE)
+                .compareWithBaseline(stored.counterexample(), fixed))
+        .isEqualTo(BaselineComparison.UNKNOWN);
+    assertThat(BuildComparator.compareBuilds(measured, buggy, rebuilt).outcome())
+        .isEqualTo(ReplayOutcome.REPRODUCED);
+    assertThat(BuildComparator.compareBuilds(measured, buggy, fixed).outcome())
+        .isEqualTo(ReplayOutcome.ABSENT);
   }
 
   @Test

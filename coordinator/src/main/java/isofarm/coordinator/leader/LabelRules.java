@@ -14,8 +14,13 @@ final class LabelRules {
     validateLabel(label, replays, isConfirmable, FINDING_RUN_COUNT);
   }
 
+  /** Replays of one sandbox seed need no more runs than the promise names. */
   static void validateCaseLabel(Label label, ReplayCounts replays, boolean isConfirmable) {
-    validateLabel(label, replays, isConfirmable, CASE_RUN_COUNT);
+    validateLabel(
+        label,
+        replays,
+        isConfirmable,
+        replays.neighborhood() == null ? CASE_RUN_COUNT : FINDING_RUN_COUNT);
   }
 
   private static void validateLabel(

@@ -3,6 +3,7 @@ package isofarm.execution.replay;
 import isofarm.base.TimeSource;
 import isofarm.execution.AdaptiveTimeout;
 import isofarm.history.run.ReplayMode;
+import isofarm.history.step.Action;
 import isofarm.history.step.RaceBlock;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
@@ -100,7 +101,10 @@ public final class LocalReplayer implements Replayer, AutoCloseable {
   /** Replays on the calling thread. */
   public Replay runReplay(List<Step> schedule, ReplayMode mode) throws InterruptedException {
 
-    Relocation.PreparedReplay sandboxed = relocation.startRequiredSandbox(schedule);
+    Relocation.PreparedReplay sandboxed =
+        mode == ReplayMode.ACCELERATED && canReuseSandbox(schedule)
+            ? null
+            : relocation.startRequiredSandbox(schedule);
     if (sandboxed != null) {
       // A used instance, or a skipped wait, would give another execution.
       return Objects.requireNonNull(
@@ -119,6 +123,12 @@ public final class LocalReplayer implements Replayer, AutoCloseable {
     }
     unbatchedReplayCount.set(UNBATCHED_REPLAYS_AFTER_FAILURE);
     return Objects.requireNonNull(tryReplay(schedule, mode, false));
+  }
+
+  /** A preemption names a hit of one execution, but other steps suit any instance. */
+  private boolean canReuseSandbox(List<Step> schedule) {
+    return pool.usesSandbox()
+        && schedule.stream().noneMatch(step -> step.action() instanceof Action.Preempt);
   }
 
   /**
@@ -147,7 +157,13 @@ public final class LocalReplayer implements Replayer, AutoCloseable {
       if (replay == null) {
         return null;
       }
-      isReusable = !RaceBlock.isRepeated(schedule) && replay.isComplete();
+      isReusable =
+          !RaceBlock.isRepeated(schedule)
+              && replay.isComplete()
+              && instance.getSeed().isPresent() == pool.usesSandbox();
+      if (mode == ReplayMode.FRESH && ScheduleReplay.isExact(instance, schedule)) {
+        replay = replay.withTraceHash(instance.getTraceHash());
+      }
       if (instance.getDriver().formatSql(new Step(1, Request.COMMIT, Reply.OK, 0)) == null
           || schedule.size() > MAX_STEPS_WITH_SQL) {
         return replay;

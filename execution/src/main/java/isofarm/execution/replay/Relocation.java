@@ -102,7 +102,8 @@ public final class Relocation {
 
   private static long hashPrefix(List<Step> prefix) {
     long hash = 0;
-    for (Step step : SandboxSteps.clearSeed(prefix.subList(0, prefix.size() - 1))) {
+    for (Step step :
+        SandboxSteps.replaceSeed(prefix.subList(0, prefix.size() - 1), new Action.Seed(0))) {
       hash = Traces.hashAction(hash + step.session(), step.action());
     }
     return hash;

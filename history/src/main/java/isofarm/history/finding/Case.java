@@ -1,8 +1,5 @@
 package isofarm.history.finding;
 
-import isofarm.history.step.SandboxSteps;
-import isofarm.history.step.Step;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,24 +32,8 @@ public record Case(
         targetLog);
   }
 
-  /**
-   * Returns whether {@code replays} say nothing about another build: they all had one sandbox seed,
-   * or were native although a step now needs the sandbox.
-   */
-  public boolean lacksTransferableRate() {
-    List<Step> steps = counterexample.steps();
-    return SandboxSteps.findSeed(steps).isPresent()
-        || (replays.runs() > 0
-            && !origin.target().usesSandbox()
-            && SandboxSteps.needsSandbox(steps));
-  }
-
-  /** Returns this case as a pending finding whose replays each draw a sandbox seed. */
-  public Case withoutSeed() {
-    Counterexample unseeded =
-        new Counterexample(
-            SandboxSteps.clearSeed(counterexample.steps()), counterexample.failure());
-    return forPendingFinding(id, group, new Finding(origin, unseeded), targetLog);
+  public Finding toFinding() {
+    return new Finding(origin, counterexample);
   }
 
   public Case withCounterexample(RunOrigin newOrigin, Counterexample newCounterexample) {

@@ -1,6 +1,7 @@
 package isofarm.history.step;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalInt;
 
 /** Finds the steps of a schedule that need the sandbox. */
@@ -27,25 +28,22 @@ public final class SandboxSteps {
   }
 
   public static OptionalInt findSeed(List<Step> steps) {
-    for (Step step : steps) {
-      if (step.action() instanceof Action.Seed seed) {
-        return OptionalInt.of(seed.seed());
-      }
-    }
-    return OptionalInt.empty();
+    return findSeedAction(steps).stream().mapToInt(Action.Seed::seed).findFirst();
   }
 
-  /**
-   * Returns {@code steps} with a step that does nothing instead of their seed, so that replays are
-   * independent trials and each step keeps its index.
-   */
-  public static List<Step> clearSeed(List<Step> steps) {
+  public static Optional<Action.Seed> findSeedAction(List<Step> steps) {
+    for (Step step : steps) {
+      if (step.action() instanceof Action.Seed seed) {
+        return Optional.of(seed);
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** Returns {@code steps} with {@code seed} in their seed step. */
+  public static List<Step> replaceSeed(List<Step> steps, Action.Seed seed) {
     return steps.stream()
-        .map(
-            step ->
-                step.action() instanceof Action.Seed
-                    ? new Step(0, new Action.Sleep(0), Reply.OK, 0)
-                    : step)
+        .map(step -> step.action() instanceof Action.Seed ? new Step(0, seed, Reply.OK, 0) : step)
         .toList();
   }
 }

@@ -85,7 +85,8 @@ public final class PythonScript {
   /** The script has no checker, so it cannot judge a schedule with larger counts. */
   private static String formatAbsenceRule(Case exportedCase) {
     OptionalInt runCount =
-        AbsenceRule.countRequiredRuns(AbsenceRule.computeFloor(exportedCase.replays()));
+        AbsenceRule.countRequiredRuns(
+            AbsenceRule.computeFloor(exportedCase.replays().selectIndependentCounts()));
     if (!exportedCase.origin().target().alternatives().isEmpty()) {
       return formatAbsenceRule(
           runCount.orElse(AbsenceRule.MINIMUM_RUN_COUNT),

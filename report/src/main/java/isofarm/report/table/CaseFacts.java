@@ -11,6 +11,7 @@ import isofarm.api.work.BaselineResult;
 import isofarm.api.work.TaskResult;
 import isofarm.history.finding.Case;
 import isofarm.history.finding.Minimality;
+import isofarm.history.finding.ReplayCounts;
 import isofarm.history.finding.RunOrigin;
 import isofarm.history.proof.Anomaly;
 import isofarm.history.proof.Failure;
@@ -33,10 +34,15 @@ public final class CaseFacts {
 
   /** Returns the label, the replay counts and the size. */
   public static String describeStrength(Case shownCase) {
+    ReplayCounts neighborhood = shownCase.replays().neighborhood();
     return shownCase.label()
         + ", reproduced in "
         + formatReplays(shownCase.replays())
-        + " replays; "
+        + " replays"
+        + (neighborhood == null || neighborhood.runs() == 0
+            ? ""
+            : " and under " + formatReplays(neighborhood) + " other seeds")
+        + "; "
         + formatSize(ScheduleSize.measureSchedule(shownCase.counterexample()))
         + (shownCase.minimality() == null ? "" : ", 1-minimal");
   }

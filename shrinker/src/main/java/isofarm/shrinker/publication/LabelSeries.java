@@ -9,18 +9,27 @@ import isofarm.history.finding.Label;
 import isofarm.history.finding.ReplayCounts;
 import isofarm.shrinker.LabeledSchedule;
 import isofarm.shrinker.schedule.Recording;
+import isofarm.shrinker.schedule.Schedule;
 import isofarm.shrinker.statistics.SequentialTest;
 import isofarm.shrinker.statistics.SequentialTest.Decision;
 import isofarm.shrinker.trial.FailureMatcher;
 import isofarm.shrinker.trial.FailureMatcher.Criterion;
+import isofarm.shrinker.trial.Neighborhood;
+import isofarm.shrinker.trial.Neighborhood.Scope;
 import isofarm.shrinker.trial.ReplayEvaluator;
 import isofarm.shrinker.trial.Trial;
 import isofarm.shrinker.trial.VaryingErrorText;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
-/** The one series of fresh replays that labels a schedule. Every run counts, disturbed or not. */
+/**
+ * The one series of fresh replays that labels a schedule. Every run counts, disturbed or not.
+ * Sandboxed replays with equal trace hashes are one execution, so they need no statistical test.
+ */
 public final class LabelSeries {
   /**
    * Separates rates on either side of the promised 9 in 10. It passes at 20 hits of 20, 28 of 29,
@@ -40,7 +49,16 @@ public final class LabelSeries {
   private static final double PROMISED_RATE = 0.9;
   private static final int FINDING_RUN_COUNT = 10;
 
+  /** The replays under other seeds: enough for the highest floor of an absence, despite a miss. */
+  private static final int NEIGHBORHOOD_HIT_COUNT = 4;
+
+  /** Fewer hits in so many replays would need more replays than an absence may take. */
+  private static final int NEIGHBORHOOD_RUN_LIMIT = 32;
+
   private final SequentialTest test;
+  private final Recording recording;
+  private final Set<@Nullable String> traceHashes = new HashSet<>();
+  private @Nullable ReplayCounts neighborhoodCounts;
   private final Trial trial;
   private final Map<Long, Integer> hitCountsByTrace = new HashMap<>();
   private Recording typicalRecording;
@@ -65,7 +83,9 @@ public final class LabelSeries {
             new FailureMatcher(model, recording, Criterion.SIGNATURE),
             test,
             MAXIMUM_RUN_COUNT);
+    this.recording = recording;
     typicalRecording = recording;
+    neighborhoodCounts = Neighborhood.hasMembers(recording.schedule()) ? ReplayCounts.NONE : null;
   }
 
   /**
@@ -99,10 +119,12 @@ public final class LabelSeries {
       // A series passes only with a whole batch, so the order of completion cannot earn a label.
       evaluator.consumeFreshReplays(
           recording.schedule(),
+          Scope.STORED,
           count,
           replay -> {
             series.addReplay(replay);
-            return series.runCount < FINDING_RUN_COUNT || series.countNextRuns() > 0;
+            return (series.runCount < FINDING_RUN_COUNT && !series.isRefuted())
+                || series.countNextRuns() > 0;
           });
     }
     return series;
@@ -120,13 +142,25 @@ public final class LabelSeries {
     LabelSeries series = new LabelSeries(finding.origin().model(), recording, LABEL_TEST);
     // One replay of a long history at a time bounds the memory.
     while (series.runCount < FINDING_RUN_COUNT) {
-      evaluator.collectFreshReplays(recording.schedule(), 1).forEach(series::addReplay);
+      evaluator.consumeFreshReplays(
+          recording.schedule(),
+          Scope.STORED,
+          1,
+          replay -> {
+            series.addReplay(replay);
+            return true;
+          });
     }
     return series.toLabeledSchedule(new ReplayCounts(series.runCount, series.plainHitCount));
   }
 
   /** A series without a hit continues, because a published case must have failed. */
   private int countNextRuns() {
+    if (isRefuted()) {
+      return 0;
+    } else if (isOneExecution() && !recording.isHang()) {
+      return FINDING_RUN_COUNT - runCount;
+    }
     int missCount = runCount - plainHitCount;
     int batchSize =
         Math.min(test.countHitsToHigh(plainHitCount, missCount), test.countHitsToHigh(0, 0));
@@ -138,8 +172,52 @@ public final class LabelSeries {
     return canPass && test.decide(plainHitCount, missCount) == Decision.UNDECIDED ? batchSize : 0;
   }
 
+  private boolean isOneExecution() {
+    return neighborhoodCounts != null && traceHashes.size() <= 1 && !traceHashes.contains(null);
+  }
+
+  /** Returns whether the schedule always has one execution, and its recording shows another. */
+  boolean isRefuted() {
+    return isOneExecution()
+        && runCount > 1
+        && (!hasHit() || hashTrace(typicalRecording) != hashTrace(recording));
+  }
+
+  static long hashTrace(Recording recording) {
+    return Traces.hashTrace(recording.schedule().getSteps());
+  }
+
+  /** Measures the rate that a retest may expect. Its replays do not select the case or its seed. */
+  void measureNeighborhood(ReplayEvaluator evaluator, ConsistencyModel model)
+      throws InterruptedException {
+    if (!ReplayCounts.NONE.equals(neighborhoodCounts)) {
+      return;
+    }
+    Schedule schedule = typicalRecording.schedule();
+    Trial others =
+        Trial.forCounting(
+            schedule, new FailureMatcher(model, typicalRecording, Criterion.SIGNATURE));
+    for (int count = NEIGHBORHOOD_HIT_COUNT; count > 0; ) {
+      // Whole batches count, since a hit may complete sooner than a miss.
+      evaluator.consumeFreshReplays(
+          schedule,
+          Scope.OTHERS,
+          count,
+          replay -> {
+            var unused = others.addReplay(replay);
+            return true;
+          });
+      neighborhoodCounts = others.getCounts();
+      count =
+          Math.min(
+              NEIGHBORHOOD_HIT_COUNT - neighborhoodCounts.hits(),
+              NEIGHBORHOOD_RUN_LIMIT - neighborhoodCounts.runs());
+    }
+  }
+
   private void addReplay(Replay replay) {
     runCount++;
+    traceHashes.add(replay.traceHash());
     Optional<Recording> hit = trial.addReplay(replay);
     if (hit.isEmpty()) {
       return;
@@ -148,8 +226,7 @@ public final class LabelSeries {
         hit.get().isRepeated() || hit.get().schedule().countSteps() == replay.steps().size()
             ? 1
             : 0;
-    int traceCount =
-        hitCountsByTrace.merge(Traces.hashTrace(hit.get().schedule().getSteps()), 1, Integer::sum);
+    int traceCount = hitCountsByTrace.merge(hashTrace(hit.get()), 1, Integer::sum);
     if (traceCount > typicalCount) {
       typicalCount = traceCount;
       typicalRecording = hit.get();
@@ -175,7 +252,8 @@ public final class LabelSeries {
   }
 
   boolean isPassed() {
-    return plainHitCount >= PROMISED_RATE * runCount;
+    return plainHitCount >= PROMISED_RATE * runCount
+        && (runCount >= FINDING_RUN_COUNT || !isRefuted());
   }
 
   /** Returns the reproduction rate without the misses that chance explains; 1 if it is reliable. */
@@ -204,7 +282,7 @@ public final class LabelSeries {
     return new LabeledSchedule(
         typicalRecording.toCounterexample(),
         isPassed() ? passedLabel : Label.FLAKY,
-        counts,
+        neighborhoodCounts == null ? counts : counts.withNeighborhood(neighborhoodCounts),
         targetLog);
   }
 }

@@ -1,5 +1,7 @@
 package isofarm.shrinker.publication;
 
+import static java.util.Objects.requireNonNull;
+
 import isofarm.history.finding.Cause;
 import isofarm.history.finding.Minimality;
 import isofarm.shrinker.LabeledSchedule;
@@ -14,6 +16,7 @@ import isofarm.shrinker.schedule.Unit;
 import isofarm.shrinker.schedule.UnitTree;
 import isofarm.shrinker.trial.BudgetExceededException;
 import isofarm.shrinker.trial.FailureMatcher;
+import isofarm.shrinker.trial.Neighborhood;
 import isofarm.shrinker.trial.ReplayCost;
 import isofarm.shrinker.trial.Trial;
 import isofarm.shrinker.trial.VaryingErrorText;
@@ -35,6 +38,9 @@ public final class Publisher {
 
   /** With more untested units, a further removal probably fails, so simplification can wait. */
   private static final int MAX_SIMPLIFIED_UNTESTED_COUNT = 4;
+
+  /** The successive recordings of one sandbox seed, of which one must replay to itself. */
+  private static final int EXACT_ATTEMPT_COUNT = 4;
 
   private final SearchContext context;
   private final CaseCauses causes;
@@ -136,7 +142,16 @@ public final class Publisher {
       } else {
         passedChecks.add(check);
         series = labelAndStabilize(current);
-        if (series.hasHit()) {
+        if (series.isRefuted()) {
+          // A reused instance gave this recording. Another seed may give an exact one.
+          Optional<Recording> exact =
+              context.withEffort(context.effort() + 2).findFailingSeed(current);
+          if (exact.isEmpty() && (failingRemoval == null || failingRemoval.equals(current))) {
+            return Optional.empty();
+          }
+          current = exact.isPresent() ? exact.get() : requireNonNull(failingRemoval);
+          series = null;
+        } else if (series.hasHit()) {
           current = series.getTypicalRecording();
           // One hit does not justify 25 starts for each of the hundreds of units of a long case.
           if (!series.hasEarlierHit() || current.schedule().isShort()) {
@@ -197,7 +212,7 @@ public final class Publisher {
     }
     // The series comes first, since its rate and its typical recording decide the next check.
     LabelSeries series = labelRecording(removal);
-    if (!series.hasHit()) {
+    if (!series.hasHit() || series.isRefuted()) {
       return Optional.empty();
     }
     saveCheckpoint(series.getTypicalRecording());
@@ -242,7 +257,7 @@ public final class Publisher {
 
   private LabelSeries labelAndStabilize(Recording recording) throws InterruptedException {
     LabelSeries series = labelRecording(recording);
-    if (series.isPassed() || isStabilizationTried) {
+    if (series.isPassed() || series.isRefuted() || isStabilizationTried) {
       return series;
     }
     isStabilizationTried = true;
@@ -277,12 +292,23 @@ public final class Publisher {
    * instead, so that a client without the replayer's repairs can run the case.
    */
   private LabelSeries labelRecording(Recording recording) throws InterruptedException {
-    long hash = recording.schedule().hashActions();
+    return labelRecording(recording, EXACT_ATTEMPT_COUNT);
+  }
+
+  /** The recorded replies of a sandboxed schedule decide its waits, and so its execution. */
+  private LabelSeries labelRecording(Recording recording, int attemptCount)
+      throws InterruptedException {
+    boolean isSeeded = Neighborhood.hasMembers(recording.schedule());
+    long hash = isSeeded ? LabelSeries.hashTrace(recording) : recording.schedule().hashActions();
     LabelSeries series = seriesByHash.get(hash);
     if (series != null) {
-      if (!series.hasHit()
+      if (series.isRefuted()) {
+        return series.hasHit() && attemptCount > 1
+            ? labelRecording(series.getTypicalRecording(), attemptCount - 1)
+            : series;
+      } else if (!series.hasHit()
           && failingRemoval != null
-          && failingRemoval.schedule().hashActions() == hash) {
+          && failingRemoval.schedule().hashActions() == recording.schedule().hashActions()) {
         series.addEarlierHit();
         saveCheckpoint(failingRemoval);
       }
@@ -296,9 +322,13 @@ public final class Publisher {
             FailureMatcher.renameFailure(context.model(), recording),
             LabelSeries.createTest(
                 earlierPublicationCount,
-                seriesByHash.values().stream().filter(each -> !each.isPassed()).count()));
+                seriesByHash.values().stream()
+                    .filter(each -> !each.isPassed() && !each.isRefuted())
+                    .count()));
     seriesByHash.put(hash, series);
-    return labelRecording(series.getTypicalRecording());
+    Recording typical = series.getTypicalRecording();
+    boolean hasSameActions = typical.schedule().hashActions() == recording.schedule().hashActions();
+    return labelRecording(hasSameActions ? recording : typical, attemptCount);
   }
 
   private MinimalCase createCase(LabelSeries series, Minimality minimality, Recording own)
@@ -314,6 +344,10 @@ public final class Publisher {
     if (isSmaller && findSmallestPassed().isEmpty() && context.verifyRecording(own).isPresent()) {
       var unused = labelRecording(own);
     }
+    series.measureNeighborhood(context.evaluator(), context.model());
+    if (masked != null) {
+      masked.measureNeighborhood(context.evaluator(), context.model());
+    }
     return new MinimalCase(
         series.toLabeledSchedule(),
         minimality,
@@ -326,14 +360,28 @@ public final class Publisher {
   private @Nullable LabelSeries labelMaskedCase(Recording own) throws InterruptedException {
     for (Recording equivalent : causes.listEquivalents(own)) {
       // The last attempt gets a whole series, so that chance cannot lose an intermittent bug.
-      if (equivalent.equals(own) || context.verifyRecording(equivalent).isPresent()) {
-        LabelSeries series = labelRecording(equivalent);
-        if (series.hasHit()) {
+      Optional<Recording> failing = findLabelCandidate(equivalent, equivalent.equals(own));
+      if (failing.isPresent()) {
+        LabelSeries series = labelRecording(failing.get());
+        if (series.hasHit() && !series.isRefuted()) {
           return series;
         }
       }
     }
     return null;
+  }
+
+  /** A sandboxed series has one execution, so the search for a failing one must precede it. */
+  private Optional<Recording> findLabelCandidate(Recording recording, boolean isLastAttempt)
+      throws InterruptedException {
+    if (Neighborhood.hasMembers(recording.schedule())) {
+      return context
+          .withEffort(context.effort() + (isLastAttempt ? 3 : 0))
+          .verifyRecording(recording);
+    }
+    return isLastAttempt || context.verifyRecording(recording).isPresent()
+        ? Optional.of(recording)
+        : Optional.empty();
   }
 
   private Optional<LabeledSchedule> findSmallestPassed() {

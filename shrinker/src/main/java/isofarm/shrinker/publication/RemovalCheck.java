@@ -4,6 +4,7 @@ import isofarm.history.finding.Minimality;
 import isofarm.history.proof.Anomaly;
 import isofarm.history.run.ReplayMode;
 import isofarm.history.step.Reply;
+import isofarm.history.step.SandboxSteps;
 import isofarm.history.step.Step;
 import isofarm.history.step.Verb;
 import isofarm.shim.Feature;
@@ -107,7 +108,9 @@ final class RemovalCheck {
   /** Returns whether {@code other} has the same removals, and a bound that is no stricter. */
   boolean implies(RemovalCheck other) {
     return getMinimality().reproductionFloor() <= other.getMinimality().reproductionFloor()
-        && recording.schedule().hashActions() == other.recording.schedule().hashActions();
+        && recording.schedule().hashActions() == other.recording.schedule().hashActions()
+        && SandboxSteps.findSeed(recording.schedule().getSteps())
+            .equals(SandboxSteps.findSeed(other.recording.schedule().getSteps()));
   }
 
   /** Returns whether {@code other} is a single removal, apart from its session numbers. */

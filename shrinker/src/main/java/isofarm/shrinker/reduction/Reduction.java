@@ -13,6 +13,7 @@ import isofarm.shrinker.statistics.SequentialTest;
 import isofarm.shrinker.statistics.SequentialTest.Decision;
 import isofarm.shrinker.trial.FailureMatcher;
 import isofarm.shrinker.trial.FailureMatcher.Criterion;
+import isofarm.shrinker.trial.Neighborhood;
 import isofarm.shrinker.trial.Oracle;
 import isofarm.shrinker.trial.Trial;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -37,6 +38,9 @@ public final class Reduction {
   /** A schedule that fails at this rate counts as one that always fails. */
   private static final double RELIABLE_RATE = 0.95;
 
+  private static final SequentialTest SINGLE_REPLAY_TEST =
+      SequentialTest.forAbsence(RELIABLE_RATE, Precision.REDUCTION.getErrorProbability(false));
+
   /** The rate of a coin toss, the highest that the test of reliability is sure to reject. */
   private static final double INTERMITTENT_RATE = 0.5;
 
@@ -51,6 +55,9 @@ public final class Reduction {
 
   private static final int MANY_TRANSACTIONS = 12;
 
+  /** Stands for the unknown rate of a schedule that fails only under its own sandbox seed. */
+  private static final double SINGLE_SEED_RATE = 0.01;
+
   private final SearchContext context;
   private final ReplayMode mode;
   private final Function<Recording, Oracle> createOracle;
@@ -59,14 +66,16 @@ public final class Reduction {
   private final TriedEdits triedEdits = new TriedEdits();
   private final Set<Map<Integer, String>> usualErrors = new HashSet<>();
   private GainListener gainListener = unused -> {};
-  private SequentialTest test =
-      SequentialTest.forAbsence(RELIABLE_RATE, Precision.REDUCTION.getErrorProbability(false));
+  private SequentialTest test = SINGLE_REPLAY_TEST;
   private Recording current;
   private @Nullable List<Unit> roots;
   private @Nullable List<Site> sites;
   private double rate = 1;
   private int gainCount;
   private boolean needsDeterminism;
+
+  /** Whether a hit under one sandbox seed suffices. It gives a case, but shows no condition. */
+  private boolean acceptsSingleSeed;
 
   /** Decides whether a failing candidate is simpler, by an order in which passes cannot cycle. */
   public interface GainTest {
@@ -103,6 +112,8 @@ public final class Reduction {
             (best, candidate) ->
                 ScheduleOrder.isSmaller(
                     candidate.schedule().getSteps(), best.getSchedule().getSteps()));
+    reduction.acceptsSingleSeed =
+        mode == ReplayMode.FRESH && Neighborhood.hasMembers(start.schedule());
     // If a schedule of many transactions fails only at times on a reused process, it depends on
     // elapsed time or on state that survives a reset, and each removal would only lower its rate.
     if (mode == ReplayMode.ACCELERATED
@@ -185,7 +196,13 @@ public final class Reduction {
   public double calibrateTest(Precision precision) throws InterruptedException {
     rate = measureRate(current, precision);
     double errorProbability = precision.getErrorProbability(isCostly());
-    if (rate == 0 || needsDeterminism) {
+    if (acceptsSingleSeed
+        && rate < context.getLowestRate()
+        && findHit(getSchedule(), SINGLE_REPLAY_TEST).isPresent()) {
+      // Other seeds seldom fail, so each candidate gets the stored one.
+      rate = SINGLE_SEED_RATE;
+      setTest(SINGLE_REPLAY_TEST);
+    } else if (rate == 0 || needsDeterminism) {
       return rate;
     } else if (rate < 1) {
       // The estimate is lowered by half of its relative standard error.

@@ -134,12 +134,20 @@ public record SearchContext(
 
   /** Returns the recording of a fresh replay of {@code recording} that reproduces its proof. */
   public Optional<Recording> verifyRecording(Recording recording) throws InterruptedException {
+    return evaluator.runTrial(createVerification(recording), ReplayMode.FRESH);
+  }
+
+  /** Like {@link #verifyRecording}, for a sandboxed recording whose own seed does not fail. */
+  public Optional<Recording> findFailingSeed(Recording recording) throws InterruptedException {
     return evaluator.runTrial(
-        new Trial(
-            recording.schedule(),
-            new FailureMatcher(model, recording, Criterion.OWN_PROOF),
-            SequentialTest.forAbsence(getLowestRate(), VERIFICATION_MISS_PROBABILITY),
-            UNCOUNTED_RUN_LIMIT * 2 * getEffortFactor()),
-        ReplayMode.FRESH);
+        createVerification(recording).skipStoredExecution(), ReplayMode.FRESH);
+  }
+
+  private Trial createVerification(Recording recording) {
+    return new Trial(
+        recording.schedule(),
+        new FailureMatcher(model, recording, Criterion.OWN_PROOF),
+        SequentialTest.forAbsence(getLowestRate(), VERIFICATION_MISS_PROBABILITY),
+        UNCOUNTED_RUN_LIMIT * 2 * getEffortFactor());
   }
 }

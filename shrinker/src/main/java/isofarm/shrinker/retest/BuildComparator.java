@@ -5,7 +5,6 @@ import static isofarm.history.finding.AbsenceRule.MINIMUM_RUN_COUNT;
 import isofarm.execution.replay.Replayer;
 import isofarm.history.finding.AbsenceRule;
 import isofarm.history.finding.Case;
-import isofarm.history.finding.Finding;
 import isofarm.history.finding.Label;
 import isofarm.history.finding.ReplayCounts;
 import isofarm.shrinker.retest.ReplayReport.Outcome;
@@ -47,6 +46,7 @@ public final class BuildComparator {
   private static final Duration TIME_BUDGET = Duration.ofSeconds(30);
 
   private final Case stored;
+  private final ReplayCounts storedCounts;
   private final Replayer testedBuild;
   private final Replayer olderBuild;
   private final ReplaySeries tested;
@@ -55,6 +55,7 @@ public final class BuildComparator {
 
   private BuildComparator(Case stored, Replayer testedBuild, Replayer olderBuild) {
     this.stored = stored;
+    storedCounts = stored.toFinding().selectTransferableCounts(stored.replays());
     this.testedBuild = testedBuild;
     this.olderBuild = olderBuild;
     tested = createSeries(stored, testedBuild);
@@ -65,18 +66,12 @@ public final class BuildComparator {
   /** {@code stored} may be a pending finding, whose hit rate is then measured first. */
   public static BuildComparison compareBuilds(
       Case stored, Replayer testedBuild, Replayer olderBuild) throws InterruptedException {
-    // One scheduler seed passes on most changed builds, so only its failure there is evidence.
-    boolean needsOtherSeeds =
-        stored.lacksTransferableRate()
-            && createSeries(stored, olderBuild).replayOnce().reproduction() == null;
-    return new BuildComparator(
-            needsOtherSeeds ? stored.withoutSeed() : stored, testedBuild, olderBuild)
-        .decideOutcome();
+    return new BuildComparator(stored, testedBuild, olderBuild).decideOutcome();
   }
 
   private BuildComparison decideOutcome() throws InterruptedException {
     ReplayReport report = older.replayUntilDecided();
-    if (report.doubt() != null && stored.replays().hits() == 0 && tested.measureHits().hits() > 0) {
+    if (report.doubt() != null && storedCounts.hits() == 0 && tested.measureHits().hits() > 0) {
       older.setMeasuredCounts(tested.getCounts());
       report = older.replayUntilDecided();
     }
@@ -84,7 +79,7 @@ public final class BuildComparator {
       tested.extendRuns(MINIMUM_RUN_COUNT);
       boolean isTooRare =
           AbsenceRule.countRequiredRuns(AbsenceRule.computeFloor(tested.getCounts())).isEmpty()
-              || (older.isUndecidable() && stored.label() == Label.FLAKY);
+              || (older.isUndecidable() && !isStoredRateHigh());
       return createResult(
           isTooRare ? ReplayOutcome.UNDECIDABLE : ReplayOutcome.UNUSABLE, report.doubt());
     }
@@ -104,9 +99,15 @@ public final class BuildComparator {
   }
 
   private boolean isReliable() throws InterruptedException {
+    return isStoredRateHigh()
+        && tested.extendRuns(tested.getCounts().runs() + 1).reproduction() != null;
+  }
+
+  /** The label of a sandboxed case says nothing about other seeds. */
+  private boolean isStoredRateHigh() {
     return stored.label() != Label.FLAKY
-        && stored.replays().hits() > 0
-        && tested.replayOnce().reproduction() != null;
+        && storedCounts.hits() > 0
+        && 10 * storedCounts.hits() >= 9 * storedCounts.runs();
   }
 
   /** Doubles the replays of both builds until they decide. */
@@ -198,7 +199,6 @@ public final class BuildComparator {
   }
 
   private static ReplaySeries createSeries(Case stored, Replayer build) {
-    return new ReplaySeries(
-        new Finding(stored.origin(), stored.counterexample()), stored.replays(), build);
+    return new ReplaySeries(stored.toFinding(), stored.replays(), build);
   }
 }

@@ -16,7 +16,6 @@ import isofarm.history.proof.Anomaly;
 import isofarm.history.proof.Failure;
 import isofarm.history.proof.TargetFailure;
 import isofarm.history.run.ReplayMode;
-import isofarm.history.step.SandboxSteps;
 import isofarm.history.step.Step;
 import isofarm.shrinker.retest.ReplayReport.Divergence;
 import isofarm.shrinker.retest.ReplayReport.Outcome;
@@ -28,6 +27,8 @@ import isofarm.shrinker.schedule.Schedule;
 import isofarm.shrinker.trial.FailureMatcher;
 import isofarm.shrinker.trial.FailureMatcher.Criterion;
 import isofarm.shrinker.trial.Failures;
+import isofarm.shrinker.trial.Neighborhood;
+import isofarm.shrinker.trial.Neighborhood.Scope;
 import isofarm.shrinker.trial.ReplayEvaluator;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -53,7 +54,10 @@ public final class ReplaySeries {
   private final ReplayEvaluator evaluator;
   private final TriggerCheck triggerCheck;
   private final Duration statementTimeout;
-  private final boolean hasSeed;
+
+  /** {@code STORED} until the stored execution of a sandboxed schedule has passed. */
+  private Scope scope = Scope.STORED;
+
   private SerialRun serial;
   private final List<Run> runs = new ArrayList<>();
   private final List<TriggerCheck.Result> triggerResults = new ArrayList<>();
@@ -71,22 +75,22 @@ public final class ReplaySeries {
    * {@code storedSeries} holds the schedule's earlier hit rate, without which it is never absent.
    */
   public ReplaySeries(Finding finding, @Nullable ReplayCounts storedSeries, Replayer replayer) {
-    this(finding, storedSeries, replayer, finding.origin().target().statementTimeout());
+    this(
+        finding,
+        storedSeries == null ? ReplayCounts.NONE : finding.selectTransferableCounts(storedSeries),
+        replayer,
+        finding.origin().target().statementTimeout());
   }
 
   ReplaySeries(
-      Finding finding,
-      @Nullable ReplayCounts storedSeries,
-      Replayer replayer,
-      Duration statementTimeout) {
+      Finding finding, ReplayCounts measuredCounts, Replayer replayer, Duration statementTimeout) {
     this.statementTimeout = statementTimeout;
     model = finding.origin().model();
-    hasSeed = SandboxSteps.findSeed(finding.counterexample().steps()).isPresent();
     stored = Recording.fromCounterexample(finding.counterexample());
     evaluator = new ReplayEvaluator(replayer);
     triggerCheck = new TriggerCheck(stored);
     serial = new SerialRun(stored, 0);
-    measuredCounts = storedSeries == null ? new ReplayCounts(0, 0) : storedSeries;
+    this.measuredCounts = measuredCounts;
   }
 
   /** Replays once, which can show a failure but not its absence. */
@@ -97,6 +101,7 @@ public final class ReplaySeries {
 
   /** Replays until a run fails, the failure is shown absent, or further runs cannot show that. */
   public ReplayReport replayUntilDecided() throws InterruptedException {
+    replayStoredExecution();
     String doubt = findDoubt();
     return createReport(runs.size(), doubt);
   }
@@ -106,6 +111,7 @@ public final class ReplaySeries {
    */
   public ReplayReport replayRuns(int runCount) throws InterruptedException {
     try {
+      replayStoredExecution();
       addRuns(runCount - runs.size());
     } catch (InconclusiveException e) {
       // An attached server that a run has crashed cannot serve the next run.
@@ -121,18 +127,35 @@ public final class ReplaySeries {
    * Replays the stored schedule until the series has {@code runCount} runs, and reports all runs.
    */
   ReplayReport extendRuns(int runCount) throws InterruptedException {
+    scope = Scope.OTHERS;
     addRuns(runCount - runs.size());
     return createReport(runs.size(), "absence was not tested");
   }
 
   /** Replays on a control until it has confirmed a known hit rate, or measured an unknown one. */
   ReplayCounts measureHits() throws InterruptedException {
+    scope = Scope.OTHERS;
     int requiredHitCount = measuredCounts.runs() == 0 ? MEASURED_HIT_COUNT : 1;
     int runLimit = countRequiredRuns().orElse(MINIMUM_RUN_COUNT);
     while (hitCount < requiredHitCount && runs.size() < runLimit) {
       addRuns(1);
     }
     return getCounts();
+  }
+
+  /**
+   * A sandbox seed passes on most changed builds, with or without a fix. So that pass is discarded,
+   * and the series searches the neighborhood.
+   */
+  private void replayStoredExecution() throws InterruptedException {
+    if (scope == Scope.STORED && Neighborhood.hasMembers(stored.schedule())) {
+      addRuns(1 - runs.size());
+      if (!hasFailed()) {
+        runs.clear();
+        triggerResults.clear();
+        scope = Scope.OTHERS;
+      }
+    }
   }
 
   void setMeasuredCounts(ReplayCounts counts) {
@@ -203,10 +226,10 @@ public final class ReplaySeries {
         && (countEvidenceRuns() == 0 || countRequiredRuns().isPresent())) {
       return "only %d of %d runs executed the trigger: %s"
           .formatted(countEvidenceRuns(), runs.size(), obstacle.get().reason());
-    } else if (hasSeed) {
-      return "the schedule has a sandbox seed, which reproduces its failure only on its own build";
     } else if (measuredCounts.runs() == 0) {
-      return "the hit rate of this finding is unknown; a control build can measure it";
+      return Neighborhood.hasMembers(stored.schedule())
+          ? "the hit rate under other sandbox seeds is unknown; a control build can measure it"
+          : "the hit rate of this finding is unknown; a control build can measure it";
     }
     return "the failure is too rare for replay: it had %d hits in %d runs, and %.0f%% of this build's runs commit its transactions"
         .formatted(
@@ -242,6 +265,7 @@ public final class ReplaySeries {
         && (serial.getRunCount() == 0 || serial.findDoubt() != null)) {
       evaluator.consumeFreshReplays(
           serial.getSchedule(),
+          Scope.ALL,
           count,
           replay -> {
             recordFailures(serial.getSchedule(), replay);
@@ -251,9 +275,8 @@ public final class ReplaySeries {
     }
   }
 
-  /** Runs with one sandbox seed are one execution, and a changed build has another. */
   private OptionalInt countRequiredRuns() {
-    return hasSeed ? OptionalInt.empty() : AbsenceRule.countRequiredRuns(getFloor());
+    return AbsenceRule.countRequiredRuns(getFloor());
   }
 
   /** Extrapolates the share of runs that were evidence so far. */
@@ -286,7 +309,7 @@ public final class ReplaySeries {
 
   private void addRuns(int count) throws InterruptedException {
     evaluator.consumeFreshReplays(
-        stored.schedule(), count, replay -> runs.add(judgeReplay(replay)));
+        stored.schedule(), scope, count, replay -> runs.add(judgeReplay(replay)));
   }
 
   private Run judgeReplay(Replay replay) {

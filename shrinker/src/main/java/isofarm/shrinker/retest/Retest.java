@@ -8,7 +8,6 @@ import isofarm.history.finding.AbsenceRule;
 import isofarm.history.finding.Case;
 import isofarm.history.finding.CaseVerdict;
 import isofarm.history.finding.Counterexample;
-import isofarm.history.finding.Finding;
 import isofarm.history.finding.ReplayCounts;
 import isofarm.history.finding.RunOrigin;
 import isofarm.history.proof.TargetFailure;
@@ -32,7 +31,6 @@ public final class Retest {
   private final Campaign campaign;
   private final ReplaySeries series;
   private ReplayCounts measuredCounts;
-  private @Nullable ReplayCounts earlierControlCounts;
   private @Nullable Replayer control;
   private @Nullable Counterexample original;
   private @Nullable TargetInfo target;
@@ -65,7 +63,7 @@ public final class Retest {
     this.campaign = campaign;
     this.storedCase = storedCase;
     this.build = build;
-    measuredCounts = storedCase.replays();
+    measuredCounts = storedCase.toFinding().selectTransferableCounts(storedCase.replays());
     series = createSeries(build);
   }
 
@@ -77,7 +75,6 @@ public final class Retest {
 
   /** Sets the hit rate of a pending finding, which an earlier control has measured. */
   public Retest withMeasuredCounts(@Nullable ReplayCounts counts) {
-    earlierControlCounts = counts;
     measuredCounts = counts == null ? measuredCounts : counts;
     series.setMeasuredCounts(measuredCounts);
     return this;
@@ -113,32 +110,7 @@ public final class Retest {
   }
 
   public RetestResult decideVerdict() throws InterruptedException {
-    return needsOtherSeeds()
-        ? createUnseededRetest().decideVerdict()
-        : confirmLoss(judgeReport(replayStored(null)));
-  }
-
-  /**
-   * Returns whether the stored schedule has passed once, and its further passes would prove
-   * nothing.
-   */
-  private boolean needsOtherSeeds() throws InterruptedException {
-    if (!storedCase.lacksTransferableRate()) {
-      return false;
-    }
-    ReplayReport report = series.replayOnce();
-    return report.reproduction() == null && report.otherFailures().isEmpty();
-  }
-
-  /** Absence then takes as many sandbox seeds as the hit rate on the control requires. */
-  private Retest createUnseededRetest() {
-    Retest retest =
-        new Retest(storedCase.withoutSeed(), build, campaign)
-            .withControl(control)
-            .withMeasuredCounts(earlierControlCounts)
-            .withOriginal(original)
-            .withOtherAnomalies(includesOtherAnomalies);
-    return includesNeighbors ? retest.withNeighbors(target, causeKey) : retest;
+    return confirmLoss(judgeReport(replayStored(null)));
   }
 
   /** Repeats the retest with longer quiet periods if {@code result} may rest on a late write. */
@@ -174,9 +146,6 @@ public final class Retest {
    * @param runCount as for {@link ReplaySeries#replayRuns}; null to stop at the first failure
    */
   public ReplayReport replayCase(@Nullable Integer runCount) throws InterruptedException {
-    if (needsOtherSeeds()) {
-      return createUnseededRetest().replayCase(runCount);
-    }
     ReplayReport report = confirmLoss(judgeReport(replayStored(runCount))).report();
     if (failingVariant == null
         && reproduction != null
@@ -362,10 +331,7 @@ public final class Retest {
 
   private ReplaySeries createSeries(Replayer replayer) {
     return new ReplaySeries(
-        new Finding(storedCase.origin(), storedCase.counterexample()),
-        measuredCounts,
-        replayer,
-        campaign.target().statementTimeout());
+        storedCase.toFinding(), measuredCounts, replayer, campaign.target().statementTimeout());
   }
 
   private RetestResult createResult(CaseVerdict verdict, String reason, ReplayReport report) {

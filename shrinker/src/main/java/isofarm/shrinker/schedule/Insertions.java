@@ -5,6 +5,7 @@ import static isofarm.shrinker.schedule.ScheduleEditor.createStep;
 import isofarm.history.step.Action;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
+import isofarm.history.step.SandboxSteps;
 import isofarm.history.step.Step;
 import isofarm.history.step.TransactionMode;
 import isofarm.history.step.Verb;
@@ -136,6 +137,18 @@ public final class Insertions {
       }
       builder.copyStep(index);
     }
+    return builder.build();
+  }
+
+  /** Returns {@code schedule} with the sandbox seed of {@code source}, unless it has one. */
+  public static Schedule insertSeedOf(Schedule schedule, Schedule source) {
+    Optional<Action.Seed> seed = SandboxSteps.findSeedAction(source.getSteps());
+    if (seed.isEmpty() || SandboxSteps.findSeed(schedule.getSteps()).isPresent()) {
+      return schedule;
+    }
+    Schedule.Builder builder = schedule.createBuilder();
+    builder.addStep(new Step(0, seed.get(), Reply.OK, 0));
+    IntStream.range(0, schedule.countSteps()).forEach(builder::copyStep);
     return builder.build();
   }
 }

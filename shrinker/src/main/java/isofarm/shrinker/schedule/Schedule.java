@@ -118,12 +118,15 @@ public final class Schedule {
     return IntArrayList.wrap(ids).indexOf(id);
   }
 
-  /** Returns a 64-bit hash of what a replay releases: sessions, actions and races. */
+  /**
+   * Returns a 64-bit hash of what a replay releases: sessions, actions and races. It omits the
+   * value of a sandbox seed.
+   */
   public long hashActions() {
     long hash = steps.size();
     for (Step step : steps) {
       hash = HashCommon.murmurHash3(hash + 2L * step.session() + (step.raced() ? 1 : 0));
-      hash = Traces.hashAction(hash, step.action());
+      hash = step.action() instanceof Action.Seed ? hash : Traces.hashAction(hash, step.action());
     }
     return hash;
   }
@@ -249,6 +252,7 @@ public final class Schedule {
         kept.set(
             index,
             step.action() instanceof Action.Rotate
+                || step.action() instanceof Action.Seed
                 || (step.action().hasSession() && sessions.contains(step.session())));
       } else if (kept.get(index) && isFaultStep(step)) {
         leaderIndex = -1;
@@ -267,6 +271,7 @@ public final class Schedule {
     return step.hasVerb(Verb.YIELDS)
         || step.action() instanceof Action.AwaitLeader
         || step.action() instanceof Action.Rotate
+        || step.action() instanceof Action.Seed
         || step.action() instanceof Action.Connect;
   }
 

@@ -1,5 +1,6 @@
 package isofarm.shrinker.schedule;
 
+import isofarm.history.step.Action;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Step;
 import isofarm.history.step.TransactionMode;
@@ -62,7 +63,8 @@ public final class ScheduleOrder {
       Step other = second.get(index);
       if (one.session() != other.session()) {
         return Integer.compare(one.session(), other.session());
-      } else if (!one.action().equals(other.action())) {
+      } else if (!one.action().equals(other.action())
+          && !(one.action() instanceof Action.Seed && other.action() instanceof Action.Seed)) {
         return one.action().toString().compareTo(other.action().toString());
       }
     }

@@ -146,7 +146,6 @@ public final class UnitTree {
                 || step.action() instanceof Action.Quiesce
                 || step.action() instanceof Action.Clear
                 || step.action() instanceof Action.Batch
-                || step.action() instanceof Action.Seed
                 || step.action() instanceof Action.AwaitReplies
                 || step.action() instanceof Action.ProbeLeader;
         unit =

@@ -20,6 +20,8 @@ import isofarm.shrinker.statistics.SequentialTest;
 import isofarm.shrinker.trial.BudgetExceededException;
 import isofarm.shrinker.trial.FailureMatcher;
 import isofarm.shrinker.trial.FailureMatcher.Criterion;
+import isofarm.shrinker.trial.Neighborhood;
+import isofarm.shrinker.trial.Oracle;
 import isofarm.shrinker.trial.Trial;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -68,6 +70,9 @@ public final class SliceSearch {
   /** If so many slices of one stage fail once but cannot be reduced, wider ones do no better. */
   private static final int CONTINUATION_LIMIT = 3;
 
+  /** Finds a slice that fails under 2% of the sandbox seeds in 19 of 20 searches. */
+  private static final int RARE_SLICE_SEED_COUNT = 150;
+
   /** Continues from a failing slice. If it returns nothing, the search tries the next slice. */
   public interface Continuation {
     Optional<Recording> continueFrom(FailingSlice slice) throws InterruptedException;
@@ -100,12 +105,50 @@ public final class SliceSearch {
     Optional<Recording> block = repeatUnknownOutcome();
     Optional<Recording> result = block.isEmpty() ? block : searchBlock(block.get());
     result = result.isPresent() ? result : searchOwnProof(modes);
-    return result.isPresent() || context.effort() == 0
-        ? result
-        : runStages(
-            List.of(
-                new Stage(
-                    ReplayMode.FRESH, Criterion.SAME_KIND, true, List.of(finding::schedule))));
+    if (result.isEmpty() && context.effort() > 0) {
+      result =
+          runStages(
+              List.of(
+                  new Stage(
+                      ReplayMode.FRESH, Criterion.SAME_KIND, true, List.of(finding::schedule))));
+    }
+    return result.isEmpty() && context.isLastResort() && Neighborhood.hasMembers(finding.schedule())
+        ? searchExactExecutions()
+        : result;
+  }
+
+  /**
+   * A sandboxed failure needs only one failing seed for a case. The narrowest slice therefore gets
+   * many seeds, and the history itself has one.
+   */
+  private Optional<Recording> searchExactExecutions() throws InterruptedException {
+    Schedule narrowest =
+        (finding.schedule().hasFault()
+                ? new FaultSlices(finding).listSlices(0)
+                : new HistorySlices(finding).listSparseSlices())
+            .stream().findFirst().orElse(finding::schedule).get();
+    Oracle oracle = new FailureMatcher(context.model(), finding, Criterion.OWN_PROOF);
+    int seedCount = narrowest.isShort() ? RARE_SLICE_SEED_COUNT : 1;
+    Iterator<Trial> trials =
+        List.of(
+                new Trial(
+                    Insertions.insertSeedOf(narrowest, finding.schedule()),
+                    oracle,
+                    createPresenceTest(seedCount),
+                    seedCount),
+                new Trial(finding.schedule(), oracle, createPresenceTest(1), 0))
+            .iterator();
+    Optional<Recording> hit =
+        context.searchTrials(trials, ReplayMode.FRESH).flatMap(Trial::findAcceptedHit);
+    return hit.isEmpty()
+        ? hit
+        : resumeFrom(new FailingSlice(hit.get(), ReplayMode.FRESH)).or(() -> hit);
+  }
+
+  /** Returns the test that rejects after {@code attemptCount} misses. */
+  private static SequentialTest createPresenceTest(double attemptCount) {
+    return SequentialTest.forAbsence(
+        1 - Math.pow(MISS_PROBABILITY, 1 / attemptCount), MISS_PROBABILITY);
   }
 
   private Optional<Recording> searchOwnProof(List<ReplayMode> modes) throws InterruptedException {
@@ -288,7 +331,7 @@ public final class SliceSearch {
         stage.criterion == Criterion.SAME_KIND ? Long.MAX_VALUE : scaleByEffort(FIRST_STEP_LIMIT);
     Iterator<Trial> trials =
         stage.slices.stream()
-            .map(Supplier::get)
+            .map(slice -> Insertions.insertSeedOf(slice.get(), finding.schedule()))
             .filter(
                 slice -> slice.countSteps() <= stepLimit && triedHashes.add(slice.hashActions()))
             .map(slice -> createTrial(slice, stage))
@@ -336,8 +379,7 @@ public final class SliceSearch {
         new Trial(
             slice,
             new FailureMatcher(context.model(), finding, stage.criterion),
-            SequentialTest.forAbsence(
-                1 - Math.pow(MISS_PROBABILITY, 1 / attemptCount), MISS_PROBABILITY),
+            createPresenceTest(attemptCount),
             isCheap ? SearchContext.UNCOUNTED_RUN_LIMIT : Math.min(1, context.effort()));
     // A later stage judges the same replays by another criterion.
     return isCheap ? trial.shareEvidence(new HashSet<>()) : trial;

@@ -3,10 +3,9 @@ package isofarm.shrinker.trial;
 import isofarm.base.InvalidInputException;
 import isofarm.execution.replay.Replay;
 import isofarm.execution.replay.Replayer;
+import isofarm.history.finding.ReplayCounts;
 import isofarm.history.run.ReplayMode;
-import isofarm.history.step.Action;
 import isofarm.history.step.Reply;
-import isofarm.history.step.SandboxSteps;
 import isofarm.shrinker.BaselineComparison;
 import isofarm.shrinker.schedule.Recording;
 import isofarm.shrinker.schedule.Schedule;
@@ -60,27 +59,18 @@ public final class BaselineCheck {
       ReplayEvaluator tested, Recording slice, Oracle oracle, ReplayMode mode)
       throws InterruptedException {
     Schedule schedule = slice.schedule();
-    if (SandboxSteps.findSeed(schedule.getSteps()).isPresent()) {
-      if (replayOnBaselines(schedule, oracle, mode) == BaselineComparison.PRESENT) {
-        return BaselineComparison.PRESENT;
-      }
-      // One seed passes on most changed builds, so only independent trials can tell two builds
-      // apart.
-      schedule = schedule.removeSteps(step -> step.action() instanceof Action.Seed);
-    }
     baselines.forEach(baseline -> baseline.setSkipsQuietPeriods(tested.skipsQuietPeriods()));
     int decisiveCount = slice.isCostly() ? COSTLY_DECISIVE_HIT_COUNT : DECISIVE_HIT_COUNT;
-    int hitCount = 0;
-    int missStreak = 0;
-    for (int pairCount = 1; missStreak < MISS_STREAK_LIMIT; pairCount++) {
+    // The stored execution fails on its own build by selection, so it tells no builds apart.
+    Trial trial = Trial.forCounting(schedule, oracle).skipStoredExecution();
+    for (int missStreak = 0; missStreak < MISS_STREAK_LIMIT; ) {
       BaselineComparison result = replayOnBaselines(schedule, oracle, mode);
       if (result != BaselineComparison.INTRODUCED) {
         return result;
       }
-      boolean isHit = oracle.matchReplay(schedule, tested.runReplay(schedule, mode)).isPresent();
-      hitCount += isHit ? 1 : 0;
-      missStreak = isHit ? 0 : missStreak + 1;
-      if (hitCount >= (hitCount == pairCount ? decisiveCount / 2 : decisiveCount)) {
+      missStreak = tested.extendTrial(trial, mode) ? 0 : missStreak + 1;
+      ReplayCounts counts = trial.getCounts();
+      if (counts.hits() >= (counts.hits() == counts.runs() ? decisiveCount / 2 : decisiveCount)) {
         return BaselineComparison.INTRODUCED;
       }
     }

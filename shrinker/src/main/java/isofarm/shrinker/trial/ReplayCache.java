@@ -2,6 +2,7 @@ package isofarm.shrinker.trial;
 
 import isofarm.execution.replay.Replay;
 import isofarm.history.run.ReplayMode;
+import isofarm.history.step.SandboxSteps;
 import isofarm.history.step.StepWeight;
 import isofarm.shrinker.schedule.Schedule;
 import java.util.ArrayList;
@@ -10,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 
 /**
  * The recent replays of short schedules on one build. It stores replies and no verdicts, so every
@@ -24,7 +26,17 @@ public final class ReplayCache {
   /** Exceeds the sightings that wait in the triage queue of one worker. */
   private static final int MAXIMUM_FAILING_COUNT = 10_000;
 
-  private record Key(long actionHash, ReplayMode mode) {}
+  /** Only the first fresh replay must have the sandbox seed of its schedule. */
+  private record Key(long actionHash, ReplayMode mode, OptionalInt seed) {
+    Key(Schedule schedule, ReplayMode mode) {
+      this(
+          schedule.hashActions(),
+          mode,
+          mode == ReplayMode.FRESH
+              ? SandboxSteps.findSeed(schedule.getSteps())
+              : OptionalInt.empty());
+    }
+  }
 
   /** In the order of their last use. */
   private final Map<Key, List<Replay>> replaysByKey = new LinkedHashMap<>(16, 0.75f, true);
@@ -34,14 +46,13 @@ public final class ReplayCache {
 
   /** Returns the replay of {@code schedule} that has {@code index} earlier ones. */
   synchronized Optional<Replay> findReplay(Schedule schedule, ReplayMode mode, int index) {
-    List<Replay> replays =
-        replaysByKey.getOrDefault(new Key(schedule.hashActions(), mode), List.of());
+    List<Replay> replays = replaysByKey.getOrDefault(new Key(schedule, mode), List.of());
     return index < replays.size() ? Optional.of(replays.get(index)) : Optional.empty();
   }
 
   synchronized void addReplay(Schedule schedule, ReplayMode mode, Replay replay) {
     replaysByKey
-        .computeIfAbsent(new Key(schedule.hashActions(), mode), unused -> new ArrayList<>(1))
+        .computeIfAbsent(new Key(schedule, mode), unused -> new ArrayList<>(1))
         .add(
             new Replay(
                 replay.steps(),

@@ -11,6 +11,7 @@ import isofarm.history.step.Step;
 import isofarm.shrinker.schedule.Recording;
 import isofarm.shrinker.schedule.Schedule;
 import isofarm.shrinker.statistics.SequentialTest.Decision;
+import isofarm.shrinker.trial.Neighborhood.Scope;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -50,11 +51,13 @@ public final class ReplayEvaluator {
   private final Map<ReplayMode, Deque<Long>> waitNanos = new EnumMap<>(ReplayMode.class);
 
   private final Replayer replayer;
+  private final Neighborhood neighborhood = new Neighborhood();
   private ReplayCache cache = new ReplayCache();
   private final Consumer<ReplayCost> costListener;
   private BiConsumer<Schedule, Replay> freshReplayListener = (schedule, replay) -> {};
   private Consumer<Replay> replayListener = replay -> {};
   private ReplayCost cost = ReplayCost.ZERO;
+  private @Nullable Schedule latestSingleSchedule;
   private boolean skipsQuietPeriods;
   private int statementsPerLockWait;
   private long costLimit = Long.MAX_VALUE;
@@ -74,6 +77,11 @@ public final class ReplayEvaluator {
     cache = newCache;
   }
 
+  /** Makes the trials of a retry use other sandbox seeds than those of each lower effort. */
+  public void setEffort(int effort) {
+    neighborhood.setSalt(effort);
+  }
+
   /** Makes fresh replays skip quiet periods, as accelerated ones do. They then support no claim. */
   public void setSkipsQuietPeriods(boolean skips) {
     skipsQuietPeriods = skips;
@@ -89,8 +97,11 @@ public final class ReplayEvaluator {
     replayListener = listener;
   }
 
+  /** A skipped wait would change the execution of a sandbox seed. */
   private boolean skipsWaitsOf(Schedule schedule) {
-    return skipsQuietPeriods && schedule.hasAction(Action.Quiesce.class::isInstance);
+    return skipsQuietPeriods
+        && !Neighborhood.hasMembers(schedule)
+        && schedule.hasAction(Action.Quiesce.class::isInstance);
   }
 
   boolean skipsQuietPeriods() {
@@ -152,9 +163,13 @@ public final class ReplayEvaluator {
         decision -> decision == Decision.HIGH);
   }
 
+  /** Replays the stored execution of {@code schedule}, or another if the last call had that. */
   public Replay runReplay(Schedule schedule, ReplayMode mode) throws InterruptedException {
+    boolean isRepetition = schedule == latestSingleSchedule;
+    latestSingleSchedule = schedule;
     try (ReplayQueue<Schedule> queue = new ReplayQueue<>(mode)) {
-      queue.submitReplay(schedule, schedule);
+      queue.submitReplay(
+          neighborhood.chooseSchedule(schedule, Scope.ALL, isRepetition ? 1 : 0), schedule);
       return queue.awaitReplay().getValue();
     }
   }
@@ -204,16 +219,17 @@ public final class ReplayEvaluator {
   public List<Replay> collectFreshReplays(Schedule schedule, int count)
       throws InterruptedException {
     List<Replay> replays = new ArrayList<>();
-    consumeFreshReplays(schedule, count, replays::add);
+    consumeFreshReplays(schedule, Scope.ALL, count, replays::add);
     return replays;
   }
 
   /** Queues {@code count} replays, and cancels the rest once {@code consumer} returns false. */
-  public void consumeFreshReplays(Schedule schedule, int count, Predicate<Replay> consumer)
+  public void consumeFreshReplays(
+      Schedule schedule, Scope scope, int count, Predicate<Replay> consumer)
       throws InterruptedException {
     try (ReplayQueue<Schedule> queue = new ReplayQueue<>(ReplayMode.FRESH)) {
       for (int index = 0; index < count; index++) {
-        queue.submitReplay(schedule, schedule);
+        queue.submitReplay(neighborhood.chooseSchedule(schedule, scope, index), schedule);
       }
       boolean needsReplay = true;
       while (needsReplay && !queue.owners.isEmpty()) {
@@ -281,9 +297,10 @@ public final class ReplayEvaluator {
     }
 
     void submitTrial(Trial trial, T owner) {
+      int earlierCount = trial.countRequest();
       Optional<Replay> cached =
           trial.usesCache()
-              ? cache.findReplay(trial.getSchedule(), mode, trial.countRequest())
+              ? cache.findReplay(trial.getSchedule(), mode, earlierCount)
               : Optional.empty();
       if (cached.isPresent()) {
         CompletableFuture<Replay> future = CompletableFuture.completedFuture(cached.get());
@@ -291,7 +308,9 @@ public final class ReplayEvaluator {
         cachedReplays.put(future, cached.get());
         completed.add(future);
       } else {
-        submitReplay(trial.getSchedule(), owner);
+        submitReplay(
+            neighborhood.chooseSchedule(trial.getSchedule(), trial.getScope(), earlierCount),
+            owner);
       }
     }
 

@@ -7,6 +7,7 @@ import isofarm.shrinker.schedule.Recording;
 import isofarm.shrinker.schedule.Schedule;
 import isofarm.shrinker.statistics.SequentialTest;
 import isofarm.shrinker.statistics.SequentialTest.Decision;
+import isofarm.shrinker.trial.Neighborhood.Scope;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -37,6 +38,7 @@ public final class Trial {
   private @Nullable Set<Map<Integer, String>> usualErrors;
   private HarmlessErrors harmlessErrors = new HarmlessErrors();
   private @Nullable Recording bestHit;
+  private Scope scope = Scope.ALL;
   private int requestCount;
   private int runCount;
   private int hitCount;
@@ -56,6 +58,11 @@ public final class Trial {
     this.uncountedRunLimit = uncountedRunLimit;
   }
 
+  /** Returns a trial whose caller adds the replays, and judges by {@link #getCounts} alone. */
+  public static Trial forCounting(Schedule schedule, Oracle oracle) {
+    return new Trial(schedule, oracle, SequentialTest.forAbsence(0.5, 0.5), 0);
+  }
+
   /**
    * Lets this trial use the replays in the build's cache, and shares {@code errors} with the trials
    * of related schedules: a disturbance that repeated in one counts at once in all. This suits a
@@ -70,6 +77,16 @@ public final class Trial {
   public Trial ignoreErrors(HarmlessErrors errors) {
     harmlessErrors = errors;
     return this;
+  }
+
+  /** Never replays the stored execution, whose result is known or is no evidence. */
+  public Trial skipStoredExecution() {
+    scope = Scope.OTHERS;
+    return this;
+  }
+
+  Scope getScope() {
+    return scope;
   }
 
   boolean usesCache() {

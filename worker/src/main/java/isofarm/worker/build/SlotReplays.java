@@ -8,6 +8,7 @@ import isofarm.execution.replay.Replayer;
 import isofarm.history.finding.Counterexample;
 import isofarm.history.run.ReplayMode;
 import isofarm.history.step.Action;
+import isofarm.history.step.SandboxSteps;
 import isofarm.history.step.Step;
 import isofarm.shrinker.BaselineComparison;
 import isofarm.shrinker.ShrinkListener;
@@ -188,10 +189,14 @@ public final class SlotReplays {
 
     @Override
     public CompletableFuture<Replay> replaySchedule(List<Step> schedule, ReplayMode mode) {
+      // The sleeps of a sandbox take target time, and budgets are in host time.
       long sleepMillis =
-          schedule.stream()
-              .mapToLong(step -> step.action() instanceof Action.Sleep sleep ? sleep.millis() : 0)
-              .sum();
+          SandboxSteps.findSeed(schedule).isPresent()
+              ? 0
+              : schedule.stream()
+                  .mapToLong(
+                      step -> step.action() instanceof Action.Sleep sleep ? sleep.millis() : 0)
+                  .sum();
       if (clock.getNanos() - budgetStartNanos + TimeUnit.MILLISECONDS.toNanos(sleepMillis)
           >= budgetNanos) {
         throw new BudgetExhaustedException();

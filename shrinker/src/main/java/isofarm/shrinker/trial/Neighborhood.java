@@ -1,0 +1,57 @@
+package isofarm.shrinker.trial;
+
+import isofarm.history.step.Action;
+import isofarm.history.step.SandboxSteps;
+import isofarm.shrinker.schedule.Schedule;
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+
+/**
+ * The executions that a schedule stands for. A native schedule has another one in each replay. A
+ * sandboxed one has only the <em>stored</em> one, so its repetitions are <em>members</em> with the
+ * same steps and other seeds. A hit is recorded with the seed that gave it, and so stays exact.
+ */
+public final class Neighborhood {
+  /** Which executions the replays of one request have. */
+  public enum Scope {
+    /** Each is the stored one, as for a label. */
+    STORED,
+    /** The first is the stored one, which is the most likely to fail on its own build. */
+    ALL,
+    /** None is the stored one, so that the hits give a rate that holds on other builds too. */
+    OTHERS
+  }
+
+  /** By the hash of a schedule's actions, the number of its latest member. */
+  private final Long2IntOpenHashMap memberCounts = new Long2IntOpenHashMap();
+
+  private int salt;
+
+  /** Returns whether replays of {@code schedule} itself would all be one execution. */
+  public static boolean hasMembers(Schedule schedule) {
+    return SandboxSteps.findSeed(schedule.getSteps()).isPresent();
+  }
+
+  /** Gives later members other seeds than those of an earlier job with another salt. */
+  void setSalt(int newSalt) {
+    salt = newSalt;
+  }
+
+  /** Returns the schedule of the replay that follows {@code earlierCount} of its request. */
+  Schedule chooseSchedule(Schedule schedule, Scope scope, int earlierCount) {
+    boolean isStored = scope == Scope.STORED || (scope == Scope.ALL && earlierCount == 0);
+    return isStored || !hasMembers(schedule)
+        ? schedule
+        : createMember(schedule, memberCounts.addTo(schedule.hashActions(), 1) + 1);
+  }
+
+  /** Returns member {@code number}, from 1. Each step keeps its index and its identifier. */
+  private Schedule createMember(Schedule schedule, int number) {
+    Action.Seed stored = SandboxSteps.findSeedAction(schedule.getSteps()).orElseThrow();
+    long hash = HashCommon.murmurHash3(HashCommon.mix((long) salt << 32 | stored.seed()) + number);
+    return schedule.withSteps(
+        SandboxSteps.replaceSeed(
+            schedule.getSteps(),
+            new Action.Seed(SandboxSteps.deriveSeed(hash), stored.yieldPoints())));
+  }
+}

@@ -1,0 +1,73 @@
+package isofarm.shrinker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import isofarm.history.finding.Label;
+import isofarm.history.finding.ReplayCounts;
+import isofarm.history.step.SandboxSteps;
+import isofarm.history.step.Step;
+import isofarm.history.step.Verb;
+import isofarm.standin.engine.Bug;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Findings of a deterministic sandbox, in which every edit gives another execution. */
+class SeededShrinkTest {
+  private static final String SCRIPT = Scripts.createFiller("f", 3) + Scripts.LOST_UPDATE;
+
+  private final InMemoryBuild buggy = InMemoryBuild.withBugs(Bug.LOST_UPDATE);
+
+  static LongStream listBuildNumbers() {
+    return LongStream.range(0, 8);
+  }
+
+  private MinimalCase shrinkFinding(SeededBuild build, String script) throws Exception {
+    MinimalCase result =
+        buggy
+            .createShrinker(buggy.createClassifier(), build, ShrinkListener.NONE)
+            .shrinkFinding(build.recordFinding(script).counterexample(), null)
+            .orElseThrow();
+    List<Step> steps = result.schedule().counterexample().steps();
+
+    assertThat(result.schedule().label()).isEqualTo(Label.CONFIRMED);
+    assertThat(SandboxSteps.findSeed(steps)).isPresent();
+    assertThat(build.failsExactly(steps)).isTrue();
+    return result;
+  }
+
+  private static boolean hasTask(List<Step> steps) {
+    return steps.stream().anyMatch(step -> step.hasVerb(Verb.MAINTAIN));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listBuildNumbers")
+  void rareFailureKeepsAnExactSeed(long buildNumber) throws Exception {
+    shrinkFinding(new SeededBuild(buggy, buildNumber, steps -> 0.02), SCRIPT);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listBuildNumbers")
+  void otherSeedsRemoveWhatOnlyTheStoredSeedNeeds(long buildNumber) throws Exception {
+    MinimalCase result =
+        shrinkFinding(
+            new SeededBuild(buggy, buildNumber, steps -> 0.4), "3 MAINTAIN gc\n" + SCRIPT);
+
+    assertThat(result.schedule().counterexample().countOperations()).isEqualTo(4);
+    assertThat(result.cause().title()).doesNotContain("task");
+  }
+
+  @ParameterizedTest
+  @MethodSource("listBuildNumbers")
+  void caseStoresItsRateUnderOtherSeeds(long buildNumber) throws Exception {
+    MinimalCase result =
+        shrinkFinding(
+            new SeededBuild(buggy, buildNumber, steps -> hasTask(steps) ? 1 : 0),
+            "3 MAINTAIN gc\n" + SCRIPT);
+
+    assertThat(result.cause().title()).contains("task");
+    assertThat(result.schedule().replays())
+        .isEqualTo(new ReplayCounts(10, 10, new ReplayCounts(4, 4)));
+  }
+}
