@@ -61,16 +61,17 @@ public final class ReplayOutput {
     if (reproduction != null && reproduction.steps().size() <= MAXIMUM_SHOWN_STEPS) {
       text.append(CaseText.renderCounterexample(reproduction)).append('\n');
     }
+    boolean isVariant = reproduction != null && report.countRuns(Outcome.REPRODUCED) == 0;
     text.append(
         escapeLine(
             report.outcome()
                 + ": "
                 + failure.anomaly()
-                + " in "
+                + (isVariant ? " in a variant of the schedule, and in " : " in ")
                 + report.countRuns(Outcome.REPRODUCED)
                 + " of "
                 + report.runs().size()
-                + (report.runs().size() == 1 ? " run" : " runs")));
+                + (report.runs().size() == 1 ? " run" : " runs") + (isVariant ? " of the stored one" : "")));
     Map<String, Integer> counts = new LinkedHashMap<>();
     report.runs().forEach(run -> counts.merge(describeRun(run), 1, Integer::sum));
     counts.forEach((line, count) -> text.append("\n  ").append(count).append(' ').append(line));
@@ -78,8 +79,8 @@ public final class ReplayOutput {
       text.append("\nOther anomalies occurred: ")
           .append(escapeLine(String.join("; ", report.listOtherSignatures())));
     }
-    if (report.variant() != null) {
-      text.append("\nThe stored schedule passed, but ").append(report.variant()).append(" fails.");
+    if (isVariant) {
+      text.append("\nThe stored schedule passed, but ").append(Objects.requireNonNullElse(report.variant(), "its serial or batched form")).append(" fails.");
     }
     if (report.doubt() != null) {
       text.append("\nNot shown absent: ").append(escapeLine(report.doubt()));
