@@ -14,6 +14,8 @@ final class GoFormat implements ReportFormat {
 
   private static final Pattern GOROUTINE = Pattern.compile("goroutine [1-9]\\d* .*\\[.*]:");
   private static final Pattern FRAME = Pattern.compile(" *(\\S+)\\([^()]*\\)");
+  private static final Pattern TRACEBACK_LINE =
+      Pattern.compile("(?:\\s.*|created by .*|\\.{3}.*|" + GOROUTINE + "|" + FRAME + ")?");
   private static final Pattern LIBRARY_FUNCTION =
       Pattern.compile(
           "(?:runtime|internal|sync|log|reflect|sort|slices|maps|bytes|strings|strconv|bufio|io|os"
@@ -40,10 +42,26 @@ final class GoFormat implements ReportFormat {
     while (start > 0 && !stack.get(start).startsWith("panic(")) {
       start--;
     }
+    if (start > 1 && wasRecovered(lines)) {
+      return Optional.empty();
+    }
     return Optional.of(
         CrashReport.fromStack(
             CrashReport.maskValues(firstLine.group(1)),
             listOwnFunctions(stack.subList(start + 1, stack.size()))));
+  }
+
+  /**
+   * Returns whether a deferred function has printed the report, and other output follows. The
+   * runtime's own report of a deferred function's panic also names the earlier one.
+   */
+  private static boolean wasRecovered(List<String> lines) {
+    return lines.stream()
+            .takeWhile(GOROUTINE.asMatchPredicate().negate())
+            .noneMatch(line -> line.contains("[recovered") || line.startsWith("\tpanic: "))
+        && lines.stream()
+            .dropWhile(GOROUTINE.asMatchPredicate().negate())
+            .anyMatch(TRACEBACK_LINE.asMatchPredicate().negate());
   }
 
   /** Returns the functions without their import paths and the numbers of closures. */
@@ -58,7 +76,7 @@ final class GoFormat implements ReportFormat {
         .toList();
   }
 
-  /** The report always ends the process, and may list any number of goroutines. */
+  /** A report that was not recovered ends the process, and may list any number of goroutines. */
   @Override
   public boolean explainsExit(int exitCode, long laterLineCount) {
     return true;

@@ -151,6 +151,30 @@ class CrashScannerTest {
     assertThat(scanner.getSanitizerReports()).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void recoveredPanicExplainsAnExitUnlessTheTargetWentOn(boolean hasLaterOutput) {
+    printText(
+        """
+        panic: key not found
+
+        goroutine 7 [running]:
+        runtime/debug.Stack()
+        \t/usr/lib/go/src/runtime/debug/stack.go:24 +0x65
+        main.serve.func1()
+        \t/src/main.go:12 +0x3e
+        panic({0x49a1c0, 0x4cf6d8})
+        \t/usr/lib/go/src/runtime/panic.go:884 +0x212
+        main.lookUp(...)
+        \t/src/main.go:20
+        created by main.main
+        \t/src/main.go:30 +0x25
+        """
+            + (hasLaterOutput ? "2027/01/01 00:00:09 cannot write the log\n" : ""));
+
+    assertThat(scanner.explainCrash(EXIT, 1).equals(EXIT)).isEqualTo(hasLaterOutput);
+  }
+
   @Test
   void uninitializedValueIsAReport() {
     printText("==7==WARNING: MemorySanitizer: use-of-uninitialized-value\nSUMMARY: end\n");
