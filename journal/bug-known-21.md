@@ -30,3 +30,19 @@ without secrets pays nothing. Test: `ErrorClassificationTest.returnedSecretIsMas
 
 `env` values of 4 to 7 characters are now masked as whole words. To mask every value would turn each `1` of a log into `{secret:SYNC}`, and with
 `RUST_LOG=error` also the first line of a crash report. So values of up to 3 characters, Booleans and log levels are masked only as `NAME=VALUE`.
+
+## The implicit bundle
+
+It uploaded every script beside or below a used one, such as `deploy.py` with a license key that no pattern knows. With `run`, the bundle lies in `--out`, which CI
+systems publish. Now a file is copied only if the target opened it, or if it is compiled code, or a script whose name occurs in copied code. The others count with
+their hash, and a restored build links to them while they are unchanged. A data file that only its owner may read is pinned, unless all of the project's files are so.
+Tests: `ImplicitBundleTest.unopenedFileIsCopiedOnlyIfItIsCodeThatTheBuildNames`, `dataFileThatOnlyItsOwnerMayReadIsNotCopied`.
+
+A secret in a readable file that the target opens, under a name that no pattern knows, is still stored. The alternatives fail elsewhere:
+
+| Option | Why not |
+|---|---|
+| Pin every data file | Each change of `server.conf` would end all mutings with exit code 3. |
+| Encrypt the bundle | The key must outlast the night and lie outside `--out`. A CI machine has no such place. |
+| Keep the copies on the workers | A new worker could not run the waived build. |
+| Pin what Git ignores | Generated configuration is ignored too, and is the part that changes. |

@@ -102,6 +102,41 @@ final class BuildFiles {
     }
   }
 
+  /**
+   * Returns the unopened files that the build names: its later code, and data files. Only the
+   * former are in {@link #files}.
+   */
+  NavigableSet<Path> listNamedFiles(TargetSpec spec) throws IOException {
+    List<Path> ownFiles = usedFiles.stream().filter(file -> !isSystemFile(file)).toList();
+    Set<Path> candidates = new TreeSet<>(files);
+    for (Path directory : ownFiles.stream().map(Path::getParent).distinct().toList()) {
+      listData(requireNonNull(directory), /* isRecursive= */ false, candidates);
+    }
+    listData(workingDirectory, isProjectDirectory(workingDirectory), candidates);
+    candidates.removeAll(usedFiles);
+    List<String> words = listWords(spec);
+    words.addAll(spec.env().values());
+    words.addAll(spec.settings().values());
+    return FileReferences.findNamedFiles(candidates, words, ownFiles);
+  }
+
+  private void listData(Path directory, boolean isRecursive, Set<Path> data) throws IOException {
+    for (File child : requireNonNullElse(directory.toFile().listFiles(), new File[0])) {
+      Path path = child.toPath();
+      if (Files.isRegularFile(path, LinkOption.NOFOLLOW_LINKS)) {
+        if (child.canRead()
+            && child.length() <= MAX_SIBLING_BYTES
+            && !FileKinds.isCode(path)
+            && !isOutput(path)
+            && !isExcluded.test(path)) {
+          data.add(path);
+        }
+      } else if (isRecursive && isSearchedDirectory(path)) {
+        listData(path, isRecursive, data);
+      }
+    }
+  }
+
   /** The system's libraries can hold the engine of a native server, but not that of a script. */
   private void addReadFiles() throws IOException {
     boolean isNative = false;

@@ -5,9 +5,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermission;
+import java.util.Collections;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
+import org.apache.commons.io.function.Uncheck;
 
 /** Tells code, secrets and the platform apart. Each argument is a real path. */
 final class FileKinds {
@@ -19,6 +22,8 @@ final class FileKinds {
   private static final Pattern CODE_NAME =
       Pattern.compile(
           ".*\\.(beam|class|dll|egg|jar|[cm]?js|lua|node|php|p[lm]|py|rb|sh|ts|wasm|whl|zip)");
+  private static final Pattern COMPILED_NAME =
+      Pattern.compile(".*\\.(beam|class|dll|egg|jar|node|wasm|whl)");
   private static final Pattern LIBRARY_NAME = Pattern.compile(".*\\.so(\\.\\d+)*");
   private static final Pattern INTERPRETER_NAME =
       Pattern.compile(
@@ -44,11 +49,11 @@ final class FileKinds {
   private static final String SECRET_WORD =
       "pass(word|wd|phrase)|secret|(access|api|private|secret)[-_]?key";
 
-  /** An assignment, an XML element or a directive, outside a comment. */
+  /** An assignment, an XML element or a directive, outside a comment. A type is no value. */
   private static final Pattern SECRET_SETTING =
       Pattern.compile(
           KEY_OR_URL
-              + "^[^#\\n]{0,200}?((%s|((?<![a-z])|access|api|auth)token|\"auth|key-data)[\"']?[ \\t]*[=:>]|(masterauth|requirepass) )[ \\t]*[\"']?[^\\s\"'$<]{4}"
+              + "^[^#\\n]{0,200}?((%s|((?<![a-z])|access|api|auth)token|\"auth|key-data)[\"']?[ \\t]*[=:>]|(masterauth|requirepass) )[ \\t]*[\"']?(?!(false|none|null|string|text|true|varchar)\\b)[^\\s\"'$<]{4}"
                   .formatted(SECRET_WORD));
 
   /** Programs assign other variables to those with such names, so only a string literal counts. */
@@ -62,6 +67,18 @@ final class FileKinds {
 
   static boolean isCode(Path file) {
     return Files.isExecutable(file) || isLibrary(file) || matchesName(CODE_NAME, file);
+  }
+
+  /** Other compiled code, such as an index of jars, can refer to these without their names. */
+  static boolean isCompiled(Path file) {
+    return isLibrary(file) || matchesName(COMPILED_NAME, file);
+  }
+
+  /** Returns whether only the owner may read {@code file}. */
+  static boolean isPrivate(Path file) {
+    return Collections.disjoint(
+        Uncheck.get(() -> Files.getPosixFilePermissions(file)),
+        Set.of(PosixFilePermission.GROUP_READ, PosixFilePermission.OTHERS_READ));
   }
 
   static boolean isLibrary(Path file) {

@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.commons.codec.digest.DigestUtils;
 import org.apache.commons.io.FileUtils;
@@ -111,9 +112,20 @@ public final class ImplicitBundle {
     return files.stream().filter(Entry::isPinned).map(file -> file.resolvePath(directory)).toList();
   }
 
-  /** Returns a mutable list. */
+  /**
+   * Returns a mutable list. Of the files that the target has not opened, only compiled code and the
+   * scripts that it names are copied. The others count with their hash.
+   */
   private List<Entry> copyFiles(BuildFiles selected) throws IOException {
-    List<Path> paths = new ArrayList<>(selected.files);
+    Set<Path> namedFiles = selected.listNamedFiles(spec);
+    List<Path> paths =
+        Stream.concat(selected.files.stream(), namedFiles.stream())
+            .distinct()
+            .collect(Collectors.toCollection(ArrayList::new));
+    // With a umask of 077, the permissions of a file say nothing about it.
+    boolean hasSharedFile =
+        selected.usedFiles.stream()
+            .anyMatch(file -> file.startsWith(directory) && !FileKinds.isPrivate(file));
     paths.removeIf(FileKinds::isCredential);
     paths.sort(
         Comparator.comparing((Path path) -> !selected.usedFiles.contains(path))
@@ -122,10 +134,15 @@ public final class ImplicitBundle {
     Set<String> secrets = listSecrets();
     long byteCount = 0;
     for (Path path : paths) {
-      byteCount += Files.size(path);
       boolean isUsed = selected.usedFiles.contains(path);
+      boolean isNeeded =
+          FileKinds.isCode(path)
+              ? isUsed || namedFiles.contains(path) || FileKinds.isCompiled(path)
+              : isUsed && !(hasSharedFile && FileKinds.isPrivate(path));
+      byteCount += isNeeded ? Files.size(path) : 0;
       boolean isCopied =
-          byteCount <= MAX_COPIED_BYTES
+          isNeeded
+              && byteCount <= MAX_COPIED_BYTES
               && !FileKinds.mayHoldSecret(path, directory.toRealPath(), secrets);
       String hash = isCopied ? copyFile(path) : BuildManifest.hashFile(path);
       files.add(

@@ -21,9 +21,18 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.time.Duration;
+import isofarm.base.InvalidInputException;
+import isofarm.config.IsolationLevel;
+import isofarm.history.step.Reply;
+import isofarm.history.step.Request;
+import isofarm.history.step.Verb;
+import isofarm.target.Driver;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * What one instance of a target used until it was ready. The paths are as the target gave them, and
+ * What one instance of a target used for its start and two transactions. The paths are as the target gave them, and
  * may not exist.
  *
  * @param time precedes the start
@@ -34,6 +43,9 @@ record RecordedStart(
     Set<Path> writtenPaths,
     List<RunningProcess> processes,
     String buildReply) {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RecordedStart.class);
+  private static final Duration STATEMENT_TIMEOUT = Duration.ofSeconds(5);
+  private static final String RECORDED_KEY = "x";
 
   /** A process of the ready instance; {@code environment} has entries {@code NAME=VALUE}. */
   record RunningProcess(
@@ -65,12 +77,14 @@ record RecordedStart(
         if (launcher.delegatesListening()) {
           throw new InconclusiveException("its server does not descend from target.command");
         }
+        List<RunningProcess> processes = listProcesses(instance);
+        runTransactions(instance.getDriver());
         recorder.checkFailure();
         return new RecordedStart(
             time,
             Set.copyOf(recorder.readPaths),
             Set.copyOf(recorder.writtenPaths),
-            listProcesses(instance),
+            processes,
             instance.getInfo().build());
       } finally {
         pool.discardInstance(instance);
@@ -80,6 +94,47 @@ record RecordedStart(
         CpuAffinity.pinCurrentThread(previousCores);
       }
     }
+  }
+
+  /** The recording keeps the files up to a failure, which the campaign is there to find. */
+  private static void runTransactions(Driver driver) throws InterruptedException {
+    try {
+      for (IsolationLevel level : IsolationLevel.values()) {
+        Request begin = new Request(Verb.BEGIN, level.toString(), "");
+        Reply reply = callStatement(driver, begin);
+        if (Reply.OK.equals(reply)) {
+          for (Request request :
+              List.of(
+                  new Request(Verb.PUT, RECORDED_KEY, "1"),
+                  Request.COMMIT,
+                  begin,
+                  new Request(Verb.GET, RECORDED_KEY, ""),
+                  Request.COMMIT)) {
+            if (callStatement(driver, request) instanceof Reply.Failure) {
+              return;
+            }
+          }
+        }
+        if (Reply.OK.equals(reply) || Reply.CLOSED.equals(reply)) {
+          return;
+        }
+      }
+    } catch (InconclusiveException | InvalidInputException e) {
+      LOGGER.debug("a transaction of the recorded start failed", e);
+    }
+  }
+
+  /** Returns {@link Reply#CLOSED} after {@link #STATEMENT_TIMEOUT}. */
+  private static Reply callStatement(Driver driver, Request request) throws InterruptedException {
+    List<Reply> replies = new ArrayList<>();
+    driver.sendRequest(1, request);
+    long deadlineNanos = driver.getClock().getNanos() + STATEMENT_TIMEOUT.toNanos();
+    for (long remainingNanos = STATEMENT_TIMEOUT.toNanos();
+        replies.isEmpty() && remainingNanos > 0;
+        remainingNanos = deadlineNanos - driver.getClock().getNanos()) {
+      driver.pollReplies(remainingNanos, (session, reply) -> replies.add(reply));
+    }
+    return replies.isEmpty() ? Reply.CLOSED : replies.get(0);
   }
 
   private static List<RunningProcess> listProcesses(Instance instance) throws IOException {

@@ -1,5 +1,6 @@
 package isofarm.target.capture;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,9 +11,12 @@ import isofarm.target.InstanceLimit;
 import isofarm.target.Target;
 import isofarm.target.Targets;
 import isofarm.target.bundle.BundlePacker;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -23,7 +27,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The server answers BUILD with the version of its module {@code engine}. */
 class ImplicitBundleTest {
@@ -34,6 +37,7 @@ class ImplicitBundleTest {
           stream = connection.makefile('rb')
           for line in stream:
               words = [(stream.readline(), stream.readline().strip())[1] for _ in range(int(line[1:]))]
+              if words[0] == b'COMMIT' and hasattr(engine, 'on_commit'): engine.on_commit()
               label = os.environ.get('LABEL', engine.VERSION)
               reply = {b'BUILD': f'${len(label)}\\r\\n{label}', b'PING': '+PONG', b'FEATURES': '*0'}
               connection.sendall(reply.get(words[0], '+OK').encode() + b'\\r\\n')
@@ -183,7 +187,6 @@ class ImplicitBundleTest {
   }
 
   @Test
-  @ExpectedToFail(value = "unrecorded-input", withExceptions = AssertionError.class)
   void hashChangesWithADataFileThatIsFirstReadAfterTheStart() throws Exception {
     writeFile("lib/engine.py", "VERSION = 'v1'\ndef commit(): return open('rules').read()\n");
     writeFile("rules", "old");
@@ -192,6 +195,52 @@ class ImplicitBundleTest {
     writeFile("rules", "new");
 
     assertThat(hashContent(storeBuild("sh", "start.sh"))).isNotEqualTo(first);
+  }
+
+  @Test
+  void fileThatOnlyACommitReadsIsCopied() throws Exception {
+    writeFile("lib/engine.py", "VERSION = 'v1'\ndef on_commit(): open('ru' + 'les').read()\n");
+    writeFile("rules", "old rules");
+
+    assertThat(readStoredTexts(storeBuild("sh", "start.sh"))).contains("old rules");
+  }
+
+  @Test
+  void unopenedFileIsCopiedOnlyIfItIsCodeThatTheBuildNames() throws Exception {
+    writeFile("lib/engine.py", "VERSION = 'v1'\ndef recover(): import wal.reader; open('keys')\n");
+    writeFile("lib/wal/__init__.py", "# package");
+    writeFile("lib/wal/reader.py", "import checksum");
+    writeFile("lib/checksum.py", "# checksum");
+    writeFile("lib/deploy.py", "LICENSE = 'hunter22'");
+    writeFile("publish.sh", "curl -u admin:hunter22");
+    writeFile("keys", "hunter22");
+
+    assertThat(readStoredTexts(storeBuild("sh", "start.sh")))
+        .contains("# package", "import checksum", "# checksum")
+        .noneMatch(text -> text.contains("hunter22"));
+  }
+
+  @Test
+  void dataFileThatOnlyItsOwnerMayReadIsNotCopied() throws Exception {
+    writeFile("start.sh", "cat license && exec python3 lib/server.py $1\n");
+    writeFile("license", "hunter22");
+    Files.setPosixFilePermissions(
+        project.resolve("start.sh"), PosixFilePermissions.fromString("rw-r--r--"));
+    Files.setPosixFilePermissions(
+        project.resolve("license"), PosixFilePermissions.fromString("rw-------"));
+
+    assertThat(readStoredTexts(storeBuild("sh", "start.sh"))).doesNotContain("hunter22");
+  }
+
+  @Test
+  void declarationOfAPasswordColumnIsNoSecret() throws Exception {
+    writeFile("start.sh", "cat catalog && exec python3 lib/server.py $1\n");
+    writeFile("catalog", " rolpassword = text ,\n");
+    Path content = storeBuild("sh", "start.sh");
+
+    writeFile("catalog", "changed");
+
+    assertThat(queryBuild(restoreBuild(content, "sh", "start.sh"))).isEqualTo("v1");
   }
 
   @Test
@@ -311,6 +360,14 @@ class ImplicitBundleTest {
     Path content = Files.createTempDirectory(root, "content");
     ImplicitBundle.writeContent(createSpec(command), content, path -> false);
     return content;
+  }
+
+  private static List<String> readStoredTexts(Path content) throws IOException {
+    List<String> texts = new ArrayList<>();
+    for (File file : content.toFile().listFiles()) {
+      texts.add(FileUtils.readFileToString(file, UTF_8));
+    }
+    return texts;
   }
 
   private TargetSpec restoreBuild(Path content, String... command) throws Exception {
