@@ -25,3 +25,14 @@
 - **Test:** `SightingExaminerTest.rareRegressionIsOfferedAlthoughAFloodExceedsTheTimeOfTriage`,
   `sightingsThatRecurOnTheBaselineAreScreenedAfterTheRegression`, `rareRegressionIsOfferedInTheFloodOfAnIntermittentBug`,
   `sightingsThatResembleThoseOfAnIntermittentOldBugAreScreenedLast`, `GracePeriodTest`
+
+## Why the rest is a limit
+
+The test has 601 sightings with equal features, none of which a replay of its run can match, and time to screen 100. No order finds the one with a probability above a sixth.
+Only the rate of screening counts, and more sightings than that are the same as less fuzzing. Three further ideas therefore gain little:
+
+- Stopping fuzzing until the queue is empty. Comparisons already get 60% of all time, so this gains a factor of 1.7 at most, and takes the time from rare bugs with new features.
+- Screening for the whole drain. That is a longer campaign under another name.
+- Exit code 3 while sightings are unexamined. It was rejected above, and the count says nothing about the build.
+
+The gate retains the accepted build, so each later night is another chance.

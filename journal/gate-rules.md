@@ -70,3 +70,17 @@ muted after the first night, and a bundle, 18 of 18 nights exited with 0. With `
 Both series were stopped before 20 nights to free the machine. The second one took 87 to 138 s a night, against about 40 s for the first.
 
 On one core, with an implicit bundle and 5 s of fuzzing, a correct build passed 21 of 21 nights, and the first pair of muted bugs 14 of 14.
+
+## Leads from reading the code
+
+| Lead | Result |
+|---|---|
+| A fixed case whose schedule now meets a muted bug holds exit code 3 for ever | True: the outcome "other failure" could never lapse, and only a muting of the case itself covered it. It is now treated as undecidable. The other failure is stored as a finding and judged by itself. |
+| Crashes and hangs get the factor 10 in every campaign with `faults` | True. A schedule is now stored with a flag for a fault or a sandbox seed. Data of format 4 keeps the guess. |
+| The conversion accepts a rejected build if the baseline has expired | True: it took the last stored build. It now skips those with a failure that their baseline did not reproduce. |
+| A recovered Go panic titles a later exit | True. A stack that a deferred function has printed counts only if no other output follows it. |
+| `replay` printed "reproduced: crash in 0 of 20" | The exit code was right. The serial or batched form of the schedule had failed, and the text now says so. |
+| PostgreSQL that is upgraded in place gives exit code 3 with a muted bug | Two causes. `rolpassword = text` in `postgres.bki` was taken for a secret, which pinned the catalog of every installation; that is fixed. And conda-forge's build reads `share` and `lib` by compiled absolute paths, so its copy would run the new files. Exit code 3 is right then. |
+
+For that last case I considered overwriting the prefix in the copies with a path of equal length, as conda does, and bind mounts. The former needs a short path outside the
+sandbox's private `/tmp`, and changes the program under test. The latter needs namespaces, which the default profile of Docker refuses. An installation in a new directory needs neither.

@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param commitCount the transactions that its fuzzing committed
  * @param isComplete whether it finished with enough work for exit code 0
  * @param sightingRunCounts the number of runs with a sighting, by fingerprint
+ * @param hasAllSightings whether {@code sightingRunCounts} lacks no fingerprint that the present
+ *     search and checker would have given
  * @param openRetestIds null while it runs, and then {@link Gate#listOpenRetestIds} as of its end,
  *     so that later waivers and campaigns do not change which retests it needed
  * @param uncomparedBuilds the waived builds on which its triage could not replay the sightings, so
@@ -23,5 +25,6 @@ public record CampaignFacts(
     long commitCount,
     boolean isComplete,
     Map<String, Long> sightingRunCounts,
+    boolean hasAllSightings,
     @Nullable Set<String> openRetestIds,
     Set<BuildId> uncomparedBuilds) {}

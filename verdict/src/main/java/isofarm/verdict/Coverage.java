@@ -19,6 +19,8 @@ public record Coverage(Reason reason, @Nullable Waiver waiver) {
     NEEDS_REDUCTION("it is not reduced, so its cause is unknown"),
     NEEDS_ACCEPTANCE("no build has been accepted"),
     ENDED("a build tested since the waiver has passed it"),
+    CHANGED_SINCE(
+        "the stored accepted build has it now, but its campaign would have sighted it, so an input that is not stored has changed"),
     LOWER_RATE("the waived build fails far less often"),
     NOT_ON_BUILD("the waived build does not have it"),
     NOT_SIGHTED("it does not replay, and the waived build had no such sighting"),

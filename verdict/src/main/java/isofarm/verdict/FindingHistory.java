@@ -58,6 +58,7 @@ final class FindingHistory {
           } else if (evidence.outcome() == ReplayOutcome.ABSENT) {
             absentPositions.or(campaigns.getPositions(build));
           } else if (evidence.outcome() == ReplayOutcome.UNDECIDABLE
+              || evidence.outcome() == ReplayOutcome.OTHER_FAILURE
               || evidence.outcome() == ReplayOutcome.UNSUPPORTED) {
             undecidablePositions.or(campaigns.getPositions(build));
           }

@@ -60,9 +60,9 @@ public record FindingVerdict(
         }
         yield coverage.isRefuted() ? ExitStatus.FAILED : ExitStatus.INCONCLUSIVE;
       }
-      case NEEDS_RETEST, OTHER_FAILURE ->
-          muted.isCovered() ? ExitStatus.PASSED : ExitStatus.INCONCLUSIVE;
-      case AWAITING_LAPSE -> coverage.isCovered() ? ExitStatus.PASSED : ExitStatus.INCONCLUSIVE;
+      case NEEDS_RETEST -> muted.isCovered() ? ExitStatus.PASSED : ExitStatus.INCONCLUSIVE;
+      // The other failure is stored as a finding of its own.
+      case AWAITING_LAPSE, OTHER_FAILURE -> coverage.isCovered() ? ExitStatus.PASSED : ExitStatus.INCONCLUSIVE;
       case ABSENT, FIXED, LAPSED, ALLOWED, REPRESENTED -> ExitStatus.PASSED;
     };
   }
@@ -72,7 +72,7 @@ public record FindingVerdict(
     return switch (status) {
       case NEW, REGRESSED, STILL_FAILING -> getCoverage(failOn).reason().getDescription();
       case NEEDS_RETEST -> "its retest gave no evidence or did not finish";
-      case OTHER_FAILURE -> "its retest gave another failure";
+      case OTHER_FAILURE -> "its retest gave another failure, and a lapse needs more fuzzing";
       case AWAITING_LAPSE -> "replay cannot decide it, and a lapse needs more fuzzing";
       case ABSENT, FIXED, LAPSED, ALLOWED, REPRESENTED -> "it does not fail";
     };

@@ -3,6 +3,7 @@ package isofarm.verdict;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -30,7 +31,7 @@ public final class Gate {
     campaigns = new CampaignSequence(input.campaigns(), campaignIndex);
     findings = new FindingIndex(input, campaigns);
     lapses = new LapseRule(campaigns, input.searchComparison());
-    waivers = new WaiverSet(input.waivers(), campaigns, findings, lapses);
+    waivers = new WaiverSet(input.waivers(), campaigns, findings, lapses, new SightingComparison(campaigns, input.searchComparison()));
   }
 
   public static Gate evaluateCampaign(GateInput input, int campaignIndex) {
@@ -82,7 +83,9 @@ public final class Gate {
             history.requestReplay(
                 MissingReplay.Purpose.REPETITION, tested.build(), tested.index()));
       }
-      if (verdict.status().isFailing() || verdict.status() == FindingStatus.AWAITING_LAPSE) {
+      if (verdict.status().isFailing()
+          || verdict.status() == FindingStatus.AWAITING_LAPSE
+          || verdict.status() == FindingStatus.OTHER_FAILURE) {
         for (Coverage coverage : List.of(verdict.muted(), verdict.accepted(), verdict.reported())) {
           if (coverage.needsReplay() && coverage.waiver() != null) {
             waivers.streamMissingReplays(coverage.waiver().kind(), history).forEach(collector);
@@ -90,7 +93,48 @@ public final class Gate {
         }
       }
     }
+    if (tested.openRetestIds() == null) {
+      listInheritedFailures().stream()
+          .map(
+              history ->
+                  history.requestReplay(
+                      MissingReplay.Purpose.REPETITION, tested.build(), tested.index()))
+          .forEach(collector);
+    }
     return List.copyOf(missing.values());
+  }
+
+  /**
+   * Returns one finding of each key that is known to fail only from other campaigns of this build.
+   * The checker may allow it by now, or an input that is not stored may have changed.
+   */
+  private List<FindingHistory> listInheritedFailures() {
+    BuildId build = campaigns.getTestedCampaign().build();
+    int testedPosition = campaigns.getTestedPosition();
+    Map<String, List<FindingHistory>> failuresByKey =
+        verdicts.values().stream()
+            .filter(verdict -> verdict.status().isFailing() && !verdict.muted().isCovered())
+            .map(verdict -> findings.findHistory(verdict.finding().id()).orElseThrow())
+            .filter(each -> each.originPosition <= testedPosition)
+            .filter(each -> findings.findSuccessor(each).filter(FindingHistory::isFailing).isEmpty())
+            .collect(
+                Collectors.groupingBy(
+                    each -> FindingIndex.formatKey(each.finding),
+                    LinkedHashMap::new,
+                    Collectors.toList()));
+    return failuresByKey.values().stream()
+        .filter(
+            failures ->
+                failures.stream()
+                    .allMatch(
+                        each ->
+                            each.originPosition < testedPosition && each.countAttempts(build) == 0))
+        .map(
+            failures ->
+                Collections.max(
+                    failures,
+                    Comparator.comparingInt(each -> each.getTestedEvidence().hitCount())))
+        .toList();
   }
 
   /**
@@ -242,7 +286,7 @@ public final class Gate {
       return FindingStatus.REPRESENTED;
     }
     if (history.getTestedEvidence().outcome() == ReplayOutcome.OTHER_FAILURE) {
-      return FindingStatus.OTHER_FAILURE;
+      return lapses.hasLapsed(history) ? FindingStatus.LAPSED : FindingStatus.OTHER_FAILURE;
     }
     if (history.getTestedEvidence().outcome() == ReplayOutcome.ALLOWED) {
       return FindingStatus.ALLOWED;

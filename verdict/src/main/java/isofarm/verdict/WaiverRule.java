@@ -21,12 +21,13 @@ final class WaiverRule {
 
   // Series from different machines are pooled, and their speed changes the rate of a race.
   private static final double RATE_FACTOR = 2;
-  private static final double TIMING_RATE_FACTOR = 10;
+  static final double TIMING_RATE_FACTOR = 10;
 
   final Waiver waiver;
   private final CampaignSequence campaigns;
   private final FindingIndex findings;
   private final LapseRule lapses;
+  private final SightingComparison sightings;
   private final BitSet laterPositions = new BitSet();
   private final List<FindingHistory> listedFindings;
   private final Set<String> listedKeys = new HashSet<>();
@@ -35,7 +36,8 @@ final class WaiverRule {
   private final Map<List<String>, BitSet> passingPositionsByKey = new HashMap<>();
   private final Map<String, Boolean> hasUnreliableSighting = new HashMap<>();
 
-  WaiverRule(Waiver waiver, CampaignSequence campaigns, FindingIndex findings, LapseRule lapses) {
+  WaiverRule(Waiver waiver, CampaignSequence campaigns, FindingIndex findings, LapseRule lapses, SightingComparison sightings) {
+ this.sightings = sightings;
     this.waiver = waiver;
     this.campaigns = campaigns;
     this.findings = findings;
@@ -81,6 +83,13 @@ final class WaiverRule {
     Coverage coverage = new Coverage(compareBuilds(history), waiver);
     if (!coverage.isRefuted() && hasEnded(history)) {
       return new Coverage(Reason.ENDED, waiver);
+    }
+    if (coverage.isCovered()
+        && waiver.kind() == Waiver.Kind.ACCEPTED
+        && sightings.contradictsWaivedCampaign(history, waiver)
+        && findings.listPeers(history.finding).stream()
+            .noneMatch(peer -> peer.origin.index() == waiver.campaignIndex())) {
+      return new Coverage(Reason.CHANGED_SINCE, waiver);
     }
     if (coverage.reason() == Reason.NEEDS_REDUCTION && successor.isPresent()) {
       return decideCoverage(successor.get());

@@ -22,7 +22,7 @@ final class WaiverSet {
   private final int testedIndex;
 
   WaiverSet(
-      List<Waiver> waivers, CampaignSequence campaigns, FindingIndex findings, LapseRule lapses) {
+      List<Waiver> waivers, CampaignSequence campaigns, FindingIndex findings, LapseRule lapses, SightingComparison sightings) {
     testedIndex = campaigns.getTestedCampaign().index();
     List<Waiver> applicable = new ArrayList<>();
     Waiver accepted = null;
@@ -54,7 +54,7 @@ final class WaiverSet {
     for (Waiver waiver : applicable) {
       rulesByKind
           .computeIfAbsent(waiver.kind(), unused -> new ArrayList<>())
-          .add(new WaiverRule(waiver, campaigns, findings, lapses));
+          .add(new WaiverRule(waiver, campaigns, findings, lapses, sightings));
     }
     isFirstCampaign = accepted == null && firstPosition == campaigns.getTestedPosition();
   }

@@ -11,7 +11,6 @@ import java.util.Map;
 import java.util.Random;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class GateTest {
   private static final int BUG_COUNT = 10;
@@ -43,7 +42,6 @@ class GateTest {
 
   /** Only a retest checks a stored history again, so only it can give the outcome ALLOWED. */
   @Test
-  @ExpectedToFail("allowed-on-same-build")
   void caseOfAnUnchangedBuildIsCheckedAgain() {
     SimulatedFarm farm = new SimulatedFarm(new Random(1), UnaryOperator.identity());
     Defect defect = new Defect(new Bug("bug", "bug", "bug", false, true), 1);

@@ -140,9 +140,7 @@ public final class FindingIntake {
         campaign.id(),
         upload.fingerprint(),
         upload.sampleKey(),
-        new ScheduleRef(
-            BlobHash.computeHash(upload.finding()).hex(),
-            ScheduleSize.measureSchedule(counterexample)),
+        ScheduleRef.forCounterexample(BlobHash.computeHash(upload.finding()).hex(), counterexample),
         upload.finding().length,
         origin,
         counterexample.failure().anomaly(),

@@ -147,8 +147,7 @@ public final class ScheduleStore {
       Json.MAPPER.writeValue(
           output, new StoredSchedule(FORMAT, counterexample, minimality, targetLog));
     }
-    return new ScheduleRef(
-        state.stageBytes(bytes.toByteArray()), ScheduleSize.measureSchedule(counterexample));
+    return ScheduleRef.forCounterexample(state.stageBytes(bytes.toByteArray()), counterexample);
   }
 
   private Case assembleCase(

@@ -8,6 +8,7 @@ import isofarm.coordinator.command.WaiverRecord;
 import isofarm.replication.BlobHash;
 import isofarm.verdict.Waiver;
 import java.nio.charset.StandardCharsets;
+import isofarm.verdict.Waiver;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashSet;
@@ -182,6 +183,13 @@ final class ArchiveRules {
     campaign.caseIds.retainAll(state.findings.keySet());
     campaign.jobs.keySet().retainAll(jobIds);
     campaign.sightings.retainCounts(fingerprintKeys);
+    // The gate asks which fingerprints the campaign of an accepted build did not sight.
+    if (state.waivers.stream()
+        .noneMatch(
+            each ->
+                each.kind() == Waiver.Kind.ACCEPTED && each.campaignId().equals(campaign.getId()))) {
+      campaign.sightings.retainRunCounts(fingerprintKeys);
+    }
     campaign
         .grouping
         .baselineResults

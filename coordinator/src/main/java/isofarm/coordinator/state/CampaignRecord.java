@@ -173,6 +173,13 @@ final class CampaignRecord {
   /** The offline results and checkpoints that arrived after the campaign's end. */
   long amendmentCount;
 
+  /**
+   * Whether a reliable case of an earlier campaign with an equal bundle is absent. An input that is
+   * not stored has then changed, so this is another build.
+   */
+  @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+  boolean hasChangedBehavior;
+
   /** The cache of {@link #getBuildId}. */
   @JsonIgnore private @Nullable BuildId buildId;
 
@@ -255,6 +262,9 @@ final class CampaignRecord {
   }
 
   BuildId getBuildId() {
+    if (hasChangedBehavior) {
+      return new BuildId(Definitions.describeCampaign(this).formatQualifiedId());
+    }
     if (buildId == null || counters.hasChangedFiles) {
       buildId = new BuildId(Definitions.describeCampaign(this).computeBuildId());
     }
@@ -278,7 +288,7 @@ final class CampaignRecord {
   }
 
   BuildSummary getBuild() {
-    String id = findBundleHash() == null ? getId() : getBuildId().digest();
+    String id = findBundleHash() == null || hasChangedBehavior ? getId() : getBuildId().digest();
     return new BuildSummary(id, counters.build, getId());
   }
 

@@ -65,7 +65,7 @@ final class Format4Waivers {
 
   /**
    * Accepts the baseline of the last campaign, and not that campaign's build, which it may have
-   * rejected. Without that baseline, the next campaign would have used the last stored build.
+   * rejected. Without that baseline, it accepts the last stored build that has added no bug.
    */
   private void acceptBaseline() {
     findLast(campaign -> campaign.startedAt != null && campaign.findNamedBaselineId().isEmpty())
@@ -79,8 +79,23 @@ final class Format4Waivers {
                         campaign.state == CampaignState.FINISHED
                             && campaign.isComplete
                             && campaign.findNamedBaselineId().isEmpty()
-                            && state.hasStoredBuild(campaign)))
+                            && state.hasStoredBuild(campaign)
+                            && !mayHaveAddedBug(campaign)))
         .ifPresent(accepted -> addWaiver(Waiver.Kind.ACCEPTED, accepted, null, List.of()));
+  }
+
+  /** The first verdict on a bundle had nothing to compare with, so format 4 rejected none. */
+  private boolean mayHaveAddedBug(CampaignRecord campaign) {
+    List<ReplayOutcome> outcomes =
+        campaign.replays.stream()
+            .filter(row -> row.comparison() != null)
+            .map(ReplayRecord::outcome)
+            .distinct()
+            .toList();
+    return !listFailingIds(state, campaign).isEmpty()
+        && !outcomes.equals(List.of(ReplayOutcome.REPRODUCED))
+        && campaigns.stream()
+            .anyMatch(each -> each.findBundleHash() != null && each.wasDeliveredBefore(campaign));
   }
 
   private void reportVerdict(CampaignRecord campaign) {

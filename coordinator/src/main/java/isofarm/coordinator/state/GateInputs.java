@@ -150,6 +150,7 @@ final class GateInputs implements SearchComparison {
         campaign.counters.statistics.committedCount(),
         campaign.isComplete && campaign.state != CampaignState.CANCELLED,
         campaign.sightings.runCounts,
+        !campaign.isConverted && !campaign.sightings.hasPrunedRunCounts,
         campaign.openRetestIds,
         campaign.counters.listUncomparedIds().stream()
             .map(series.evidence::getBuild)

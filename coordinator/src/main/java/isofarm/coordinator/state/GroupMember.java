@@ -90,17 +90,19 @@ record GroupMember(FindingRecord finding, boolean masked) {
    * checkpoint does not change it, or every step of a shrink would need replays of its own.
    */
   String computeScheduleId() {
-    ScheduleRef schedule =
-        isCase()
-            ? getCase().schedule()
-            : Objects.requireNonNullElse(finding.reduced, finding.upload.history());
     List<String> values = finding.listDrawnValues();
-    String id = schedule.hash().substring(0, SCHEDULE_ID_DIGIT_COUNT);
+    String id = getSchedule().hash().substring(0, SCHEDULE_ID_DIGIT_COUNT);
     return values.isEmpty()
         ? id
         : BlobHash.computeHash((id + values).getBytes(StandardCharsets.UTF_8))
             .hex()
             .substring(0, SCHEDULE_ID_DIGIT_COUNT);
+  }
+
+  private ScheduleRef getSchedule() {
+    return isCase()
+        ? getCase().schedule()
+        : Objects.requireNonNullElse(finding.reduced, finding.upload.history());
   }
 
   /** Returns the counted replays on the member's own build, unless no replay has failed there. */
@@ -118,8 +120,7 @@ record GroupMember(FindingRecord finding, boolean masked) {
 
   /** {@code isDeleted} also stands for a member that is not retested. */
   FindingFacts describeFacts(FarmState state, @Nullable String successorId, boolean isDeleted) {
-    Optional<Cause> cause =
-        findCause().filter(each -> !each.key().isEmpty() && !finding.hasUnclassifiedCase());
+    Optional<Cause> cause = findClassifiedCause();
     String key = cause.map(Cause::getPlainKey).orElse("");
     return new FindingFacts(
         getId(),
@@ -129,22 +130,31 @@ record GroupMember(FindingRecord finding, boolean masked) {
         finding.getSightingKey(),
         cause.isEmpty() ? null : key + state.getGroup(GroupRules.getGroupId(state, this)).keySuffix,
         cause.map(Cause::variant).orElse(""),
-        finding.getSightingKey().contains(Fingerprint.RACE_PREFIX)
-            || key.contains("race")
-            || key.contains("sleep")
-            || mayNeedFault(key),
+        dependsOnTiming(),
         successorId,
         isDeleted);
   }
 
-  /** Only the {@code key} of a confirmed anomaly names all the faults that it needs. */
+  private Optional<Cause> findClassifiedCause() {
+    return findCause().filter(each -> !each.key().isEmpty() && !finding.hasUnclassifiedCase());
+  }
+
+  boolean dependsOnTiming() {
+    String key = findClassifiedCause().map(Cause::getPlainKey).orElse("");
+    return finding.getSightingKey().contains(Fingerprint.RACE_PREFIX)
+        || key.contains("race")
+        || key.contains("sleep")
+        || key.contains("unreachable-node")
+        || Objects.requireNonNullElseGet(getSchedule().hasFaultOrSeed(), () -> mayNeedFault(key));
+  }
+
+  /** Before format 5, only the {@code key} of a confirmed anomaly named all its faults. */
   private boolean mayNeedFault(String key) {
     return !finding.upload.origin().target().faults().isEmpty()
         && (key.isEmpty()
             || !isCase()
             || getCase().label() != Label.CONFIRMED
             || ReplayRules.TARGET_FAILURES.contains(getAnomaly())
-            || key.contains("fault")
-            || key.contains("unreachable-node"));
+            || key.contains("fault"));
   }
 }

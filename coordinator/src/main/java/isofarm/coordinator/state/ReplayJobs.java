@@ -66,7 +66,10 @@ final class ReplayJobs {
         rows.stream()
             .filter(row -> row.campaign().header.index() > control.header.index())
             .anyMatch(row -> row.replay().isRetest() && row.replay().isControlled());
-    boolean hasControl = !isFixed && isAvailable(control);
+    // An equal bundle would only repeat the replays of the tested one.
+    boolean isEqual =
+        Definitions.describeCampaign(control).hasSameBuild(Definitions.describeCampaign(campaign));
+    boolean hasControl = !isFixed && !(isEqual && member.isCase()) && isAvailable(control);
     // On a build without the masking bug, a masked case can become a 1-minimal one.
     boolean needsCause =
         !member.isCase()

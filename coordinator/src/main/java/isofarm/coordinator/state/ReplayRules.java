@@ -21,6 +21,8 @@ final class ReplayRules {
 
   private static final ReplayCounts NO_RUNS = new ReplayCounts(0, 0);
 
+  private static final String PASSED_CONTROL = "the control did not reproduce the failure";
+
   static final Set<String> TARGET_FAILURES =
       Set.of(TargetFailure.Crash.NAME, TargetFailure.Hang.NAME, TargetFailure.ErrorReply.NAME);
 
@@ -63,12 +65,13 @@ final class ReplayRules {
         // A control without a bundle may have been overwritten, so it can only confirm.
         && controlId != null
         && state.getCampaign(controlId).findBundleHash() != null) {
-      // No repetition can decide a flaky case that its own build passes.
+      // No repetition can decide a flaky case that its own build passes. For another case, the
+      // first time may be due to the worker, and the second is due to an input that is not stored.
       outcome =
-          member.getCase().label() == Label.FLAKY
+          member.getCase().label() == Label.FLAKY || hasPassedControl(state, scheduleId)
               ? ReplayOutcome.UNDECIDABLE
               : ReplayOutcome.UNUSABLE;
-      reason = "the control did not reproduce the failure";
+      reason = PASSED_CONTROL;
     }
     ReplayRecord row =
         new ReplayRecord(
@@ -82,6 +85,29 @@ final class ReplayRules {
             reason,
             null);
     appendRows(campaign, row, controlId);
+    if (outcome == ReplayOutcome.ABSENT && !state.needsConversion) {
+      campaign.hasChangedBehavior |= isReliableCaseOf(state, member, campaign);
+    }
+  }
+
+  private static boolean hasPassedControl(FarmState state, String scheduleId) {
+    return !state.needsConversion
+        && state.campaigns.stream()
+            .flatMap(campaign -> campaign.replays.stream())
+            .anyMatch(
+                row -> row.scheduleId().equals(scheduleId) && row.reason().equals(PASSED_CONTROL));
+  }
+
+  /** Returns whether {@code member} never missed on the build and level of {@code campaign}. */
+  private static boolean isReliableCaseOf(
+      FarmState state, GroupMember member, CampaignRecord campaign) {
+    CampaignRecord origin = state.getCampaign(member.finding());
+    return member.isCase()
+        && member.getCase().label() == Label.CONFIRMED
+        && member.getCase().replays().hits() == member.getCase().replays().runs()
+        && !member.dependsOnTiming()
+        && origin.getBuildId().equals(campaign.getBuildId())
+        && origin.getGuarantee().equals(campaign.getGuarantee());
   }
 
   static void recordComparison(FarmState state, Task.Compare task, TaskResult.Compared compared) {

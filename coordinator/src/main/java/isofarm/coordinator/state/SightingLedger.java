@@ -1,6 +1,7 @@
 package isofarm.coordinator.state;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
@@ -24,6 +25,10 @@ final class SightingLedger {
 
   /** The recorded seeds with at least one sighting. Empty for a campaign before format 4. */
   final NavigableMap<String, Long> runCounts = new TreeMap<>();
+
+  /** Whether {@link #retainRunCounts} has removed a key. */
+  @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+  boolean hasPrunedRunCounts;
 
   /** The sightings that workers have examined by replay. */
   long replayedCount;
@@ -57,13 +62,16 @@ final class SightingLedger {
         : 0;
   }
 
-  /** Forgets everything but the sightings of {@code keys}. */
+  /** Forgets everything but {@link #runCounts} and the sightings of {@code keys}. */
   void retainCounts(Set<String> keys) {
     counts.keySet().retainAll(keys);
     storedCounts.keySet().retainAll(keys);
     countsAtDeletion.keySet().retainAll(keys);
-    runCounts.keySet().retainAll(keys);
     reduceMillis.clear();
+  }
+
+  void retainRunCounts(Set<String> keys) {
+    hasPrunedRunCounts |= runCounts.keySet().retainAll(keys);
   }
 
   long countAll() {

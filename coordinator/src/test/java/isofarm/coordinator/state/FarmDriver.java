@@ -205,6 +205,9 @@ final class FarmDriver {
   /** The BUILD reply in the origins of the findings that are added. */
   String findingBuild = "build-1";
 
+  /** Null stands for a schedule of format 4. */
+  Boolean scheduleHasFault;
+
   TargetSpec findingTarget = Samples.createOrigin(1).target();
 
   String addFinding(String campaignId, String fingerprintKey) {
@@ -308,7 +311,7 @@ final class FarmDriver {
   }
 
   ScheduleRef createSchedule(int operationCount) {
-    return new ScheduleRef(createHash(), new ScheduleSize(operationCount, 2, 0));
+    return new ScheduleRef(createHash(), new ScheduleSize(operationCount, 2, 0), scheduleHasFault);
   }
 
   WorkerIdentity createIdentity(String workerId) {

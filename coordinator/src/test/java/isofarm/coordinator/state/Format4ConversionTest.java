@@ -2,6 +2,9 @@ package isofarm.coordinator.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import isofarm.base.Json;
 import isofarm.coordinator.command.Command;
 import isofarm.coordinator.command.LogEntry;
 import isofarm.verdict.Waiver;
@@ -13,10 +16,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.zip.ZipFile;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Converts the backup of testdata/format-4, whose campaigns testdata/README.md describes. */
 class Format4ConversionTest {
-  private final byte[] snapshot;
+  private byte[] snapshot;
 
   Format4ConversionTest() throws IOException {
     try (ZipFile backup = new ZipFile("../testdata/format-4/snapshot/backup.zip")) {
@@ -40,6 +45,24 @@ class Format4ConversionTest {
   @Test
   void baselineOfEachNamesLastCampaignIsAccepted() throws IOException {
     assertThat(listWaivers(Waiver.Kind.ACCEPTED)).containsExactlyInAnyOrder("c5", "c8", "c10");
+  }
+
+  /** c4 has added a bug. Only the builds of c1 and c4 are still stored. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rejectedBuildDoesNotReplaceAnExpiredBaseline(boolean wasCompared) throws IOException {
+    JsonNode root = Json.MAPPER.readTree(snapshot);
+    JsonNode campaigns = root.at("/state/campaigns");
+    ((ObjectNode) root.at("/state/bundles"))
+        .retain(
+            campaigns.at("/0/header/submission/bundle_hash").asText(),
+            campaigns.at("/3/header/submission/bundle_hash").asText());
+    if (!wasCompared) {
+      ((ObjectNode) campaigns.get(3)).putNull("baseline_id");
+    }
+    snapshot = Json.MAPPER.writeValueAsBytes(root);
+
+    assertThat(listWaivers(Waiver.Kind.ACCEPTED)).containsExactly("c1");
   }
 
   @Test

@@ -25,6 +25,7 @@ import isofarm.replication.BlobHash;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -51,7 +52,7 @@ class GroupStatusTest {
     assertThat(listStatuses()).containsExactly("g1 fixed");
     assertThat(getGroup().lastGoodBuild()).isNull();
     retestOnNextNight(OTHER_FAILURE);
-    assertThat(listStatuses()).containsExactly("g1 inconclusive");
+    assertThat(listStatuses()).containsExactly("g1 lapsed");
     retestOnNextNight(REPRODUCED);
     assertThat(listStatuses()).containsExactly("g1 regressed");
     retestOnNextNight(REPRODUCED);
@@ -118,12 +119,12 @@ class GroupStatusTest {
   }
 
   @Test
-  void buildThatFailedOnceIsNeverFixed() {
+  void buildThatFailedOnceStillFailsBeforeItsRetest() {
     startNight();
     publishCase("variant", "key");
     nights.startNight(bundleHashes.get(0));
-    assertThat(nights.listRetests()).isEmpty();
-    farm.reportOutcome("a", farm.leaseTask("a"), FarmDriver.SEED_OUTCOME);
+    assertThat(nights.listRetests()).singleElement().matches(task -> task.controlCampaignId() == null);
+    nights.recordSeed(0, Map.of());
 
     assertThat(nights.getReport().summary().buildId()).isEqualTo(farm.getSummary("c1").buildId());
     assertThat(listStatuses()).containsExactly("g1 still-failing");

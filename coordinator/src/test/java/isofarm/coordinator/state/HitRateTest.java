@@ -8,6 +8,7 @@ import isofarm.api.work.Task;
 import isofarm.api.work.TaskResult;
 import isofarm.api.work.Verdict;
 import isofarm.config.FaultType;
+import isofarm.coordinator.command.CaseRef;
 import isofarm.coordinator.command.Outcome;
 import isofarm.history.finding.Cause;
 import isofarm.history.finding.Label;
@@ -21,25 +22,30 @@ import org.junit.jupiter.params.provider.CsvSource;
 class HitRateTest {
   @ParameterizedTest
   @CsvSource({
-    "false, key, 1",
-    "true, key, 1",
-    "true, key+fault:kill, 0",
-    "true, key+unreachable-node, 0"
+    "false, key, , CONFIRMED, 1",
+    "true, key, , CONFIRMED, 1",
+    "true, key+fault:kill, , CONFIRMED, 0",
+    "true, key+unreachable-node, , CONFIRMED, 0",
+    "true, crash/page, false, CONFIRMED, 1",
+    "true, crash/page, true, CONFIRMED, 0",
+    "true, key, false, FLAKY, 1",
+    "true, key, , FLAKY, 0"
   })
   void higherRateFailsUnlessTheCaseNeedsAFault(
-      boolean campaignHasFaults, String causeKey, int expectedExitCode) {
+      boolean campaignHasFaults, String causeKey, Boolean scheduleHasFault, Label label, int expectedExitCode) {
     NightDriver nights = new NightDriver();
     FarmDriver farm = nights.farm;
+    farm.scheduleHasFault = scheduleHasFault;
     farm.findingTarget =
         farm.findingTarget.withNodesAndFaults(
             1, campaignHasFaults ? List.of(FaultType.KILL) : List.of());
     nights.startBuild("first", true);
-    publishCase(nights, causeKey);
+    publishCase(nights, causeKey, label);
     nights.editGroup("g1", new GroupEdit.Mute(true));
     nights.startBuild("second", true);
     nights.reportAllRetests(Verdict.REPRODUCED);
     nights.reportAllComparisons(Verdict.REPRODUCED);
-    publishCase(nights, causeKey);
+    publishCase(nights, causeKey, label);
     for (Task.Compare task : nights.listComparisons()) {
       farm.runTask(
           task,
@@ -54,10 +60,13 @@ class HitRateTest {
   }
 
   /** With faults, a cause without conditions would count as one of format 2. */
-  private static void publishCase(NightDriver nights, String causeKey) {
+  private static void publishCase(NightDriver nights, String causeKey, Label label) {
     Cause cause = new Cause(causeKey, "get", "title", "Description.", List.of("symptom:cycle"));
     String findingId = nights.farm.addFinding(nights.campaignId, "get");
     nights.reduceFinding(findingId, cause);
-    nights.publishFinding(findingId, nights.farm.createCase(4, Label.CONFIRMED, cause));
+    CaseRef published = nights.farm.createCase(4, label, cause).shrunkCase();
+    String signature = causeKey.startsWith("crash") ? "crash:page" : "signature";
+    nights.publishFinding(
+        findingId, new Outcome.Shrunk(published, signature, cause, null, null, null));
   }
 }

@@ -57,7 +57,7 @@ class WaivedBuildTest {
     startNight(bundleHash, "v1 1MB", "v1 2MB");
     publishCase("get");
     startNight(bundleHash, "v1 2MB", "v1 1MB");
-    nights.reportAllRetests(Verdict.ABSENT);
+    nights.reportAllRetests(Verdict.UNUSABLE);
 
     assertThat(nights.computeExitCode(FailOn.ANY)).isOne();
   }
