@@ -108,14 +108,14 @@ record GroupMember(FindingRecord finding, boolean masked) {
   /** Returns the counted replays on the member's own build, unless no replay has failed there. */
   Optional<ReplayCounts> findOwnReplays() {
     if (isCase()) {
-      return Optional.of(getCase().replays());
+      return Optional.of(getCase().replays().selectIndependentCounts());
     }
     if (finding.reduced != null || finding.checkpoint != null) {
       return Optional.of(new ReplayCounts(0, 0));
     }
     return Optional.ofNullable(finding.confirmation)
         .map(TaskResult.Replayed::replays)
-        .filter(counts -> counts.hits() > 0);
+        .filter(counts -> counts.hits() > 0).map(ReplayCounts::selectIndependentCounts);
   }
 
   /** {@code isDeleted} also stands for a member that is not retested. */
