@@ -62,7 +62,8 @@ public record FindingVerdict(
       }
       case NEEDS_RETEST -> muted.isCovered() ? ExitStatus.PASSED : ExitStatus.INCONCLUSIVE;
       // The other failure is stored as a finding of its own.
-      case AWAITING_LAPSE, OTHER_FAILURE -> coverage.isCovered() ? ExitStatus.PASSED : ExitStatus.INCONCLUSIVE;
+      case AWAITING_LAPSE, OTHER_FAILURE ->
+          coverage.isCovered() ? ExitStatus.PASSED : ExitStatus.INCONCLUSIVE;
       case ABSENT, FIXED, LAPSED, ALLOWED, REPRESENTED -> ExitStatus.PASSED;
     };
   }

@@ -31,7 +31,13 @@ public final class Gate {
     campaigns = new CampaignSequence(input.campaigns(), campaignIndex);
     findings = new FindingIndex(input, campaigns);
     lapses = new LapseRule(campaigns, input.searchComparison());
-    waivers = new WaiverSet(input.waivers(), campaigns, findings, lapses, new SightingComparison(campaigns, input.searchComparison()));
+    waivers =
+        new WaiverSet(
+            input.waivers(),
+            campaigns,
+            findings,
+            lapses,
+            new SightingComparison(campaigns, input.searchComparison()));
   }
 
   public static Gate evaluateCampaign(GateInput input, int campaignIndex) {
@@ -116,7 +122,8 @@ public final class Gate {
             .filter(verdict -> verdict.status().isFailing() && !verdict.muted().isCovered())
             .map(verdict -> findings.findHistory(verdict.finding().id()).orElseThrow())
             .filter(each -> each.originPosition <= testedPosition)
-            .filter(each -> findings.findSuccessor(each).filter(FindingHistory::isFailing).isEmpty())
+            .filter(
+                each -> findings.findSuccessor(each).filter(FindingHistory::isFailing).isEmpty())
             .collect(
                 Collectors.groupingBy(
                     each -> FindingIndex.formatKey(each.finding),
@@ -132,8 +139,7 @@ public final class Gate {
         .map(
             failures ->
                 Collections.max(
-                    failures,
-                    Comparator.comparingInt(each -> each.getTestedEvidence().hitCount())))
+                    failures, Comparator.comparingInt(each -> each.getTestedEvidence().hitCount())))
         .toList();
   }
 

@@ -20,7 +20,10 @@ public record MissingReplay(
   public enum Purpose {
     /** To learn whether an earlier finding fails on the tested build. */
     RETEST,
-    /** Like {@link #RETEST}, for a finding that has passed before or is known to fail. The exit code does not wait. */
+    /**
+     * Like {@link #RETEST}, for a finding that has passed before or is known to fail. The exit code
+     * does not wait.
+     */
     REPETITION,
     /** To learn whether an earlier build has a failure too. It yields a row for each build. */
     COMPARISON

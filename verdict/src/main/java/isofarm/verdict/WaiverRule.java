@@ -36,8 +36,13 @@ final class WaiverRule {
   private final Map<List<String>, BitSet> passingPositionsByKey = new HashMap<>();
   private final Map<String, Boolean> hasUnreliableSighting = new HashMap<>();
 
-  WaiverRule(Waiver waiver, CampaignSequence campaigns, FindingIndex findings, LapseRule lapses, SightingComparison sightings) {
- this.sightings = sightings;
+  WaiverRule(
+      Waiver waiver,
+      CampaignSequence campaigns,
+      FindingIndex findings,
+      LapseRule lapses,
+      SightingComparison sightings) {
+    this.sightings = sightings;
     this.waiver = waiver;
     this.campaigns = campaigns;
     this.findings = findings;

@@ -22,7 +22,11 @@ final class WaiverSet {
   private final int testedIndex;
 
   WaiverSet(
-      List<Waiver> waivers, CampaignSequence campaigns, FindingIndex findings, LapseRule lapses, SightingComparison sightings) {
+      List<Waiver> waivers,
+      CampaignSequence campaigns,
+      FindingIndex findings,
+      LapseRule lapses,
+      SightingComparison sightings) {
     testedIndex = campaigns.getTestedCampaign().index();
     List<Waiver> applicable = new ArrayList<>();
     Waiver accepted = null;

@@ -178,7 +178,7 @@ final class SimulatedFarm {
                         each.commitCount,
                         each.isComplete,
                         each.sightingRunCounts,
-/* hasAllSightings= */ true,
+                        /* hasAllSightings= */ true,
                         each.openRetestIds,
                         each.uncomparedBuilds))
             .toList(),

@@ -71,7 +71,8 @@ public final class ReplayOutput {
                 + report.countRuns(Outcome.REPRODUCED)
                 + " of "
                 + report.runs().size()
-                + (report.runs().size() == 1 ? " run" : " runs") + (isVariant ? " of the stored one" : "")));
+                + (report.runs().size() == 1 ? " run" : " runs")
+                + (isVariant ? " of the stored one" : "")));
     Map<String, Integer> counts = new LinkedHashMap<>();
     report.runs().forEach(run -> counts.merge(describeRun(run), 1, Integer::sum));
     counts.forEach((line, count) -> text.append("\n  ").append(count).append(' ').append(line));
@@ -80,7 +81,9 @@ public final class ReplayOutput {
           .append(escapeLine(String.join("; ", report.listOtherSignatures())));
     }
     if (isVariant) {
-      text.append("\nThe stored schedule passed, but ").append(Objects.requireNonNullElse(report.variant(), "its serial or batched form")).append(" fails.");
+      text.append("\nThe stored schedule passed, but ")
+          .append(Objects.requireNonNullElse(report.variant(), "its serial or batched form"))
+          .append(" fails.");
     }
     if (report.doubt() != null) {
       text.append("\nNot shown absent: ").append(escapeLine(report.doubt()));

@@ -19,7 +19,8 @@ public record ScheduleRef(
     return new ScheduleRef(
         hash,
         ScheduleSize.measureSchedule(counterexample),
-        counterexample.steps().stream().anyMatch(step -> step.action().startsFault()) || SandboxSteps.findSeed(counterexample.steps()).isPresent());
+        counterexample.steps().stream().anyMatch(step -> step.action().startsFault())
+            || SandboxSteps.findSeed(counterexample.steps()).isPresent());
   }
 
   public boolean isSmallerThan(ScheduleRef other) {

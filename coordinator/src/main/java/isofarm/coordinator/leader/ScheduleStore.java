@@ -2,7 +2,6 @@ package isofarm.coordinator.leader;
 
 import isofarm.api.ApiException;
 import isofarm.api.ErrorCode;
-import isofarm.api.finding.ScheduleSize;
 import isofarm.api.report.CaseSummary;
 import isofarm.base.Json;
 import isofarm.coordinator.command.CaseRef;

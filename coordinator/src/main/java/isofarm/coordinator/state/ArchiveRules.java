@@ -8,7 +8,6 @@ import isofarm.coordinator.command.WaiverRecord;
 import isofarm.replication.BlobHash;
 import isofarm.verdict.Waiver;
 import java.nio.charset.StandardCharsets;
-import isofarm.verdict.Waiver;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashSet;
@@ -187,7 +186,8 @@ final class ArchiveRules {
     if (state.waivers.stream()
         .noneMatch(
             each ->
-                each.kind() == Waiver.Kind.ACCEPTED && each.campaignId().equals(campaign.getId()))) {
+                each.kind() == Waiver.Kind.ACCEPTED
+                    && each.campaignId().equals(campaign.getId()))) {
       campaign.sightings.retainRunCounts(fingerprintKeys);
     }
     campaign

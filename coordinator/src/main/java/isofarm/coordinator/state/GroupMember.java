@@ -115,7 +115,8 @@ record GroupMember(FindingRecord finding, boolean masked) {
     }
     return Optional.ofNullable(finding.confirmation)
         .map(TaskResult.Replayed::replays)
-        .filter(counts -> counts.hits() > 0).map(ReplayCounts::selectIndependentCounts);
+        .filter(counts -> counts.hits() > 0)
+        .map(ReplayCounts::selectIndependentCounts);
   }
 
   /** {@code isDeleted} also stands for a member that is not retested. */

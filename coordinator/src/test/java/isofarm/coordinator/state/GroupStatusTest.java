@@ -123,7 +123,9 @@ class GroupStatusTest {
     startNight();
     publishCase("variant", "key");
     nights.startNight(bundleHashes.get(0));
-    assertThat(nights.listRetests()).singleElement().matches(task -> task.controlCampaignId() == null);
+    assertThat(nights.listRetests())
+        .singleElement()
+        .matches(task -> task.controlCampaignId() == null);
     nights.recordSeed(0, Map.of());
 
     assertThat(nights.getReport().summary().buildId()).isEqualTo(farm.getSummary("c1").buildId());

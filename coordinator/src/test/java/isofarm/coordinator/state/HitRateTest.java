@@ -32,7 +32,11 @@ class HitRateTest {
     "true, key, , FLAKY, 0"
   })
   void higherRateFailsUnlessTheCaseNeedsAFault(
-      boolean campaignHasFaults, String causeKey, Boolean scheduleHasFault, Label label, int expectedExitCode) {
+      boolean campaignHasFaults,
+      String causeKey,
+      Boolean scheduleHasFault,
+      Label label,
+      int expectedExitCode) {
     NightDriver nights = new NightDriver();
     FarmDriver farm = nights.farm;
     farm.scheduleHasFault = scheduleHasFault;

@@ -3,9 +3,15 @@ package isofarm.target.capture;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import isofarm.base.InconclusiveException;
+import isofarm.base.InvalidInputException;
 import isofarm.config.ExecutionMode;
+import isofarm.config.IsolationLevel;
 import isofarm.config.TargetSpec;
+import isofarm.history.step.Reply;
+import isofarm.history.step.Request;
+import isofarm.history.step.Verb;
 import isofarm.target.CpuAffinity;
+import isofarm.target.Driver;
 import isofarm.target.Instance;
 import isofarm.target.InstanceLimit;
 import isofarm.target.InstancePool;
@@ -17,23 +23,17 @@ import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.time.Duration;
-import isofarm.base.InvalidInputException;
-import isofarm.config.IsolationLevel;
-import isofarm.history.step.Reply;
-import isofarm.history.step.Request;
-import isofarm.history.step.Verb;
-import isofarm.target.Driver;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * What one instance of a target used for its start and two transactions. The paths are as the target gave them, and
- * may not exist.
+ * What one instance of a target used for its start and two transactions. The paths are as the
+ * target gave them, and may not exist.
  *
  * @param time precedes the start
  */
