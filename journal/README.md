@@ -115,6 +115,7 @@ of its writing; [the manual](../README.md#manual) describes the product as it is
 - [worker-slots](worker-slots.md): What a slot does with sightings and instances
 - [worker-triage](worker-triage.md): Triage on the worker
 - [yardstick](yardstick.md): A yardstick that the grouping was not fitted to
+- [yardstick-native-engine](yardstick-native-engine.md): A native engine that the search was not fitted to
 
 ## Bugs
 
