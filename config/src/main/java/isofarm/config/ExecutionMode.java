@@ -6,7 +6,7 @@ import isofarm.base.EnumNames;
 
 /** A value of the campaign key {@code execution}. */
 public enum ExecutionMode {
-  /** Native, unless a fault needs the sandbox. */
+  /** Each run has its own mode, if the set-up check finds the target deterministic. */
   AUTO,
   SANDBOX,
   NATIVE;

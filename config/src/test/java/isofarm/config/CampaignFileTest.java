@@ -46,18 +46,14 @@ class CampaignFileTest {
     "execution: auto, NATIVE",
     "execution: native, NATIVE",
     "execution: Sandbox, SANDBOX",
-    "faults: [clock], SANDBOX"
+    "faults: [clock], NATIVE"
   })
   void readsExecution(String line, ExecutionMode expected) throws IOException {
     assertThat(readText(MINIMAL + line).target().resolveExecution()).isEqualTo(expected);
   }
 
   @ParameterizedTest
-  @CsvSource({
-    "faults: [power-loss], power-loss",
-    "race_share: 0.5, race_share",
-    "client_command: [./client], client_command"
-  })
+  @CsvSource({"faults: [power-loss], power-loss", "client_command: [./client], client_command"})
   void refusesWhatTheSandboxCannotServe(String line, String cause) {
     assertThatThrownBy(() -> readText(MINIMAL + "execution: sandbox\n" + line))
         .isInstanceOf(InvalidInputException.class)

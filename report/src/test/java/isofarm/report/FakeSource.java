@@ -246,7 +246,9 @@ public final class FakeSource implements ReportSource {
             60,
             480,
             500.0,
-            2);
+            2,
+            0,
+            null);
     Instant start = Instant.parse("2026-01-01T22:00:00Z");
     CampaignSummary summary =
         new CampaignSummary(

@@ -193,7 +193,8 @@ public final class InstancePool implements AutoCloseable {
     return true;
   }
 
-  private void evictIdleInstances() {
+  /** Stops the idle instances in the background. */
+  public void evictIdleInstances() {
     while (evictIdleInstance()) {
       // Each call hands one instance to a background thread.
     }

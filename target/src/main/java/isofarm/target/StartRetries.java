@@ -22,10 +22,14 @@ final class StartRetries {
 
   /** Throws the exception of the last attempt if no attempt succeeds. */
   static Instance startInstance(Target target, OptionalInt seed) throws InterruptedException {
+    if (seed.isPresent()) {
+      // A sandbox would repeat the same execution.
+      return target.startInstance(seed.getAsInt());
+    }
     long startNanos = System.nanoTime();
     for (int attemptCount = 1; ; attemptCount++) {
       try {
-        return seed.isPresent() ? target.startInstance(seed.getAsInt()) : target.startInstance();
+        return target.startInstance();
       } catch (InconclusiveException e) {
         boolean isTimedOut =
             System.nanoTime() - startNanos > target.getSpec().startTimeout().toNanos();

@@ -1,13 +1,12 @@
 package isofarm.target;
 
-import static java.util.Objects.requireNonNull;
-
 import isofarm.base.InconclusiveException;
 import isofarm.config.ExecutionMode;
 import isofarm.config.TargetSpec;
 import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 
 /** One build of the database under test. Thread-safe. */
@@ -16,7 +15,10 @@ public final class Target implements AutoCloseable {
   private final Function<TargetSpec, InstanceFactory> factories;
   private final Runnable cleanup;
   private final InstanceLimit instanceLimit;
-  private final AtomicReference<Duration> startTime;
+
+  /** By whether the instance was sandboxed. */
+  private final Map<Boolean, Duration> startTimes;
+
   private final UnknownOutcomeRates unknownOutcomeRates;
 
   /** Creates a target that runs {@code cleanup} when it is closed. */
@@ -35,7 +37,7 @@ public final class Target implements AutoCloseable {
         factories,
         cleanup,
         instanceLimit,
-        new AtomicReference<>(Duration.ZERO),
+        new ConcurrentHashMap<>(),
         new UnknownOutcomeRates());
   }
 
@@ -44,11 +46,11 @@ public final class Target implements AutoCloseable {
       Function<TargetSpec, InstanceFactory> factories,
       Runnable cleanup,
       InstanceLimit instanceLimit,
-      AtomicReference<Duration> startTime,
+      Map<Boolean, Duration> startTimes,
       UnknownOutcomeRates unknownOutcomeRates) {
     this.spec = spec;
     this.factories = factories;
-    this.startTime = startTime;
+    this.startTimes = startTimes;
     this.unknownOutcomeRates = unknownOutcomeRates;
     this.cleanup = cleanup;
     this.instanceLimit = instanceLimit;
@@ -56,7 +58,7 @@ public final class Target implements AutoCloseable {
 
   /** Returns this target under {@code limit}, which other targets may share. */
   public Target withInstanceLimit(InstanceLimit limit) {
-    return new Target(spec, factories, cleanup, limit, startTime, unknownOutcomeRates);
+    return new Target(spec, factories, cleanup, limit, startTimes, unknownOutcomeRates);
   }
 
   /** Returns this target, which also runs {@code laterCleanup} when it has closed. */
@@ -79,7 +81,7 @@ public final class Target implements AutoCloseable {
         factories,
         () -> {},
         instanceLimit,
-        startTime,
+        startTimes,
         unknownOutcomeRates);
   }
 
@@ -111,14 +113,14 @@ public final class Target implements AutoCloseable {
   public Instance startInstance(int seed) throws InterruptedException {
     long startNanos = System.nanoTime();
     Instance instance = factories.apply(spec).startInstance(seed);
-    startTime.set(Duration.ofNanos(System.nanoTime() - startNanos));
+    startTimes.put(spec.usesSandbox(), Duration.ofNanos(System.nanoTime() - startNanos));
     instance.setUnknownOutcomeRates(unknownOutcomeRates);
     return instance;
   }
 
-  /** Returns how long the latest instance took to start; zero before the first. */
+  /** Returns how long the latest instance of this mode took to start; zero before the first. */
   public Duration getStartTime() {
-    return requireNonNull(startTime.get());
+    return startTimes.getOrDefault(spec.usesSandbox(), Duration.ZERO);
   }
 
   InstanceLimit getInstanceLimit() {

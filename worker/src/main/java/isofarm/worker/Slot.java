@@ -11,6 +11,7 @@ import isofarm.base.InconclusiveException;
 import isofarm.base.InvalidInputException;
 import isofarm.base.TimeSource;
 import isofarm.base.UnattributedFailureException;
+import isofarm.worker.build.NoSandboxException;
 import isofarm.worker.build.SlotBuilds;
 import isofarm.worker.load.SlotCores;
 import isofarm.worker.load.StartConcurrency;
@@ -152,7 +153,11 @@ final class Slot implements AutoCloseable {
   }
 
   private static TaskResult describeFailure(Throwable failure) {
-    if (failure instanceof InvalidInputException || failure instanceof InconclusiveException) {
+    if (failure instanceof NoSandboxException) {
+      LOGGER.warn("{}", failure.getMessage());
+      return new TaskResult.Failed(FailureKind.NO_SANDBOX, String.valueOf(failure.getMessage()));
+    } else if (failure instanceof InvalidInputException
+        || failure instanceof InconclusiveException) {
       LOGGER.warn("{}", failure.getMessage());
       return new TaskResult.Failed(
           failure instanceof InvalidInputException

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param fuzzingSlotSeconds the slot time of the leased seeds that have completed or still run
  * @param previousFuzzingSlotSeconds the same for the previous campaign of this name, if it is known
  * @param drainSeconds the wall time after the fuzzing phase
+ * @param sandboxProblem why {@code execution: auto} did not choose the sandbox on some worker
  */
 public record CampaignTotals(
     long seedCount,
@@ -31,4 +32,6 @@ public record CampaignTotals(
     double fuzzSeconds,
     double fuzzingSlotSeconds,
     @Nullable Double previousFuzzingSlotSeconds,
-    double drainSeconds) {}
+    double drainSeconds,
+    long sandboxedSeedCount,
+    @Nullable String sandboxProblem) {}

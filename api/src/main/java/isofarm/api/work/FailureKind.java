@@ -14,6 +14,8 @@ public enum FailureKind {
    * seed ends as failed (exit code 3).
    */
   UNATTRIBUTED,
+  /** The task replays a sandboxed schedule, which this worker cannot do. */
+  NO_SANDBOX,
   /** Any other error, which may be particular to the task. */
   ERROR;
 

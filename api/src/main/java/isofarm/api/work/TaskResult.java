@@ -45,6 +45,7 @@ public sealed interface TaskResult {
    * @param missingBuildIds the waived builds that the worker could not start, and so did not
    *     compare the run's sightings with
    * @param hasChangedFiles whether the target ran from other files than its implicit bundle has
+   * @param sandbox whether the run was sandboxed, and why the worker's runs cannot be
    */
   @JsonIgnoreProperties({"lacks_baseline", "program_digest"}) // Spooled by format 4.
   record Fuzzed(
@@ -55,10 +56,12 @@ public sealed interface TaskResult {
       boolean endedByFailure,
       int replayedSightingCount,
       @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> missingBuildIds,
-      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean hasChangedFiles)
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean hasChangedFiles,
+      SandboxUse sandbox)
       implements TaskResult {
     public Fuzzed {
       missingBuildIds = Objects.requireNonNullElse(missingBuildIds, List.of());
+      sandbox = Objects.requireNonNullElse(sandbox, SandboxUse.NONE);
     }
 
     public Fuzzed(
@@ -76,7 +79,8 @@ public sealed interface TaskResult {
           endedByFailure,
           replayedSightingCount,
           List.of(),
-          false);
+          false,
+          SandboxUse.NONE);
     }
   }
 

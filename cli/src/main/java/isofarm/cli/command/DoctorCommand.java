@@ -3,9 +3,13 @@ package isofarm.cli.command;
 import isofarm.base.Json;
 import isofarm.cli.ExitCodes;
 import isofarm.config.Campaign;
+import isofarm.config.ExecutionMode;
+import isofarm.config.ExecutionRules;
 import isofarm.execution.doctor.Diagnosis;
 import isofarm.execution.doctor.Doctor;
+import isofarm.history.run.RunMode;
 import isofarm.report.table.ControlCharacters;
+import isofarm.search.SandboxCheck;
 import isofarm.target.CpuAffinity;
 import isofarm.target.Target;
 import isofarm.target.Targets;
@@ -50,6 +54,9 @@ public final class DoctorCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     Campaign campaign = CampaignOptions.readSearchCampaign(campaignFile);
+    if (ExecutionRules.findSandboxFault(campaign.target()).isPresent()) {
+      campaign = campaign.withTarget(RunMode.SANDBOX.selectExecution(campaign.target()));
+    }
     Diagnosis diagnosis;
     CpuAffinity.shareCoreWithTarget(campaign.target());
     try (Target target =
@@ -57,12 +64,16 @@ public final class DoctorCommand implements Callable<Integer> {
             ? Targets.openTemporaryTarget(campaign.target())
             : Targets.openTarget(campaign.target(), dataDirectory, true)) {
       diagnosis = new Doctor(target, campaign, this::printCheck).examineTarget(checkText);
+      if (checkText.isEmpty() && campaign.target().execution() != ExecutionMode.NATIVE) {
+        SandboxCheck.Problem problem = new SandboxCheck(target, campaign).awaitProblem();
+        diagnosis = diagnosis.withSandboxProblem(problem == null ? null : problem.reason());
+      }
     }
     if (printsJson) {
       System.out.println(
           Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(diagnosis));
     } else {
-      printSummary(diagnosis);
+      printSummary(diagnosis, campaign);
     }
     return diagnosis.countProblems() == 0 ? ExitCodes.NO_ANOMALY : ExitCodes.INCONCLUSIVE;
   }
@@ -107,7 +118,25 @@ public final class DoctorCommand implements Callable<Integer> {
         measurements.activities().get(0).name());
   }
 
-  private static void printSummary(Diagnosis diagnosis) {
+  private static void printSandbox(@Nullable String problem, Campaign campaign) {
+    if (problem == null) {
+      System.out.println("Sandbox:           deterministic");
+      return;
+    }
+    String summary = ControlCharacters.escapeLine(problem.lines().findFirst().orElse(""));
+    System.out.println(
+        "Sandbox:           "
+            + (campaign.target().usesSandbox()
+                ? "cases can be flaky, because " + summary
+                : ExecutionRules.describeFallback(summary))
+            + ".");
+    problem
+        .lines()
+        .skip(1)
+        .forEach(line -> System.out.println(" ".repeat(19) + ControlCharacters.escapeLine(line)));
+  }
+
+  private static void printSummary(Diagnosis diagnosis, Campaign campaign) {
     System.out.println("\nBuild:             " + diagnosis.build().replaceAll("\\p{Cc}", "?"));
     System.out.println(
         "Optional features: "
@@ -126,6 +155,9 @@ public final class DoctorCommand implements Callable<Integer> {
           "Replay drift:      %d of %d replays diverged%n",
           measurements.divergedReplayCount(),
           measurements.replayCount());
+    }
+    if (diagnosis.sandbox() != null) {
+      printSandbox(diagnosis.sandbox().problem(), campaign);
     }
     if (!diagnosis.missingFeatures().isEmpty()) {
       System.out.println("\nMissing optional features, and what each would gain:");

@@ -3,10 +3,15 @@ package isofarm.cli.command;
 import isofarm.base.InputFiles;
 import isofarm.base.InvalidInputException;
 import isofarm.base.Json;
+import isofarm.cli.ExitCodes;
 import isofarm.config.Campaign;
+import isofarm.config.ExecutionRules;
+import isofarm.config.TargetSpec;
 import isofarm.execution.doctor.Preflight;
+import isofarm.history.run.RunMode;
 import isofarm.history.run.RunParameters;
 import isofarm.history.step.SandboxSteps;
+import isofarm.search.ModeSelector;
 import isofarm.search.SearchGuide;
 import isofarm.search.SeedRunner;
 import isofarm.target.CpuAffinity;
@@ -14,9 +19,12 @@ import isofarm.target.Instance;
 import isofarm.target.Target;
 import isofarm.target.Targets;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -54,6 +62,8 @@ public final class FuzzCommand implements Callable<Integer> {
       description = "Use the run parameters stored in a case file or a run.json.")
   private @Nullable Path parametersFile;
 
+  private final List<FindingWriter> writers = new ArrayList<>();
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     Campaign campaign = CampaignOptions.readSearchCampaign(campaignFile);
@@ -62,36 +72,51 @@ public final class FuzzCommand implements Callable<Integer> {
     RunParameters parameters = chooseParameters(campaign);
     Files.createDirectories(outputDirectory);
     CpuAffinity.shareCoresWithTarget(
-        campaign.target(), parameters.races().countCores(campaign.target()));
+        parameters.mode().selectExecution(campaign.target()),
+        parameters.races().countCores(campaign.target()));
     try (Target target = Targets.openTemporaryTarget(campaign.target())) {
-      try (Instance instance = target.startInstance(SandboxSteps.deriveSeed(seed))) {
-        campaign = Preflight.checkInstance(instance, campaign);
-      }
-      return executeRun(target, campaign, parameters);
+      Campaign checked = checkSetup(target, campaign);
+      int exitCode =
+          new ModeSelector(target, campaign)
+              .executeRun(
+                  parameters, () -> false, selected -> executeRun(target, checked, selected));
+      // An attempt that ended with an error of the sandbox keeps its findings.
+      return writers.stream().anyMatch(FindingWriter::hasFindings) ? ExitCodes.ANOMALY : exitCode;
     }
   }
 
-  private int executeRun(Target target, Campaign campaign, RunParameters parameters)
-      throws IOException, InterruptedException {
+  private Campaign checkSetup(Target target, Campaign campaign) throws InterruptedException {
+    try (Instance instance = target.startInstance(SandboxSteps.deriveSeed(seed))) {
+      return Preflight.checkInstance(instance, campaign);
+    }
+  }
+
+  private int executeRun(Target opened, Campaign campaign, RunParameters parameters)
+      throws InterruptedException {
+    TargetSpec spec = parameters.mode().selectExecution(campaign.target());
+    Target target = opened.withSettingsOf(spec);
     try (Instance instance = target.startInstance(SandboxSteps.deriveSeed(seed))) {
       RunOutput output =
-          new RunOutput(outputDirectory, campaign, seed, parameters, instance.getInfo().build());
+          new RunOutput(
+              outputDirectory,
+              campaign.withTarget(spec),
+              seed,
+              parameters,
+              instance.getInfo().build());
       FindingWriter findings = output.createFindingWriter();
+      writers.add(findings);
       return output.reportRun(
           SeedRunner.runSeed(
-              instance,
-              target.getStartTime(),
-              campaign,
-              seed,
-              selectLimits(campaign, parameters),
-              findings),
+              instance, target.getStartTime(), campaign, seed, selectLimits(parameters), findings),
           instance.getTraceHash());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 
   /** A time limit would make the trace of a sandboxed run depend on the host's speed. */
-  private static RunParameters selectLimits(Campaign campaign, RunParameters parameters) {
-    return campaign.target().usesSandbox()
+  private static RunParameters selectLimits(RunParameters parameters) {
+    return parameters.mode() == RunMode.SANDBOX
         ? parameters.withLength(parameters.operationCount(), ChronoUnit.YEARS.getDuration())
         : parameters;
   }
@@ -99,7 +124,8 @@ public final class FuzzCommand implements Callable<Integer> {
   private RunParameters chooseParameters(Campaign campaign) {
     RunParameters parameters =
         parametersFile == null
-            ? new SearchGuide(campaign).chooseParameters(seed)
+            ? new SearchGuide(campaign)
+                .chooseParameters(seed, List.of(), ExecutionRules.permitsSandbox(campaign))
             : readParameters(parametersFile);
     if (operationCount == null) {
       return parameters;

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import isofarm.api.work.SandboxUse;
 import isofarm.api.work.TaskResult;
 import isofarm.history.finding.Cause;
 import isofarm.history.run.RunStatistics;
@@ -31,10 +32,31 @@ public sealed interface Outcome {
       boolean endedByFailure,
       int replayedSightingCount,
       @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> missingBuildIds,
-      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean hasChangedFiles)
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean hasChangedFiles,
+      SandboxUse sandbox)
       implements Outcome {
     public Seed {
       missingBuildIds = Objects.requireNonNullElse(missingBuildIds, List.of());
+      sandbox = Objects.requireNonNullElse(sandbox, SandboxUse.NONE);
+    }
+
+    public Seed(
+        String build,
+        RunStatistics statistics,
+        Map<String, Integer> sightingCounts,
+        boolean endedByFailure,
+        int replayedSightingCount,
+        List<String> missingBuildIds,
+        boolean hasChangedFiles) {
+      this(
+          build,
+          statistics,
+          sightingCounts,
+          endedByFailure,
+          replayedSightingCount,
+          missingBuildIds,
+          hasChangedFiles,
+          SandboxUse.NONE);
     }
 
     public Seed(

@@ -5,6 +5,7 @@ import isofarm.api.ErrorCode;
 import isofarm.api.work.FailureKind;
 import isofarm.api.work.OfflineResult;
 import isofarm.api.work.ResultStatus;
+import isofarm.api.work.SandboxUse;
 import isofarm.api.work.ShrunkCase;
 import isofarm.api.work.Task;
 import isofarm.api.work.TaskReport;
@@ -98,6 +99,7 @@ public final class ResultIntake {
         .missingBuildIds()
         .forEach(
             id -> Inputs.requireName("an id of missing_build_ids", id, Inputs.MAX_NAME_LENGTH));
+    String problem = result.sandbox().problem();
     return new Outcome.Seed(
         Inputs.keepHead(result.build(), Inputs.MAX_TEXT_LENGTH),
         result.statistics(),
@@ -105,7 +107,10 @@ public final class ResultIntake {
         result.endedByFailure(),
         result.replayedSightingCount(),
         result.missingBuildIds(),
-        result.hasChangedFiles());
+        result.hasChangedFiles(),
+        new SandboxUse(
+            result.sandbox().isSandboxed(),
+            problem == null ? null : Inputs.keepHead(problem, Inputs.MAX_TEXT_LENGTH)));
   }
 
   /** Appends the blobs that it stages to {@code blobs}. */

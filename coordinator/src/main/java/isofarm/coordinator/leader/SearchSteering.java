@@ -43,11 +43,11 @@ public final class SearchSteering {
   }
 
   /** Returns the parameters of a campaign's next new seed. */
-  synchronized RunParameters chooseParameters(String campaignId) {
+  synchronized RunParameters chooseParameters(String campaignId, boolean hasSandbox) {
     Steering steering = campaigns.computeIfAbsent(campaignId, this::createSteering);
 
     return steering.guide.chooseParameters(
-        steering.nextSeed++, steering.fatalGroups.values(), false);
+        steering.nextSeed++, steering.fatalGroups.values(), hasSandbox);
   }
 
   /**

@@ -350,7 +350,7 @@ public final class TaskDispatcher {
             new Command.GrantLease(
                 slot.slot,
                 slot.requestId,
-                createLoggedTask(job),
+                createLoggedTask(job, slot.slot),
                 job.task() == null,
                 job.jobClass(),
                 assignment.coreCount()),
@@ -361,7 +361,7 @@ public final class TaskDispatcher {
         .thenCompose(reply -> deliverTask(reply.task(), status));
   }
 
-  private Task createLoggedTask(Job job) {
+  private Task createLoggedTask(Job job, Slot slot) {
     if (job.task() instanceof Task.Replay replay) {
       return new Task.Replay(
           0, replay.campaignId(), replay.ownerTaskId(), replay.replayId(), new byte[0]);
@@ -369,7 +369,9 @@ public final class TaskDispatcher {
     if (job.task() != null) {
       return job.task();
     }
-    RunParameters parameters = steering.chooseParameters(job.campaignId());
+    boolean hasSandbox =
+        state.readScheduling(policy -> policy.permitsSandbox(job.campaignId(), slot.worker().id()));
+    RunParameters parameters = steering.chooseParameters(job.campaignId(), hasSandbox);
     return state.readScheduling(policy -> policy.createFuzzTask(job.campaignId(), 0, parameters));
   }
 

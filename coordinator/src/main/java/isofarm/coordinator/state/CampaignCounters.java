@@ -14,6 +14,7 @@ import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /** The sums over a campaign's seed results, in bounded memory. */
 @Stored
@@ -50,6 +51,17 @@ final class CampaignCounters {
   @JsonInclude(JsonInclude.Include.NON_EMPTY)
   final NavigableMap<String, Long> uncomparedRunCounts = new TreeMap<>();
 
+  @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+  long sandboxedSeedCount;
+
+  /** The first reason that a worker has given for its native runs. */
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  @Nullable String sandboxProblem;
+
+  /** The workers that have reported that they cannot use the sandbox for this build. */
+  @JsonInclude(JsonInclude.Include.NON_EMPTY)
+  final NavigableSet<String> nativeWorkerIds = new TreeSet<>();
+
   RunStatistics statistics = RunStatistics.ZERO;
   long seedCount;
 
@@ -82,6 +94,10 @@ final class CampaignCounters {
     }
     statistics = statistics.addCounts(outcome.statistics());
     seedCount++;
+    sandboxedSeedCount += outcome.sandbox().isSandboxed() ? 1 : 0;
+    if (sandboxProblem == null) {
+      sandboxProblem = outcome.sandbox().problem();
+    }
     targetFailureCount += outcome.endedByFailure() ? 1 : 0;
   }
 

@@ -28,6 +28,8 @@ final class PlacementPolicy implements Placement {
   /** By host, the assignments that have no lease yet. */
   private final Map<String, List<Assignment>> pendingByHost = new HashMap<>();
 
+  private final Map<String, Boolean> hasSandboxByCampaignId = new HashMap<>();
+
   private @Nullable Map<String, List<WorkerRecord>> liveWorkersByHost;
 
   /** A lease or an assignment of one worker. */
@@ -66,7 +68,8 @@ final class PlacementPolicy implements Placement {
     Job job = assignment.job();
     CampaignRecord campaign = state.getCampaign(job.campaignId());
     if (SetupPolicy.isBackingOff(state, campaign, slot.worker().id())
-        || !mayStartInstance(slot, campaign)) {
+        || !mayStartInstance(slot, campaign)
+        || isReservedForSandbox(slot, job, campaign)) {
       return false;
     }
     if (job.task() instanceof Task.Retest && isReservedForFuzzing(slot, campaign)) {
@@ -77,6 +80,30 @@ final class PlacementPolicy implements Placement {
     // With one suspect per worker, a job that kills workers does not use up other jobs' attempts.
     return (!isSuspect(added) || held.stream().noneMatch(this::isSuspect))
         && held.stream().noneMatch(added::isSameJob);
+  }
+
+  /**
+   * Without any worker that has the sandbox, the job is leased, so that its failure is recorded.
+   */
+  private boolean isReservedForSandbox(Slot slot, Job job, CampaignRecord campaign) {
+    return campaign.counters.nativeWorkerIds.contains(slot.worker().id())
+        && needsSandbox(job.task(), campaign)
+        && hasSandboxByCampaignId.computeIfAbsent(
+            campaign.getId(),
+            unused -> SetupPolicy.streamSandboxWorkerIds(state, campaign).findAny().isPresent());
+  }
+
+  /** Shrinking can also move a native finding into the sandbox, which only a failure reveals. */
+  private boolean needsSandbox(@Nullable Task task, CampaignRecord campaign) {
+    if (task instanceof Task.Replay replay) {
+      Lease owner = state.leases.get(replay.ownerTaskId());
+      return owner != null && needsSandbox(owner.getTask(), campaign);
+    }
+    return task instanceof Task.FindingTask findingTask
+        && (state.getFinding(findingTask.findingId()).upload.origin().target().usesSandbox()
+            || !Collections.disjoint(
+                campaign.counters.nativeWorkerIds,
+                campaign.getJob(task.getJobId()).failedWorkerIds));
   }
 
   /** Retests exist from the start, and could otherwise take all of a short campaign's time. */

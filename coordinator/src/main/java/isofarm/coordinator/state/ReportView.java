@@ -151,7 +151,9 @@ public final class ReportView {
         (fuzzEndMillis - campaign.startMillis) / 1000.0,
         computeSlotSeconds(campaign),
         findPreviousSlotSeconds(campaign),
-        campaign.startedAt == null ? 0 : (endMillis - fuzzEndMillis) / 1000.0);
+        campaign.startedAt == null ? 0 : (endMillis - fuzzEndMillis) / 1000.0,
+        counters.sandboxedSeedCount,
+        counters.sandboxProblem);
   }
 
   private double computeSlotSeconds(CampaignRecord campaign) {

@@ -87,7 +87,13 @@ final class ResultRules {
       abandonJob(state, new Command.AbandonJob(lease.getTask(), failed.failure().cause()));
       return;
     }
-    if (failed.failure().kind() != FailureKind.ERROR) {
+    if (failed.failure().kind() == FailureKind.NO_SANDBOX) {
+      state
+          .getCampaign(lease.getTask().campaignId())
+          .counters
+          .nativeWorkerIds
+          .add(lease.getWorkerId());
+    } else if (failed.failure().kind() != FailureKind.ERROR) {
       CampaignRecord campaign = state.getCampaign(lease.getTask().campaignId());
       CampaignRecord.SetupFailure previous = campaign.setupFailures.get(lease.getWorkerId());
       int count = previous == null ? 1 : previous.count() + 1;
@@ -203,6 +209,9 @@ final class ResultRules {
     }
     campaign.sightings.replayedCount += outcome.replayedSightingCount();
     if (worker != null) {
+      if (outcome.sandbox().problem() != null) {
+        campaign.counters.nativeWorkerIds.add(worker.identity.id());
+      }
       worker.seedCount++;
       worker.transactionCount += outcome.statistics().transactionCount();
     }

@@ -4,6 +4,7 @@ import isofarm.api.campaign.CampaignState;
 import isofarm.api.work.Heartbeat;
 import isofarm.api.work.HeartbeatReply;
 import isofarm.api.work.Task;
+import isofarm.config.ExecutionRules;
 import isofarm.coordinator.command.Command;
 import isofarm.coordinator.command.Timeouts;
 import isofarm.coordinator.queue.Assignment;
@@ -174,6 +175,13 @@ public final class SchedulingPolicy {
                     lease.grant.slot(),
                     state.getNow() - lease.startMillis,
                     isEnding));
+  }
+
+  /** Returns whether {@code execution: auto} may give a sandboxed run to {@code workerId}. */
+  public boolean permitsSandbox(String campaignId, String workerId) {
+    CampaignRecord campaign = state.getCampaign(campaignId);
+    return ExecutionRules.permitsSandbox(campaign.getCampaign())
+        && !campaign.counters.nativeWorkerIds.contains(workerId);
   }
 
   /** Returns the task for a new seed that is leased now. */

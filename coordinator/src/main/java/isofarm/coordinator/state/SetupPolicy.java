@@ -28,6 +28,9 @@ final class SetupPolicy {
    */
   static boolean countsAsAttempt(FarmState state, String workerId, Task task, FailureKind kind) {
     CampaignRecord campaign = state.getCampaign(task.campaignId());
+    if (kind == FailureKind.NO_SANDBOX) {
+      return streamSandboxWorkerIds(state, campaign).allMatch(workerId::equals);
+    }
     Set<String> failedIds = campaign.getJob(task.getJobId()).failedWorkerIds;
     if (streamWorkingIds(state, campaign)
         .allMatch(
@@ -40,6 +43,13 @@ final class SetupPolicy {
     return !failedIds.contains(workerId)
         && (kind == FailureKind.ERROR
             || !(task instanceof Task.Fuzz || campaign.setupFailures.containsKey(workerId)));
+  }
+
+  /** Returns the workers that may be able to replay the campaign's sandboxed schedules. */
+  static Stream<String> streamSandboxWorkerIds(FarmState state, CampaignRecord campaign) {
+    return streamWorkingIds(state, campaign)
+        .filter(id -> !campaign.counters.nativeWorkerIds.contains(id))
+        .filter(id -> !lacksInstanceSlot(state, campaign, id));
   }
 
   /** Returns whether other workers of its host hold all of the campaign's {@code max_instances}. */

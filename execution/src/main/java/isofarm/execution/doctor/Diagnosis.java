@@ -9,13 +9,21 @@ import org.jspecify.annotations.Nullable;
  *
  * @param missingFeatures each optional feature that the target lacks, and what it would gain
  * @param measurements null if the target is too broken to run a workload
+ * @param sandbox null if the sandbox was not checked
  */
 public record Diagnosis(
     String build,
     List<String> features,
     Map<String, String> missingFeatures,
     List<Check> checks,
-    @Nullable Measurements measurements) {
+    @Nullable Measurements measurements,
+    @Nullable SandboxStatus sandbox) {
+  /**
+   * Whether two sandboxed runs of one seed had one trace.
+   *
+   * @param problem why they had not, or did not run
+   */
+  public record SandboxStatus(boolean deterministic, @Nullable String problem) {}
 
   /**
    * One protocol rule.
@@ -44,6 +52,16 @@ public record Diagnosis(
 
   /** One thing that the client waited for, {@code count} times, while the rate was measured. */
   public record Activity(String name, double timeShare, long count, double meanMillis) {}
+
+  public Diagnosis withSandboxProblem(@Nullable String problem) {
+    return new Diagnosis(
+        build,
+        features,
+        missingFeatures,
+        checks,
+        measurements,
+        new SandboxStatus(problem == null, problem));
+  }
 
   public long countProblems() {
     return checks.stream().filter(check -> check.problem() != null).count();

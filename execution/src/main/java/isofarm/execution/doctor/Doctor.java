@@ -99,7 +99,8 @@ public final class Doctor {
           info.features().stream().sorted().map(EnumNames::formatName).toList(),
           describeMissingFeatures(info),
           checks,
-          measurements);
+          measurements,
+          null);
     } finally {
       stopInstance();
     }

@@ -88,6 +88,21 @@ public record RunParameters(
         mode);
   }
 
+  public RunParameters withMode(RunMode newMode) {
+    return new RunParameters(
+        format,
+        strategy,
+        sessionCount,
+        operationCount,
+        timeLimit,
+        races,
+        spanLimit,
+        weights,
+        sleepMillis,
+        timeouts,
+        newMode);
+  }
+
   /** Returns the parameters of the run that replaces this one where there is no sandbox. */
   public RunParameters withoutSandbox() {
     return new RunParameters(

@@ -17,6 +17,7 @@ import isofarm.api.report.ProgressSample;
 import isofarm.api.report.SeedCounts;
 import isofarm.api.report.TargetFailureSummary;
 import isofarm.config.ConsistencyModel;
+import isofarm.config.ExecutionRules;
 import isofarm.history.run.RunStatistics;
 import isofarm.history.step.Verb;
 import java.util.ArrayList;
@@ -128,6 +129,9 @@ public final class CampaignTables {
     facts.add(new Fact("Time", describeTime(summary)));
     facts.add(new Fact("Slot time", describeSlotTime(totals)));
     facts.add(new Fact("Seeds", describeSeeds(summary.seeds(), totals)));
+    if (totals.sandboxedSeedCount() > 0 || totals.sandboxProblem() != null) {
+      facts.add(new Fact("Sandbox", describeSandbox(totals)));
+    }
     facts.add(new Fact("Transactions", describeTransactions(statistics)));
     facts.add(new Fact("Statements", describeStatements(statistics)));
     if (!statistics.errorCounts().isEmpty()) {
@@ -200,6 +204,17 @@ public final class CampaignTables {
         + " in all"
         + (summary.startedAt() == null ? "" : ", from " + Formats.formatTime(summary.startedAt()))
         + (summary.deadline() == null ? "" : ", due " + Formats.formatTime(summary.deadline()));
+  }
+
+  private static String describeSandbox(CampaignTotals totals) {
+    String problem = totals.sandboxProblem();
+    String share =
+        formatCount(totals.sandboxedSeedCount()) + " of " + formatCount(totals.seedCount(), "run");
+    if (problem == null) {
+      return share;
+    }
+    return (totals.sandboxedSeedCount() == 0 ? "" : share + "; some workers' ")
+        + ExecutionRules.describeFallback(problem);
   }
 
   private static String describeSlotTime(CampaignTotals totals) {

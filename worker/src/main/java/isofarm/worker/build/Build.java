@@ -5,6 +5,8 @@ import isofarm.base.TimeSource;
 import isofarm.config.Campaign;
 import isofarm.config.TargetSpec;
 import isofarm.execution.doctor.Preflight;
+import isofarm.search.ModeSelector;
+import isofarm.search.SandboxCheck;
 import isofarm.shrinker.cause.CauseClassifier;
 import isofarm.target.CpuAffinity;
 import isofarm.target.InstancePool;
@@ -44,17 +46,24 @@ public final class Build {
    */
   record Profile(TargetInfo info, CauseClassifier classifier) {}
 
+  private record ProfileKey(Map<String, String> settings, boolean usesSandbox) {
+    ProfileKey(TargetSpec spec) {
+      this(spec.settings(), spec.usesSandbox());
+    }
+  }
+
   private final CampaignDefinition definition;
   private final Target target;
   private final Triage triage;
+  private final ModeSelector modes;
   private final boolean isStored;
   private final BooleanSupplier changeDetector;
 
   /** By id, the time at which a waived build that did not start is tried again. */
   private final Map<String, Long> retryNanosByWaivedId = new ConcurrentHashMap<>();
 
-  /** By the target's settings, least recently used first. */
-  private final Map<Map<String, String>, Profile> profiles = new LinkedHashMap<>(4, 1, true);
+  /** By the target's settings and mode, least recently used first. */
+  private final Map<ProfileKey, Profile> profiles = new LinkedHashMap<>(4, 1, true);
 
   private final ReentrantLock setupLock = new ReentrantLock();
   private volatile @Nullable Campaign checkedCampaign;
@@ -74,6 +83,7 @@ public final class Build {
     this.changeDetector = changeDetector;
     this.definition = definition;
     this.target = target;
+    modes = new ModeSelector(target, definition.campaign());
     // Replays of faults mostly wait, so the worker adds slots, whose restarts would starve
     // publications.
     triage =
@@ -103,21 +113,28 @@ public final class Build {
     }
   }
 
+  boolean isSetupChecked() {
+    return checkedCampaign != null;
+  }
+
   /** Returns the campaign as {@link #checkSetup} has restricted it. */
   Campaign getCheckedCampaign() {
     return Objects.requireNonNull(checkedCampaign, "checkSetup has not completed");
   }
 
-  /** Returns null until an instance with {@code settings} has reported its info. */
-  synchronized @Nullable Profile findProfile(Map<String, String> settings) {
-    return profiles.get(settings);
+  /**
+   * Returns null until an instance with the settings and mode of {@code spec} has reported its
+   * info.
+   */
+  synchronized @Nullable Profile findProfile(TargetSpec spec) {
+    return profiles.get(new ProfileKey(spec));
   }
 
-  synchronized Profile recordInfo(Map<String, String> settings, TargetInfo info) {
+  synchronized Profile recordInfo(TargetSpec spec, TargetInfo info) {
     Campaign campaign = definition.campaign();
     Profile profile =
         profiles.computeIfAbsent(
-            settings,
+            new ProfileKey(spec),
             unused ->
                 new Profile(
                     info, new CauseClassifier(campaign.model(), campaign.isolation(), info)));
@@ -136,6 +153,19 @@ public final class Build {
   /** Returns whether the target runs in place, from files that its implicit bundle lacks. */
   public boolean hasChangedFiles() {
     return changeDetector.getAsBoolean();
+  }
+
+  public ModeSelector getModes() {
+    return modes;
+  }
+
+  /** Throws {@link NoSandboxException} if a sandboxed replay would fail because of the sandbox. */
+  void checkSandboxReplay() throws InterruptedException {
+    // A stored build's failure counts only if it is the replayed one.
+    SandboxCheck.Problem problem = isStored ? null : modes.awaitReplayProblem();
+    if (problem != null) {
+      throw new NoSandboxException(problem.getSummary());
+    }
   }
 
   public Triage getTriage() {

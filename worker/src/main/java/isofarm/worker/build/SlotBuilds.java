@@ -44,7 +44,7 @@ public final class SlotBuilds implements AutoCloseable {
       if (!qualifiedIds.containsValue(entry.getKey().qualifiedId())) {
         closeBuild(entry.getKey());
       } else if (entry.getKey().isStored()) {
-        entry.getValue().stopInstances();
+        entry.getValue().close();
       }
     }
   }

@@ -1,18 +1,25 @@
 package isofarm.worker.build;
 
+import static java.util.Objects.requireNonNull;
+
+import isofarm.base.InconclusiveException;
+import isofarm.base.InvalidInputException;
 import isofarm.config.Campaign;
+import isofarm.config.ExecutionMode;
 import isofarm.config.TargetSpec;
 import isofarm.execution.ActionSupport;
 import isofarm.execution.FeatureSupport;
-import isofarm.execution.replay.LocalReplayer;
 import isofarm.execution.replay.Replay;
 import isofarm.history.run.RaceMode;
 import isofarm.history.run.ReplayMode;
+import isofarm.history.run.RunMode;
+import isofarm.history.run.RunParameters;
 import isofarm.history.step.RaceBlock;
 import isofarm.history.step.SandboxSteps;
 import isofarm.history.step.Step;
 import isofarm.target.Instance;
 import isofarm.target.InstancePool;
+import isofarm.target.SandboxErrors;
 import isofarm.target.Target;
 import isofarm.target.TargetInfo;
 import isofarm.worker.load.SlotCores;
@@ -22,7 +29,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,14 +49,16 @@ public final class SlotInstances implements AutoCloseable {
   /** The argument of {@link SlotBuilds#selectSettings}, which all builds of the slot share. */
   final AtomicReference<@Nullable TargetSpec> selection;
 
-  private InstancePool pool;
-  private LocalReplayer replayer;
+  /** The native and the sandboxed pool, so that replays of both modes can reuse an instance. */
+  private final Map<ExecutionMode, SlotPool> pools = new ConcurrentHashMap<>();
 
-  /** The cores of the threads and instances of {@code pool}; empty before its first use. */
-  private List<Integer> poolCores = List.of();
-
-  /** The settings of the instances of {@code pool}. */
+  /** The settings of the pool that was used last. */
   private Map<String, String> poolSettings;
+
+  /** An action on a pool. */
+  private interface PoolAction<T> {
+    T usePool(SlotPool pool) throws InterruptedException;
+  }
 
   SlotInstances(
       Build build,
@@ -59,8 +70,6 @@ public final class SlotInstances implements AutoCloseable {
     this.cores = cores;
     this.build = build;
     this.startConcurrency = startConcurrency;
-    pool = new InstancePool(build.getTarget(), 0);
-    replayer = new LocalReplayer(pool, 1);
   }
 
   public Build getBuild() {
@@ -81,36 +90,57 @@ public final class SlotInstances implements AutoCloseable {
     return poolSettings;
   }
 
+  /** Returns the start time in the selected mode. */
   public Duration getStartTime() {
-    return build.getTarget().getStartTime();
+    return getSelectedTarget().getStartTime();
+  }
+
+  /** Checks the set-up with the selected settings, unless a slot has done so. */
+  public void checkSetup(RunParameters parameters) throws InterruptedException {
+    if (build.isSetupChecked()) {
+      return;
+    }
+    InstancePool pool = preparePool(1).instances();
+    if (!pool.usesSandbox() && parameters.mode() != RunMode.SANDBOX) {
+      // The run's instance starts while another slot checks.
+      startInstances(pool);
+    }
+    build.checkSetup(pool);
   }
 
   /** Returns a fresh instance, which the caller passes to {@link #returnInstance}. */
   public Instance acquireInstanceForRun(RaceMode races, long seed) throws InterruptedException {
-    preparePool(races.countCores(getCampaign().target()));
-    if (pool.usesSandbox()) {
-      build.checkSetup(pool);
-      return pool.startSandboxedInstance(OptionalInt.of(SandboxSteps.deriveSeed(seed)));
+    SlotPool pool = preparePool(races.countCores(getCampaign().target()));
+    if (!build.getTriage().hasWork()) {
+      closePools(other -> !other.equals(pool));
     }
+    if (pool.spec().usesSandbox()) {
+      pool.instances().evictIdleInstances();
+      return pool.instances().startSandboxedInstance(OptionalInt.of(SandboxSteps.deriveSeed(seed)));
+    }
+    startInstances(pool.instances());
+    return pool.instances().acquireFreshInstance();
+  }
+
+  private void startInstances(InstancePool pool) throws InterruptedException {
     // The next run may draw other settings, and could then not use a spare instance.
     startConcurrency.startBatch(
         getCampaign().target().alternatives().isEmpty() ? MAX_BATCH_FOR_RUNS : 1,
         pool::prepareFreshInstances);
-    build.checkSetup(pool);
-    return pool.acquireFreshInstance();
   }
 
-  /** Returns the campaign for a run on an instance from {@link #acquireInstanceForRun}. */
+  /** Returns the campaign for a run after {@link #checkSetup}. */
   public Campaign getCheckedCampaign() {
     return build.getCheckedCampaign();
   }
 
   public void returnInstance(Instance instance, boolean isReusable) {
-    build.recordInfo(poolSettings, instance.getInfo());
+    SlotPool pool = requireNonNull(pools.get(getSelectedTarget().getSpec().resolveExecution()));
+    build.recordInfo(pool.spec(), instance.getInfo());
     if (isReusable) {
-      pool.releaseInstance(instance);
+      pool.instances().releaseInstance(instance);
     } else {
-      pool.discardInstance(instance);
+      pool.instances().discardInstance(instance);
     }
   }
 
@@ -120,11 +150,14 @@ public final class SlotInstances implements AutoCloseable {
 
   /** Starts an instance, because a program outside the bundle can change after the first start. */
   public String fetchBuildReply() throws InterruptedException {
-    preparePool(1);
-    Instance instance = pool.startFreshInstance();
-    String reply = instance.getInfo().build();
-    pool.releaseInstance(instance);
-    return reply;
+    return runOnPool(
+        1,
+        pool -> {
+          Instance instance = pool.instances().startFreshInstance();
+          String reply = instance.getInfo().build();
+          pool.instances().releaseInstance(instance);
+          return reply;
+        });
   }
 
   /**
@@ -149,48 +182,66 @@ public final class SlotInstances implements AutoCloseable {
 
   /** Starts an instance only if the worker has had none with the selected settings. */
   Build.Profile fetchProfile() throws InterruptedException {
-    Build.Profile profile = build.findProfile(getSelectedTarget().getSpec().settings());
-    if (profile == null) {
-      preparePool(1);
-      Instance instance = pool.acquireResetInstance();
-      profile = build.recordInfo(poolSettings, instance.getInfo());
-      pool.releaseInstance(instance);
-    }
+    Build.Profile profile = build.findProfile(getSelectedTarget().getSpec());
+    return profile != null ? profile : runOnPool(1, this::recordProfile);
+  }
+
+  private Build.Profile recordProfile(SlotPool pool) throws InterruptedException {
+    Instance instance = pool.instances().acquireResetInstance();
+    Build.Profile profile = build.recordInfo(pool.spec(), instance.getInfo());
+    pool.instances().releaseInstance(instance);
     return profile;
   }
 
   /** Replays on the calling thread. */
   public Replay replaySchedule(List<Step> schedule, ReplayMode mode) throws InterruptedException {
-    preparePool(RaceBlock.fromSchedule(schedule).map(RaceBlock::coreCount).orElse(1));
-    return replayer.runReplay(schedule, mode);
+    return runOnPool(
+        RaceBlock.fromSchedule(schedule).map(RaceBlock::coreCount).orElse(1),
+        pool -> pool.replayer().runReplay(schedule, mode));
   }
 
-  private void preparePool(int coreCount) throws InterruptedException {
+  /** The limits of the sandbox do not make the campaign invalid for a task other than a seed. */
+  private <T> T runOnPool(int coreCount, PoolAction<T> action) throws InterruptedException {
+    SlotPool pool = preparePool(coreCount);
+    if (pool.spec().usesSandbox()) {
+      build.checkSandboxReplay();
+    }
+    try {
+      return action.usePool(pool);
+    } catch (InvalidInputException e) {
+      if (SandboxErrors.isUnavailable(e)) {
+        throw new NoSandboxException(String.valueOf(e.getMessage()));
+      }
+      throw SandboxErrors.isUnsupported(e) && !getCampaign().target().usesSandbox()
+          ? new InconclusiveException(String.valueOf(e.getMessage()), e)
+          : e;
+    }
+  }
+
+  private SlotPool preparePool(int coreCount) throws InterruptedException {
     List<Integer> pinned = cores.pinThread(getCampaign().target(), coreCount);
     Target target = getSelectedTarget();
-    if ((!poolCores.isEmpty() && !poolCores.equals(pinned))
-        || pool.usesSandbox() != target.getSpec().usesSandbox()
-        || !poolSettings.equals(target.getSpec().settings())) {
-      replacePool(target);
+    poolSettings = target.getSpec().settings();
+    ExecutionMode mode = target.getSpec().resolveExecution();
+    closePools(
+        pool ->
+            !pool.spec().settings().equals(poolSettings)
+                || (pool.spec().resolveExecution() == mode && !pool.cores().equals(pinned)));
+    return pools.computeIfAbsent(mode, unused -> SlotPool.openPool(target, pinned));
+  }
+
+  private void closePools(Predicate<SlotPool> isClosed) {
+    for (SlotPool pool : List.copyOf(pools.values())) {
+      if (isClosed.test(pool)) {
+        pools.remove(pool.spec().resolveExecution());
+        pool.close();
+      }
     }
-    poolCores = pinned;
   }
 
   /** Stops the idle instances. The next replay starts a new one. */
-  void stopInstances() {
-    replacePool(build.getTarget());
-  }
-
-  private void replacePool(Target target) {
-    close();
-    poolSettings = target.getSpec().settings();
-    pool = new InstancePool(target, 0);
-    replayer = new LocalReplayer(pool, 1);
-  }
-
   @Override
   public void close() {
-    replayer.close();
-    pool.close();
+    closePools(pool -> true);
   }
 }

@@ -1,15 +1,20 @@
 package isofarm.worker.task;
 
+import isofarm.api.work.SandboxUse;
 import isofarm.api.work.Task;
 import isofarm.api.work.TaskResult;
 import isofarm.base.Json;
+import isofarm.config.Campaign;
 import isofarm.config.TargetSpec;
 import isofarm.history.finding.RunOrigin;
 import isofarm.history.proof.TargetFailure;
+import isofarm.history.run.RunParameters;
 import isofarm.history.run.RunStatistics;
 import isofarm.history.step.Step;
 import isofarm.search.RunListener;
 import isofarm.search.RunResult;
+import isofarm.search.SandboxCheck;
+import isofarm.search.SeedRunner;
 import isofarm.search.Sighting;
 import isofarm.target.Instance;
 import isofarm.worker.build.Build;
@@ -20,51 +25,93 @@ import isofarm.worker.triage.Triage;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One seed on one fresh instance. It hands its sightings to the outbox and to triage, and never
  * waits for I/O.
  */
 final class FuzzRun implements RunListener {
+  /** A run waits for the check of the sandbox for at most this fraction of the campaign. */
+  private static final int CAMPAIGN_TO_WAIT_RATIO = 4;
+
   private final TaskRunner runner;
   private final Task.Fuzz task;
   private final HeldTask held;
-  private final Instance instance;
-  private final RunOrigin origin;
-  private final long startNanos;
+  private final SlotInstances instances;
+  private final Build build;
+  private final Triage triage;
+
+  /** Includes the sightings of a sandboxed attempt that ended with an error of the sandbox. */
   private final Map<String, Integer> sightingCounts = new TreeMap<>();
 
-  private final Triage triage;
-  private final Duration startTime;
-  private final Build build;
+  private @Nullable Attempt attempt;
   private long sightingCount;
 
-  FuzzRun(
-      TaskRunner runner,
-      Task.Fuzz task,
-      HeldTask held,
-      SlotInstances instances,
-      TargetSpec target,
-      Instance instance) {
-    triage = instances.getBuild().getTriage();
-    startTime = instances.getStartTime();
-    build = instances.getBuild();
+  /** The run in one mode. */
+  private record Attempt(
+      Instance instance, RunOrigin origin, Duration startTime, long startNanos) {}
+
+  FuzzRun(TaskRunner runner, Task.Fuzz task, HeldTask held, SlotInstances instances) {
     this.runner = runner;
     this.task = task;
     this.held = held;
-    this.instance = instance;
-    origin =
-        RunOrigin.forCampaign(
-            instances.getCampaign().withTarget(target),
-            task.seed(),
-            Json.MAPPER.valueToTree(task.parameters().withCurrentFormat()),
-            instance.getInfo().build());
-    startNanos = runner.clock().getNanos();
+    this.instances = instances;
+    build = instances.getBuild();
+    triage = build.getTriage();
+  }
+
+  RunResult executeRun() throws InterruptedException {
+    Campaign campaign = instances.getCampaign();
+    TargetSpec target = campaign.target().drawSettings(task.seed());
+    runner.builds().selectSettings(target);
+    build.getModes().prepareRun(task.parameters());
+    instances.checkSetup(task.parameters());
+    long startNanos = runner.clock().getNanos();
+    Duration maxWait = campaign.duration().dividedBy(CAMPAIGN_TO_WAIT_RATIO);
+    return build
+        .getModes()
+        .executeRun(
+            task.parameters(),
+            () -> held.isEnding() || runner.clock().hasElapsed(startNanos, maxWait),
+            parameters -> executeAttempt(parameters.mode().selectExecution(target), parameters));
+  }
+
+  private RunResult executeAttempt(TargetSpec target, RunParameters parameters)
+      throws InterruptedException {
+    runner.builds().selectSettings(target);
+    Instance instance = instances.acquireInstanceForRun(parameters.races(), task.seed());
+    boolean isReusable = false;
+    try {
+      RunOrigin origin =
+          RunOrigin.forCampaign(
+              instances.getCampaign().withTarget(target),
+              task.seed(),
+              Json.MAPPER.valueToTree(parameters.withCurrentFormat()),
+              instance.getInfo().build());
+      Duration startTime = instances.getStartTime();
+      attempt = new Attempt(instance, origin, startTime, runner.clock().getNanos());
+      RunResult result =
+          SeedRunner.runSeed(
+              instance, startTime, instances.getCheckedCampaign(), task.seed(), parameters, this);
+      // A race run has lowered the priority of its instance.
+      isReusable = result.failure() == null && !parameters.races().racesStatements();
+      return result;
+    } finally {
+      triage.closeRun(task.seed(), !parameters.races().racesStatements());
+      instances.returnInstance(instance, isReusable);
+    }
+  }
+
+  private Attempt getAttempt() {
+    return Objects.requireNonNull(attempt, "the run has not started");
   }
 
   @Override
   public void acceptSightings(List<Step> steps, List<Sighting> sightings) {
+    RunOrigin origin = getAttempt().origin;
     sightings.forEach(
         sighting -> sightingCounts.merge(sighting.fingerprint().key(), 1, Integer::sum));
     boolean needsLog =
@@ -74,7 +121,7 @@ final class FuzzRun implements RunListener {
             origin,
             steps,
             runner.worker().host(),
-            needsLog ? instance.readLog() : "",
+            needsLog ? getAttempt().instance.readLog() : "",
             runner.clock().getWallTime());
     String campaignId = runner.builds().qualifyId(task.campaignId());
     for (Sighting sighting : sightings) {
@@ -99,9 +146,10 @@ final class FuzzRun implements RunListener {
   public boolean acceptProgress(RunStatistics statistics) {
     held.recordProgress();
     held.setTransactionCount(statistics.transactionCount());
+    long startNanos = getAttempt().startNanos;
     boolean isFlooded =
         sightingCount >= Triage.chooseSightingLimit(task.seed())
-            && runner.clock().hasElapsed(startNanos, startTime);
+            && runner.clock().hasElapsed(startNanos, getAttempt().startTime);
     return !held.isEnding()
         && !isFlooded
         && !runner.clock().hasElapsed(startNanos, task.timeLimit());
@@ -109,6 +157,8 @@ final class FuzzRun implements RunListener {
 
   TaskResult.Fuzzed createResult(
       RunResult run, int replayedSightingCount, List<String> missingBuildIds) {
+    RunOrigin origin = getAttempt().origin;
+    SandboxCheck.Problem problem = build.getModes().getProblem();
     return new TaskResult.Fuzzed(
         origin.build(),
         run.statistics(),
@@ -119,6 +169,8 @@ final class FuzzRun implements RunListener {
             && !(run.failure() instanceof TargetFailure.Crash crash && crash.hasSanitizerReport()),
         replayedSightingCount,
         missingBuildIds,
-        build.hasChangedFiles());
+        build.hasChangedFiles(),
+        new SandboxUse(
+            origin.target().usesSandbox(), problem == null ? null : problem.getSummary()));
   }
 }

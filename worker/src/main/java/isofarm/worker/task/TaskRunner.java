@@ -5,10 +5,7 @@ import isofarm.api.work.TaskResult;
 import isofarm.api.work.WorkerIdentity;
 import isofarm.base.TimeSource;
 import isofarm.config.Campaign;
-import isofarm.config.TargetSpec;
 import isofarm.search.RunResult;
-import isofarm.search.SeedRunner;
-import isofarm.target.Instance;
 import isofarm.worker.build.SlotBuilds;
 import isofarm.worker.build.SlotInstances;
 import isofarm.worker.build.SlotReplays;
@@ -91,28 +88,8 @@ public record TaskRunner(
     long startNanos = clock.getNanos();
     Triage triage = instances.getBuild().getTriage();
     Duration startAge = triage.measureAge(startNanos);
-    TargetSpec target = instances.getCampaign().target().drawSettings(task.seed());
-    builds.selectSettings(target);
-    Instance instance = instances.acquireInstanceForRun(task.parameters().races(), task.seed());
-    boolean isReusable = false;
-    FuzzRun run;
-    RunResult result;
-    try {
-      run = new FuzzRun(this, task, held, instances, target, instance);
-      result =
-          SeedRunner.runSeed(
-              instance,
-              instances.getStartTime(),
-              instances.getCheckedCampaign(),
-              task.seed(),
-              task.parameters(),
-              run);
-      // A race run has lowered the priority of its instance.
-      isReusable = result.failure() == null && !task.parameters().races().racesStatements();
-    } finally {
-      triage.closeRun(task.seed(), !task.parameters().races().racesStatements());
-      instances.returnInstance(instance, isReusable);
-    }
+    FuzzRun run = new FuzzRun(this, task, held, instances);
+    RunResult result = run.executeRun();
     triage.addRun(clock.getNanos() - startNanos, result.statistics().statementCount());
     if ((held.isEnding() && !held.isDraining()) || !triage.hasWork()) {
       return run.createResult(result, 0, instances.getBuild().listSuspendedIds(clock));

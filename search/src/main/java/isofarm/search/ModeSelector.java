@@ -1,0 +1,153 @@
+package isofarm.search;
+
+import isofarm.base.InconclusiveException;
+import isofarm.base.InvalidInputException;
+import isofarm.base.UnattributedFailureException;
+import isofarm.config.Campaign;
+import isofarm.config.ExecutionMode;
+import isofarm.config.ExecutionRules;
+import isofarm.history.run.RunMode;
+import isofarm.history.run.RunParameters;
+import isofarm.target.SandboxErrors;
+import isofarm.target.Target;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Executes each run of one build in its requested mode, or natively if {@code execution} is {@code
+ * auto} and this machine's sandbox cannot serve it. Thread-safe.
+ */
+public final class ModeSelector {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ModeSelector.class);
+
+  /** After this many errors in a row, no further run is sandboxed. */
+  private static final int MAX_ERROR_COUNT = 3;
+
+  /** One attempt at a run, in the mode of {@code parameters}. */
+  @FunctionalInterface
+  public interface RunAttempt<T> {
+    T executeRun(RunParameters parameters) throws InterruptedException;
+  }
+
+  private final Campaign campaign;
+  private final SandboxCheck check;
+  private SandboxCheck.@Nullable Problem runProblem;
+  private int errorCount;
+  private boolean hasLoggedProblem;
+
+  public ModeSelector(Target target, Campaign campaign) {
+    this.campaign = campaign;
+    check = new SandboxCheck(target, campaign);
+  }
+
+  /** Returns why {@code execution: auto} does not choose the sandbox, if that is known. */
+  public synchronized SandboxCheck.@Nullable Problem getProblem() {
+    if (!isAutomatic() || needsSandbox()) {
+      return null;
+    }
+    return runProblem != null ? runProblem : check.getProblem();
+  }
+
+  private boolean isAutomatic() {
+    return campaign.target().execution() == null;
+  }
+
+  private boolean needsSandbox() {
+    return ExecutionRules.findSandboxFault(campaign.target()).isPresent();
+  }
+
+  /** Starts the check in the background if a run with {@code requested} will wait for it. */
+  public void prepareRun(RunParameters requested) throws InterruptedException {
+    if (isAutomatic() && requested.mode() == RunMode.SANDBOX) {
+      var unused = check.awaitResult(() -> true);
+    }
+  }
+
+  /** Waits for the check, and returns whether a run that asks for the sandbox gets it. */
+  public boolean awaitSandbox() throws InterruptedException {
+    return isAutomatic()
+        ? awaitReplayProblem() == null && getProblem() == null
+        : campaign.target().usesSandbox();
+  }
+
+  /** Returns why a sandboxed replay would say nothing about the build. */
+  public SandboxCheck.@Nullable Problem awaitReplayProblem() throws InterruptedException {
+    SandboxCheck.Problem problem = isAutomatic() ? check.awaitProblem() : null;
+    return problem == null || problem.permitsReplays() ? null : problem;
+  }
+
+  /**
+   * Returns the result of {@code attempt}, which is repeated natively after an error of the
+   * sandbox.
+   *
+   * @param isWaitCancelled whether the run should be native instead of waiting for the check
+   */
+  public <T> T executeRun(
+      RunParameters requested, BooleanSupplier isWaitCancelled, RunAttempt<T> attempt)
+      throws InterruptedException {
+    RunParameters parameters = selectParameters(requested, isWaitCancelled);
+    if (parameters.mode() != RunMode.SANDBOX || !isAutomatic() || needsSandbox()) {
+      return attempt.executeRun(parameters);
+    }
+    try {
+      T result = attempt.executeRun(parameters);
+      resetErrorCount();
+      return result;
+    } catch (UnattributedFailureException e) {
+      throw e;
+    } catch (InconclusiveException | InvalidInputException e) {
+      recordError(e);
+      return attempt.executeRun(parameters.withoutSandbox());
+    }
+  }
+
+  private RunParameters selectParameters(RunParameters requested, BooleanSupplier isWaitCancelled)
+      throws InterruptedException {
+    if (campaign.target().execution() == ExecutionMode.NATIVE) {
+      return requested.withoutSandbox();
+    } else if (!isAutomatic()) {
+      return requested.withMode(RunMode.SANDBOX);
+    } else if (needsSandbox()) {
+      // Plain runs wait too, so that a campaign without a sandbox completes no seed.
+      SandboxCheck.Problem problem = awaitReplayProblem();
+      if (problem != null) {
+        throw new InvalidInputException(
+            "the fault %s needs the sandbox, but %s"
+                .formatted(
+                    ExecutionRules.findSandboxFault(campaign.target()).orElseThrow(),
+                    problem.reason()));
+      }
+      return requested.mode() == RunMode.NATIVE ? requested.withMode(RunMode.PLAIN) : requested;
+    }
+    boolean isUndecided =
+        requested.mode() == RunMode.SANDBOX && !check.awaitResult(isWaitCancelled);
+    SandboxCheck.Problem problem = getProblem();
+    if (problem != null) {
+      logProblem(problem);
+    }
+    return isUndecided || problem != null ? requested.withoutSandbox() : requested;
+  }
+
+  private synchronized void logProblem(SandboxCheck.Problem problem) {
+    if (!hasLoggedProblem) {
+      hasLoggedProblem = true;
+      LOGGER.info("{}", ExecutionRules.describeFallback(problem.getSummary()));
+    }
+  }
+
+  private synchronized void resetErrorCount() {
+    errorCount = 0;
+  }
+
+  private synchronized void recordError(RuntimeException error) {
+    SandboxCheck.Problem problem =
+        new SandboxCheck.Problem(String.valueOf(error.getMessage()), true);
+    LOGGER.warn("repeating a run natively, because {}", problem.getSummary());
+    if (++errorCount >= MAX_ERROR_COUNT || SandboxErrors.isUnsupported(error)) {
+      runProblem = problem;
+      logProblem(problem);
+    }
+  }
+}

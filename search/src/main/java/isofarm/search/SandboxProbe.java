@@ -1,0 +1,87 @@
+package isofarm.search;
+
+import isofarm.base.InconclusiveException;
+import isofarm.base.TimeSource;
+import isofarm.config.Campaign;
+import isofarm.config.TargetSpec;
+import isofarm.execution.Executor;
+import isofarm.history.run.RaceMode;
+import isofarm.history.run.RunParameters;
+import isofarm.search.strategy.StrategyName;
+import isofarm.target.Instance;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The trace of one short sandboxed run of a fixed seed, without faults.
+ *
+ * @param traceHashes the hash after each doubling of the step count; empty if a thread spun
+ */
+record SandboxProbe(List<String> traceHashes) {
+  static final int SEED = 1;
+
+  private static final int SESSION_COUNT = 4;
+  private static final int MIN_STEP_COUNT = 16;
+  private static final int MAX_STEP_COUNT = 512;
+
+  /** After this much host time, the probe ends at its next hash. */
+  private static final Duration TIME_LIMIT = Duration.ofMillis(250);
+
+  /**
+   * Runs the probe on {@code instance}, which was started with {@link #SEED}.
+   *
+   * @throws InconclusiveException if the target fails before its first commit
+   */
+  static SandboxProbe runProbe(Instance instance, Campaign campaign) throws InterruptedException {
+    RunGenerator generator = createGenerator(instance, campaign);
+    Executor executor = new Executor(instance, generator.createExactSource(SEED));
+    long startNanos = TimeSource.SYSTEM.getNanos();
+    List<String> hashes = new ArrayList<>();
+    for (int stepCount = MIN_STEP_COUNT; stepCount <= MAX_STEP_COUNT; stepCount *= 2) {
+      boolean hasMoreSteps = executor.executeSteps(stepCount, Duration.ofDays(1));
+      boolean hasCommitted = generator.summarizeCounts().committedCount() > 0;
+      if (executor.getFailure() != null && !hasCommitted) {
+        throw new InconclusiveException(
+            "the target failed in the sandbox before its first commit: "
+                + executor.getFailure().cause()
+                + "\n"
+                + instance.readLog());
+      }
+      String hash = instance.getTraceHash();
+      if (hash == null) {
+        return new SandboxProbe(List.of());
+      }
+      hashes.add(hash);
+      if (!hasMoreSteps || (hasCommitted && TimeSource.SYSTEM.hasElapsed(startNanos, TIME_LIMIT))) {
+        break;
+      }
+    }
+    return new SandboxProbe(hashes);
+  }
+
+  private static RunGenerator createGenerator(Instance instance, Campaign campaign) {
+    TargetSpec target = campaign.target();
+    return new RunGenerator(
+        campaign.withTarget(target.withNodesAndFaults(target.nodes(), List.of())),
+        instance.getInfo(),
+        SEED,
+        new RunParameters(
+            RunParameters.FORMAT,
+            StrategyName.PORTFOLIO.toString(),
+            SESSION_COUNT,
+            MAX_STEP_COUNT,
+            TIME_LIMIT,
+            RaceMode.NONE,
+            0,
+            Map.of(),
+            0));
+  }
+
+  /** Returns whether both traces are equal up to the end of the shorter one. */
+  boolean hasSameTrace(SandboxProbe other) {
+    int count = Math.min(traceHashes.size(), other.traceHashes.size());
+    return count > 0 && traceHashes.subList(0, count).equals(other.traceHashes.subList(0, count));
+  }
+}
