@@ -52,3 +52,17 @@ A review found that the runner passed a class in which a test failed and a later
 
 Dumping the largest class archive takes 18 s. Omitting Bouncy Castle's signed classes saved 3 s and the lambda forms 1 s, which did not
 justify a filter. The quick tier skips the archives.
+
+## Ports
+
+On another machine, two tests of one parallel run failed because their Python servers exited at the start, one of them in `bind`. A port that the
+system has assigned is free again until the server binds it, and 32 cores of tests open tens of thousands of sockets meanwhile.
+
+| option | judgement |
+| --- | --- |
+| keep the port bound, without listening, until the server has bound it | fails a server without `SO_REUSEADDR` |
+| choose ports below the ephemeral range | collides with the machine's own services |
+| repeat failed tests | hides real faults |
+| a network namespace for each test JVM | chosen; it needs `CAP_SYS_ADMIN`, and costs no measurable time |
+
+This isolates the tests only. The product's own exposure in native runs remains [targets-2](bug-targets-2.md).

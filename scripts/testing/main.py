@@ -68,7 +68,8 @@ def build_modules(modules: set[str]) -> None:
 
 
 def create_tool_job(name: str, command: Sequence[str]) -> Job:
-    return Job(name, tuple(command), ROOT, OUTPUT_DIRECTORY / name, core_count=2, expected_seconds=float("inf"))
+    return Job(name, tuple(command), ROOT, OUTPUT_DIRECTORY / name, core_count=2, expected_seconds=float("inf"),
+               has_private_network=False)
 
 
 def create_test_jobs(test_class: TestClass, method_names: Sequence[str], method_seconds: dict[str, int],

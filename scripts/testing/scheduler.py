@@ -11,6 +11,8 @@ from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
+from network import enter_private_network
+
 POLL_INTERVAL_SECONDS = 0.05
 # Only a deadlocked job takes this long, also on two cores.
 TIMEOUT_SECONDS = 3600
@@ -27,6 +29,7 @@ class Job:
     core_count: int
     expected_seconds: float
     prerequisite: Job | None = None
+    has_private_network: bool = True
 
     def get_log_path(self) -> Path:
         return self.output_directory / "output.log"
@@ -46,7 +49,8 @@ class RunningJob:
         job.output_directory.mkdir(parents=True)
         with job.get_log_path().open("w") as log_file:
             self.process = subprocess.Popen(job.command, cwd=job.working_directory, stdin=subprocess.DEVNULL,
-                                            stdout=log_file, stderr=subprocess.STDOUT, start_new_session=True)
+                                            stdout=log_file, stderr=subprocess.STDOUT, start_new_session=True,
+                                            preexec_fn=enter_private_network if job.has_private_network else None)
 
     def poll_result(self) -> JobResult | None:
         elapsed_seconds = time.monotonic() - self.start_time
