@@ -31,7 +31,7 @@ stays `finished`. Logging it, instead of deriving it for each report, keeps the 
 | A result waits until each sample of its fingerprint keys is stored or declined. | Reading only heartbeats misses a worker that dies between two of them. Now an undelivered sample is a seed without a result. |
 | A drain takes a seed from a worker after 10 s of silence, and the rerun may last as long as the lost run. | Waiting for the 60 s lease needs two minutes before every deadline, which a short campaign lacks. The former 10 s rerun could not repeat what a long run had found. |
 | Every campaign that a backup holds unfinished cannot pass after a restore. | A counter that the waiting client compares covers only that client: `submit --attach` after the restore never saw the failure. The counter is reported too, so that the client marks its report `incomplete`. |
-| A worker stores its id in its directory, and its successor names it. | Guessing from host names fails with several workers on a machine. The directory's lock proves that the predecessor has ended, and its spool is taken over. |
+| A worker stores its id in its directory, and its successor names it. | Guessing from host names fails with several workers on a machine. The directory's lock proves that the predecessor has ended, and its spool is taken over. Its leases end at once. The record checker did not know that rule, so `ClusterFaultIT` failed when a restarted worker's seed was leased again after 3 s. The checker now permits it only if the holder made no call after its successor named it. |
 
 ## What was deleted, and what stayed
 

@@ -1,5 +1,6 @@
 package isofarm.benchmarks.fault.check;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -91,7 +92,7 @@ final class LeaseCheck {
     boolean isOmitted =
         lease.grant().repliedMicros() - lease.grant().sentMicros()
             > Math.min(OMISSION_MICROS, timeoutMicros) - EARLY_MICROS;
-    if (isReturned || isOmitted || isDeregistered(lease)) {
+    if (isReturned || isOmitted || isDeregistered(lease) || isRestarted(lease, nextGrant)) {
       return;
     }
     long heardMicros = lease.grant().sentMicros();
@@ -164,6 +165,21 @@ final class LeaseCheck {
 
   private RecordedCall getLastCall(RecordedLease lease) {
     return lastCalls.getOrDefault(lease.grant().process(), lease.grant());
+  }
+
+  /**
+   * Returns whether a successor named the holder after its last call, and before the next grant.
+   */
+  private boolean isRestarted(RecordedLease lease, RecordedCall nextGrant) {
+    JsonNode holderId = lease.grant().request().at("/worker/id");
+    return holderId.isTextual()
+        && heartbeats.values().stream()
+            .flatMap(List::stream)
+            .anyMatch(
+                heartbeat ->
+                    heartbeat.request().path("predecessor_id").equals(holderId)
+                        && heartbeat.sentMicros() > getLastCall(lease).sentMicros()
+                        && heartbeat.sentMicros() < nextGrant.repliedMicros());
   }
 
   private boolean isDeregistered(RecordedLease lease) {

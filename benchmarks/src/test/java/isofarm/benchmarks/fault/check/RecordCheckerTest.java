@@ -56,6 +56,25 @@ class RecordCheckerTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"A,40,false,true", "A,40,true,false", "other,40,false,false", "A,60,false,false"})
+  void seedIsReassignedEarlyOnlyAfterASuccessorHasNamedItsDeadHolder(
+      String predecessorId, int heartbeatSecond, boolean isHolderAlive, boolean isAccepted)
+      throws IOException {
+    String calls =
+        CALLS
+                .replace(
+                    "a | 1 | POST /v1/leases | {}", "a | 1 | POST /v1/leases | {worker:{id:'A'}}")
+                .replace("b | 70 |", "b | 50 |")
+                .replaceAll(isHolderAlive ? "^$" : "a \\| 72 .*\n", "")
+            + "s | %d | POST /v1/heartbeats | {predecessor_id:'%s'} | {}\n"
+                .formatted(heartbeatSecond, predecessorId);
+
+    assertThat(findViolations(calls))
+        .filteredOn(violation -> violation.startsWith("P4 a seed is reassigned only after"))
+        .hasSize(isAccepted ? 0 : 1);
+  }
+
+  @ParameterizedTest
   @ValueSource(ints = {5, 6})
   void rejectsPublicationWithoutCheckpointEvenAfterSmallerReduction(int operationCount)
       throws IOException {
