@@ -9,6 +9,7 @@ import isofarm.sandbox.error.SandboxUnavailableException;
 import isofarm.sandbox.error.UnsupportedTargetException;
 import isofarm.sandbox.guest.GuestNode;
 import isofarm.sandbox.guest.Machine;
+import isofarm.sandbox.guest.Refusals;
 import isofarm.sandbox.namespace.PrivateMounts;
 import isofarm.sandbox.network.Link;
 import isofarm.sandbox.spin.YieldPoint;
@@ -152,6 +153,10 @@ public final class Sandbox implements AutoCloseable {
   /** Connects to 127.0.0.1:{@code port}. The connection crosses no link. */
   public Connection openConnection(int port) throws ConnectException {
     return new Connection(machine.network, port);
+  }
+
+  public Refusals getRefusals() {
+    return machine.refusals;
   }
 
   public long getNanos() {

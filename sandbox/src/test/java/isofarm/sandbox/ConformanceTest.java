@@ -15,7 +15,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 @Timeout(120)
 class ConformanceTest {
   private static final List<String> PROGRAM_NAMES =
-      List.of("sockets", "descriptors", "processes", "timers", "futexes");
+      List.of("sockets", "descriptors", "processes", "timers", "futexes", "files");
 
   @TempDir static Path programDirectory;
 

@@ -14,12 +14,15 @@ import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
 class IsolationTest {
@@ -79,6 +82,47 @@ class IsolationTest {
       assertThat(runShell(sandbox, "cat /tmp/a/b/nested/file /tmp/c copy/nested/file").output())
           .isEqualTo("text\n".repeat(3));
     }
+  }
+
+  /** The build directory is not below /tmp, unless the whole checkout is. */
+  @ParameterizedTest
+  @ValueSource(strings = {"mounted", "absolute", "relative"})
+  void changesOfHostFilesArePrivate(String access) throws Exception {
+    Path root =
+        access.equals("mounted")
+            ? directory
+            : Files.createTempDirectory(Path.of("build").toAbsolutePath(), "host-");
+    Files.writeString(root.resolve("old"), "old\n");
+    Files.writeString(root.resolve("removed"), "");
+    String script =
+        (access.equals("relative") ? "cd $0; set ." : "set $0")
+            + "; mkdir $1/state && echo new >> $1/old && rm $1/removed && cat $1/old && ls $1";
+    List<Long> hashes = new ArrayList<>();
+
+    for (int count = 0; count < 2; count++) {
+      try (Sandbox sandbox =
+          Sandbox.create(SandboxOptions.ofSeed(1).withSharedPaths(List.of(root)))) {
+        assertThat(Programs.runCommand(sandbox, "sh", "-c", script, root.toString()))
+            .isEqualTo(new Programs.Result(0, "old\nnew\nold\nstate\n"));
+        hashes.add(sandbox.getTraceHash());
+      }
+    }
+
+    assertThat(root.toFile().list()).containsExactlyInAnyOrder("old", "removed");
+    assertThat(root.resolve("old")).hasContent("old");
+    assertThat(hashes.get(1)).isEqualTo(hashes.get(0));
+  }
+
+  @Test
+  void changeOfAMountedFileIsPrivate() throws Exception {
+    Path file = Files.writeString(directory.resolve("log"), "old\n");
+    try (Sandbox sandbox =
+        Sandbox.create(SandboxOptions.ofSeed(1).withMount(file, Path.of("/tmp/log")))) {
+      assertThat(runShell(sandbox, "echo new >> /tmp/log; cat /tmp/log").output())
+          .isEqualTo("old\nnew\n");
+    }
+
+    assertThat(file).hasContent("old");
   }
 
   @Test

@@ -33,7 +33,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SandboxReplayTest {
   private static final String WRITE = "1 BEGIN; 1 PUT x 1; 1 COMMIT";
@@ -257,7 +256,6 @@ class SandboxReplayTest {
   }
 
   @Test
-  @ExpectedToFail(value = "sandbox-absent-feature", withExceptions = AssertionError.class)
   void fileThatTheSandboxHidesCausesNoCrash() throws Exception {
     List<TargetFailure> failures;
     try {
@@ -270,7 +268,6 @@ class SandboxReplayTest {
   }
 
   @Test
-  @ExpectedToFail(value = "sandbox-shared-files", withExceptions = AssertionError.class)
   void instancesDoNotShareADirectoryThatIsNamedAfterThePort() throws Exception {
     Path bundle = Files.createDirectory(directory.resolve("bundle"));
     Files.copy(Path.of(createMirrorSpec(1, "").command().get(1)), bundle.resolve("server.py"));

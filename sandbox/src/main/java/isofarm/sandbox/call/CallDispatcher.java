@@ -4,7 +4,11 @@ import static isofarm.sandbox.call.CallHandler.BLOCKED;
 import static isofarm.sandbox.call.CallHandler.BUSY;
 import static isofarm.sandbox.call.CallHandler.DETACHED;
 import static isofarm.sandbox.call.CallHandler.PASS_THROUGH;
+import static isofarm.sandbox.linux.Errno.EAFNOSUPPORT;
 import static isofarm.sandbox.linux.Errno.EINTR;
+import static isofarm.sandbox.linux.Errno.ENETUNREACH;
+import static isofarm.sandbox.linux.Errno.ENOSYS;
+import static isofarm.sandbox.linux.Errno.ESOCKTNOSUPPORT;
 import static isofarm.sandbox.linux.Syscall.ACCEPT;
 import static isofarm.sandbox.linux.Syscall.ACCEPT4;
 import static isofarm.sandbox.linux.Syscall.CLOCK_GETTIME;
@@ -35,6 +39,7 @@ import isofarm.sandbox.error.UnsupportedTargetException;
 import isofarm.sandbox.guest.GuestThread;
 import isofarm.sandbox.guest.Machine;
 import isofarm.sandbox.linux.ErrnoException;
+import isofarm.sandbox.linux.Libc;
 import isofarm.sandbox.linux.Syscall;
 import isofarm.sandbox.spin.Breakpoints;
 import java.util.EnumSet;
@@ -54,8 +59,13 @@ public final class CallDispatcher {
   private static final Set<Syscall> YIELDING_CALLS =
       EnumSet.of(SCHED_YIELD, CLOCK_GETTIME, GETTIMEOFDAY, TIME);
 
+  /** These errors are refusals, whether a handler or the kernel returns them. */
+  private static final Set<Long> UNSUPPORTED_RESULTS =
+      Set.of((long) -ENOSYS, (long) -EAFNOSUPPORT, (long) -ESOCKTNOSUPPORT, (long) -ENETUNREACH);
+
   private final Machine machine;
   private final CallTable table = new CallTable();
+  private final FileChanges fileChanges;
 
   public CallDispatcher(Machine machine, Breakpoints breakpoints) {
     this.machine = machine;
@@ -64,7 +74,12 @@ public final class CallDispatcher {
     new FutexCalls(machine).registerHandlers(table);
     new LockCalls(machine).registerHandlers(table);
     new MachineCalls(machine).registerHandlers(table);
-    new PathCalls(machine).registerHandlers(table);
+    FileTimes times = new FileTimes(machine);
+    HostFiles hostFiles = new HostFiles(machine);
+    fileChanges = new FileChanges(machine, times);
+    new PathCalls(machine, hostFiles).registerHandlers(table);
+    new StatusCalls(hostFiles, times).registerHandlers(table);
+    AbsentCalls.registerHandlers(table);
     new ProcessCalls(machine, breakpoints).registerHandlers(table);
     new SignalCalls(machine).registerHandlers(table);
     new SocketCalls(machine).registerHandlers(table);
@@ -76,6 +91,15 @@ public final class CallDispatcher {
 
   /** Returns true if the thread must be resumed before the next scheduling point. */
   public boolean dispatchCall(GuestThread thread) {
+    fileChanges.finishChanges();
+    if (AbsentCalls.isNewCall(thread.getCallNumber())) {
+      machine.refusals.recordRefusal(thread, "system call " + thread.getCallNumber());
+      machine.trace.recordEvent(thread, "absent", thread.getCallNumber());
+      machine.clock.advanceTime(CALL_DURATION);
+      thread.hasPendingCall = false;
+      thread.tracee.completeCall(-ENOSYS);
+      return false;
+    }
     Syscall call = Syscall.findByNumber(thread.getCallNumber());
     CallHandler handler = call == null ? null : table.findHandler(call);
     if (call == null || handler == null) {
@@ -88,12 +112,17 @@ public final class CallDispatcher {
     long result;
     int signal = 0;
     try {
+      fileChanges.prepareChanges(thread, call);
       result = handler.handleCall(thread);
       signal = result == BLOCKED ? thread.process.signals.findDeliverableSignal(thread) : 0;
     } catch (ErrnoException e) {
       result = -e.errno;
     }
     machine.trace.recordCall(thread, call, result);
+    if (UNSUPPORTED_RESULTS.contains(result)) {
+      machine.refusals.recordRefusal(
+          thread, "system call " + call + " (" + Libc.strerror((int) -result) + ")");
+    }
     if ((result == BLOCKED && signal == 0) || result == BUSY) {
       thread.isRetry = true;
       machine.scheduler.blockTask(thread, thread.deadline, result == BUSY);

@@ -4,6 +4,7 @@ import static isofarm.sandbox.call.CallHandler.PASS_THROUGH;
 import static isofarm.sandbox.linux.OpenFlags.O_CLOEXEC;
 import static isofarm.sandbox.linux.OpenFlags.O_NONBLOCK;
 import static isofarm.sandbox.linux.Syscall.CLOSE;
+import static isofarm.sandbox.linux.Syscall.CLOSE_RANGE;
 import static isofarm.sandbox.linux.Syscall.DUP;
 import static isofarm.sandbox.linux.Syscall.DUP2;
 import static isofarm.sandbox.linux.Syscall.DUP3;
@@ -34,6 +35,7 @@ final class DescriptorCalls {
   private static final int FIONBIO = 0x5421;
   private static final int FIONCLEX = 0x5450;
   private static final int FIOCLEX = 0x5451;
+  private static final int CLOSE_RANGE_CLOEXEC = 4;
   private static final int EFD_SEMAPHORE = 1;
 
   private final WaitQueue lockWaiters;
@@ -46,6 +48,7 @@ final class DescriptorCalls {
 
   void registerHandlers(CallTable table) {
     table.addHandler(this::closeDescriptor, CLOSE);
+    table.addHandler(this::closeRange, CLOSE_RANGE);
     table.addHandler(thread -> duplicateDescriptor(thread, false), DUP, DUP2);
     table.addHandler(
         thread -> duplicateDescriptor(thread, (thread.getArgument(2) & O_CLOEXEC) != 0), DUP3);
@@ -91,6 +94,18 @@ final class DescriptorCalls {
       lockWaiters.wakeTasks();
     }
     return PASS_THROUGH;
+  }
+
+  private long closeRange(GuestThread thread) {
+    long result = thread.executeCall();
+    if (result == 0) {
+      thread.process.descriptors.closeRange(
+          Integer.toUnsignedLong(thread.getIntArgument(0)),
+          Integer.toUnsignedLong(thread.getIntArgument(1)),
+          (thread.getIntArgument(2) & CLOSE_RANGE_CLOEXEC) != 0);
+      lockWaiters.wakeTasks();
+    }
+    return result;
   }
 
   private long duplicateDescriptor(GuestThread thread, boolean isCloseOnExec) {

@@ -53,10 +53,10 @@ final class SocketAddresses {
     if (result < 0) {
       throw new ErrnoException((int) -result);
     }
-    ByteBuffer status = thread.memory.readStructure(statusAddress, PathCalls.STAT_SIZE);
+    ByteBuffer status = thread.memory.readStructure(statusAddress, StatusCalls.STAT_SIZE);
     return new Address.Unix(
         path,
-        status.getLong(PathCalls.DEVICE_OFFSET) + ":" + status.getLong(PathCalls.INODE_OFFSET));
+        status.getLong(StatusCalls.DEVICE_OFFSET) + ":" + status.getLong(StatusCalls.INODE_OFFSET));
   }
 
   /** Does nothing if {@code address} is null. A {@code value} of null has the length 0. */

@@ -55,6 +55,8 @@ final class TimeCalls {
   private static final int SIGEV_NONE = 1;
   private static final int SIGEV_THREAD_ID = 4;
 
+  private static final int TIMEX_SIZE = 208;
+  private static final int TIMEX_TIME_OFFSET = 72;
   private static final long CLOCK_TICK = 10 * MILLISECOND;
 
   private final Machine machine;
@@ -73,7 +75,9 @@ final class TimeCalls {
     table.addHandler(TimeCalls::getSeconds, TIME);
     table.addHandler(TimeCalls::getResolution, CLOCK_GETRES);
     table.addHandler(this::getClockTicks, TIMES);
-    table.addHandler(thread -> -EPERM, CLOCK_SETTIME, SETTIMEOFDAY, ADJTIMEX, CLOCK_ADJTIME);
+    table.addHandler(thread -> -EPERM, CLOCK_SETTIME, SETTIMEOFDAY);
+    table.addHandler(thread -> getClockState(thread, thread.getArgument(0)), ADJTIMEX);
+    table.addHandler(thread -> getClockState(thread, thread.getArgument(1)), CLOCK_ADJTIME);
     table.addHandler(thread -> sleepThread(thread, NodeClock.CLOCK_MONOTONIC, 0, 0), NANOSLEEP);
     table.addHandler(
         thread -> sleepThread(thread, thread.getIntArgument(0), thread.getIntArgument(1), 2),
@@ -122,6 +126,19 @@ final class TimeCalls {
       thread.memory.writeLongs(thread.getArgument(0), seconds);
     }
     return seconds;
+  }
+
+  /** Fills a struct timex for a synchronized clock without any error. */
+  private static long getClockState(GuestThread thread, long address) {
+    if (thread.memory.readInt(address) != 0) {
+      return -EPERM;
+    }
+    thread.memory.writeZeros(address, TIMEX_SIZE);
+    TimeFormat.TIMEVAL.writeNanos(
+        thread,
+        address + TIMEX_TIME_OFFSET,
+        thread.process.node.clock.getValue(NodeClock.CLOCK_REALTIME));
+    return 0;
   }
 
   private static long getResolution(GuestThread thread) {

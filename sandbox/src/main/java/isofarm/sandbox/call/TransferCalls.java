@@ -8,6 +8,8 @@ import static isofarm.sandbox.linux.Errno.ENOSYS;
 import static isofarm.sandbox.linux.Errno.EPIPE;
 import static isofarm.sandbox.linux.Signals.SIGPIPE;
 import static isofarm.sandbox.linux.Syscall.COPY_FILE_RANGE;
+import static isofarm.sandbox.linux.Syscall.LSEEK;
+import static isofarm.sandbox.linux.Syscall.PREAD64;
 import static isofarm.sandbox.linux.Syscall.PREADV2;
 import static isofarm.sandbox.linux.Syscall.PWRITEV2;
 import static isofarm.sandbox.linux.Syscall.READ;
@@ -29,6 +31,8 @@ import isofarm.sandbox.file.EventFile;
 import isofarm.sandbox.file.VirtualFile;
 import isofarm.sandbox.guest.GuestThread;
 import isofarm.sandbox.guest.Machine;
+import isofarm.sandbox.guest.Refusals;
+import isofarm.sandbox.guest.SharedPage;
 import isofarm.sandbox.guest.SignalFile;
 import isofarm.sandbox.guest.Trace;
 import isofarm.sandbox.linux.Libc;
@@ -50,6 +54,7 @@ final class TransferCalls {
   private static final int MSG_WAITALL = 0x100;
   private static final int MSG_ERRQUEUE = 0x2000;
   private static final int MSG_NOSIGNAL = 0x4000;
+  private static final int SEEK_CUR = 1;
   private static final int SIGNALFD_SIGINFO_SIZE = 128;
 
   // The size of a struct msghdr, and offsets in it. A struct mmsghdr adds the length.
@@ -66,11 +71,13 @@ final class TransferCalls {
   }
 
   private final Trace trace;
+  private final Refusals refusals;
   private final SocketAddresses addresses;
   private final ByteBuffer buffer = Libc.createStructure(Tracer.BUFFER_SIZE);
 
   TransferCalls(Machine machine) {
     trace = machine.trace;
+    refusals = machine.refusals;
     addresses = new SocketAddresses(machine);
   }
 
@@ -118,8 +125,11 @@ final class TransferCalls {
         Socket.class,
         (thread, file) -> countMessage(thread, sendMessage(thread, file, thread.getIntArgument(3))),
         SENDMMSG);
-    table.addHandler(thread -> refuseEmulatedFiles(thread, 1), SENDFILE, TEE);
-    table.addHandler(thread -> refuseEmulatedFiles(thread, 2), SPLICE, COPY_FILE_RANGE);
+    table.addHandler(this::sendFile, SENDFILE);
+    table.addHandler(thread -> refuseEmulatedFiles(thread, 1), TEE);
+    table.addHandler(thread -> refuseEmulatedFiles(thread, 2), SPLICE);
+    table.addHandler(
+        thread -> hasEmulatedFile(thread, 2) ? -EINVAL : PASS_THROUGH, COPY_FILE_RANGE);
     // After ENOSYS, the C library repeats a call without flags as readv or writev.
     table.addHandler(
         thread -> thread.findFile() == null ? PASS_THROUGH : -ENOSYS, PREADV2, PWRITEV2);
@@ -141,11 +151,56 @@ final class TransferCalls {
   }
 
   /** EINVAL means that the files do not support the call, and callers then copy the data. */
-  private static long refuseEmulatedFiles(GuestThread thread, int secondIndex) {
+  private long refuseEmulatedFiles(GuestThread thread, int secondIndex) {
+    if (!hasEmulatedFile(thread, secondIndex)) {
+      return PASS_THROUGH;
+    }
+    refusals.recordRefusal(thread, "splice or tee with a pipe or socket");
+    return -EINVAL;
+  }
+
+  private static boolean hasEmulatedFile(GuestThread thread, int secondIndex) {
     return thread.findFile() != null
-            || thread.process.descriptors.findFile(thread.getIntArgument(secondIndex)) != null
-        ? -EINVAL
-        : PASS_THROUGH;
+        || thread.process.descriptors.findFile(thread.getIntArgument(secondIndex)) != null;
+  }
+
+  /** Copies through the scratch memory, which a blocked call fills again. */
+  private long sendFile(GuestThread thread) {
+    VirtualFile file = thread.findFile();
+    int source = thread.getIntArgument(1);
+    if (file == null || thread.process.descriptors.findFile(source) != null) {
+      return refuseEmulatedFiles(thread, 1);
+    }
+    long offsetAddress = thread.getArgument(2);
+    long offset =
+        offsetAddress == 0
+            ? thread.executeCall(LSEEK, source, 0, SEEK_CUR)
+            : thread.memory.readLong(offsetAddress);
+    long result = offset;
+    while (result >= 0) {
+      long length =
+          Math.min(thread.getArgument(3) - thread.transferredByteCount, SharedPage.SCRATCH_SIZE);
+      result = thread.executeCall(PREAD64, source, SharedPage.SCRATCH_ADDRESS, length, offset);
+      if (result <= 0) {
+        break;
+      }
+      byte[] bytes =
+          Libc.getBytes(thread.memory.readStructure(SharedPage.SCRATCH_ADDRESS, (int) result));
+      trace.recordBytes(bytes);
+      result = file.writeData(bytes);
+      offset += Math.max(0, result);
+      thread.transferredByteCount += Math.max(0, result);
+    }
+    if (offsetAddress != 0) {
+      thread.memory.writeLongs(offsetAddress, offset);
+    } else if (offset >= 0) {
+      thread.executeCall(LSEEK, source, offset, 0);
+    }
+    if (result == -EPIPE && thread.transferredByteCount == 0) {
+      thread.process.signals.sendSignal(thread, SIGPIPE);
+    }
+    return finishTransfer(
+        thread, file, (int) result, 0, file instanceof Socket socket ? socket.sendTimeout : 0);
   }
 
   private static IoVector readVector(GuestThread thread) {

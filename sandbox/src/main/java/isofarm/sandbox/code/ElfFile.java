@@ -48,7 +48,7 @@ final class ElfFile {
   private static final int MAX_CACHE_SIZE = 1000;
 
   /** By the identity, size and modification time of a file. */
-  private static final Map<List<Object>, Sites> CACHE = new ConcurrentHashMap<>();
+  private static final Map<Map<String, Object>, Sites> CACHE = new ConcurrentHashMap<>();
 
   private final ByteBuffer file;
   private final List<Section> sections = new ArrayList<>();
@@ -62,8 +62,8 @@ final class ElfFile {
   static Sites findSites(Path path) {
     try {
       BasicFileAttributes attributes = Files.readAttributes(path, BasicFileAttributes.class);
-      List<Object> key =
-          List.of(attributes.fileKey(), attributes.size(), attributes.lastModifiedTime());
+      // The device number of an overlay differs between instances.
+      Map<String, Object> key = Files.readAttributes(path, "unix:ino,size,ctime");
       if (CACHE.size() > MAX_CACHE_SIZE) {
         CACHE.clear();
       }

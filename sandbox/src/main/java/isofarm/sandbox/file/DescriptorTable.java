@@ -45,6 +45,13 @@ public final class DescriptorTable {
     return copy;
   }
 
+  /** Closes the descriptors from {@code first} to {@code last}, now or at the next execve. */
+  public void closeRange(long first, long last, boolean waitsForExec) {
+    for (long descriptor = first; descriptor <= last && descriptor < files.length; descriptor++) {
+      setFile((int) descriptor, waitsForExec ? files[(int) descriptor] : null, true);
+    }
+  }
+
   /** Closes all descriptors, or for an execve those with FD_CLOEXEC. */
   public void closeFiles(boolean isExec) {
     for (int descriptor = 0; descriptor < files.length; descriptor++) {

@@ -26,6 +26,7 @@ public final class Machine {
   public final Scheduler scheduler = new Scheduler(clock);
   public final FutexTable futexes = new FutexTable();
   public final ProcessTable processes = new ProcessTable(scheduler, futexes);
+  public final Refusals refusals = new Refusals();
   public final Network network;
 
   /** The nodes whose deferred kill is due. The supervisor kills them before any thread runs. */

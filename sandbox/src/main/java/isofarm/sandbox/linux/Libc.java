@@ -5,6 +5,7 @@ import com.sun.jna.Platform;
 import com.sun.jna.Pointer;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.file.Path;
 
 /** C library functions. Hot paths pass only primitive arguments, so JNA copies nothing. */
 public final class Libc {
@@ -27,6 +28,10 @@ public final class Libc {
 
   public static native int open(String path, int flags);
 
+  private static native long syscall(long number, String path, byte[] result);
+
+  public static native int utimensat(int directory, String path, byte[] times, int flags);
+
   public static native long mmap(
       long address, long length, int protection, int flags, int descriptor, long offset);
 
@@ -40,6 +45,11 @@ public final class Libc {
   public static long callKernel(Syscall call, long first, long second, long third, long fourth) {
     long result = syscall(call.number, first, second, third, fourth);
     return result == -1 ? -Native.getLastError() : result;
+  }
+
+  /** Fills a struct stat, and returns 0 or -1. Older C libraries do not export stat. */
+  public static long readFileStatus(Path file, byte[] status) {
+    return syscall(Syscall.STAT.number, file.toString(), status);
   }
 
   public static ByteBuffer allocateBuffer(int size) {

@@ -5,8 +5,10 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 
 /** Reads the host's /proc. All methods throw {@link UncheckedIOException} for an absent thread. */
 public final class ProcFiles {
@@ -60,6 +62,24 @@ public final class ProcFiles {
 
   public static List<Mapping> readMappings(int hostTid) {
     return readFile(hostTid, "maps").lines().map(ProcFiles::parseMapping).toList();
+  }
+
+  public static List<Path> readMountPoints(int hostTid) {
+    // The kernel writes a space as an octal escape.
+    return readFile(hostTid, "mounts")
+        .lines()
+        .flatMap(line -> parsePath(line.split(" ", -1)[1].translateEscapes()).stream())
+        .toList();
+  }
+
+  /** Converts a string with one character for each byte, if the JVM's locale can express it. */
+  public static Optional<Path> parsePath(String bytes) {
+    try {
+      return Optional.of(
+          Path.of(new String(bytes.getBytes(StandardCharsets.ISO_8859_1), StandardCharsets.UTF_8)));
+    } catch (InvalidPathException e) {
+      return Optional.empty();
+    }
   }
 
   public static String readProgramName(int hostTid) {

@@ -288,7 +288,8 @@ public enum Syscall {
   CLOSE_RANGE(436),
   OPENAT2(437),
   PIDFD_GETFD(438),
-  FACCESSAT2(439);
+  FACCESSAT2(439),
+  MOUNT_SETATTR(442);
 
   private static final @Nullable Syscall[] BY_NUMBER = new Syscall[512];
 

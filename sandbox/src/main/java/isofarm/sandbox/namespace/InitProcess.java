@@ -59,6 +59,7 @@ public final class InitProcess {
   private static final String HOST_NAME = "localhost";
   private static final String DEFAULT_SEARCH_PATH = "/usr/local/bin:/usr/bin:/bin";
 
+  public final HostOverlays overlays;
   private final CallInjector init;
 
   /**
@@ -79,8 +80,9 @@ public final class InitProcess {
       createNamespaces(creator);
       init = creator.forkProcess();
 
-      step = "mount its private /tmp and /dev/shm";
-      PrivateMounts.createMounts(init, getHostPath(Path.of("/")), new TreeMap<>(mounts));
+      step = "mount its private /tmp and /dev/shm and a read-only view of the host";
+      overlays = new HostOverlays(init);
+      PrivateMounts.createMounts(init, overlays, getHostPath(Path.of("/")), new TreeMap<>(mounts));
       step = "configure its namespaces";
       configureNamespaces();
       step = "disable address space randomization";
@@ -174,6 +176,8 @@ public final class InitProcess {
   /** Returns a new process that is stopped before the first instruction of {@code command}. */
   public Tracee startProgram(List<String> command, Map<String, String> environment, Path directory)
       throws IOException {
+    // A later overlay would not affect the paths that are relative to this directory.
+    overlays.makeWritable(directory);
     CallInjector child = init.forkProcess();
     setSignalHandler(child, SIGCHLD, SIG_DFL);
     child.requireCall(SETSID);

@@ -28,7 +28,6 @@ public final class PrivateMounts {
       List.of(Path.of("/tmp"), Path.of("/var/tmp"), Path.of("/dev/shm"));
 
   private static final int MS_BIND = 0x1000;
-  private static final int MS_REC = 0x4000;
 
   private PrivateMounts() {}
 
@@ -38,8 +37,14 @@ public final class PrivateMounts {
         .anyMatch(root -> path.startsWith(root) && !path.equals(root));
   }
 
+  /** Whether {@code path} is a private directory or lies in one. */
+  public static boolean isPrivate(Path path) {
+    return PRIVATE_DIRECTORIES.stream().anyMatch(path::startsWith);
+  }
+
   /** {@code mounts} has the host path of each guest path, and must be sorted by the latter. */
-  static void createMounts(CallInjector init, Path hostRoot, Map<Path, Path> mounts)
+  static void createMounts(
+      CallInjector init, HostOverlays overlays, Path hostRoot, Map<Path, Path> mounts)
       throws IOException {
     // The sources may lie in the private directories, so they are opened first.
     Map<Path, Long> sourceDescriptors = new LinkedHashMap<>();
@@ -66,8 +71,10 @@ public final class PrivateMounts {
     init.requireCall(MKDIR, init.putString(SUPERVISOR_DIRECTORY), 0755);
     for (Map.Entry<Path, Path> mount : mounts.entrySet()) {
       createMountPoint(Path.of(hostRoot + mount.getKey().toString()), mount.getValue());
-      long source = init.putString("/proc/self/fd/" + sourceDescriptors.get(mount.getKey()));
-      init.requireCall(MOUNT, source, init.putString(mount.getKey()), 0, MS_BIND | MS_REC, 0);
+      overlays.mountHostPath(
+          mount.getValue(),
+          Objects.requireNonNull(sourceDescriptors.get(mount.getKey())),
+          mount.getKey());
     }
   }
 

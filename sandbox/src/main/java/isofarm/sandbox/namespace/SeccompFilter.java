@@ -1,16 +1,11 @@
 package isofarm.sandbox.namespace;
 
 import static isofarm.sandbox.linux.Errno.ENOSYS;
-import static isofarm.sandbox.linux.Syscall.ADD_KEY;
 import static isofarm.sandbox.linux.Syscall.ARCH_PRCTL;
-import static isofarm.sandbox.linux.Syscall.BPF;
 import static isofarm.sandbox.linux.Syscall.BRK;
 import static isofarm.sandbox.linux.Syscall.CAPGET;
 import static isofarm.sandbox.linux.Syscall.CLONE3;
-import static isofarm.sandbox.linux.Syscall.CLOSE_RANGE;
-import static isofarm.sandbox.linux.Syscall.FACCESSAT2;
 import static isofarm.sandbox.linux.Syscall.FADVISE64;
-import static isofarm.sandbox.linux.Syscall.FANOTIFY_INIT;
 import static isofarm.sandbox.linux.Syscall.GETCWD;
 import static isofarm.sandbox.linux.Syscall.GETEGID;
 import static isofarm.sandbox.linux.Syscall.GETEUID;
@@ -25,61 +20,31 @@ import static isofarm.sandbox.linux.Syscall.GETRLIMIT;
 import static isofarm.sandbox.linux.Syscall.GETSID;
 import static isofarm.sandbox.linux.Syscall.GETTID;
 import static isofarm.sandbox.linux.Syscall.GETUID;
-import static isofarm.sandbox.linux.Syscall.GET_MEMPOLICY;
 import static isofarm.sandbox.linux.Syscall.GET_ROBUST_LIST;
-import static isofarm.sandbox.linux.Syscall.INOTIFY_INIT;
-import static isofarm.sandbox.linux.Syscall.INOTIFY_INIT1;
-import static isofarm.sandbox.linux.Syscall.IO_SETUP;
-import static isofarm.sandbox.linux.Syscall.IO_URING_ENTER;
-import static isofarm.sandbox.linux.Syscall.IO_URING_REGISTER;
-import static isofarm.sandbox.linux.Syscall.IO_URING_SETUP;
-import static isofarm.sandbox.linux.Syscall.KCMP;
-import static isofarm.sandbox.linux.Syscall.KEYCTL;
 import static isofarm.sandbox.linux.Syscall.LSEEK;
 import static isofarm.sandbox.linux.Syscall.MADVISE;
-import static isofarm.sandbox.linux.Syscall.MBIND;
 import static isofarm.sandbox.linux.Syscall.MEMBARRIER;
-import static isofarm.sandbox.linux.Syscall.MIGRATE_PAGES;
 import static isofarm.sandbox.linux.Syscall.MLOCK;
 import static isofarm.sandbox.linux.Syscall.MLOCK2;
 import static isofarm.sandbox.linux.Syscall.MLOCKALL;
 import static isofarm.sandbox.linux.Syscall.MMAP;
-import static isofarm.sandbox.linux.Syscall.MOVE_PAGES;
 import static isofarm.sandbox.linux.Syscall.MPROTECT;
-import static isofarm.sandbox.linux.Syscall.MQ_OPEN;
 import static isofarm.sandbox.linux.Syscall.MREMAP;
-import static isofarm.sandbox.linux.Syscall.MSGGET;
 import static isofarm.sandbox.linux.Syscall.MUNLOCK;
 import static isofarm.sandbox.linux.Syscall.MUNLOCKALL;
 import static isofarm.sandbox.linux.Syscall.MUNMAP;
-import static isofarm.sandbox.linux.Syscall.NAME_TO_HANDLE_AT;
-import static isofarm.sandbox.linux.Syscall.OPENAT2;
-import static isofarm.sandbox.linux.Syscall.PERF_EVENT_OPEN;
-import static isofarm.sandbox.linux.Syscall.PIDFD_GETFD;
-import static isofarm.sandbox.linux.Syscall.PIDFD_OPEN;
-import static isofarm.sandbox.linux.Syscall.PIDFD_SEND_SIGNAL;
-import static isofarm.sandbox.linux.Syscall.PKEY_ALLOC;
-import static isofarm.sandbox.linux.Syscall.PKEY_FREE;
-import static isofarm.sandbox.linux.Syscall.PKEY_MPROTECT;
 import static isofarm.sandbox.linux.Syscall.PREAD64;
 import static isofarm.sandbox.linux.Syscall.PREADV;
-import static isofarm.sandbox.linux.Syscall.QUOTACTL;
 import static isofarm.sandbox.linux.Syscall.READAHEAD;
-import static isofarm.sandbox.linux.Syscall.REQUEST_KEY;
 import static isofarm.sandbox.linux.Syscall.RSEQ;
 import static isofarm.sandbox.linux.Syscall.RT_SIGPENDING;
 import static isofarm.sandbox.linux.Syscall.RT_SIGPROCMASK;
 import static isofarm.sandbox.linux.Syscall.RT_SIGRETURN;
-import static isofarm.sandbox.linux.Syscall.SCHED_GETATTR;
-import static isofarm.sandbox.linux.Syscall.SCHED_SETATTR;
-import static isofarm.sandbox.linux.Syscall.SET_MEMPOLICY;
 import static isofarm.sandbox.linux.Syscall.SET_ROBUST_LIST;
 import static isofarm.sandbox.linux.Syscall.SET_TID_ADDRESS;
 import static isofarm.sandbox.linux.Syscall.SIGALTSTACK;
-import static isofarm.sandbox.linux.Syscall.STATX;
 import static isofarm.sandbox.linux.Syscall.UMASK;
 import static isofarm.sandbox.linux.Syscall.UNAME;
-import static isofarm.sandbox.linux.Syscall.USERFAULTFD;
 
 import isofarm.sandbox.linux.Libc;
 import isofarm.sandbox.linux.Syscall;
@@ -135,54 +100,14 @@ final class SeccompFilter {
           READAHEAD);
 
   /**
-   * Calls that fail with ENOSYS, as in a kernel that is older or was built without them. Libraries
-   * have a fallback for each. So do all calls after {@link #LAST_KNOWN_CALL}.
+   * Calls that fail with ENOSYS without a stop. The C library makes them for each thread, and has a
+   * fallback.
    */
-  private static final List<Syscall> ABSENT_CALLS =
-      List.of(
-          IO_URING_SETUP,
-          IO_URING_ENTER,
-          IO_URING_REGISTER,
-          IO_SETUP,
-          RSEQ,
-          CLONE3,
-          STATX,
-          OPENAT2,
-          CLOSE_RANGE,
-          PIDFD_OPEN,
-          PIDFD_GETFD,
-          PIDFD_SEND_SIGNAL,
-          INOTIFY_INIT,
-          INOTIFY_INIT1,
-          FANOTIFY_INIT,
-          PERF_EVENT_OPEN,
-          BPF,
-          USERFAULTFD,
-          GET_MEMPOLICY,
-          SET_MEMPOLICY,
-          MBIND,
-          MOVE_PAGES,
-          MIGRATE_PAGES,
-          PKEY_ALLOC,
-          PKEY_MPROTECT,
-          PKEY_FREE,
-          KEYCTL,
-          ADD_KEY,
-          REQUEST_KEY,
-          QUOTACTL,
-          NAME_TO_HANDLE_AT,
-          SCHED_GETATTR,
-          SCHED_SETATTR,
-          MQ_OPEN,
-          MSGGET,
-          KCMP);
-
-  private static final Syscall LAST_KNOWN_CALL = FACCESSAT2;
+  private static final List<Syscall> ABSENT_CALLS = List.of(RSEQ, CLONE3);
 
   private static final int LOAD = 0x20;
   private static final int AND = 0x54;
   private static final int JUMP_IF_EQUAL = 0x15;
-  private static final int JUMP_IF_GREATER = 0x25;
   private static final int RETURN = 6;
   private static final int RETURN_ALLOW = 0x7fff0000;
   private static final int RETURN_TRACE = 0x7ff00000;
@@ -204,7 +129,6 @@ final class SeccompFilter {
     filter.addInstruction(JUMP_IF_EQUAL, 1, 0, AUDIT_ARCH_X86_64);
     filter.addInstruction(RETURN, 0, 0, RETURN_ENOSYS);
     filter.addInstruction(LOAD, 0, 0, NUMBER_OFFSET);
-    filter.addRule(JUMP_IF_GREATER, LAST_KNOWN_CALL.number, RETURN_ENOSYS);
     UNTRACED_CALLS.forEach(call -> filter.addRule(JUMP_IF_EQUAL, call.number, RETURN_ALLOW));
     ABSENT_CALLS.forEach(call -> filter.addRule(JUMP_IF_EQUAL, call.number, RETURN_ENOSYS));
     // Only private anonymous mappings are untraced.

@@ -41,6 +41,8 @@ final class SandboxDeployment implements Deployment {
   /** Bounds the wait for a node that is crashing beside one that is busy. */
   private static final long EXIT_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+  private static final int MAX_LISTED_REFUSAL_COUNT = 5;
+
   private final ProcessLauncher launcher;
   private final TargetSpec spec;
   private final SandboxHost host;
@@ -154,6 +156,7 @@ final class SandboxDeployment implements Deployment {
     }
     SandboxNode failed =
         nodes.stream().filter(SandboxNode::hasExited).findFirst().orElse(getNode(node));
+    String refusals = describeRefusals(false);
     throw new InconclusiveException(
         "the target did not start in the sandbox: "
             + (nodes.size() == 1 ? "it " : "node " + (nodes.indexOf(failed) + 1) + " ")
@@ -163,6 +166,7 @@ final class SandboxDeployment implements Deployment {
                     + Durations.formatDuration(spec.startTimeout())
                     + " (start_timeout): "
                     + latestError)
+            + (refusals.isEmpty() ? "" : "; before that, " + refusals)
             + describeCommandsAndLogs());
   }
 
@@ -187,7 +191,7 @@ final class SandboxDeployment implements Deployment {
             connector.connectToServer(
                 node,
                 Duration.ofNanos(Math.max(MAX_RETRY_NANOS, deadlineNanos - clock.getNanos())));
-        node.getLog().discardExitReport();
+        node.recordReadiness();
         return connection;
       } catch (IOException e) {
         clock.checkRunning();
@@ -252,6 +256,30 @@ final class SandboxDeployment implements Deployment {
   @Override
   public void checkInterruptions() {
     clock.checkFailure();
+    String refusals =
+        describeRefusals(
+            hasExitedNode()
+                || nodes.stream().anyMatch(node -> !node.getLog().getSanitizerReports().isEmpty()));
+    if (!refusals.isEmpty()) {
+      throw new InconclusiveException("the target failed, but possibly because " + refusals);
+    }
+  }
+
+  /** Returns an empty string if no refusal can explain a failure. */
+  private String describeRefusals(boolean isCrash) {
+    List<String> features = host.getSandbox().getRefusals().listPossibleCauses(isCrash);
+    return features.isEmpty()
+        ? ""
+        : "the sandbox refused "
+            + String.join(
+                ", ",
+                features.subList(
+                    Math.max(0, features.size() - MAX_LISTED_REFUSAL_COUNT), features.size()));
+  }
+
+  @Override
+  public void recordCommit() {
+    host.getSandbox().getRefusals().recordCommit();
   }
 
   /** Only the sandbox may signal or trace its processes. */

@@ -4,6 +4,7 @@ import isofarm.base.InconclusiveException;
 import isofarm.history.proof.TargetFailure;
 import isofarm.sandbox.Node;
 import isofarm.sandbox.NodeOptions;
+import isofarm.sandbox.guest.Refusals;
 import isofarm.target.Deployment;
 import isofarm.target.NodeState;
 import isofarm.target.Server;
@@ -35,7 +36,9 @@ final class SandboxNode implements Server {
   private final int port;
   private final LogTail log = new LogTail(this::maskSecrets);
   private final Node node;
+  private final Refusals refusals;
   private NodeState state = NodeState.RUNNING;
+  private boolean isReady;
   private long startNanos;
   private int clockOffsetMillis;
   private boolean hasDeferredKill;
@@ -51,6 +54,7 @@ final class SandboxNode implements Server {
     secretMask = host::maskSecrets;
     this.command = command;
     this.port = port;
+    refusals = host.getSandbox().getRefusals();
     node =
         host.getSandbox()
             .addNode(
@@ -75,6 +79,7 @@ final class SandboxNode implements Server {
 
   void startCommand() throws InterruptedException {
     startNanos = clock.getNanos();
+    isReady = false;
     state =
         clock.executeCall(
             () -> {
@@ -88,6 +93,15 @@ final class SandboxNode implements Server {
                     e);
               }
             });
+  }
+
+  /** Called when a client has connected. */
+  void recordReadiness() {
+    log.discardExitReport();
+    if (!isReady) {
+      isReady = true;
+      refusals.recordReadiness(node.getNumber());
+    }
   }
 
   void changeState(NodeState newState) throws InterruptedException {

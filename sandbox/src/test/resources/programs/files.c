@@ -1,0 +1,165 @@
+/* File metadata, the files that describe the machine, and transfers from files. */
+#include "check.h"
+#include <dirent.h>
+#include <sched.h>
+#include <sys/epoll.h>
+#include <sys/sendfile.h>
+#include <sys/stat.h>
+#include <sys/timex.h>
+
+static long get_modification_time(const char *path) {
+  struct stat status;
+  stat(path, &status);
+  return status.st_mtim.tv_sec * 1000 * MILLISECOND + status.st_mtim.tv_nsec;
+}
+
+/* Sleeps for longer than a tick of the kernel's coarse clock, before and after reading the time. */
+static long separate_times(void) {
+  usleep(30000);
+  long time = get_time(CLOCK_REALTIME);
+  usleep(30000);
+  return time;
+}
+
+static const char *read_file(const char *path) {
+  int descriptor = open(path, O_RDONLY);
+  long length = read(descriptor, buffer, 65536);
+  buffer[length < 0 ? 0 : length] = 0;
+  close(descriptor);
+  return buffer;
+}
+
+static int count_entries(const char *path) {
+  int count = 0;
+  DIR *directory = opendir(path);
+  for (struct dirent *entry; directory && (entry = readdir(directory));) count += entry->d_name[0] != '.';
+  return count;
+}
+
+static void *wait_for_byte(void *descriptor) { return (void *)read((long)descriptor, &(char){0}, 1); }
+
+#define SHOW_TIME_OF(path, statement)                     \
+  do {                                                    \
+    long before = separate_times();                       \
+    statement;                                            \
+    long after = separate_times();                        \
+    long time = get_modification_time(path);              \
+    printf("%s: %d %d\n", #statement, time > before, time < after); \
+  } while (0)
+
+CASE(changes_set_the_modification_time) {
+  int descriptor;
+  SHOW_TIME_OF("directory", mkdir("directory", 0700));
+  SHOW_TIME_OF("directory/a", descriptor = open("directory/a", O_RDWR | O_CREAT, 0600));
+  SHOW_TIME_OF("directory/a", close(open("directory/a", O_RDWR | O_CREAT, 0600)));
+  SHOW_TIME_OF("directory/a", write(descriptor, "a", 1));
+  SHOW_TIME_OF("directory/a", pwrite(descriptor, "a", 1, 5));
+  SHOW_TIME_OF("directory/a", pread(descriptor, buffer, 1, 0));
+  SHOW_TIME_OF("directory/a", ftruncate(descriptor, 4096));
+  SHOW_TIME_OF("directory/a", futimens(descriptor, NULL));
+  SHOW_TIME_OF("directory/a", chmod("directory/a", 0640));
+  SHOW_TIME_OF("directory/a", close(open("directory/a", O_WRONLY | O_TRUNC)));
+  SHOW_TIME_OF("directory/b", rename("directory/a", "directory/b"));
+  SHOW_TIME_OF("directory", unlink("directory/b"));
+}
+
+CASE(explicit_time_is_kept) {
+  close(creat("file", 0600));
+  utimes("file", (struct timeval[]){{5, 0}, {1000, 7}});
+  SHOW(get_modification_time("file"));
+}
+
+CASE(extended_status) {
+  struct statx extended;
+  struct stat status;
+  write(creat("file", 0640), "text", 4);
+  SHOW(syscall(SYS_statx, AT_FDCWD, "file", 0, STATX_BASIC_STATS, &extended));
+  stat("file", &status);
+  printf("%llu %o %u\n", extended.stx_size, extended.stx_mode, extended.stx_nlink);
+  SHOW(extended.stx_ino == status.st_ino && extended.stx_uid == status.st_uid);
+  SHOW(extended.stx_mtime.tv_sec == status.st_mtim.tv_sec && extended.stx_mtime.tv_nsec == status.st_mtim.tv_nsec);
+  SHOW(syscall(SYS_statx, AT_FDCWD, "absent", 0, STATX_BASIC_STATS, &extended));
+  SHOW(syscall(SYS_statx, open("file", O_RDONLY), "", AT_EMPTY_PATH, STATX_SIZE, &extended));
+}
+
+CASE(process_files) {
+  char path[64];
+  int ends[2];
+  pipe(ends);
+  pthread_t thread = start_thread(wait_for_byte, (void *)(long)ends[0]);
+  SHOW(atoi(strstr(read_file("/proc/self/status"), "\nPid:") + 5) == getpid());
+  SHOW(atoi(strstr(buffer, "\nThreads:") + 9));
+  SHOW(atoi(strstr(buffer, "\nVmRSS:") + 7) > 0);
+  SHOW(count_entries("/proc/self/task"));
+  sprintf(path, "/proc/%d", getpid());
+  SHOW(access(path, F_OK));
+  SHOW(atoi(read_file("/proc/self/stat")) == getpid());
+  SHOW(strstr(read_file("/proc/self/io"), "write_bytes") != NULL);
+  SHOW(strstr(read_file("/proc/self/limits"), "Max open files") != NULL);
+  SHOW(strstr(read_file("/proc/self/smaps"), "Rss:") != NULL);
+  SHOW(strstr(read_file("/proc/self/mountinfo"), " / / ") != NULL);
+  SHOW(pthread_setname_np(thread, "name"));
+  write(ends[1], "", 1);
+  join_thread(thread);
+  pid_t child = fork();
+  if (child == 0) _exit(0);
+  wait_for_status(child);
+  sprintf(path, "/proc/%d", child);
+  SHOW(access(path, F_OK));
+  SHOW(stat(path, &(struct stat){0}));
+}
+
+CASE(machine_files) {
+  const char *paths[] = {"/proc/stat", "/proc/uptime", "/proc/version", "/proc/vmstat", "/proc/mounts",
+                         "/proc/filesystems", "/proc/net/dev", "/proc/sys/vm/overcommit_memory",
+                         "/proc/sys/vm/max_map_count", "/proc/sys/net/core/somaxconn", "/proc/sys/fs/file-max",
+                         "/proc/sys/kernel/osrelease", "/proc/sys/kernel/random/boot_id"};
+  for (int index = 0; index < sizeof paths / sizeof *paths; index++) printf("%s %d\n", paths[index], *read_file(paths[index]) != 0);
+  SHOW(strstr(read_file("/proc/meminfo"), "SwapTotal:") != NULL);
+  char *first = strdup(read_file("/proc/sys/kernel/random/uuid"));
+  SHOW(strlen(first));
+  SHOW(strcmp(first, read_file("/proc/sys/kernel/random/uuid")) != 0);
+  SHOW(access("/proc/absent", F_OK));
+}
+
+static void *count_bytes(void *descriptor) {
+  long total = 0;
+  static char bytes[65536];
+  for (long length; (length = read((long)descriptor, bytes, sizeof bytes)) > 0;) total += length;
+  return (void *)total;
+}
+
+CASE(file_is_sent_to_a_socket) {
+  int ends[2], file = open("file", O_RDWR | O_CREAT, 0600);
+  off_t offset = 2;
+  socketpair(AF_UNIX, SOCK_STREAM, 0, ends);
+  write(file, "abcdef", 6);
+  SHOW(sendfile(ends[0], file, &offset, 3));
+  SHOW(offset);
+  SHOW(sendfile(ends[0], file, NULL, 3));
+  lseek(file, 4, SEEK_SET);
+  SHOW(sendfile(ends[0], file, NULL, 100));
+  SHOW(lseek(file, 0, SEEK_CUR));
+  SHOW(read(ends[1], buffer, 100));
+  puts(buffer);
+  SHOW(sendfile(ends[0], 99, NULL, 1));
+  ftruncate(file, 9 << 20);
+  pthread_t reader = start_thread(count_bytes, (void *)(long)ends[1]);
+  for (offset = 0; sendfile(ends[0], file, &offset, 1 << 30) > 0;) continue;
+  close(ends[0]);
+  SHOW(join_thread(reader));
+}
+
+CASE(range_of_descriptors_is_closed) {
+  int ends[2];
+  pipe(ends);
+  SHOW(syscall(SYS_close_range, ends[1], ~0U, 0));
+  SHOW(read(ends[0], buffer, 1));
+  SHOW(syscall(SYS_close_range, 9, 8, 0));
+}
+
+CASE(clock_state_is_readable) {
+  struct timex state = {0};
+  SHOW(adjtimex(&state) >= 0);
+  SHOW(labs(state.time.tv_sec - time(NULL)) < 60);
+}
