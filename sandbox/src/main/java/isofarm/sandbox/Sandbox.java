@@ -12,6 +12,8 @@ import isofarm.sandbox.guest.Machine;
 import isofarm.sandbox.guest.Refusals;
 import isofarm.sandbox.namespace.PrivateMounts;
 import isofarm.sandbox.network.Link;
+import isofarm.sandbox.preempt.Locations;
+import isofarm.sandbox.preempt.Preemptions;
 import isofarm.sandbox.spin.YieldPoint;
 import isofarm.sandbox.time.VirtualClock;
 import java.io.IOException;
@@ -218,6 +220,14 @@ public final class Sandbox implements AutoCloseable {
    */
   public void setSeed(long seed) {
     machine.choices.setSeed(seed);
+  }
+
+  public Preemptions getPreemptions() {
+    return supervisor.preemptions;
+  }
+
+  public Locations getLocations() {
+ return supervisor.locations;
   }
 
   /** Returns a hash of all intercepted calls, their times, and the data of sockets and pipes. */

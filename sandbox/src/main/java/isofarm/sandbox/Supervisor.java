@@ -26,6 +26,9 @@ import isofarm.sandbox.linux.Tracee;
 import isofarm.sandbox.linux.Tracer;
 import isofarm.sandbox.linux.WaitStatus;
 import isofarm.sandbox.namespace.InitProcess;
+import isofarm.sandbox.preempt.Locations;
+import isofarm.sandbox.preempt.Preemptions;
+import isofarm.sandbox.preempt.SiteTraps;
 import isofarm.sandbox.spin.Breakpoints;
 import isofarm.sandbox.spin.SpinDetector;
 import isofarm.sandbox.time.VirtualClock;
@@ -47,7 +50,10 @@ final class Supervisor implements AutoCloseable {
 
   final Machine machine;
   final Breakpoints breakpoints;
-  private final CallDispatcher dispatcher;
+  final Preemptions preemptions;
+ final Locations locations;
+ private final SiteTraps siteTraps;
+ private final CallDispatcher dispatcher;
   private final SpinDetector spinDetector;
   private final InstructionTraps instructionTraps;
   private final BooleanSupplier isCancelled;
@@ -72,6 +78,10 @@ final class Supervisor implements AutoCloseable {
       cleanups.push(machine::unmapFiles);
       breakpoints = new Breakpoints(machine.processes, options.yieldPoints());
       spinDetector = new SpinDetector(breakpoints);
+preemptions = new Preemptions(machine.scheduler, machine.clock);
+locations = new Locations(machine.processes, init::getHostPath);
+cleanups.push(locations::closeSymbolizers);
+siteTraps = new SiteTraps(machine, preemptions, locations);
       dispatcher = new CallDispatcher(machine, breakpoints);
     } catch (IOException | RuntimeException e) {
       cleanups.forEach(Runnable::run);
@@ -147,7 +157,8 @@ final class Supervisor implements AutoCloseable {
       GuestThread thread = (GuestThread) machine.scheduler.chooseTask();
       if (!thread.hasPendingCall || dispatcher.dispatchCall(thread)) {
         resumeThread(thread);
-      }
+ }
+ preemptions.detectSpin(thread);
       while (!machine.nodesToKill.isEmpty()) {
         killProcesses(machine.nodesToKill.remove());
       }
@@ -158,6 +169,7 @@ final class Supervisor implements AutoCloseable {
   /** Runs {@code thread} to its next scheduling point: an intercepted call, a yield or its exit. */
   private void resumeThread(GuestThread thread) {
     spinDetector.resetProbes();
+ siteTraps.prepareThread(thread);
     machine.sharedPage.storeTime(thread.process.node.clock);
     machine.socketBuffer.publishSocket(thread);
     runToSchedulingPoint(thread);
@@ -177,6 +189,7 @@ final class Supervisor implements AutoCloseable {
       switch (WaitStatus.getEvent(status)) {
         case WaitStatus.EVENT_SECCOMP -> {
           thread.startCall();
+ siteTraps.handleCall(thread);
           return;
         }
         case WaitStatus.EVENT_EXEC -> {
@@ -190,7 +203,13 @@ final class Supervisor implements AutoCloseable {
         }
         case WaitStatus.EVENT_NONE -> {
           signal = WaitStatus.getStopSignal(status);
-          if (instructionTraps.emulateInstruction(thread, signal)) {
+          SiteTraps.Outcome outcome = siteTraps.handleSignal(thread, signal);
+if (outcome == SiteTraps.Outcome.SUSPENDED) {
+  machine.trace.recordEvent(thread, "suspension", thread.tracee.registers.getValue(RIP));
+  return;
+} else if (outcome == SiteTraps.Outcome.CONTINUED) {
+  signal = 0;
+} else if (instructionTraps.emulateInstruction(thread, signal)) {
             machine.sharedPage.updateTime(machine.clock.getTime());
             signal = 0;
             emulationCount++;

@@ -34,11 +34,12 @@ public interface Preemptor {
    */
   Preemption armLocation(int node, String location, int hitCount, Duration maxDuration);
 
-  /** Returns whether {@code location} names code of this instance's build. */
-  default boolean isOwnLocation(String location) {
-    return true;
-  }
+  /** Whether {@code location} names only code that this instance has loaded. */
+  boolean isOwnLocation(String location);
 
-  /** Returns the frames of a location that this instance has hit, the innermost first. */
+  /**
+   * Returns the frames, the innermost first; none unless {@link #isOwnLocation}. It works after a
+   * crash, and all instances of a build share the results.
+   */
   List<SourceFrame> describeLocation(String location);
 }

@@ -43,7 +43,7 @@ public final class CallRedirection {
   /** Takes the arguments of {@link InstructionTraps#patchMapping}. */
   public static void patchMapping(
       GuestThread thread, Path file, long address, long length, long offset) {
-    List<Long> sites = ElfFile.findSites(file).calls().getAddresses(address, length, offset);
+    List<Long> sites = PatchSites.findSites(file).calls().getAddresses(address, length, offset);
     if (sites.isEmpty()) {
       return;
     }

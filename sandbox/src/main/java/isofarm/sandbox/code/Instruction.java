@@ -8,10 +8,13 @@ import java.nio.ByteBuffer;
  * @param opcodeMap 0 for one-byte opcodes, and 1 to 3 for those after 0F, 0F 38 and 0F 3A
  * @param rex the REX prefix, or 0
  * @param mandatoryPrefix 0x66, 0xf2, 0xf3, {@link #VEX_PREFIX} or 0
+ * @param modRmIndex the index of the ModRM byte in the instruction, if it has one
+ * @param isLocked whether it has a LOCK prefix
+ * @param hasAddressPrefix whether FS, GS or the address-size prefix changes its operand's address
  */
-record Instruction(int length, int opcodeMap, int opcode, int modRm, int rex, int mandatoryPrefix) {
-  static final int MAX_LENGTH = 15;
-  private static final int VEX_PREFIX = 0xc4;
+public record Instruction(int length, int opcodeMap, int opcode, int modRm, int rex, int mandatoryPrefix, int modRmIndex, boolean isLocked, boolean hasAddressPrefix) {
+  public static final int MAX_LENGTH = 15;
+  public static final int VEX_PREFIX = 0xc4;
 
   enum Kind {
     READ_TIME_STAMP,
@@ -56,7 +59,7 @@ record Instruction(int length, int opcodeMap, int opcode, int modRm, int rex, in
     return (modRm & 7) | (rex & 1) << 3;
   }
 
-  int getOperandSize() {
+  public int getOperandSize() {
     return getOperandSize(rex, mandatoryPrefix == 0x66);
   }
 
@@ -64,9 +67,11 @@ record Instruction(int length, int opcodeMap, int opcode, int modRm, int rex, in
     return (rex & 8) != 0 ? 8 : hasOperandSizePrefix ? 2 : 4;
   }
 
-  static Instruction decodeInstruction(ByteBuffer code, int start) {
+  public static Instruction decodeInstruction(ByteBuffer code, int start) {
     int position = start;
     boolean hasOperandSizePrefix = false;
+    boolean isLocked = false;
+    boolean hasAddressPrefix = false;
     int mandatoryPrefix = 0;
     int rex = 0;
     int opcode = code.get(position++) & 0xff;
@@ -75,6 +80,8 @@ record Instruction(int length, int opcodeMap, int opcode, int modRm, int rex, in
             || isAnyOf(opcode, 0xf0, 0xf2, 0xf3, 0x2e, 0x36, 0x3e, 0x26, 0x64, 0x65, 0x66, 0x67))) {
       rex = (opcode & 0xf0) == 0x40 ? opcode : 0;
       hasOperandSizePrefix |= opcode == 0x66;
+      isLocked |= opcode == 0xf0;
+      hasAddressPrefix |= isAnyOf(opcode, 0x64, 0x65, 0x67);
       mandatoryPrefix = isAnyOf(opcode, 0x66, 0xf2, 0xf3) ? opcode : mandatoryPrefix;
       opcode = code.get(position++) & 0xff;
     }
@@ -93,6 +100,7 @@ record Instruction(int length, int opcodeMap, int opcode, int modRm, int rex, in
       opcode = code.get(position++) & 0xff;
     }
 
+    int modRmIndex = position - start;
     int modRm = hasModRm(opcodeMap, opcode) ? code.get(position++) & 0xff : 0xc0;
     int mode = modRm >> 6;
     if (mode != 3) {
@@ -102,7 +110,7 @@ record Instruction(int length, int opcodeMap, int opcode, int modRm, int rex, in
     position +=
         countImmediateBytes(
             opcodeMap, opcode, modRm >> 3 & 7, getOperandSize(rex, hasOperandSizePrefix));
-    return new Instruction(position - start, opcodeMap, opcode, modRm, rex, mandatoryPrefix);
+    return new Instruction(position - start, opcodeMap, opcode, modRm, rex, mandatoryPrefix, modRmIndex, isLocked, hasAddressPrefix);
   }
 
   private static boolean hasModRm(int opcodeMap, int opcode) {

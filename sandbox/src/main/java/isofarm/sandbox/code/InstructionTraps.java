@@ -67,7 +67,7 @@ public final class InstructionTraps {
   /** Called after {@code length} bytes at {@code offset} of {@code file} are mapped privately. */
   public static void patchMapping(
       GuestThread thread, Path file, long address, long length, long offset) {
-    for (long site : ElfFile.findSites(file).traps().getAddresses(address, length, offset)) {
+    for (long site : PatchSites.findSites(file).traps().getAddresses(address, length, offset)) {
       thread.process.patchedInstructions.put(
           site, thread.tracee.replaceCodeByte(site, Tracee.INT3_OPCODE));
     }

@@ -51,6 +51,9 @@ public final class GuestProcess {
   /** The addresses in the debug registers of every thread. */
   public final List<Long> hardwareBreakpoints = new ArrayList<>();
 
+  /** Increases when the process maps code from a file. */
+  public int codeVersion;
+
   public int groupId;
   public int timerCount;
 
@@ -86,7 +89,8 @@ public final class GuestProcess {
   public void resetForExec() {
     descriptors.closeFiles(true);
     signals.resetHandlers();
-    breakpoints.clear();
+    codeVersion++;
+ breakpoints.clear();
     patchedInstructions.clear();
     hardwareBreakpoints.clear();
     deleteTimers();

@@ -40,6 +40,7 @@ public final class SharedPage {
   private static final int BUDGET_OFFSET = 16;
   private static final int SCRATCH_OFFSET = 0x100;
   private static final int CODE_OFFSET = 0x1000;
+  private static final int DISPLACED_CODE_OFFSET = 0x1f00;
   private static final int VDSO_OFFSET = 0x2000;
   private static final int FILE_SIZE = 0x10000;
 
@@ -58,6 +59,11 @@ public final class SharedPage {
   public static final long SCRATCH_ADDRESS = GUEST_ADDRESS + SCRATCH_OFFSET;
 
   public static final int SCRATCH_SIZE = CODE_OFFSET - SCRATCH_OFFSET;
+
+  /** Executable memory for one instruction of a guest and a jump. */
+  public static final long DISPLACED_CODE_ADDRESS = GUEST_ADDRESS + DISPLACED_CODE_OFFSET;
+
+  public static final int DISPLACED_CODE_SIZE = 48;
 
   /** After this many reads without a stop, a read makes the system call. That ends spin loops. */
   private static final int READ_BUDGET = 2000;
@@ -169,7 +175,11 @@ public final class SharedPage {
     return SCRATCH_ADDRESS;
   }
 
-  public long putScratchString(String text) {
+  public void putDisplacedCode(byte[] code) {
+ mapping.put(DISPLACED_CODE_OFFSET, code);
+ }
+
+ public long putScratchString(String text) {
     return putScratchBytes((text + "\0").getBytes(StandardCharsets.ISO_8859_1));
   }
 

@@ -4,7 +4,9 @@ import java.nio.ByteBuffer;
 
 /** A struct user_regs_struct. The constants are byte offsets in it. */
 public final class Registers {
-  public static final int RBX = 40;
+  public static final int R14 = 8;
+ public static final int RBP = 32;
+ public static final int RBX = 40;
   public static final int RAX = 80;
   public static final int RCX = 88;
   public static final int RDX = 96;
@@ -17,7 +19,7 @@ public final class Registers {
   private static final int[] ARGUMENT_OFFSETS = {112, 104, 96, 56, 72, 64};
 
   private static final int[] NUMBERED_OFFSETS = {
-    RAX, RCX, RDX, RBX, RSP, 32, 104, 112, 72, 64, 56, 48, 24, 16, 8, 0
+    RAX, RCX, RDX, RBX, RSP, RBP, 104, 112, 72, 64, 56, 48, 24, 16, R14, 0
   };
 
   private final ByteBuffer values = Libc.allocateBuffer(SIZE);

@@ -341,7 +341,7 @@ public final class StreamSocket extends Socket {
     }
   }
 
-  boolean connectsNodes(int localNumber, int remoteNumber) {
+  public boolean connectsNodes(int localNumber, int remoteNumber) {
     return nodeNumber == localNumber && remoteNodeNumber == remoteNumber;
   }
 

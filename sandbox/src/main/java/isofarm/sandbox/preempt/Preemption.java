@@ -16,9 +16,6 @@ public interface Preemption {
     /** The thread was resumed, because its maximum duration had passed. */
     TIMED_OUT,
 
-    /** The thread was resumed, because another one was spinning. */
-    AWAITED,
-
     /** The process of the suspended thread has exited or was killed. */
     KILLED
   }

@@ -107,6 +107,15 @@ public final class Scheduler {
     blockTask(task, clock.getTime() + duration, true);
   }
 
+  /** A suspended task can be woken, but does not run. */
+  public void setSuspended(Task task, boolean isSuspended) {
+    dequeueTask(task);
+    task.isSuspended = isSuspended;
+    if (task.state == Task.State.RUNNABLE) {
+      enqueueTask(task);
+    }
+  }
+
   public void removeTask(Task task) {
     cancelWaits(task);
     dequeueTask(task);
@@ -132,6 +141,9 @@ public final class Scheduler {
   }
 
   private void enqueueTask(Task task) {
+    if (task.isSuspended) {
+      return;
+    }
     if (task.group.isPaused) {
       task.group.pausedTasks.add(task);
     } else {

@@ -17,6 +17,7 @@ public abstract class Task {
   final Scheduler.Group group;
   final List<WaitQueue> waitQueues = new ArrayList<>();
   State state = State.WAITING;
+  boolean isSuspended;
   long dueTime;
   long sequenceNumber;
   VirtualClock.@Nullable Timer wakeTimer;
@@ -42,8 +43,16 @@ public abstract class Task {
     return state == State.WAITING;
   }
 
-  public final boolean hasYielded() {
+  public final boolean hasExited() {
+ return state == State.EXITED;
+ }
+
+ public final boolean hasYielded() {
     return yieldCount > 0;
+  }
+
+  public final long getYieldCount() {
+    return yieldCount;
   }
 
   public final void resetYieldCount() {

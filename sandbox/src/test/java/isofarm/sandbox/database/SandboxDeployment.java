@@ -16,7 +16,7 @@ import java.util.Map;
 
 final class SandboxDeployment implements Deployment {
   static final Map<String, String> ENVIRONMENT =
-      Map.of("PATH", "/usr/sbin:/usr/bin:/bin", "TZ", "UTC");
+      Map.of("PATH", "/usr/sbin:/usr/bin:/bin", "TZ", "UTC", "GOMAXPROCS", System.getProperty("goProcessors", "4"));
 
   final ByteArrayOutputStream log = new ByteArrayOutputStream();
   private final Sandbox sandbox;

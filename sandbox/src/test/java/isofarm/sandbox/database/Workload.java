@@ -47,10 +47,17 @@ final class Workload {
 
   /** Returns the number of statements. None may fail. */
   int runTransactions(int count) throws IOException, InterruptedException {
+    int statementCount = 0;
+ for (int index = 0; index < count; index++) {
+ statementCount += runTransaction(index);
+ }
+ return statementCount;
+  }
+
+  /** Runs transaction number {@code index} in its session, and returns its number of statements. */
+  int runTransaction(int index) throws IOException, InterruptedException {
     int replyCount = replies.size();
-    for (int index = 0; index < count; index++) {
-      runTransaction(sessions.get(index % SESSION_COUNT));
-    }
+    runTransaction(sessions.get(index % SESSION_COUNT));
     return replies.size() - replyCount;
   }
 

@@ -11,6 +11,7 @@ import isofarm.target.Deployment;
 import isofarm.target.Links;
 import isofarm.target.NodeDisk;
 import isofarm.target.NodeState;
+import isofarm.target.Preemptor;
 import isofarm.target.ServerConnector;
 import isofarm.target.TargetClock;
 import isofarm.target.crash.CrashScanner;
@@ -139,7 +140,12 @@ final class SandboxDeployment implements Deployment {
     return getNode(node).hasDeferredKill();
   }
 
-  /** The moment at which the sandbox notices a spinning thread depends on real time. */
+  @Override
+ public Preemptor getPreemptor() {
+ return new SandboxPreemptor(host.getSandbox());
+ }
+
+ /** The moment at which the sandbox notices a spinning thread depends on real time. */
   @Override
   public @Nullable String getTraceHash() {
     return host.getSandbox().getLearnedYieldPoints().isEmpty()

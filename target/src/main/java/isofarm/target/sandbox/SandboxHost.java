@@ -34,6 +34,8 @@ final class SandboxHost implements AutoCloseable {
   static Map<String, String> createEnvironment() {
     Map<String, String> environment = new TreeMap<>(System.getenv());
     environment.keySet().retainAll(INHERITED_VARIABLES);
+    // A suspended goroutine keeps its processor, so with one no other goroutine would run.
+    environment.put("GOMAXPROCS", "4");
     environment.put("HOME", "/tmp");
     environment.put("LANG", "C.UTF-8");
     return environment;

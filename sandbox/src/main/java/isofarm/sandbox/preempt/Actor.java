@@ -1,0 +1,45 @@
+package isofarm.sandbox.preempt;
+
+import isofarm.sandbox.binary.Site;
+import isofarm.sandbox.guest.GuestThread;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * What the hits have shown about a thread or a goroutine.
+ *
+ * <p>Nearly every mutex is a small word that an exchange changes from 0. So the actor holds a lock
+ * from such an exchange until its next atomic instruction on that word, or until the word is 0.
+ */
+final class Actor {
+  record Lock(long address, int size) {}
+
+  private static final int MAX_LOCK_COUNT = 8;
+
+  final long id;
+  final List<Lock> locks = new ArrayList<>();
+  boolean isClientThread;
+
+  Actor(long id) {
+    this.id = id;
+  }
+
+  void dropReleasedLocks(GuestThread thread) {
+    locks.removeIf(lock -> isFree(thread, lock));
+  }
+
+  /** Called before the atomic instruction of {@code site} accesses {@code address}. */
+  void recordAtomic(GuestThread thread, Site site, long address) {
+    if (!locks.removeIf(lock -> lock.address() == address) && site.canAcquireLock()) {
+      Lock lock = new Lock(address, site.getLockSize());
+      if (locks.size() < MAX_LOCK_COUNT && isFree(thread, lock)) {
+        locks.add(lock);
+      }
+    }
+  }
+
+  private static boolean isFree(GuestThread thread, Lock lock) {
+    return thread.memory.readIntOrZero(lock.address()) << (Integer.SIZE - Byte.SIZE * lock.size())
+        == 0;
+  }
+}

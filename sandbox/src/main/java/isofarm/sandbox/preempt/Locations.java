@@ -1,0 +1,82 @@
+package isofarm.sandbox.preempt;
+
+import isofarm.sandbox.binary.Binary;
+import isofarm.sandbox.guest.ProcessTable;
+import isofarm.sandbox.binary.Frame;
+import isofarm.sandbox.binary.Symbolizer;
+import isofarm.sandbox.binary.BinaryCache;
+import isofarm.sandbox.linux.ProcFiles;
+import org.jspecify.annotations.Nullable;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.UnaryOperator;
+
+/** The code of an instance, to which its locations refer. */
+public final class Locations {
+  /** The guest path of each binary. */
+  private final Map<Binary, Path> pathsByBinary = new HashMap<>();
+
+  /** A file with breakpoints must stay known when it is deleted. */
+  private final Map<String, Binary> binariesByFileId = new HashMap<>();
+
+  private final Map<Integer, Binary> binariesById = new HashMap<>();
+ private final ProcessTable processes;
+  private final Map<Binary, Symbolizer> symbolizers = new ConcurrentHashMap<>();
+  private final UnaryOperator<Path> toHostPath;
+
+  public Locations(ProcessTable processes, UnaryOperator<Path> toHostPath) {
+ this.processes = processes;
+    this.toHostPath = toHostPath;
+  }
+
+  @Nullable Binary findBinary(int hostTid, ProcFiles.Mapping mapping) {
+    Binary binary = binariesByFileId.computeIfAbsent(mapping.fileId(),
+        unused -> BinaryCache.readBinary(ProcFiles.getPath(hostTid, "root" + mapping.path())));
+    if (binary != null) {
+      binariesById.putIfAbsent(binary.id, binary);
+ pathsByBinary.putIfAbsent(binary, Path.of(mapping.path()));
+    }
+    return binary;
+  }
+
+  /** Whether all code that {@code location} names is or was mapped in a process of the instance. */
+  public boolean isOwnLocation(String location) {
+    List<CallStack.Address> addresses = CallStack.parseAddresses(location);
+    if (!addresses.stream().allMatch(this::isKnown)) {
+      processes.getProcesses().forEach(process -> new AddressSpace(process.threads.get(0), this));
+    }
+    return !addresses.isEmpty() && addresses.stream().allMatch(this::isKnown);
+  }
+
+  private boolean isKnown(CallStack.Address address) {
+    return binariesById.containsKey(address.binaryId());
+  }
+
+  /** Returns the frames, the innermost first; none unless {@link #isOwnLocation}. */
+  public List<Frame> describeLocation(String location) {
+    List<Frame> frames = new ArrayList<>();
+    if (isOwnLocation(location)) {
+      for (CallStack.Address address : CallStack.parseAddresses(location)) {
+        frames.addAll(
+            symbolizers
+                .computeIfAbsent(Objects.requireNonNull(binariesById.get(address.binaryId())), this::createSymbolizer)
+                .describeAddress(address.address()));
+      }
+    }
+    return frames;
+  }
+
+  private Symbolizer createSymbolizer(Binary binary) {
+    return new Symbolizer(
+        binary, toHostPath.apply(Objects.requireNonNull(pathsByBinary.get(binary))));
+  }
+
+  public void closeSymbolizers() {
+    symbolizers.values().forEach(Symbolizer::close);
+  }
+}

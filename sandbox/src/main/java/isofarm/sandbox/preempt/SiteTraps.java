@@ -1,0 +1,250 @@
+package isofarm.sandbox.preempt;
+
+import static isofarm.sandbox.linux.Registers.R14;
+import static isofarm.sandbox.linux.Registers.RIP;
+import static isofarm.sandbox.linux.Signals.SIGSTOP;
+import static isofarm.sandbox.linux.Signals.SIGTRAP;
+
+import isofarm.sandbox.binary.Binary;
+import isofarm.sandbox.binary.Site;
+import isofarm.sandbox.guest.GuestProcess;
+import isofarm.sandbox.guest.GuestThread;
+import isofarm.sandbox.guest.Machine;
+import isofarm.sandbox.linux.Registers;
+import isofarm.sandbox.linux.Syscall;
+import isofarm.sandbox.linux.Tracee;
+import isofarm.sandbox.network.Network;
+import isofarm.sandbox.network.StreamSocket;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Turns the breakpoints and system calls of native code into hits. */
+public final class SiteTraps {
+  /** What a stop means for the supervisor. */
+  public enum Outcome {
+    /** The stop has another cause. */
+    UNRELATED,
+
+    CONTINUED,
+    SUSPENDED
+  }
+
+  /** Whether a thread makes these calls often depends on little but the time. */
+  private static final Set<Syscall> IGNORED_CALLS =
+      EnumSet.of(Syscall.SCHED_YIELD, Syscall.CLOCK_GETTIME, Syscall.GETTIMEOFDAY, Syscall.TIME);
+
+  /** A thread that executes this many PAUSE instructions without a system call is spinning. */
+  private static final int MAX_PAUSE_COUNT = 2000;
+
+  private final Preemptions preemptions;
+  private final Locations locations;
+  private final DisplacedInstruction displacedInstruction;
+  private final Unwinder unwinder = new Unwinder();
+  private final Map<GuestProcess, AddressSpace> spaces = new HashMap<>();
+  private final Map<Long, Actor> actors = new HashMap<>();
+
+  /** The sites before which threads were suspended. That hit must not count a second time. */
+  private final Map<GuestThread, Long> suspendedAddresses = new HashMap<>();
+
+  /** The threads whose last run has ended in a spin. */
+ private final Set<GuestThread> spinners = new HashSet<>();
+
+ private boolean isSpinner;
+ private long resumedAddress;
+  private int pauseCount;
+
+  public SiteTraps(Machine machine, Preemptions preemptions, Locations locations) {
+    this.preemptions = preemptions;
+    this.locations = locations;
+    displacedInstruction = new DisplacedInstruction(machine.sharedPage);
+  }
+
+  /** Called before {@code thread} is resumed from a scheduling point. */
+  public void prepareThread(GuestThread thread) {
+    Long address = suspendedAddresses.isEmpty() ? null : suspendedAddresses.remove(thread);
+    resumedAddress = address == null ? 0 : address;
+    pauseCount = 0;
+    isSpinner = spinners.remove(thread);
+ if (needsPauses(thread) || preemptions.hasTrigger(thread, trigger -> true)) {
+      AddressSpace space = getSpace(thread);
+      if (space.armingVersion != preemptions.armingVersion && space.hasApplication()) {
+        space.armingVersion = preemptions.armingVersion;
+        space.mappings.forEach(mapping -> insertBreakpoints(thread, mapping));
+      }
+    }
+  }
+
+  private void insertBreakpoints(GuestThread thread, CodeMapping mapping) {
+    for (Site.Type type : new Site.Type[] {Site.Type.ATOMIC, Site.Type.ENTRY}) {
+      if (preemptions.hasTrigger(thread, trigger -> trigger.needsType(type))) {
+        mapping.insertAllBreakpoints(thread, type);
+      }
+    }
+    if (needsPauses(thread)) {
+ mapping.insertAllBreakpoints(thread, Site.Type.PAUSE);
+    }
+    mapping.restoreBreakpoints(thread, site -> isNeeded(thread, site));
+    for (Preemptions.Entry entry : preemptions.armedEntries) {
+      Site site = findSite(mapping.binary, entry.trigger.origin);
+      if (site != null && entry.trigger.coversNode(thread.process.node.number)) {
+        mapping.insertBreakpoint(thread, site);
+      }
+    }
+  }
+
+  private static @Nullable Site findSite(Binary binary, CallStack.@Nullable Origin origin) {
+    if (origin == null || origin.binaryId() != binary.id || origin.kind() == SiteKind.SYSTEM_CALL) {
+      return null;
+    }
+    binary.listSites(origin.kind() == SiteKind.SHARED_ACCESS ? Site.Type.ACCESS : Site.Type.ATOMIC);
+    binary.listSites(Site.Type.ENTRY);
+    return binary.findSite(origin.address());
+  }
+
+  /** A spin that a suspension has caused lasts until the resumed thread has released its lock. */
+  private boolean needsPauses(GuestThread thread) {
+    return preemptions.hasSuspension(thread)
+        || isSpinner
+        || (!spinners.isEmpty() && spinners.stream().anyMatch(spinner -> spinner.process.node == thread.process.node && !spinner.hasExited()));
+  }
+
+  private boolean isNeeded(GuestThread thread, Site site) {
+    return site.type == Site.Type.PAUSE
+        ? needsPauses(thread)
+        : preemptions.hasTrigger(thread, trigger -> trigger.needsSite(site));
+  }
+
+  /** The child of a vfork uses its parent's memory. */
+  private AddressSpace getSpace(GuestThread thread) {
+    GuestThread vforkParent = thread.process.vforkParent;
+    if (vforkParent != null && !vforkParent.hasExited()) {
+      return getSpace(vforkParent);
+    }
+    AddressSpace space = spaces.get(thread.process);
+    if (space == null || space.codeVersion != thread.process.codeVersion) {
+      spaces.keySet().removeIf(process -> process.threads.isEmpty());
+      space = new AddressSpace(thread, locations);
+      spaces.put(thread.process, space);
+    }
+    return space;
+  }
+
+  /** Called when {@code thread} has entered a system call. It may be suspended there. */
+ public void handleCall(GuestThread thread) {
+    if (preemptions.armedEntries.isEmpty()) { return; }
+ Syscall call = Syscall.findByNumber(thread.getCallNumber());
+    long address = thread.tracee.registers.getValue(RIP) - Tracee.SYSCALL_LENGTH;
+    if (call == Syscall.READ && isClientSocket(thread, thread.getIntArgument(0))) {
+      getActor(thread, unwinder.unwindStack(thread, getSpace(thread), address)).isClientThread = true;
+    }
+    if (IGNORED_CALLS.contains(call)
+        || !preemptions.hasTrigger(thread, trigger -> trigger.needsKind(SiteKind.SYSTEM_CALL))) { return; }
+    CallStack stack = unwinder.unwindStack(thread, getSpace(thread), address);
+    Actor actor = getActor(thread, stack);
+    actor.dropReleasedLocks(thread);
+    offerHit(thread, actor, stack, SiteKind.SYSTEM_CALL, trigger -> true);
+  }
+
+  /** Called at each signal-delivery stop, before anything else. */
+  public Outcome handleSignal(GuestThread thread, int signal) {
+    if (spaces.isEmpty()) {
+      return Outcome.UNRELATED;
+    }
+    Registers registers = thread.tracee.registers;
+    thread.tracee.loadRegisters();
+    long address = registers.getValue(RIP) - 1;
+    boolean isResumed = address == resumedAddress;
+    // A probe of the watchdog comes at a real time, so it must have no effect.
+    if (signal != SIGSTOP) {
+      resumedAddress = 0;
+      displacedInstruction.leaveCopy(thread);
+    }
+    CodeMapping mapping =
+        signal != SIGTRAP || thread.process.breakpoints.containsKey(address)
+            ? null
+            : getSpace(thread).findMapping(address);
+    Site site = mapping == null ? null : mapping.binary.findSite((int) (address - mapping.bias));
+    if (mapping == null || site == null) {
+      return Outcome.UNRELATED;
+    }
+    if (!isNeeded(thread, site)) {
+      mapping.removeBreakpoint(thread, site);
+      returnToSite(thread, address);
+      return Outcome.CONTINUED;
+    } else if (site.type != Site.Type.PAUSE) {
+      return passSite(thread, site, address, isResumed);
+    }
+    returnToSite(thread, address + site.bytes.length);
+    if (++pauseCount < MAX_PAUSE_COUNT) {
+      return Outcome.CONTINUED;
+    }
+    spinners.add(thread);
+ preemptions.delaySpinner(thread);
+    return Outcome.SUSPENDED;
+  }
+
+  private Outcome passSite(GuestThread thread, Site site, long address, boolean isResumed) {
+    CallStack stack = unwinder.unwindStack(thread, getSpace(thread), address);
+    Actor actor = getActor(thread, stack);
+    actor.dropReleasedLocks(thread);
+    Predicate<Trigger> needsSite = trigger -> trigger.needsSite(site);
+    SiteKind kind = site.type == Site.Type.ACCESS ? SiteKind.SHARED_ACCESS : SiteKind.ATOMIC;
+    if (!isResumed && offerHit(thread, actor, stack, kind, needsSite)) {
+      suspendedAddresses.put(thread, address);
+      returnToSite(thread, address);
+      return Outcome.SUSPENDED;
+    }
+    boolean isSuspended = false;
+    if (site.type == Site.Type.ATOMIC) {
+      actor.recordAtomic(thread, site, site.computeOperandAddress(thread.tracee.registers, address));
+      isSuspended = offerHit(thread, actor, stack, SiteKind.AFTER_ATOMIC, needsSite);
+    }
+    for (Preemptions.Entry entry : preemptions.armedEntries) {
+      if (entry.trigger.coversNode(thread.process.node.number) && entry.trigger.needsSite(site)) {
+        entry.trigger.countPass(site, stack);
+      }
+    }
+    displacedInstruction.startInstruction(thread, site, address);
+    if (!isSuspended) {
+      return Outcome.CONTINUED;
+    }
+    var unused = thread.tracee.stepInstruction();
+    displacedInstruction.leaveCopy(thread);
+    return Outcome.SUSPENDED;
+  }
+
+  private boolean offerHit(
+      GuestThread thread,
+      Actor actor,
+      CallStack stack,
+      SiteKind kind,
+      Predicate<Trigger> isConcerned) {
+    return stack.isApplication
+        && preemptions.offerHit(thread, actor, stack.getLocation(kind), kind, isConcerned);
+  }
+
+  private static void returnToSite(GuestThread thread, long address) {
+    thread.tracee.registers.setValue(RIP, address);
+    thread.tracee.storeRegisters();
+  }
+
+  /** Go keeps the address of the running goroutine in r14. */
+  private Actor getActor(GuestThread thread, CallStack stack) {
+    boolean isGo = !stack.addresses.isEmpty() && stack.addresses.get(0).isGo();
+    long id =
+        isGo ? (long) thread.process.pid << 48 ^ thread.tracee.registers.getValue(R14) : thread.tid;
+    Actor actor = actors.computeIfAbsent(id, Actor::new);
+    actor.isClientThread |= !isGo && isClientSocket(thread, thread.lastDescriptor);
+    return actor;
+  }
+
+  private static boolean isClientSocket(GuestThread thread, int descriptor) {
+    return thread.process.descriptors.findFile(descriptor) instanceof StreamSocket socket
+        && socket.connectsNodes(thread.process.node.number, Network.CLIENT_NODE);
+  }
+}

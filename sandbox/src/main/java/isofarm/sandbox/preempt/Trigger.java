@@ -1,0 +1,110 @@
+package isofarm.sandbox.preempt;
+
+import isofarm.sandbox.binary.CodeRole;
+import isofarm.sandbox.binary.Site;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Counts the hits of an armed preemption, and decides at which one it suspends the thread. */
+final class Trigger {
+  /** A selector ignores a site after this many consecutive hits without a new call stack. */
+  private static final int MAX_REPETITION_COUNT = 64;
+
+  /** Every mutex shares the sites of the C library. */
+  private static final int MAX_LIBRARY_REPETITION_COUNT = 256;
+
+  /** Bounds the cost of a site in a long loop, and leaves an endless one to the spin detector. */
+  private static final int MAX_SITE_HIT_COUNT = 10_000;
+
+  private static final class SiteCounts {
+    int hitCount;
+    int repetitionCount;
+    boolean isExhausted;
+  }
+
+  /** 0 for every node. */
+  private final int node;
+
+  private final Set<SiteKind> kinds;
+  private final Predicate<Hit> selector;
+  private final @Nullable String location;
+
+  /** The site of {@link #location}, if that is in native code. */
+  final CallStack.@Nullable Origin origin;
+
+  private final Map<String, int[]> hitCounts = new HashMap<>();
+  private final Map<Site, SiteCounts> siteCounts = new HashMap<>();
+ private final Set<CallStack> stacks = new HashSet<>();
+
+  private Trigger(int node, Set<SiteKind> kinds, Predicate<Hit> selector, @Nullable String location) {
+    this.node = node;
+    this.kinds = kinds;
+    this.selector = selector;
+    this.location = location;
+    origin = location == null ? null : CallStack.parseOrigin(location);
+  }
+
+  static Trigger ofSelector(int node, Set<SiteKind> kinds, Predicate<Hit> selector) {
+    return new Trigger(node, Set.copyOf(kinds), selector, null);
+  }
+
+  /** A later hit serves if another preemption has taken hit number {@code hitCount}. */
+  static Trigger ofLocation(int node, String location, int hitCount) {
+    return new Trigger(node, Set.of(), hit -> hit.hitCount() >= hitCount, location);
+  }
+
+  boolean coversNode(int number) {
+    return node == 0 || node == number;
+  }
+
+  /** Whether this is a selector that needs all sites of {@code type}. */
+  boolean needsType(Site.Type type) {
+    return switch (type) {
+      case ATOMIC -> kinds.contains(SiteKind.ATOMIC) || kinds.contains(SiteKind.AFTER_ATOMIC);
+      case ENTRY -> kinds.contains(SiteKind.ATOMIC);
+      case ACCESS -> kinds.contains(SiteKind.SHARED_ACCESS);
+      case PAUSE -> false;
+    };
+  }
+
+  boolean needsKind(SiteKind kind) {
+    return kinds.contains(kind) || (origin != null && origin.kind() == kind);
+  }
+
+  boolean needsSite(Site site) {
+    SiteCounts counts = siteCounts.get(site);
+    return (counts == null || !counts.isExhausted)
+        && (origin == null
+            ? needsType(site.type) && site.type != Site.Type.ACCESS
+            : origin.address() == site.address && origin.binaryId() == site.binary.id);
+  }
+
+  /** Called once for each pass of a site that this trigger needs, after its hits. */
+  void countPass(Site site, CallStack stack) {
+    SiteCounts counts = siteCounts.computeIfAbsent(site, unused -> new SiteCounts());
+    counts.repetitionCount = location != null || stacks.add(stack) ? 0 : counts.repetitionCount + 1;
+    counts.isExhausted =
+        ++counts.hitCount >= MAX_SITE_HIT_COUNT
+            || counts.repetitionCount
+                >= (site.binary.getCodeAddress(site.address).role() == CodeRole.LIBRARY
+                    ? MAX_LIBRARY_REPETITION_COUNT
+                    : MAX_REPETITION_COUNT);
+  }
+
+  /** Returns the number of this hit, or 0 if it does not concern this trigger. */
+  int countHit(String hitLocation, SiteKind kind) {
+    return kinds.contains(kind) || hitLocation.equals(location)
+        ? ++hitCounts.computeIfAbsent(hitLocation, unused -> new int[1])[0]
+        : 0;
+  }
+
+  
+
+  boolean selectsHit(Hit hit) {
+    return selector.test(hit);
+  }
+}
