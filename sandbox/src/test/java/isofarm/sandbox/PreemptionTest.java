@@ -103,6 +103,29 @@ class PreemptionTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"plain", "plain_in_processes"})
+  void racingAccessesAreLearnedAndOneLosesTheUpdate(String caseName) throws Exception {
+    RaceProgram race = createProgram(compileVariant(caseName, "-g", caseName.equals("plain") ? "-O3" : "-Og"), caseName);
+    race.observeHits(Set.of(SiteKind.SHARED_ACCESS), new ArrayList<>());
+
+    List<Run> runs = race.tryAllHits(SiteKind.SHARED_ACCESS);
+
+    assertThat(runs.stream().filter(Run::hasLostUpdate))
+        .singleElement()
+        .satisfies(run -> assertThat(run.getApplicationFrame().function()).isEqualTo("increment_plainly"));
+  }
+
+  @Test
+  void accessesUnderACommonMutexAreNoSites() throws Exception {
+    RaceProgram race = createProgram(program, "mutex");
+    race.observeHits(Set.of(SiteKind.SHARED_ACCESS), new ArrayList<>());
+
+    assertThat(race.tryAllHits(SiteKind.SHARED_ACCESS))
+        .extracting(run -> run.getApplicationFrame().function())
+        .doesNotContain("store_counter");
+  }
+
   @Test
   void hitsShowTheHeldMutex() throws Exception {
     List<Hit> hits = new ArrayList<>();

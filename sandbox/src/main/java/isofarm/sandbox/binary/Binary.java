@@ -11,6 +11,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NoSuchElementException;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -39,7 +40,9 @@ public final class Binary {
   private final Map<Integer, Site> sites = new ConcurrentHashMap<>();
   private final Map<Integer, CodeAddress> codeAddresses = new ConcurrentHashMap<>();
 
-  Binary(int id, String fileName, ElfFile file, ElfFile.Section text) {
+  private @Nullable AccessProfile accessProfile;
+
+ Binary(int id, String fileName, ElfFile file, ElfFile.Section text) {
     this.id = id;
     this.fileName = fileName;
     role = CodeRole.classifyFile(fileName);
@@ -84,11 +87,19 @@ public final class Binary {
 
   private @Nullable Site createSite(int address) {
     for (Map.Entry<Site.Type, int[]> entry : siteAddresses.entrySet()) {
-      if (Arrays.binarySearch(entry.getValue(), address) >= 0) {
-        return new Site(this, address, entry.getKey(), code, address - codeAddress);
+      int index = Arrays.binarySearch(entry.getValue(), address);
+      if (index >= 0) {
+        return new Site(this, entry.getKey(), index, address, getName(Objects.requireNonNull(findFunction(address))));
       }
     }
     return null;
+  }
+
+  public synchronized AccessProfile getAccessProfile() {
+    if (accessProfile == null) {
+      accessProfile = new AccessProfile(listSites(Site.Type.ACCESS).length);
+    }
+    return accessProfile;
   }
 
   public byte getCodeByte(int address) {

@@ -3,6 +3,7 @@ package isofarm.sandbox.binary;
 import isofarm.sandbox.code.Instruction;
 import isofarm.sandbox.linux.Registers;
 import java.nio.ByteBuffer;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** An instruction that can get a breakpoint. It never jumps, so it can run at another address. */
@@ -24,19 +25,29 @@ public final class Site {
   static final int RBP = 5;
   static final int NO_REGISTER = -1;
 
-  public final Binary binary;
+  private static final Pattern LOCK_FUNCTIONS = Pattern.compile("_*pthread_rwlock_\\w*(rd|wr)lock.*");
+
+ public final Binary binary;
   public final int address;
   public final Type type;
+  /** The position among the binary's sites of this type. */
+  public final int index;
+
+  /** Whether this is in a function that takes a lock whose free state is not 0. */
+  public final boolean acquiresLock;
+
   public final Instruction instruction;
   public final byte[] bytes;
 
-  Site(Binary binary, int address, Type type, ByteBuffer code, int index) {
+  Site(Binary binary, Type type, int index, int address, String functionName) {
+ this.index = index;
+ acquiresLock = LOCK_FUNCTIONS.matcher(functionName).matches();
     this.binary = binary;
     this.address = address;
     this.type = type;
-    instruction = Instruction.decodeInstruction(code, index);
+    instruction = Instruction.decodeInstruction(binary.code, address - binary.codeAddress);
     bytes = new byte[instruction.length()];
-    code.get(index, bytes);
+    binary.code.get(address - binary.codeAddress, bytes);
   }
 
   /** Returns null for an instruction that is no site by itself. */
@@ -113,11 +124,11 @@ public final class Site {
 
   /** Returns the address of the memory operand, if the instruction is at {@code guestAddress}. */
   public long computeOperandAddress(Registers registers, long guestAddress) {
-    int index = instruction.modRmIndex() + 1;
+    int position = instruction.modRmIndex() + 1;
     long result = isRipRelative() ? guestAddress + bytes.length : 0;
     int sibByte = 0;
     if ((instruction.modRm() & 7) == RSP) {
-      sibByte = bytes[index++] & 0xff;
+      sibByte = bytes[position++] & 0xff;
       int indexRegister = (sibByte >> 3 & 7) | (instruction.rex() & 2) << 2;
       if (indexRegister != RSP) {
         result += registers.getValue(Registers.getOffset(indexRegister)) << (sibByte >> 6);
@@ -127,9 +138,9 @@ public final class Site {
     result += base == NO_REGISTER ? 0 : registers.getValue(Registers.getOffset(base));
     int mode = instruction.modRm() >> 6;
     if (mode == 1) {
-      result += bytes[index];
+      result += bytes[position];
     } else if (mode == 2 || base == NO_REGISTER) {
-      result += Integer.reverseBytes(ByteBuffer.wrap(bytes).getInt(index));
+      result += Integer.reverseBytes(ByteBuffer.wrap(bytes).getInt(position));
     }
     return result;
   }

@@ -104,7 +104,7 @@ public final class GuestProcess {
   }
 
   /** Returns a value that is equal in all processes that share the byte at {@code address}. */
-  Optional<Map.Entry<String, Long>> findSharedLocation(long address) {
+  public Optional<Map.Entry<String, Long>> findSharedLocation(long address) {
     if (sharedMappings == null) {
       sharedMappings =
           ProcFiles.readMappings(threads.get(0).tracee.hostTid).stream()

@@ -12,25 +12,33 @@ import java.util.List;
  * from such an exchange until its next atomic instruction on that word, or until the word is 0.
  */
 final class Actor {
-  record Lock(long address, int size) {}
+  /** {@code size} is 0 if the word does not show whether the lock is free. */
+ record Lock(long address, int size) {}
 
   private static final int MAX_LOCK_COUNT = 8;
 
   final long id;
   final List<Lock> locks = new ArrayList<>();
   boolean isClientThread;
+ private long armingCount;
 
   Actor(long id) {
     this.id = id;
   }
 
-  void dropReleasedLocks(GuestThread thread) {
-    locks.removeIf(lock -> isFree(thread, lock));
+  /** Releases may have gone unseen if {@code armingCount} has changed. */
+  void dropReleasedLocks(GuestThread thread, long armingCount) {
+    boolean hasGap = this.armingCount != armingCount;
+    this.armingCount = armingCount;
+    locks.removeIf(lock -> lock.size() == 0 ? hasGap : isFree(thread, lock));
   }
 
   /** Called before the atomic instruction of {@code site} accesses {@code address}. */
   void recordAtomic(GuestThread thread, Site site, long address) {
-    if (!locks.removeIf(lock -> lock.address() == address) && site.canAcquireLock()) {
+    boolean wasHeld = locks.removeIf(lock -> lock.address() == address);
+    if (site.acquiresLock && locks.size() < MAX_LOCK_COUNT) {
+      locks.add(new Lock(address, 0));
+    } else if (!wasHeld && site.canAcquireLock()) {
       Lock lock = new Lock(address, site.getLockSize());
       if (locks.size() < MAX_LOCK_COUNT && isFree(thread, lock)) {
         locks.add(lock);

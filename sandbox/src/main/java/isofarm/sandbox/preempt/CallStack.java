@@ -71,7 +71,11 @@ final class CallStack {
     return kind.name().toLowerCase(Locale.ROOT);
   }
 
-  String getLocation(SiteKind kind) {
+  boolean isGo() {
+ return !addresses.isEmpty() && addresses.get(0).isGo();
+ }
+
+ String getLocation(SiteKind kind) {
     String location = locationsByKind[kind.ordinal()];
     if (location == null) {
       StringBuilder text = new StringBuilder(formatKind(kind));

@@ -10,27 +10,25 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.util.EnumSet;
-import java.util.LinkedHashSet;
-import java.util.Set;
-import java.util.function.Predicate;
+import java.util.BitSet;
+import java.util.EnumMap;
+import java.util.Map;
 
 /**
- * A binary in one process, and its breakpoints. A breakpoint stays until a thread hits it while no
- * preemption needs it. So arming and disarming cost only as much as the sites that are executed.
+ * A binary in one process, and its breakpoints. Most stay until a thread hits them while no
+ * preemption needs them. So arming and disarming cost only as much as the sites that are executed.
  */
 final class CodeMapping {
   private static final int PAGE_SIZE = 4096;
+  private static final byte INT3 = (byte) Tracee.INT3_OPCODE;
 
   final Binary binary;
 
   /** The distance from link-time addresses to those of the process. */
   final long bias;
 
-  /** All sites of these types have a breakpoint, except {@link #removedSites}. */
-  private final Set<Site.Type> insertedTypes = EnumSet.noneOf(Site.Type.class);
-
-  private final Set<Site> removedSites = new LinkedHashSet<>();
+  /** The indexes of the sites with a breakpoint. A forked process has inherited others. */
+  private final Map<Site.Type, BitSet> insertedSites = new EnumMap<>(Site.Type.class);
 
   CodeMapping(Binary binary, long bias) {
     this.binary = binary;
@@ -42,24 +40,38 @@ final class CodeMapping {
     return offset >= 0 && offset < binary.codeSize;
   }
 
-  /** The first call for {@code type} inserts all its breakpoints, with one write for each page. */
-  void insertAllBreakpoints(GuestThread thread, Site.Type type) {
-    int[] addresses = binary.listSites(type);
-    if (!insertedTypes.add(type) || addresses.length == 0) {
+  private BitSet getInsertedSites(Site.Type type) {
+    return insertedSites.computeIfAbsent(type, unused -> new BitSet());
+  }
+
+  /**
+   * Gives each of {@code neededSites} a breakpoint, with one write for each page.
+   *
+   * @param removesOthers whether the other sites of {@code type} lose theirs
+   */
+  void updateBreakpoints(
+      GuestThread thread, Site.Type type, BitSet neededSites, boolean removesOthers) {
+    BitSet inserted = getInsertedSites(type);
+    BitSet changed = (BitSet) neededSites.clone();
+    if (removesOthers) {
+      changed.xor(inserted);
+    } else {
+      changed.andNot(inserted);
+    }
+    if (changed.isEmpty()) {
       return;
     }
+    inserted.xor(changed);
+    int[] addresses = binary.listSites(type);
     try (RandomAccessFile memory =
         new RandomAccessFile(ProcFiles.getPath(thread.tracee.hostTid, "mem").toFile(), "rw")) {
-      for (int index = 0; index < addresses.length; ) {
+      for (int index = changed.nextSetBit(0); index >= 0; ) {
         int pageAddress = addresses[index] & -PAGE_SIZE;
         ByteBuffer page = thread.memory.readAvailableBytes(bias + pageAddress, PAGE_SIZE);
         boolean isChanged = false;
-        for (; index < addresses.length && addresses[index] - pageAddress < PAGE_SIZE; index++) {
-          byte original = binary.getCodeByte(addresses[index]);
-          if (original != 0 && page.get(addresses[index] - pageAddress) == original) {
-            page.put(addresses[index] - pageAddress, (byte) Tracee.INT3_OPCODE);
-            isChanged = true;
-          }
+        while (index >= 0 && addresses[index] - pageAddress < PAGE_SIZE) {
+          isChanged |= patchPage(thread, page, addresses[index], inserted.get(index));
+          index = changed.nextSetBit(index + 1);
         }
         if (isChanged) {
           memory.seek(bias + pageAddress);
@@ -71,23 +83,21 @@ final class CodeMapping {
     }
   }
 
-  void restoreBreakpoints(GuestThread thread, Predicate<Site> isNeeded) {
-    for (Site site : removedSites.stream().filter(isNeeded).toList()) {
-      insertBreakpoint(thread, site);
+  /** Leaves an unexpected byte alone, since the library may have been unloaded. */
+  private boolean patchPage(GuestThread thread, ByteBuffer page, int address, boolean isInserted) {
+    byte original = binary.getCodeByte(address);
+    int index = address % PAGE_SIZE;
+    if (original == 0
+        || page.get(index) != (isInserted ? original : INT3)
+        || (!isInserted && thread.process.breakpoints.containsKey(bias + address))) {
+      return false;
     }
-  }
-
-  /** Does nothing if the byte has changed: it has a breakpoint, or the library was unloaded. */
-  void insertBreakpoint(GuestThread thread, Site site) {
-    removedSites.remove(site);
-    if (site.bytes[0] != 0
-        && thread.memory.readAvailableBytes(bias + site.address, 1).get(0) == site.bytes[0]) {
-      thread.tracee.replaceCodeByte(bias + site.address, Tracee.INT3_OPCODE);
-    }
+    page.put(index, isInserted ? INT3 : original);
+    return true;
   }
 
   void removeBreakpoint(GuestThread thread, Site site) {
     thread.tracee.replaceCodeByte(bias + site.address, site.bytes[0] & 0xff);
-    removedSites.add(site);
+    getInsertedSites(site.type).clear(site.index);
   }
 }

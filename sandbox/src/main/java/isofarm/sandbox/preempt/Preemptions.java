@@ -52,7 +52,9 @@ public final class Preemptions {
   /** Increases whenever more breakpoints may be needed. */
   long armingVersion;
 
-  private final Scheduler scheduler;
+  long armingCount;
+
+ private final Scheduler scheduler;
   private final VirtualClock clock;
   private final List<Entry> suspendedEntries = new ArrayList<>();
 
@@ -84,6 +86,7 @@ public final class Preemptions {
   private Entry addEntry(Trigger trigger, long maxDuration) {
     Entry entry = new Entry(trigger, maxDuration);
     armedEntries.add(entry);
+ armingCount++;
     armingVersion++;
     return entry;
   }

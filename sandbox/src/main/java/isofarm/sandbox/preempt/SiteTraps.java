@@ -5,7 +5,6 @@ import static isofarm.sandbox.linux.Registers.RIP;
 import static isofarm.sandbox.linux.Signals.SIGSTOP;
 import static isofarm.sandbox.linux.Signals.SIGTRAP;
 
-import isofarm.sandbox.binary.Binary;
 import isofarm.sandbox.binary.Site;
 import isofarm.sandbox.guest.GuestProcess;
 import isofarm.sandbox.guest.GuestThread;
@@ -15,13 +14,13 @@ import isofarm.sandbox.linux.Syscall;
 import isofarm.sandbox.linux.Tracee;
 import isofarm.sandbox.network.Network;
 import isofarm.sandbox.network.StreamSocket;
+import java.util.BitSet;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /** Turns the breakpoints and system calls of native code into hits. */
 public final class SiteTraps {
@@ -44,7 +43,8 @@ public final class SiteTraps {
   private final Preemptions preemptions;
   private final Locations locations;
   private final DisplacedInstruction displacedInstruction;
-  private final Unwinder unwinder = new Unwinder();
+  private final RaceDetector raceDetector = new RaceDetector();
+ private final Unwinder unwinder = new Unwinder();
   private final Map<GuestProcess, AddressSpace> spaces = new HashMap<>();
   private final Map<Long, Actor> actors = new HashMap<>();
 
@@ -80,33 +80,29 @@ public final class SiteTraps {
   }
 
   private void insertBreakpoints(GuestThread thread, CodeMapping mapping) {
-    for (Site.Type type : new Site.Type[] {Site.Type.ATOMIC, Site.Type.ENTRY}) {
-      if (preemptions.hasTrigger(thread, trigger -> trigger.needsType(type))) {
-        mapping.insertAllBreakpoints(thread, type);
+    for (Site.Type type : Site.Type.values()) {
+      BitSet sites = new BitSet();
+      for (Preemptions.Entry entry : preemptions.armedEntries) {
+        if (entry.trigger.coversNode(thread.process.node.number)) {
+          entry.trigger.addSites(mapping.binary, type, sites);
+        }
       }
-    }
-    if (needsPauses(thread)) {
- mapping.insertAllBreakpoints(thread, Site.Type.PAUSE);
-    }
-    mapping.restoreBreakpoints(thread, site -> isNeeded(thread, site));
-    for (Preemptions.Entry entry : preemptions.armedEntries) {
-      Site site = findSite(mapping.binary, entry.trigger.origin);
-      if (site != null && entry.trigger.coversNode(thread.process.node.number)) {
-        mapping.insertBreakpoint(thread, site);
+      boolean isSampled = type == Site.Type.ACCESS && isSampling(thread);
+      if (isSampled) {
+        sites.or(raceDetector.getSamples(mapping.binary).activeSites);
+      } else if (type == Site.Type.PAUSE && needsPauses(thread)) {
+        sites.set(0, mapping.binary.listSites(type).length);
       }
+      // Each process would otherwise stop once at every site that has had its samples.
+      mapping.updateBreakpoints(thread, type, sites, isSampled);
     }
   }
 
-  private static @Nullable Site findSite(Binary binary, CallStack.@Nullable Origin origin) {
-    if (origin == null || origin.binaryId() != binary.id || origin.kind() == SiteKind.SYSTEM_CALL) {
-      return null;
-    }
-    binary.listSites(origin.kind() == SiteKind.SHARED_ACCESS ? Site.Type.ACCESS : Site.Type.ATOMIC);
-    binary.listSites(Site.Type.ENTRY);
-    return binary.findSite(origin.address());
+  private boolean isSampling(GuestThread thread) {
+    return preemptions.hasTrigger(thread, trigger -> trigger.needsType(Site.Type.ACCESS));
   }
 
-  /** A spin that a suspension has caused lasts until the resumed thread has released its lock. */
+/** A spin that a suspension has caused lasts until the resumed thread has released its lock. */
   private boolean needsPauses(GuestThread thread) {
     return preemptions.hasSuspension(thread)
         || isSpinner
@@ -140,13 +136,13 @@ public final class SiteTraps {
  Syscall call = Syscall.findByNumber(thread.getCallNumber());
     long address = thread.tracee.registers.getValue(RIP) - Tracee.SYSCALL_LENGTH;
     if (call == Syscall.READ && isClientSocket(thread, thread.getIntArgument(0))) {
-      getActor(thread, unwinder.unwindStack(thread, getSpace(thread), address)).isClientThread = true;
+      getActor(thread, unwinder.unwindStack(thread, getSpace(thread), address).isGo()).isClientThread = true;
     }
     if (IGNORED_CALLS.contains(call)
         || !preemptions.hasTrigger(thread, trigger -> trigger.needsKind(SiteKind.SYSTEM_CALL))) { return; }
     CallStack stack = unwinder.unwindStack(thread, getSpace(thread), address);
-    Actor actor = getActor(thread, stack);
-    actor.dropReleasedLocks(thread);
+    Actor actor = getActor(thread, stack.isGo());
+    
     offerHit(thread, actor, stack, SiteKind.SYSTEM_CALL, trigger -> true);
   }
 
@@ -172,8 +168,12 @@ public final class SiteTraps {
     if (mapping == null || site == null) {
       return Outcome.UNRELATED;
     }
-    if (!isNeeded(thread, site)) {
-      mapping.removeBreakpoint(thread, site);
+    boolean isNeeded = isNeeded(thread, site);
+    if (site.type != Site.Type.PAUSE && isSampling(thread) && sampleAccess(thread, site, address, isNeeded) && !isNeeded) {
+      displacedInstruction.startInstruction(thread, site, address);
+      return Outcome.CONTINUED;
+    } else if (!isNeeded) {
+ mapping.removeBreakpoint(thread, site);
       returnToSite(thread, address);
       return Outcome.CONTINUED;
     } else if (site.type != Site.Type.PAUSE) {
@@ -188,10 +188,25 @@ public final class SiteTraps {
     return Outcome.SUSPENDED;
   }
 
+  /** Returns whether the site needs its breakpoint for another sample. */
+  private boolean sampleAccess(GuestThread thread, Site site, long address, boolean isNeeded) {
+    if (site.type == Site.Type.ENTRY) {
+      return false;
+    }
+    Actor actor = getActor(thread, site.binary.getCodeAddress(site.address).isGo());
+    long operand = site.computeOperandAddress(thread.tracee.registers, address);
+    if (!isNeeded) {
+      return site.type == Site.Type.ACCESS && raceDetector.sampleAccess(thread, actor, site, operand);
+    }
+    site.binary.getAccessProfile().recordHit();
+    raceDetector.recordAccess(thread, actor, site, operand);
+    return true;
+  }
+
   private Outcome passSite(GuestThread thread, Site site, long address, boolean isResumed) {
     CallStack stack = unwinder.unwindStack(thread, getSpace(thread), address);
-    Actor actor = getActor(thread, stack);
-    actor.dropReleasedLocks(thread);
+    Actor actor = getActor(thread, stack.isGo());
+    
     Predicate<Trigger> needsSite = trigger -> trigger.needsSite(site);
     SiteKind kind = site.type == Site.Type.ACCESS ? SiteKind.SHARED_ACCESS : SiteKind.ATOMIC;
     if (!isResumed && offerHit(thread, actor, stack, kind, needsSite)) {
@@ -234,13 +249,13 @@ public final class SiteTraps {
   }
 
   /** Go keeps the address of the running goroutine in r14. */
-  private Actor getActor(GuestThread thread, CallStack stack) {
-    boolean isGo = !stack.addresses.isEmpty() && stack.addresses.get(0).isGo();
+  private Actor getActor(GuestThread thread, boolean isGo) {
     long id =
         isGo ? (long) thread.process.pid << 48 ^ thread.tracee.registers.getValue(R14) : thread.tid;
     Actor actor = actors.computeIfAbsent(id, Actor::new);
     actor.isClientThread |= !isGo && isClientSocket(thread, thread.lastDescriptor);
-    return actor;
+    actor.dropReleasedLocks(thread, preemptions.armingCount);
+ return actor;
   }
 
   private static boolean isClientSocket(GuestThread thread, int descriptor) {

@@ -2,6 +2,9 @@ package isofarm.sandbox.preempt;
 
 import isofarm.sandbox.binary.CodeRole;
 import isofarm.sandbox.binary.Site;
+import isofarm.sandbox.binary.Binary;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -14,7 +17,10 @@ final class Trigger {
   /** A selector ignores a site after this many consecutive hits without a new call stack. */
   private static final int MAX_REPETITION_COUNT = 64;
 
-  /** Every mutex shares the sites of the C library. */
+  /** Most plain accesses that repeat are those of a search or a copy. */
+ private static final int MAX_ACCESS_REPETITION_COUNT = 8;
+
+ /** Every mutex shares the sites of the C library. */
   private static final int MAX_LIBRARY_REPETITION_COUNT = 256;
 
   /** Bounds the cost of a site in a long loop, and leaves an endless one to the spin detector. */
@@ -34,10 +40,11 @@ final class Trigger {
   private final @Nullable String location;
 
   /** The site of {@link #location}, if that is in native code. */
-  final CallStack.@Nullable Origin origin;
+  private final CallStack.@Nullable Origin origin;
 
   private final Map<String, int[]> hitCounts = new HashMap<>();
   private final Map<Site, SiteCounts> siteCounts = new HashMap<>();
+ private final Map<Binary, BitSet> racingSites = new HashMap<>();
  private final Set<CallStack> stacks = new HashSet<>();
 
   private Trigger(int node, Set<SiteKind> kinds, Predicate<Hit> selector, @Nullable String location) {
@@ -61,10 +68,40 @@ final class Trigger {
     return node == 0 || node == number;
   }
 
-  /** Whether this is a selector that needs all sites of {@code type}. */
+  /** Adds the indexes of the sites of {@code type} that this trigger needs to {@code sites}. */
+  void addSites(Binary binary, Site.Type type, BitSet sites) {
+    if (needsType(type)) {
+      if (type == Site.Type.ACCESS) {
+        sites.or(getRacingSites(binary));
+      } else {
+        sites.set(0, binary.listSites(type).length);
+      }
+    } else if (origin != null && origin.binaryId() == binary.id && hasType(origin.kind(), type)) {
+      int index = Arrays.binarySearch(binary.listSites(type), origin.address());
+      if (index >= 0) {
+        sites.set(index);
+      }
+    }
+  }
+
+  private static boolean hasType(SiteKind kind, Site.Type type) {
+    return switch (type) {
+      case ATOMIC -> kind == SiteKind.ATOMIC || kind == SiteKind.AFTER_ATOMIC;
+      case ENTRY -> kind == SiteKind.ATOMIC;
+      case ACCESS -> kind == SiteKind.SHARED_ACCESS;
+      case PAUSE -> false;
+    };
+  }
+
+  /** A site that is added later would lack the hits before that in its counts. */
+  private BitSet getRacingSites(Binary binary) {
+    return racingSites.computeIfAbsent(binary, unused -> binary.getAccessProfile().getRacingSites());
+  }
+
+  /** Whether this is a selector that needs sites of {@code type}. Races depend on the locks. */
   boolean needsType(Site.Type type) {
     return switch (type) {
-      case ATOMIC -> kinds.contains(SiteKind.ATOMIC) || kinds.contains(SiteKind.AFTER_ATOMIC);
+      case ATOMIC -> kinds.contains(SiteKind.ATOMIC) || kinds.contains(SiteKind.AFTER_ATOMIC) || kinds.contains(SiteKind.SHARED_ACCESS);
       case ENTRY -> kinds.contains(SiteKind.ATOMIC);
       case ACCESS -> kinds.contains(SiteKind.SHARED_ACCESS);
       case PAUSE -> false;
@@ -79,7 +116,7 @@ final class Trigger {
     SiteCounts counts = siteCounts.get(site);
     return (counts == null || !counts.isExhausted)
         && (origin == null
-            ? needsType(site.type) && site.type != Site.Type.ACCESS
+            ? needsType(site.type) && (site.type != Site.Type.ACCESS || getRacingSites(site.binary).get(site.index))
             : origin.address() == site.address && origin.binaryId() == site.binary.id);
   }
 
@@ -92,7 +129,7 @@ final class Trigger {
             || counts.repetitionCount
                 >= (site.binary.getCodeAddress(site.address).role() == CodeRole.LIBRARY
                     ? MAX_LIBRARY_REPETITION_COUNT
-                    : MAX_REPETITION_COUNT);
+                    : site.type == Site.Type.ACCESS ? MAX_ACCESS_REPETITION_COUNT : MAX_REPETITION_COUNT);
   }
 
   /** Returns the number of this hit, or 0 if it does not concern this trigger. */
