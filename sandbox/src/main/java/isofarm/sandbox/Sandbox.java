@@ -227,7 +227,7 @@ public final class Sandbox implements AutoCloseable {
   }
 
   public Locations getLocations() {
- return supervisor.locations;
+    return supervisor.locations;
   }
 
   /** Returns a hash of all intercepted calls, their times, and the data of sockets and pipes. */

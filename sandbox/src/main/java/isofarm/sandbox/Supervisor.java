@@ -21,6 +21,7 @@ import isofarm.sandbox.guest.Machine;
 import isofarm.sandbox.guest.SharedPage;
 import isofarm.sandbox.guest.SocketBuffer;
 import isofarm.sandbox.guest.Trace;
+import isofarm.sandbox.jvm.AgentHost;
 import isofarm.sandbox.linux.CoreAffinity;
 import isofarm.sandbox.linux.Tracee;
 import isofarm.sandbox.linux.Tracer;
@@ -51,9 +52,9 @@ final class Supervisor implements AutoCloseable {
   final Machine machine;
   final Breakpoints breakpoints;
   final Preemptions preemptions;
- final Locations locations;
- private final SiteTraps siteTraps;
- private final CallDispatcher dispatcher;
+  final Locations locations;
+  private final SiteTraps siteTraps;
+  private final CallDispatcher dispatcher;
   private final SpinDetector spinDetector;
   private final InstructionTraps instructionTraps;
   private final BooleanSupplier isCancelled;
@@ -78,10 +79,11 @@ final class Supervisor implements AutoCloseable {
       cleanups.push(machine::unmapFiles);
       breakpoints = new Breakpoints(machine.processes, options.yieldPoints());
       spinDetector = new SpinDetector(breakpoints);
-preemptions = new Preemptions(machine.scheduler, machine.clock);
-locations = new Locations(machine.processes, init::getHostPath);
-cleanups.push(locations::closeSymbolizers);
-siteTraps = new SiteTraps(machine, preemptions, locations);
+      preemptions = new Preemptions(machine.scheduler, machine.clock);
+      locations = new Locations(machine.processes, init::getHostPath);
+      cleanups.push(locations::closeSymbolizers);
+      AgentHost.writeJar(init.getHostPath(AgentHost.JAR));
+      siteTraps = new SiteTraps(machine, preemptions, locations);
       dispatcher = new CallDispatcher(machine, breakpoints);
     } catch (IOException | RuntimeException e) {
       cleanups.forEach(Runnable::run);
@@ -157,8 +159,8 @@ siteTraps = new SiteTraps(machine, preemptions, locations);
       GuestThread thread = (GuestThread) machine.scheduler.chooseTask();
       if (!thread.hasPendingCall || dispatcher.dispatchCall(thread)) {
         resumeThread(thread);
- }
- preemptions.detectSpin(thread);
+      }
+      preemptions.detectSpin(thread);
       while (!machine.nodesToKill.isEmpty()) {
         killProcesses(machine.nodesToKill.remove());
       }
@@ -169,10 +171,11 @@ siteTraps = new SiteTraps(machine, preemptions, locations);
   /** Runs {@code thread} to its next scheduling point: an intercepted call, a yield or its exit. */
   private void resumeThread(GuestThread thread) {
     spinDetector.resetProbes();
- siteTraps.prepareThread(thread);
+    siteTraps.prepareThread(thread);
     machine.sharedPage.storeTime(thread.process.node.clock);
     machine.socketBuffer.publishSocket(thread);
     runToSchedulingPoint(thread);
+    siteTraps.finishRun(thread);
     machine.socketBuffer.applyCalls(thread);
   }
 
@@ -189,7 +192,7 @@ siteTraps = new SiteTraps(machine, preemptions, locations);
       switch (WaitStatus.getEvent(status)) {
         case WaitStatus.EVENT_SECCOMP -> {
           thread.startCall();
- siteTraps.handleCall(thread);
+          siteTraps.handleCall(thread);
           return;
         }
         case WaitStatus.EVENT_EXEC -> {
@@ -204,12 +207,12 @@ siteTraps = new SiteTraps(machine, preemptions, locations);
         case WaitStatus.EVENT_NONE -> {
           signal = WaitStatus.getStopSignal(status);
           SiteTraps.Outcome outcome = siteTraps.handleSignal(thread, signal);
-if (outcome == SiteTraps.Outcome.SUSPENDED) {
-  machine.trace.recordEvent(thread, "suspension", thread.tracee.registers.getValue(RIP));
-  return;
-} else if (outcome == SiteTraps.Outcome.CONTINUED) {
-  signal = 0;
-} else if (instructionTraps.emulateInstruction(thread, signal)) {
+          if (outcome == SiteTraps.Outcome.SUSPENDED) {
+            machine.trace.recordEvent(thread, "suspension", thread.tracee.registers.getValue(RIP));
+            return;
+          } else if (outcome == SiteTraps.Outcome.CONTINUED) {
+            signal = 0;
+          } else if (instructionTraps.emulateInstruction(thread, signal)) {
             machine.sharedPage.updateTime(machine.clock.getTime());
             signal = 0;
             emulationCount++;
@@ -249,6 +252,7 @@ if (outcome == SiteTraps.Outcome.SUSPENDED) {
     thread.process.resetForExec();
     machine.processes.lockWaiters.wakeTasks();
     SharedPage.prepareProgram(thread);
+    AgentHost.prepareProgram(thread);
     instructionTraps.prepareProgram(thread);
     // Resizing the private futex hash, which clone does, keeps the address space alive for a real
     // time. A killed process would then keep the flock of a mapped file. Old kernels have no hash.

@@ -73,7 +73,14 @@ class PreemptionTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"mutex", "atomic", "atomic_in_processes", "library", "blocked_signals", "faulting_atomic"})
+      strings = {
+        "mutex",
+        "atomic",
+        "atomic_in_processes",
+        "library",
+        "blocked_signals",
+        "faulting_atomic"
+      })
   void observationDoesNotChangeTheExecution(String caseName) throws Exception {
     RaceProgram race = createProgram(program, caseName);
     List<Hit> hits = new ArrayList<>();
@@ -106,14 +113,17 @@ class PreemptionTest {
   @ParameterizedTest
   @ValueSource(strings = {"plain", "plain_in_processes"})
   void racingAccessesAreLearnedAndOneLosesTheUpdate(String caseName) throws Exception {
-    RaceProgram race = createProgram(compileVariant(caseName, "-g", caseName.equals("plain") ? "-O3" : "-Og"), caseName);
+    RaceProgram race =
+        createProgram(
+            compileVariant(caseName, "-g", caseName.equals("plain") ? "-O3" : "-Og"), caseName);
     race.observeHits(Set.of(SiteKind.SHARED_ACCESS), new ArrayList<>());
 
     List<Run> runs = race.tryAllHits(SiteKind.SHARED_ACCESS);
 
     assertThat(runs.stream().filter(Run::hasLostUpdate))
         .singleElement()
-        .satisfies(run -> assertThat(run.getApplicationFrame().function()).isEqualTo("increment_plainly"));
+        .satisfies(
+            run -> assertThat(run.getApplicationFrame().function()).isEqualTo("increment_plainly"));
   }
 
   @Test
@@ -194,7 +204,9 @@ class PreemptionTest {
   }
 
   private static Preemption armFirstAtomic(Sandbox sandbox, long maxDuration) {
-    return sandbox.getPreemptions().armSelector(0, Set.of(SiteKind.ATOMIC), hit -> true, maxDuration);
+    return sandbox
+        .getPreemptions()
+        .armSelector(0, Set.of(SiteKind.ATOMIC), hit -> true, maxDuration);
   }
 
   @Test
@@ -236,7 +248,8 @@ class PreemptionTest {
 
   private static void assertSourceFrames(List<Frame> frames, Path variant) throws Exception {
     Path source = variant.resolveSibling("races.c");
-    List<Frame> own = frames.stream().filter(frame -> frame.file().equals(source.toString())).toList();
+    List<Frame> own =
+        frames.stream().filter(frame -> frame.file().equals(source.toString())).toList();
     assertThat(own)
         .extracting(Frame::function)
         .containsExactly("store_counter", "increment_with_mutex", "run_worker");

@@ -11,7 +11,9 @@ public final class AccessProfile {
   /** How often a site is sampled in one instance. */
   public static final int SAMPLE_COUNT = 12;
 
-  /** A site that this often touches memory which no other thread can reach is never sampled again. */
+  /**
+   * A site that this often touches memory which no other thread can reach is never sampled again.
+   */
   private static final int MAX_PRIVATE_COUNT = 2;
 
   /** The samples that need not be paid for by other hits. They take about two seconds. */
@@ -47,7 +49,9 @@ public final class AccessProfile {
     }
   }
 
-  /** Returns the sites for a new instance to sample: all while the budget lasts, or the rare ones. */
+  /**
+   * Returns the sites for a new instance to sample: all while the budget lasts, or the rare ones.
+   */
   public synchronized BitSet chooseSampledSites() {
     return (BitSet) (balance > 0 ? reachableSites : rareSites).clone();
   }

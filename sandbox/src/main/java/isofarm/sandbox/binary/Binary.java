@@ -33,7 +33,7 @@ public final class Binary {
   final List<Function> functions = new ArrayList<>();
 
   final Map<Integer, List<Frame>> framesByAddress = new ConcurrentHashMap<>();
- private final int[] functionStarts;
+  private final int[] functionStarts;
   private final SymbolTable symbols;
   private final @Nullable GoTable goTable;
   private final Map<Site.Type, int[]> siteAddresses = new ConcurrentHashMap<>();
@@ -42,7 +42,7 @@ public final class Binary {
 
   private @Nullable AccessProfile accessProfile;
 
- Binary(int id, String fileName, ElfFile file, ElfFile.Section text) {
+  Binary(int id, String fileName, ElfFile file, ElfFile.Section text) {
     this.id = id;
     this.fileName = fileName;
     role = CodeRole.classifyFile(fileName);
@@ -89,7 +89,12 @@ public final class Binary {
     for (Map.Entry<Site.Type, int[]> entry : siteAddresses.entrySet()) {
       int index = Arrays.binarySearch(entry.getValue(), address);
       if (index >= 0) {
-        return new Site(this, entry.getKey(), index, address, getName(Objects.requireNonNull(findFunction(address))));
+        return new Site(
+            this,
+            entry.getKey(),
+            index,
+            address,
+            getName(Objects.requireNonNull(findFunction(address))));
       }
     }
     return null;

@@ -33,8 +33,7 @@ public final class BinaryCache {
     }
     try {
       BasicFileAttributes attributes = Files.readAttributes(path, BasicFileAttributes.class);
-      List<Object> key =
-          List.of(fileName, Files.readAttributes(path, "unix:ino,size,ctime"));
+      List<Object> key = List.of(fileName, Files.readAttributes(path, "unix:ino,size,ctime"));
       Binary binary = findEntry(BY_FILE, key);
       if (binary == null) {
         try (MappedFile mapping =
@@ -60,7 +59,7 @@ public final class BinaryCache {
             id,
             text,
             computeChecksum(file, file.findSection("\\.strtab")),
- computeChecksum(file, file.findSection("\\.(z?debug_line|gnu_debuglink)")),
+            computeChecksum(file, file.findSection("\\.(z?debug_line|gnu_debuglink)")),
             computeChecksum(file, file.findSection(".*\\.gopclntab")));
     Binary binary = findEntry(BY_CONTENT, key);
     if (binary == null) {

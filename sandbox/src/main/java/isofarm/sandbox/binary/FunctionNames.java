@@ -8,7 +8,8 @@ import java.util.regex.Pattern;
 /** Reduces the names of C++ and Rust functions to the parts that stay equal between builds. */
 final class FunctionNames {
   private static final Pattern SUFFIX =
-      Pattern.compile(" \\[clone [^]]*]|\\[abi:[^]]*]|::h[0-9a-f]{16}|\\.llvm\\.\\d+|\\[[0-9a-f]{8,16}]"
+      Pattern.compile(
+          " \\[clone [^]]*]|\\[abi:[^]]*]|::h[0-9a-f]{16}|\\.llvm\\.\\d+|\\[[0-9a-f]{8,16}]"
               + "|\\.(cold|isra|part|constprop|lto_priv)(\\.\\d+)?");
   private static final Pattern OPERATOR = Pattern.compile("operator(\\(\\)|[-+*/%^&|~!=<>,]+| )");
   private static final Pattern MANGLED_PREFIX = Pattern.compile("_ZZ?N?[rVKRO]*(S[tasiod])?L?");

@@ -98,12 +98,15 @@ final class GoTable implements FunctionTable {
   /** Decodes pairs of a zigzag value delta and an address delta. Returns -1 for no value. */
   private int findValue(Function function, int field, int address) {
     int offset = getField(function, field);
+    if (offset == 0) {
+      return -1;
+    }
     ByteBuffer input = table.duplicate().position(table.getInt(VALUES) + offset);
     int value = -1;
-    for (int end = function.start(); offset != 0; ) {
+    for (int end = function.start(); ; ) {
       int delta = Leb128.readUnsigned(input);
       if (delta == 0 && end != function.start()) {
-        break;
+        return -1;
       }
       value += -(delta & 1) ^ (delta >>> 1);
       end += Leb128.readUnsigned(input);
@@ -111,6 +114,5 @@ final class GoTable implements FunctionTable {
         return value;
       }
     }
-    return -1;
   }
 }

@@ -25,11 +25,13 @@ public final class Site {
   static final int RBP = 5;
   static final int NO_REGISTER = -1;
 
-  private static final Pattern LOCK_FUNCTIONS = Pattern.compile("_*pthread_rwlock_\\w*(rd|wr)lock.*");
+  private static final Pattern LOCK_FUNCTIONS =
+      Pattern.compile("_*pthread_rwlock_\\w*(rd|wr)lock.*");
 
- public final Binary binary;
+  public final Binary binary;
   public final int address;
   public final Type type;
+
   /** The position among the binary's sites of this type. */
   public final int index;
 
@@ -40,8 +42,8 @@ public final class Site {
   public final byte[] bytes;
 
   Site(Binary binary, Type type, int index, int address, String functionName) {
- this.index = index;
- acquiresLock = LOCK_FUNCTIONS.matcher(functionName).matches();
+    this.index = index;
+    acquiresLock = LOCK_FUNCTIONS.matcher(functionName).matches();
     this.binary = binary;
     this.address = address;
     this.type = type;
@@ -66,9 +68,16 @@ public final class Site {
     boolean isAccess =
         switch (instruction.opcodeMap()) {
           // Not lea, pop, the x87 instructions, or an indirect call, jump or push
-          case 0 -> opcode <= 0x8b || (opcode >= 0xc0 && opcode < 0xd8) || (opcode >= 0xf6 && (opcode != 0xff || extension < 2));
+          case 0 ->
+              opcode <= 0x8b
+                  || (opcode >= 0xc0 && opcode < 0xd8)
+                  || (opcode >= 0xf6 && (opcode != 0xff || extension < 2));
           // Not a system instruction, a prefetch, a nop, or a saving of the processor's state
-          case 1 -> opcode >= 0x10 && (opcode < 0x18 || opcode >= 0x28) && opcode != 0xae && opcode != 0xc7;
+          case 1 ->
+              opcode >= 0x10
+                  && (opcode < 0x18 || opcode >= 0x28)
+                  && opcode != 0xae
+                  && opcode != 0xc7;
           default -> false;
         };
     return isAccess ? Type.ACCESS : null;
@@ -118,7 +127,8 @@ public final class Site {
     return switch (opcode) {
       case 0x80, 0x81, 0x83 -> extension != 7;
       case 0xf6, 0xf7 -> extension == 2 || extension == 3;
-      default -> opcode < 0x38 ? (opcode & 2) == 0 : opcode == 0x88 || opcode == 0x89 || opcode >= 0xc0;
+      default ->
+          opcode < 0x38 ? (opcode & 2) == 0 : opcode == 0x88 || opcode == 0x89 || opcode >= 0xc0;
     };
   }
 

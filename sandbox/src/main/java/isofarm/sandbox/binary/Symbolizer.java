@@ -96,7 +96,8 @@ public final class Symbolizer implements AutoCloseable {
         if (!name.equals("??")) {
           frames.add(
               position.matches() && !position.group(1).equals("??")
-                  ? createFrame(address, name, position.group(1), Integer.parseInt(position.group(2)))
+                  ? createFrame(
+                      address, name, position.group(1), Integer.parseInt(position.group(2)))
                   : createFrame(address, name, "", 0));
         }
       }
@@ -150,8 +151,8 @@ public final class Symbolizer implements AutoCloseable {
   @Override
   public void close() {
     Process program = process;
- if (program != null) {
- program.destroy();
+    if (program != null) {
+      program.destroy();
       process = null;
     }
   }

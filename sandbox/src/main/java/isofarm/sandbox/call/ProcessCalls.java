@@ -230,7 +230,7 @@ final class ProcessCalls {
       CallRedirection.patchMapping(
           thread, file, result, thread.getArgument(1), thread.getArgument(5));
       breakpoints.updateProcess(thread.process);
- thread.process.codeVersion += thread.getIntArgument(4) >= 0 ? 1 : 0;
+      thread.process.codeVersion += thread.getIntArgument(4) >= 0 ? 1 : 0;
     }
     return result;
   }

@@ -12,7 +12,16 @@ import java.nio.ByteBuffer;
  * @param isLocked whether it has a LOCK prefix
  * @param hasAddressPrefix whether FS, GS or the address-size prefix changes its operand's address
  */
-public record Instruction(int length, int opcodeMap, int opcode, int modRm, int rex, int mandatoryPrefix, int modRmIndex, boolean isLocked, boolean hasAddressPrefix) {
+public record Instruction(
+    int length,
+    int opcodeMap,
+    int opcode,
+    int modRm,
+    int rex,
+    int mandatoryPrefix,
+    int modRmIndex,
+    boolean isLocked,
+    boolean hasAddressPrefix) {
   public static final int MAX_LENGTH = 15;
   public static final int VEX_PREFIX = 0xc4;
 
@@ -110,7 +119,16 @@ public record Instruction(int length, int opcodeMap, int opcode, int modRm, int 
     position +=
         countImmediateBytes(
             opcodeMap, opcode, modRm >> 3 & 7, getOperandSize(rex, hasOperandSizePrefix));
-    return new Instruction(position - start, opcodeMap, opcode, modRm, rex, mandatoryPrefix, modRmIndex, isLocked, hasAddressPrefix);
+    return new Instruction(
+        position - start,
+        opcodeMap,
+        opcode,
+        modRm,
+        rex,
+        mandatoryPrefix,
+        modRmIndex,
+        isLocked,
+        hasAddressPrefix);
   }
 
   private static boolean hasModRm(int opcodeMap, int opcode) {

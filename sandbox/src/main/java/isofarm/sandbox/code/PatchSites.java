@@ -49,7 +49,7 @@ final class PatchSites {
     try {
       BasicFileAttributes attributes = Files.readAttributes(path, BasicFileAttributes.class);
       // The device number of an overlay differs between instances.
- Map<String, Object> key = Files.readAttributes(path, "unix:ino,size,ctime");
+      Map<String, Object> key = Files.readAttributes(path, "unix:ino,size,ctime");
       if (CACHE.size() > MAX_CACHE_SIZE) {
         CACHE.clear();
       }

@@ -90,7 +90,7 @@ public final class GuestProcess {
     descriptors.closeFiles(true);
     signals.resetHandlers();
     codeVersion++;
- breakpoints.clear();
+    breakpoints.clear();
     patchedInstructions.clear();
     hardwareBreakpoints.clear();
     deleteTimers();

@@ -53,6 +53,11 @@ public final class GuestThread extends Task {
   /** Hashes of the registers at the yield points that were passed since the last other call. */
   public final Set<Integer> spinStates = new HashSet<>();
 
+  public boolean hasReadFromClient;
+
+  /** The word whose stores stop this thread; 0 for none. */
+  public long watchedAddress;
+
   /** The signals that are directed at this thread. */
   long pendingSignals;
 

@@ -42,7 +42,21 @@ public final class SharedPage {
   private static final int CODE_OFFSET = 0x1000;
   private static final int DISPLACED_CODE_OFFSET = 0x1f00;
   private static final int VDSO_OFFSET = 0x2000;
-  private static final int FILE_SIZE = 0x10000;
+  private static final int AGENT_REQUEST_OFFSET = 0xe0;
+  private static final int SITE_WORD_OFFSET = 0xf0;
+
+  /** The value of an armed site in the table. */
+  private static final byte WATCHED_WORD_DISTANCE = 8;
+
+  private static final int SITE_TABLE_OFFSET = 0x10000;
+  public static final int SITE_TABLE_SIZE = 1 << 17;
+  private static final int FILE_SIZE = SITE_TABLE_OFFSET + SITE_TABLE_SIZE;
+
+  // The addresses that the agent of a JVM uses
+  public static final long AGENT_REQUEST_ADDRESS = GUEST_ADDRESS + AGENT_REQUEST_OFFSET;
+  public static final long SITE_TABLE_ADDRESS = GUEST_ADDRESS + SITE_TABLE_OFFSET;
+  public static final long SITE_WORD_ADDRESS = GUEST_ADDRESS + SITE_WORD_OFFSET;
+  public static final long WATCHED_SITE_WORD_ADDRESS = SITE_WORD_ADDRESS + WATCHED_WORD_DISTANCE;
 
   /** A syscall instruction in every guest. */
   static final long SYSCALL_ADDRESS = GUEST_ADDRESS + CODE_OFFSET + 0x4e;
@@ -176,10 +190,33 @@ public final class SharedPage {
   }
 
   public void putDisplacedCode(byte[] code) {
- mapping.put(DISPLACED_CODE_OFFSET, code);
- }
+    mapping.put(DISPLACED_CODE_OFFSET, code);
+  }
 
- public long putScratchString(String text) {
+  /** Returns the guest address of the agent's request since the last call, or 0. */
+  public long takeAgentRequest() {
+    long address = mapping.getLong(AGENT_REQUEST_OFFSET);
+    mapping.putLong(AGENT_REQUEST_OFFSET, 0);
+    return address;
+  }
+
+  /** Returns the identifier of the last armed site that was reached since the last call, or 0. */
+  public int takeSiteId() {
+    int id = mapping.getInt(SITE_WORD_OFFSET + WATCHED_WORD_DISTANCE);
+    mapping.putInt(SITE_WORD_OFFSET + WATCHED_WORD_DISTANCE, 0);
+    return id;
+  }
+
+  /** Sites with equal slots are armed together. */
+  public static int getSiteSlot(int id) {
+    return id & (SITE_TABLE_SIZE - 1);
+  }
+
+  public void setSiteArmed(int id, boolean isArmed) {
+    mapping.put(SITE_TABLE_OFFSET + getSiteSlot(id), isArmed ? WATCHED_WORD_DISTANCE : 0);
+  }
+
+  public long putScratchString(String text) {
     return putScratchBytes((text + "\0").getBytes(StandardCharsets.ISO_8859_1));
   }
 

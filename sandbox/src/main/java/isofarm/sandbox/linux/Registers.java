@@ -5,8 +5,8 @@ import java.nio.ByteBuffer;
 /** A struct user_regs_struct. The constants are byte offsets in it. */
 public final class Registers {
   public static final int R14 = 8;
- public static final int RBP = 32;
- public static final int RBX = 40;
+  public static final int RBP = 32;
+  public static final int RBX = 40;
   public static final int RAX = 80;
   public static final int RCX = 88;
   public static final int RDX = 96;

@@ -13,14 +13,14 @@ import java.util.List;
  */
 final class Actor {
   /** {@code size} is 0 if the word does not show whether the lock is free. */
- record Lock(long address, int size) {}
+  record Lock(long address, int size) {}
 
   private static final int MAX_LOCK_COUNT = 8;
 
   final long id;
   final List<Lock> locks = new ArrayList<>();
   boolean isClientThread;
- private long armingCount;
+  private long armingCount;
 
   Actor(long id) {
     this.id = id;
@@ -43,6 +43,15 @@ final class Actor {
       if (locks.size() < MAX_LOCK_COUNT && isFree(thread, lock)) {
         locks.add(lock);
       }
+    }
+  }
+
+  /** Called before a call of lock or unlock in Java, where a lock has no fixed address. */
+  void recordLockCall(boolean isLock) {
+    if (isLock && locks.size() < MAX_LOCK_COUNT) {
+      locks.add(new Lock(0, 0));
+    } else if (!isLock) {
+      locks.remove(new Lock(0, 0));
     }
   }
 

@@ -1,14 +1,11 @@
 package isofarm.sandbox.preempt;
 
 import isofarm.sandbox.binary.Binary;
-
 import isofarm.sandbox.binary.CodeRole;
 import isofarm.sandbox.guest.GuestThread;
 import isofarm.sandbox.linux.ProcFiles;
-
 import java.util.ArrayList;
 import java.util.List;
-
 import org.jspecify.annotations.Nullable;
 
 /** The binaries of one process, until it maps more code. */
@@ -24,19 +21,15 @@ final class AddressSpace {
     codeVersion = thread.process.codeVersion;
     int hostTid = thread.tracee.hostTid;
     for (ProcFiles.Mapping mapping : ProcFiles.readMappings(hostTid)) {
-      Binary binary =
-          mapping.isFileCode()
-              ? locations.findBinary(hostTid, mapping)
-              : null;
+      Binary binary = mapping.isFileCode() ? locations.findBinary(hostTid, mapping) : null;
       long start = binary == null ? 0 : mapping.start() - mapping.offset() + binary.codeFileOffset;
       if (binary != null
           && mapping.containsAddress(start)
           && start + binary.codeSize <= mapping.end()) {
         mappings.add(new CodeMapping(binary, start - binary.codeAddress));
-        
       }
     }
-    }
+  }
 
   /** False for a JVM that has loaded no library of the application. */
   boolean hasApplication() {

@@ -23,7 +23,8 @@ final class CallStack {
 
   record Address(int binaryId, int address) {}
 
- private static final Pattern ADDRESS = Pattern.compile("\\G[:,](?:([0-9a-f]{8})\\+)?([0-9a-f]{1,8})(?=,|$)");
+  private static final Pattern ADDRESS =
+      Pattern.compile("\\G[:,](?:([0-9a-f]{8})\\+)?([0-9a-f]{1,8})(?=,|$)");
 
   /** The innermost first. A caller's address lies within its call instruction. */
   final List<CodeAddress> addresses;
@@ -51,7 +52,8 @@ final class CallStack {
     matcher.region(Math.max(0, location.indexOf(':')), location.length());
     int binaryId = 0;
     while (matcher.find()) {
-      binaryId = matcher.group(1) == null ? binaryId : Integer.parseUnsignedInt(matcher.group(1), 16);
+      binaryId =
+          matcher.group(1) == null ? binaryId : Integer.parseUnsignedInt(matcher.group(1), 16);
       addresses.add(new Address(binaryId, Integer.parseUnsignedInt(matcher.group(2), 16)));
     }
     return addresses;
@@ -72,10 +74,10 @@ final class CallStack {
   }
 
   boolean isGo() {
- return !addresses.isEmpty() && addresses.get(0).isGo();
- }
+    return !addresses.isEmpty() && addresses.get(0).isGo();
+  }
 
- String getLocation(SiteKind kind) {
+  String getLocation(SiteKind kind) {
     String location = locationsByKind[kind.ordinal()];
     if (location == null) {
       StringBuilder text = new StringBuilder(formatKind(kind));

@@ -1,20 +1,23 @@
 package isofarm.sandbox.preempt;
 
 import isofarm.sandbox.binary.Binary;
-import isofarm.sandbox.guest.ProcessTable;
+import isofarm.sandbox.binary.BinaryCache;
 import isofarm.sandbox.binary.Frame;
 import isofarm.sandbox.binary.Symbolizer;
-import isofarm.sandbox.binary.BinaryCache;
+import isofarm.sandbox.guest.ProcessTable;
+import isofarm.sandbox.jvm.JavaSite;
 import isofarm.sandbox.linux.ProcFiles;
-import org.jspecify.annotations.Nullable;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** The code of an instance, to which its locations refer. */
 public final class Locations {
@@ -25,27 +28,43 @@ public final class Locations {
   private final Map<String, Binary> binariesByFileId = new HashMap<>();
 
   private final Map<Integer, Binary> binariesById = new HashMap<>();
- private final ProcessTable processes;
+  private final Map<String, Set<String>> checksumsByClass = new HashMap<>();
+  private final ProcessTable processes;
   private final Map<Binary, Symbolizer> symbolizers = new ConcurrentHashMap<>();
   private final UnaryOperator<Path> toHostPath;
 
   public Locations(ProcessTable processes, UnaryOperator<Path> toHostPath) {
- this.processes = processes;
+    this.processes = processes;
     this.toHostPath = toHostPath;
   }
 
   @Nullable Binary findBinary(int hostTid, ProcFiles.Mapping mapping) {
-    Binary binary = binariesByFileId.computeIfAbsent(mapping.fileId(),
-        unused -> BinaryCache.readBinary(ProcFiles.getPath(hostTid, "root" + mapping.path())));
+    Binary binary =
+        binariesByFileId.computeIfAbsent(
+            mapping.fileId(),
+            unused -> BinaryCache.readBinary(ProcFiles.getPath(hostTid, "root" + mapping.path())));
     if (binary != null) {
       binariesById.putIfAbsent(binary.id, binary);
- pathsByBinary.putIfAbsent(binary, Path.of(mapping.path()));
+      pathsByBinary.putIfAbsent(binary, Path.of(mapping.path()));
     }
     return binary;
   }
 
+  /** Returns false if a JVM of this instance has loaded the class before. */
+  boolean addClass(String name, String checksum) {
+    return checksumsByClass.computeIfAbsent(name, unused -> new HashSet<>()).add(checksum);
+  }
+
   /** Whether all code that {@code location} names is or was mapped in a process of the instance. */
   public boolean isOwnLocation(String location) {
+    JavaSite.Position position = JavaSite.parseLocation(location);
+    if (position != null) {
+      // A JVM loads a class at its first use.
+      Set<String> checksums = checksumsByClass.get(position.className());
+      return checksums == null
+          ? !checksumsByClass.isEmpty()
+          : checksums.contains(position.checksum());
+    }
     List<CallStack.Address> addresses = CallStack.parseAddresses(location);
     if (!addresses.stream().allMatch(this::isKnown)) {
       processes.getProcesses().forEach(process -> new AddressSpace(process.threads.get(0), this));
@@ -60,11 +79,16 @@ public final class Locations {
   /** Returns the frames, the innermost first; none unless {@link #isOwnLocation}. */
   public List<Frame> describeLocation(String location) {
     List<Frame> frames = new ArrayList<>();
-    if (isOwnLocation(location)) {
+    JavaSite.Position position = JavaSite.parseLocation(location);
+    if (position != null && isOwnLocation(location)) {
+      frames.add(position.frame());
+    } else if (isOwnLocation(location)) {
       for (CallStack.Address address : CallStack.parseAddresses(location)) {
         frames.addAll(
             symbolizers
-                .computeIfAbsent(Objects.requireNonNull(binariesById.get(address.binaryId())), this::createSymbolizer)
+                .computeIfAbsent(
+                    Objects.requireNonNull(binariesById.get(address.binaryId())),
+                    this::createSymbolizer)
                 .describeAddress(address.address()));
       }
     }

@@ -17,7 +17,7 @@ public final class Preemptions {
 
   private static final long SPIN_DELAY = 200 * Nanos.MICROSECOND;
 
- final class Entry implements Preemption {
+  final class Entry implements Preemption {
     final Trigger trigger;
     private final long maxDuration;
     private State state = State.ARMED;
@@ -32,7 +32,9 @@ public final class Preemptions {
 
     @Override
     public State getState() {
-      return state == State.SUSPENDED && thread != null && thread.hasExited() ? State.KILLED : state;
+      return state == State.SUSPENDED && thread != null && thread.hasExited()
+          ? State.KILLED
+          : state;
     }
 
     @Override
@@ -54,7 +56,7 @@ public final class Preemptions {
 
   long armingCount;
 
- private final Scheduler scheduler;
+  private final Scheduler scheduler;
   private final VirtualClock clock;
   private final List<Entry> suspendedEntries = new ArrayList<>();
 
@@ -86,7 +88,7 @@ public final class Preemptions {
   private Entry addEntry(Trigger trigger, long maxDuration) {
     Entry entry = new Entry(trigger, maxDuration);
     armedEntries.add(entry);
- armingCount++;
+    armingCount++;
     armingVersion++;
     return entry;
   }
@@ -146,6 +148,20 @@ public final class Preemptions {
     return selected != null;
   }
 
+  /** See {@link Trigger#countPass}. */
+  void countPass(
+      GuestThread thread,
+      Predicate<Trigger> isConcerned,
+      Object site,
+      Object stack,
+      int maxRepetitionCount) {
+    for (Entry entry : armedEntries) {
+      if (entry.trigger.coversNode(thread.process.node.number) && isConcerned.test(entry.trigger)) {
+        entry.trigger.countPass(site, stack, maxRepetitionCount, clock.getTime());
+      }
+    }
+  }
+
   private void suspendThread(Entry entry, GuestThread thread) {
     armedEntries.remove(entry);
     suspendedEntries.add(entry);
@@ -155,7 +171,9 @@ public final class Preemptions {
     long duration = Math.min(entry.maxDuration, Long.MAX_VALUE - 1 - clock.getTime());
     entry.timer =
         clock.addTimer(
-            clock.getTime() + duration, false, () -> finishEntry(entry, Preemption.State.TIMED_OUT));
+            clock.getTime() + duration,
+            false,
+            () -> finishEntry(entry, Preemption.State.TIMED_OUT));
     scheduler.setSuspended(thread, true);
   }
 

@@ -21,7 +21,9 @@ import java.util.Optional;
  * of C++, Rust and Go. A false positive costs only time.
  */
 final class RaceDetector {
-  /** A site is sampled this often between two armings, so that its samples come from many threads. */
+  /**
+   * A site is sampled this often between two armings, so that its samples come from many threads.
+   */
   private static final int BURST_LENGTH = 2;
 
   private static final int MAX_ACCESS_COUNT = 12;

@@ -5,6 +5,7 @@ import static isofarm.sandbox.linux.Registers.RIP;
 import static isofarm.sandbox.linux.Signals.SIGSTOP;
 import static isofarm.sandbox.linux.Signals.SIGTRAP;
 
+import isofarm.sandbox.binary.CodeRole;
 import isofarm.sandbox.binary.Site;
 import isofarm.sandbox.guest.GuestProcess;
 import isofarm.sandbox.guest.GuestThread;
@@ -37,14 +38,18 @@ public final class SiteTraps {
   private static final Set<Syscall> IGNORED_CALLS =
       EnumSet.of(Syscall.SCHED_YIELD, Syscall.CLOCK_GETTIME, Syscall.GETTIMEOFDAY, Syscall.TIME);
 
+  private static final Set<Syscall> READING_CALLS =
+      EnumSet.of(Syscall.READ, Syscall.READV, Syscall.RECVFROM, Syscall.RECVMSG);
+
   /** A thread that executes this many PAUSE instructions without a system call is spinning. */
   private static final int MAX_PAUSE_COUNT = 2000;
 
   private final Preemptions preemptions;
   private final Locations locations;
   private final DisplacedInstruction displacedInstruction;
+  private final JavaTraps javaTraps;
   private final RaceDetector raceDetector = new RaceDetector();
- private final Unwinder unwinder = new Unwinder();
+  private final Unwinder unwinder = new Unwinder();
   private final Map<GuestProcess, AddressSpace> spaces = new HashMap<>();
   private final Map<Long, Actor> actors = new HashMap<>();
 
@@ -52,15 +57,16 @@ public final class SiteTraps {
   private final Map<GuestThread, Long> suspendedAddresses = new HashMap<>();
 
   /** The threads whose last run has ended in a spin. */
- private final Set<GuestThread> spinners = new HashSet<>();
+  private final Set<GuestThread> spinners = new HashSet<>();
 
- private boolean isSpinner;
- private long resumedAddress;
+  private boolean isSpinner;
+  private long resumedAddress;
   private int pauseCount;
 
   public SiteTraps(Machine machine, Preemptions preemptions, Locations locations) {
     this.preemptions = preemptions;
     this.locations = locations;
+    javaTraps = new JavaTraps(machine.sharedPage, preemptions, locations);
     displacedInstruction = new DisplacedInstruction(machine.sharedPage);
   }
 
@@ -69,14 +75,20 @@ public final class SiteTraps {
     Long address = suspendedAddresses.isEmpty() ? null : suspendedAddresses.remove(thread);
     resumedAddress = address == null ? 0 : address;
     pauseCount = 0;
+    javaTraps.prepareThread(thread);
     isSpinner = spinners.remove(thread);
- if (needsPauses(thread) || preemptions.hasTrigger(thread, trigger -> true)) {
+    if (needsPauses(thread) || preemptions.hasTrigger(thread, trigger -> true)) {
       AddressSpace space = getSpace(thread);
       if (space.armingVersion != preemptions.armingVersion && space.hasApplication()) {
         space.armingVersion = preemptions.armingVersion;
         space.mappings.forEach(mapping -> insertBreakpoints(thread, mapping));
       }
     }
+  }
+
+  /** Called when {@code thread} has reached a scheduling point. */
+  public void finishRun(GuestThread thread) {
+    javaTraps.answerAgent(thread);
   }
 
   private void insertBreakpoints(GuestThread thread, CodeMapping mapping) {
@@ -102,11 +114,15 @@ public final class SiteTraps {
     return preemptions.hasTrigger(thread, trigger -> trigger.needsType(Site.Type.ACCESS));
   }
 
-/** A spin that a suspension has caused lasts until the resumed thread has released its lock. */
+  /** A spin that a suspension has caused lasts until the resumed thread has released its lock. */
   private boolean needsPauses(GuestThread thread) {
     return preemptions.hasSuspension(thread)
         || isSpinner
-        || (!spinners.isEmpty() && spinners.stream().anyMatch(spinner -> spinner.process.node == thread.process.node && !spinner.hasExited()));
+        || (!spinners.isEmpty()
+            && spinners.stream()
+                .anyMatch(
+                    spinner ->
+                        spinner.process.node == thread.process.node && !spinner.hasExited()));
   }
 
   private boolean isNeeded(GuestThread thread, Site site) {
@@ -131,18 +147,27 @@ public final class SiteTraps {
   }
 
   /** Called when {@code thread} has entered a system call. It may be suspended there. */
- public void handleCall(GuestThread thread) {
-    if (preemptions.armedEntries.isEmpty()) { return; }
- Syscall call = Syscall.findByNumber(thread.getCallNumber());
+  public void handleCall(GuestThread thread) {
+    Syscall call = Syscall.findByNumber(thread.getCallNumber());
+    boolean readsClient =
+        READING_CALLS.contains(call) && isClientSocket(thread, thread.getIntArgument(0));
+    thread.hasReadFromClient |= readsClient;
+    if (preemptions.armedEntries.isEmpty()) {
+      return;
+    }
     long address = thread.tracee.registers.getValue(RIP) - Tracee.SYSCALL_LENGTH;
-    if (call == Syscall.READ && isClientSocket(thread, thread.getIntArgument(0))) {
-      getActor(thread, unwinder.unwindStack(thread, getSpace(thread), address).isGo()).isClientThread = true;
+    if (readsClient) {
+      getActor(thread, unwinder.unwindStack(thread, getSpace(thread), address).isGo())
+              .isClientThread =
+          true;
     }
     if (IGNORED_CALLS.contains(call)
-        || !preemptions.hasTrigger(thread, trigger -> trigger.needsKind(SiteKind.SYSTEM_CALL))) { return; }
+        || !preemptions.hasTrigger(thread, trigger -> trigger.needsKind(SiteKind.SYSTEM_CALL))) {
+      return;
+    }
     CallStack stack = unwinder.unwindStack(thread, getSpace(thread), address);
     Actor actor = getActor(thread, stack.isGo());
-    
+
     offerHit(thread, actor, stack, SiteKind.SYSTEM_CALL, trigger -> true);
   }
 
@@ -166,14 +191,19 @@ public final class SiteTraps {
             : getSpace(thread).findMapping(address);
     Site site = mapping == null ? null : mapping.binary.findSite((int) (address - mapping.bias));
     if (mapping == null || site == null) {
-      return Outcome.UNRELATED;
+      return signal == SIGTRAP
+          ? javaTraps.handleTrap(thread, unused -> getActor(thread, false))
+          : Outcome.UNRELATED;
     }
     boolean isNeeded = isNeeded(thread, site);
-    if (site.type != Site.Type.PAUSE && isSampling(thread) && sampleAccess(thread, site, address, isNeeded) && !isNeeded) {
+    if (site.type != Site.Type.PAUSE
+        && isSampling(thread)
+        && sampleAccess(thread, site, address, isNeeded)
+        && !isNeeded) {
       displacedInstruction.startInstruction(thread, site, address);
       return Outcome.CONTINUED;
     } else if (!isNeeded) {
- mapping.removeBreakpoint(thread, site);
+      mapping.removeBreakpoint(thread, site);
       returnToSite(thread, address);
       return Outcome.CONTINUED;
     } else if (site.type != Site.Type.PAUSE) {
@@ -184,7 +214,7 @@ public final class SiteTraps {
       return Outcome.CONTINUED;
     }
     spinners.add(thread);
- preemptions.delaySpinner(thread);
+    preemptions.delaySpinner(thread);
     return Outcome.SUSPENDED;
   }
 
@@ -196,7 +226,8 @@ public final class SiteTraps {
     Actor actor = getActor(thread, site.binary.getCodeAddress(site.address).isGo());
     long operand = site.computeOperandAddress(thread.tracee.registers, address);
     if (!isNeeded) {
-      return site.type == Site.Type.ACCESS && raceDetector.sampleAccess(thread, actor, site, operand);
+      return site.type == Site.Type.ACCESS
+          && raceDetector.sampleAccess(thread, actor, site, operand);
     }
     site.binary.getAccessProfile().recordHit();
     raceDetector.recordAccess(thread, actor, site, operand);
@@ -206,7 +237,7 @@ public final class SiteTraps {
   private Outcome passSite(GuestThread thread, Site site, long address, boolean isResumed) {
     CallStack stack = unwinder.unwindStack(thread, getSpace(thread), address);
     Actor actor = getActor(thread, stack.isGo());
-    
+
     Predicate<Trigger> needsSite = trigger -> trigger.needsSite(site);
     SiteKind kind = site.type == Site.Type.ACCESS ? SiteKind.SHARED_ACCESS : SiteKind.ATOMIC;
     if (!isResumed && offerHit(thread, actor, stack, kind, needsSite)) {
@@ -216,14 +247,11 @@ public final class SiteTraps {
     }
     boolean isSuspended = false;
     if (site.type == Site.Type.ATOMIC) {
-      actor.recordAtomic(thread, site, site.computeOperandAddress(thread.tracee.registers, address));
+      actor.recordAtomic(
+          thread, site, site.computeOperandAddress(thread.tracee.registers, address));
       isSuspended = offerHit(thread, actor, stack, SiteKind.AFTER_ATOMIC, needsSite);
     }
-    for (Preemptions.Entry entry : preemptions.armedEntries) {
-      if (entry.trigger.coversNode(thread.process.node.number) && entry.trigger.needsSite(site)) {
-        entry.trigger.countPass(site, stack);
-      }
-    }
+    preemptions.countPass(thread, needsSite, site, stack, getMaxRepetitionCount(site));
     displacedInstruction.startInstruction(thread, site, address);
     if (!isSuspended) {
       return Outcome.CONTINUED;
@@ -231,6 +259,15 @@ public final class SiteTraps {
     var unused = thread.tracee.stepInstruction();
     displacedInstruction.leaveCopy(thread);
     return Outcome.SUSPENDED;
+  }
+
+  /**
+   * Every mutex shares the sites of the C library. A plain access repeats in searches and copies.
+   */
+  private static int getMaxRepetitionCount(Site site) {
+    return site.binary.getCodeAddress(site.address).role() == CodeRole.LIBRARY
+        ? 256
+        : site.type == Site.Type.ACCESS ? 8 : 64;
   }
 
   private boolean offerHit(
@@ -253,9 +290,9 @@ public final class SiteTraps {
     long id =
         isGo ? (long) thread.process.pid << 48 ^ thread.tracee.registers.getValue(R14) : thread.tid;
     Actor actor = actors.computeIfAbsent(id, Actor::new);
-    actor.isClientThread |= !isGo && isClientSocket(thread, thread.lastDescriptor);
+    actor.isClientThread |= !isGo && thread.hasReadFromClient;
     actor.dropReleasedLocks(thread, preemptions.armingCount);
- return actor;
+    return actor;
   }
 
   private static boolean isClientSocket(GuestThread thread, int descriptor) {

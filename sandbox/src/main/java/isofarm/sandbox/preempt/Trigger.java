@@ -1,8 +1,8 @@
 package isofarm.sandbox.preempt;
 
-import isofarm.sandbox.binary.CodeRole;
-import isofarm.sandbox.binary.Site;
 import isofarm.sandbox.binary.Binary;
+import isofarm.sandbox.binary.Site;
+import isofarm.sandbox.time.Nanos;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -14,21 +14,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Counts the hits of an armed preemption, and decides at which one it suspends the thread. */
 final class Trigger {
-  /** A selector ignores a site after this many consecutive hits without a new call stack. */
-  private static final int MAX_REPETITION_COUNT = 64;
-
-  /** Most plain accesses that repeat are those of a search or a copy. */
- private static final int MAX_ACCESS_REPETITION_COUNT = 8;
-
- /** Every mutex shares the sites of the C library. */
-  private static final int MAX_LIBRARY_REPETITION_COUNT = 256;
-
   /** Bounds the cost of a site in a long loop, and leaves an endless one to the spin detector. */
   private static final int MAX_SITE_HIT_COUNT = 10_000;
 
   private static final class SiteCounts {
     int hitCount;
     int repetitionCount;
+    long lastTime;
     boolean isExhausted;
   }
 
@@ -37,17 +29,20 @@ final class Trigger {
 
   private final Set<SiteKind> kinds;
   private final Predicate<Hit> selector;
-  private final @Nullable String location;
+
+  /** Null for a selector. */
+  final @Nullable String location;
 
   /** The site of {@link #location}, if that is in native code. */
   private final CallStack.@Nullable Origin origin;
 
   private final Map<String, int[]> hitCounts = new HashMap<>();
-  private final Map<Site, SiteCounts> siteCounts = new HashMap<>();
- private final Map<Binary, BitSet> racingSites = new HashMap<>();
- private final Set<CallStack> stacks = new HashSet<>();
+  private final Map<Object, SiteCounts> siteCounts = new HashMap<>();
+  private final Map<Binary, BitSet> racingSites = new HashMap<>();
+  private final Set<Object> stacks = new HashSet<>();
 
-  private Trigger(int node, Set<SiteKind> kinds, Predicate<Hit> selector, @Nullable String location) {
+  private Trigger(
+      int node, Set<SiteKind> kinds, Predicate<Hit> selector, @Nullable String location) {
     this.node = node;
     this.kinds = kinds;
     this.selector = selector;
@@ -95,13 +90,17 @@ final class Trigger {
 
   /** A site that is added later would lack the hits before that in its counts. */
   private BitSet getRacingSites(Binary binary) {
-    return racingSites.computeIfAbsent(binary, unused -> binary.getAccessProfile().getRacingSites());
+    return racingSites.computeIfAbsent(
+        binary, unused -> binary.getAccessProfile().getRacingSites());
   }
 
   /** Whether this is a selector that needs sites of {@code type}. Races depend on the locks. */
   boolean needsType(Site.Type type) {
     return switch (type) {
-      case ATOMIC -> kinds.contains(SiteKind.ATOMIC) || kinds.contains(SiteKind.AFTER_ATOMIC) || kinds.contains(SiteKind.SHARED_ACCESS);
+      case ATOMIC ->
+          kinds.contains(SiteKind.ATOMIC)
+              || kinds.contains(SiteKind.AFTER_ATOMIC)
+              || kinds.contains(SiteKind.SHARED_ACCESS);
       case ENTRY -> kinds.contains(SiteKind.ATOMIC);
       case ACCESS -> kinds.contains(SiteKind.SHARED_ACCESS);
       case PAUSE -> false;
@@ -113,23 +112,40 @@ final class Trigger {
   }
 
   boolean needsSite(Site site) {
-    SiteCounts counts = siteCounts.get(site);
-    return (counts == null || !counts.isExhausted)
+    return !isExhausted(site)
         && (origin == null
-            ? needsType(site.type) && (site.type != Site.Type.ACCESS || getRacingSites(site.binary).get(site.index))
+            ? needsType(site.type)
+                && (site.type != Site.Type.ACCESS || getRacingSites(site.binary).get(site.index))
             : origin.address() == site.address && origin.binaryId() == site.binary.id);
   }
 
-  /** Called once for each pass of a site that this trigger needs, after its hits. */
-  void countPass(Site site, CallStack stack) {
+  boolean needsSite(JavaTraps.ActiveSite active) {
+    return (kinds.contains(active.kind()) || active.site().location().equals(location))
+        && !isExhausted(active);
+  }
+
+  boolean needsJavaSites() {
+    return origin == null;
+  }
+
+  private boolean isExhausted(Object site) {
+    SiteCounts counts = siteCounts.get(site);
+    return counts != null && counts.isExhausted;
+  }
+
+  /**
+   * Called once for each pass of a site that this trigger needs, after its hits. A selector ignores
+   * the site after {@code maxRepetitionCount} passes in quick succession without a new {@code
+   * stack}.
+   */
+  void countPass(Object site, Object stack, int maxRepetitionCount, long time) {
     SiteCounts counts = siteCounts.computeIfAbsent(site, unused -> new SiteCounts());
-    counts.repetitionCount = location != null || stacks.add(stack) ? 0 : counts.repetitionCount + 1;
+    boolean isNewLoop = time - counts.lastTime >= Nanos.MILLISECOND;
+    counts.lastTime = time;
+    counts.repetitionCount =
+        location != null || stacks.add(stack) || isNewLoop ? 0 : counts.repetitionCount + 1;
     counts.isExhausted =
-        ++counts.hitCount >= MAX_SITE_HIT_COUNT
-            || counts.repetitionCount
-                >= (site.binary.getCodeAddress(site.address).role() == CodeRole.LIBRARY
-                    ? MAX_LIBRARY_REPETITION_COUNT
-                    : site.type == Site.Type.ACCESS ? MAX_ACCESS_REPETITION_COUNT : MAX_REPETITION_COUNT);
+        ++counts.hitCount >= MAX_SITE_HIT_COUNT || counts.repetitionCount >= maxRepetitionCount;
   }
 
   /** Returns the number of this hit, or 0 if it does not concern this trigger. */
@@ -138,8 +154,6 @@ final class Trigger {
         ? ++hitCounts.computeIfAbsent(hitLocation, unused -> new int[1])[0]
         : 0;
   }
-
-  
 
   boolean selectsHit(Hit hit) {
     return selector.test(hit);

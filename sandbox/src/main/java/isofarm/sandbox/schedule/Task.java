@@ -44,10 +44,10 @@ public abstract class Task {
   }
 
   public final boolean hasExited() {
- return state == State.EXITED;
- }
+    return state == State.EXITED;
+  }
 
- public final boolean hasYielded() {
+  public final boolean hasYielded() {
     return yieldCount > 0;
   }
 

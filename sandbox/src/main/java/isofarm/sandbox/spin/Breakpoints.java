@@ -22,6 +22,9 @@ public final class Breakpoints {
   private static final int DEBUG_REGISTER_COUNT = 4;
   private static final int DEBUG_CONTROL_REGISTER = 7;
 
+  /** Enables the last debug register, for stores to four bytes. */
+  private static final long WATCHPOINT_BITS = 0xd000_0040L;
+
   /** This many yields take 0.4 virtual seconds. */
   private static final int MAX_STATE_COUNT = 20_000;
 
@@ -76,6 +79,10 @@ public final class Breakpoints {
   /** A new thread does not inherit the debug registers. */
   public static void prepareThread(GuestThread thread) {
     List<Long> addresses = thread.process.hardwareBreakpoints;
+    if (thread.watchedAddress != 0) {
+      thread.watchedAddress = 0;
+      thread.tracee.setDebugRegister(DEBUG_CONTROL_REGISTER, 0);
+    }
     long enabledBits = 0;
     for (int index = 0; index < addresses.size(); index++) {
       thread.tracee.setDebugRegister(index, addresses.get(index));
@@ -84,6 +91,24 @@ public final class Breakpoints {
     if (enabledBits != 0) {
       thread.tracee.setDebugRegister(DEBUG_CONTROL_REGISTER, enabledBits);
     }
+  }
+
+  /**
+   * Stops {@code thread} after each store to the four bytes at {@code address}, or no longer if
+   * that is 0. Does nothing if the yield points need every debug register.
+   */
+  public static void setWatchpoint(GuestThread thread, long address) {
+    int usedCount = thread.process.hardwareBreakpoints.size();
+    if (thread.watchedAddress == address || usedCount == DEBUG_REGISTER_COUNT) {
+      return;
+    }
+    thread.watchedAddress = address;
+    long enabledBits = 0x55 & ((1L << (2 * usedCount)) - 1);
+    if (address != 0) {
+      thread.tracee.setDebugRegister(DEBUG_REGISTER_COUNT - 1, address);
+    }
+    thread.tracee.setDebugRegister(
+        DEBUG_CONTROL_REGISTER, enabledBits | (address == 0 ? 0 : WATCHPOINT_BITS));
   }
 
   /** At a SIGTRAP, prepares the thread to continue. Returns false if it is at no yield point. */

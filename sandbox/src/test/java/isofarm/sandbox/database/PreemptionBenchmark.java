@@ -96,7 +96,7 @@ public final class PreemptionBenchmark {
           "%-16s start %d ms; a statement: %.0f us, %.1f stops, %.1f hits; %d locations; trace %x %s%n",
           name,
           (startTime - creationTime) / 1_000_000,
-          (System.nanoTime() - startTime) / 1000 / statementCount,
+          (System.nanoTime() - startTime) / 1e3 / statementCount,
           (sandbox.getStopCount() - stopCount) / statementCount,
           hitCount / statementCount,
           hitsByLocation.size(),

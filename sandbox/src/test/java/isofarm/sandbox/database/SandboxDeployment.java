@@ -4,6 +4,7 @@ import isofarm.sandbox.Connection;
 import isofarm.sandbox.Node;
 import isofarm.sandbox.NodeOptions;
 import isofarm.sandbox.Sandbox;
+import isofarm.sandbox.jvm.AgentHost;
 import java.io.ByteArrayOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
@@ -16,7 +17,15 @@ import java.util.Map;
 
 final class SandboxDeployment implements Deployment {
   static final Map<String, String> ENVIRONMENT =
-      Map.of("PATH", "/usr/sbin:/usr/bin:/bin", "TZ", "UTC", "GOMAXPROCS", System.getProperty("goProcessors", "4"));
+      Map.of(
+          "PATH",
+          "/usr/sbin:/usr/bin:/bin",
+          "TZ",
+          "UTC",
+          "JAVA_TOOL_OPTIONS",
+          Boolean.getBoolean("noAgent") ? "" : AgentHost.OPTION,
+          "GOMAXPROCS",
+          System.getProperty("goProcessors", "4"));
 
   final ByteArrayOutputStream log = new ByteArrayOutputStream();
   private final Sandbox sandbox;

@@ -48,10 +48,10 @@ final class Workload {
   /** Returns the number of statements. None may fail. */
   int runTransactions(int count) throws IOException, InterruptedException {
     int statementCount = 0;
- for (int index = 0; index < count; index++) {
- statementCount += runTransaction(index);
- }
- return statementCount;
+    for (int index = 0; index < count; index++) {
+      statementCount += runTransaction(index);
+    }
+    return statementCount;
   }
 
   /** Runs transaction number {@code index} in its session, and returns its number of statements. */

@@ -141,11 +141,11 @@ final class SandboxDeployment implements Deployment {
   }
 
   @Override
- public Preemptor getPreemptor() {
- return new SandboxPreemptor(host.getSandbox());
- }
+  public Preemptor getPreemptor() {
+    return new SandboxPreemptor(host.getSandbox());
+  }
 
- /** The moment at which the sandbox notices a spinning thread depends on real time. */
+  /** The moment at which the sandbox notices a spinning thread depends on real time. */
   @Override
   public @Nullable String getTraceHash() {
     return host.getSandbox().getLearnedYieldPoints().isEmpty()

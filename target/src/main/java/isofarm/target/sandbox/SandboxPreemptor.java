@@ -25,12 +25,12 @@ record SandboxPreemptor(Sandbox sandbox) implements Preemptor {
   }
 
   @Override
- public boolean isOwnLocation(String location) {
- return sandbox.getLocations().isOwnLocation(location);
- }
+  public boolean isOwnLocation(String location) {
+    return sandbox.getLocations().isOwnLocation(location);
+  }
 
- @Override
- public List<SourceFrame> describeLocation(String location) {
+  @Override
+  public List<SourceFrame> describeLocation(String location) {
     return sandbox.getLocations().describeLocation(location).stream()
         .map(
             frame ->

@@ -1,0 +1,122 @@
+package isofarm.sandbox.jvm;
+
+import isofarm.sandbox.guest.GuestThread;
+import isofarm.sandbox.guest.SharedPage;
+import isofarm.sandbox.linux.ProcFiles;
+import isofarm.sandbox.linux.Registers;
+import isofarm.sandbox.namespace.PrivateMounts;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.LocalDateTime;
+import java.util.Objects;
+import java.util.jar.JarFile;
+import java.util.zip.CRC32;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipOutputStream;
+import org.jspecify.annotations.Nullable;
+import org.objectweb.asm.ClassReader;
+import org.objectweb.asm.ClassWriter;
+import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.Type;
+import org.objectweb.asm.commons.ClassRemapper;
+import org.objectweb.asm.commons.Remapper;
+import org.objectweb.asm.commons.SimpleRemapper;
+
+/** The supervisor's side of {@link JavaAgent}. */
+public final class AgentHost {
+  /** The guest path of the agent. */
+  public static final Path JAR = PrivateMounts.SUPERVISOR_DIRECTORY.resolve("agent.jar");
+
+  /** Belongs into JAVA_TOOL_OPTIONS. */
+  public static final String OPTION = "-javaagent:" + JAR;
+
+  private static final int VERSION_OFFSET = 7;
+  private static final int JAVA_8_VERSION = 52;
+
+  private AgentHost() {}
+
+  /** Writes equal bytes on every machine. */
+  public static void writeJar(Path hostPath) throws IOException {
+    String classFile = SiteInserter.AGENT_CLASS + ".class";
+    try (InputStream input =
+            Objects.requireNonNull(AgentHost.class.getResourceAsStream("/" + classFile));
+        ZipOutputStream output = new ZipOutputStream(Files.newOutputStream(hostPath))) {
+      String manifest = "Premain-Class: " + SiteInserter.AGENT_CLASS.replace('/', '.') + "\n";
+      writeEntry(output, JarFile.MANIFEST_NAME, manifest.getBytes(StandardCharsets.UTF_8));
+      ClassWriter writer = new ClassWriter(0);
+      Remapper remapper =
+          new SimpleRemapper(Opcodes.ASM9, Type.getInternalName(Unsafe.class), "sun/misc/Unsafe");
+      new ClassReader(input).accept(new ClassRemapper(writer, remapper), ClassReader.SKIP_DEBUG);
+      byte[] bytes = writer.toByteArray();
+      bytes[VERSION_OFFSET] = JAVA_8_VERSION;
+      writeEntry(output, classFile, bytes);
+    }
+  }
+
+  private static void writeEntry(ZipOutputStream output, String name, byte[] bytes)
+      throws IOException {
+    CRC32 checksum = new CRC32();
+    checksum.update(bytes);
+    ZipEntry entry = new ZipEntry(name);
+    entry.setMethod(ZipEntry.STORED);
+    entry.setSize(bytes.length);
+    entry.setCrc(checksum.getValue());
+    entry.setTimeLocal(LocalDateTime.of(2000, 1, 1, 0, 0));
+    output.putNextEntry(entry);
+    output.write(bytes);
+  }
+
+  /** After execve, blanks {@link #OPTION} for a Java runtime that could not start with it. */
+  public static void prepareProgram(GuestThread thread) {
+    int hostTid = thread.tracee.hostTid;
+    try {
+      Path program = Files.readSymbolicLink(ProcFiles.getPath(hostTid, "exe"));
+      Path release = ProcFiles.getPath(hostTid, "root" + program.resolveSibling("../release"));
+      String modules =
+          Files.isRegularFile(release)
+              ? Files.readString(release, StandardCharsets.ISO_8859_1)
+              : "";
+      if (modules.contains("MODULES=")
+          && !(modules.contains("java.instrument") && modules.contains("jdk.unsupported"))) {
+        blankOption(thread);
+      }
+    } catch (IOException e) {
+      // An unreadable file lists no modules.
+    }
+  }
+
+  private static void blankOption(GuestThread thread) {
+    long stack = thread.tracee.registers.getValue(Registers.RSP);
+    long cursor = stack + Long.BYTES * (thread.memory.readLong(stack) + 2);
+    for (; thread.memory.readLong(cursor) != 0; cursor += Long.BYTES) {
+      long variable = thread.memory.readLong(cursor);
+      int index =
+          StandardCharsets.ISO_8859_1
+              .decode(thread.memory.readAvailableBytes(variable, 4096))
+              .toString()
+              .split("\0", 2)[0]
+              .indexOf(OPTION);
+      if (index >= 0) {
+        thread.memory.writeBytes(
+            variable + index, " ".repeat(OPTION.length()).getBytes(StandardCharsets.UTF_8));
+      }
+    }
+  }
+
+  /** Answers the request that {@code thread} has made since its last stop, if there is one. */
+  public static @Nullable InstrumentedClass answerRequest(SharedPage page, GuestThread thread) {
+    long request = page.takeAgentRequest();
+    if (request == 0 || thread.hasExited()) {
+      return null;
+    }
+    byte[] original = new byte[thread.memory.readInt(request)];
+    thread.memory.readBytes(request + JavaAgent.REQUEST_HEADER_SIZE, original, 0, original.length);
+    InstrumentedClass result = InstrumentedClass.instrumentClass(original);
+    thread.memory.writeBytes(request + JavaAgent.REQUEST_HEADER_SIZE, result.bytes);
+    thread.memory.writeInt(request + Integer.BYTES, result.bytes.length);
+    return result;
+  }
+}

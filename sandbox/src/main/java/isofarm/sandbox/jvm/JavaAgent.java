@@ -1,0 +1,84 @@
+package isofarm.sandbox.jvm;
+
+import isofarm.sandbox.guest.SharedPage;
+import java.lang.instrument.ClassFileTransformer;
+import java.lang.instrument.Instrumentation;
+import java.lang.reflect.Field;
+import java.security.ProtectionDomain;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The only class that runs in guests. It must also run on Java 8, so it has no lambda, no string
+ * concatenation and no nested class, and refers only to constants of other classes.
+ */
+public final class JavaAgent implements ClassFileTransformer {
+  /** A request has the length of the class, the length of the result, and then the bytes. */
+  static final int REQUEST_HEADER_SIZE = 8;
+
+  /** A request has room for a result this many times as long as the class. */
+  static final int MAX_GROWTH = 6;
+
+  private static final Unsafe UNSAFE = findUnsafe();
+
+  private JavaAgent() {}
+
+  private static Unsafe findUnsafe() {
+    try {
+      Field field = Unsafe.class.getDeclaredField("theUnsafe");
+      field.setAccessible(true);
+      return (Unsafe) field.get(null);
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("sun.misc.Unsafe is unavailable", e);
+    }
+  }
+
+  public static void premain(String arguments, Instrumentation instrumentation) {
+    UNSAFE.getInt(SharedPage.SITE_WORD_ADDRESS);
+    instrumentation.addTransformer(new JavaAgent());
+  }
+
+  /** The store has release semantics, so that no compiler merges it with the next. */
+  public static void reachSite(int id) {
+    int offset =
+        UNSAFE.getByte(SharedPage.SITE_TABLE_ADDRESS + (id & (SharedPage.SITE_TABLE_SIZE - 1)));
+    UNSAFE.putOrderedInt(null, SharedPage.SITE_WORD_ADDRESS + offset, id);
+  }
+
+  @Override
+  @SuppressWarnings("ThreadPriorityCheck")
+  public byte @Nullable [] transform(
+      @Nullable ClassLoader loader,
+      @Nullable String name,
+      @Nullable Class<?> redefinedClass,
+      @Nullable ProtectionDomain domain,
+      byte[] bytes) {
+    if (loader == null || domain == null || redefinedClass != null || !canReachAgent(loader)) {
+      return null;
+    }
+    long request = UNSAFE.allocateMemory(REQUEST_HEADER_SIZE + (long) bytes.length * MAX_GROWTH);
+    long arrayOffset = UNSAFE.arrayBaseOffset(byte[].class);
+    long content = request + REQUEST_HEADER_SIZE;
+    UNSAFE.putInt(request, bytes.length);
+    UNSAFE.putInt(request + Integer.BYTES, -1);
+    UNSAFE.copyMemory(bytes, arrayOffset, null, content, bytes.length);
+    UNSAFE.putLongVolatile(null, SharedPage.AGENT_REQUEST_ADDRESS, request);
+    // The supervisor answers at this thread's next stop. A virtual thread's yield causes none, but
+    // repeated reads of the clock do.
+    while (UNSAFE.getIntVolatile(null, request + Integer.BYTES) < 0) {
+      Thread.yield();
+      var unused = System.nanoTime();
+    }
+    byte[] result = new byte[UNSAFE.getInt(request + Integer.BYTES)];
+    UNSAFE.copyMemory(null, content, result, arrayOffset, result.length);
+    UNSAFE.freeMemory(request);
+    return result.length == 0 ? null : result;
+  }
+
+  private static boolean canReachAgent(ClassLoader loader) {
+    try {
+      return Class.forName(JavaAgent.class.getName(), false, loader) == JavaAgent.class;
+    } catch (ClassNotFoundException e) {
+      return false;
+    }
+  }
+}

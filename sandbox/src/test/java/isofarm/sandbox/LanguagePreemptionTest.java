@@ -1,0 +1,150 @@
+package isofarm.sandbox;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import isofarm.sandbox.RaceProgram.Run;
+import isofarm.sandbox.binary.Frame;
+import isofarm.sandbox.jvm.AgentHost;
+import isofarm.sandbox.preempt.Hit;
+import isofarm.sandbox.preempt.SiteKind;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.stream.Stream;
+import javax.tools.ToolProvider;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Preemptions in C++, Go and Java. {@link PreemptionTest} has the behavior that they share. */
+@Timeout(300)
+class LanguagePreemptionTest {
+  private static final Path JAVA = Path.of(System.getProperty("java.home"), "bin", "java");
+
+  @TempDir static Path directory;
+  private static SandboxOptions options;
+
+  @BeforeAll
+  static void compilePrograms() throws Exception {
+    for (String name : List.of("races.cc", "races.go", "Races.java")) {
+      try (InputStream input = Programs.class.getResourceAsStream("/programs/" + name)) {
+        Files.copy(input, directory.resolve(name));
+      }
+    }
+    String go = "GOCACHE=$PWD/cache CGO_ENABLED=0 GOFLAGS= go build ";
+    runShell("g++ -O2 -g -pthread -o cc races.cc");
+    runShell(go + "-o go races.go && " + go + "-ldflags '-s -w' -o stripped-go races.go");
+    assertThat(
+            ToolProvider.getSystemJavaCompiler().run(null, null, null, directory + "/Races.java"))
+        .isZero();
+    options = SandboxOptions.ofSeed(1).withSharedPaths(List.of(directory));
+  }
+
+  private static void runShell(String command) throws Exception {
+    assertThat(Programs.runNatively(directory, List.of("sh", "-c", command)))
+        .isEqualTo(new Programs.Result(0, ""));
+  }
+
+  private static RaceProgram createGoProgram(String file, String caseName) {
+    return new RaceProgram(
+        options, List.of("/usr/bin/env", "GOMAXPROCS=4", directory + "/" + file, caseName));
+  }
+
+  private static RaceProgram createJavaProgram(String caseName) {
+    return new RaceProgram(
+        options,
+        List.of(
+            JAVA.toString(),
+            AgentHost.OPTION,
+            "-XX:+UseSerialGC",
+            "-XX:TieredStopAtLevel=1",
+            "-cp",
+            directory.toString(),
+            "Races",
+            caseName));
+  }
+
+  private static Stream<Frame> findRaces(RaceProgram program, SiteKind kind) throws Exception {
+    return program.tryAllHits(kind).stream()
+        .filter(Run::hasLostUpdate)
+        .map(Run::getApplicationFrame);
+  }
+
+  @Test
+  void cppRaceHasADemangledFunctionOutsideTheStandardLibrary() throws Exception {
+    RaceProgram program = new RaceProgram(options, List.of(directory + "/cc"));
+
+    assertThat(findRaces(program, SiteKind.ATOMIC))
+        .containsExactly(new Frame("storage::Counter::store", directory + "/races.cc", 16, false));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "go, mutex, main.storeCounter, 20",
+    "go, channel, main.incrementWithChannel, 34",
+    "go, atomic, main.incrementWithAtomic, 39",
+    "stripped-go, channel, main.incrementWithChannel, 34"
+  })
+  void otherGoroutineRunsDuringASuspension(String file, String caseName, String function, int line)
+      throws Exception {
+    assertThat(findRaces(createGoProgram(file, caseName), SiteKind.ATOMIC))
+        .singleElement()
+        .satisfies(frame -> assertThat(frame.function()).isEqualTo(function))
+        .satisfies(
+            frame -> assertThat(frame.file() + ":" + frame.line()).endsWith("races.go:" + line));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "method, ATOMIC, 36",
+    "atomic, ATOMIC, 37",
+    "volatile, ATOMIC, 38",
+    "plain, SHARED_ACCESS, 39",
+    "monitor, ATOMIC, 42",
+    "lock, ATOMIC, 48"
+  })
+  void javaRaceIsFoundAtItsLine(String caseName, SiteKind kind, int line) throws Exception {
+    assertThat(findRaces(createJavaProgram(caseName), kind))
+        .contains(new Frame("Races.increment", "Races.java", line, false));
+  }
+
+  @Test
+  void observationChangesNeitherGoNorJava() throws Exception {
+    for (RaceProgram program : List.of(createGoProgram("go", "mutex"), createJavaProgram("lock"))) {
+      List<Hit> hits = new ArrayList<>();
+
+      Run observed = program.observeHits(EnumSet.allOf(SiteKind.class), hits);
+
+      assertThat(hits.stream().map(Hit::threadId).distinct()).hasSizeGreaterThan(1);
+      assertThat(hits).anyMatch(hit -> hit.lockCount() == 1);
+      assertThat(observed.result()).isEqualTo(new Programs.Result(0, "2\n"));
+      assertThat(observed).isEqualTo(program.runProgram(preemptions -> null));
+    }
+  }
+
+  @Test
+  void runtimeWithoutTheAgentsModulesStartsWithoutIt() throws Exception {
+    runShell(JAVA.resolveSibling("jlink") + " --add-modules java.base --output runtime");
+    try (Sandbox sandbox = Sandbox.create(options)) {
+      Programs.Result result =
+          Programs.runCommand(
+              sandbox,
+              "/usr/bin/env",
+              "JAVA_TOOL_OPTIONS=-Xss1m " + AgentHost.OPTION,
+              directory + "/runtime/bin/java",
+              "-cp",
+              directory.toString(),
+              "Races",
+              "plain");
+
+      assertThat(result.exitCode()).isZero();
+      assertThat(result.output()).endsWith("\n2\n");
+    }
+  }
+}
