@@ -22,9 +22,7 @@ public final class ExecutionRules {
 
   /** Returns whether {@code execution: auto} sandboxes some runs, if the set-up check permits. */
   public static boolean permitsSandbox(Campaign campaign) {
-    return campaign.target().execution() == null
-        && findSandboxFault(campaign.target()).isPresent()
-        && findSandboxProblem(campaign).isEmpty();
+    return campaign.target().execution() == null && findSandboxProblem(campaign).isEmpty();
   }
 
   /** Returns which option of {@code campaign} excludes the sandbox. */
