@@ -108,13 +108,22 @@ public final class CrashScanner {
   }
 
   private Optional<ReportFormat> findFormat(String line) {
-    boolean needsSanitizer = isInSanitizerReport();
+    boolean needsSanitizer = isInSanitizerReport() || isTrailingFrame(line);
     for (ReportFormat format : FORMATS) {
       if ((!needsSanitizer || format instanceof Sanitizer) && format.isFirstLine(line)) {
         return Optional.of(format);
       }
     }
     return Optional.empty();
+  }
+
+  /** After the summary of a signal, AddressSanitizer prints where the thread was created. */
+  private boolean isTrailingFrame(String line) {
+    ParsedSection latest = latestSection;
+    return latest != null
+        && latest.section().format() == Sanitizer.ADDRESS
+        && Sanitizer.ADDRESS.explainsExit(1, unindentedLineCount - latest.section().startCount())
+        && NativeFrames.parseFrame(line).isPresent();
   }
 
   private void startSection(ReportFormat format) {
