@@ -6,6 +6,8 @@ apiVersion: kustomize.config.k8s.io/v1beta1
 kind: Kustomization
 namespace: isofarm
 resources: [replicas.yaml, workers.yaml]
+# Without this patch, workers run every database natively:
+# patches: [{path: worker-sandbox.yaml}]
 images:
   - {name: isofarm, newName: isofarm, newTag: latest}
 secretGenerator:

@@ -10,6 +10,7 @@ import threading
 
 PERF_EVENT_OPEN = 298
 FUTURE_CALL = 499
+FALLOC_FL_ZERO_RANGE = 0x10
 
 
 def is_absent(number: int) -> bool:
@@ -25,6 +26,9 @@ def perform_action(name: str) -> str:
         os.path.exists("/proc/sys/kernel/ostype")
     elif name == "exit" or (name == "need" and is_absent(PERF_EVENT_OPEN)) or (name == "future" and is_absent(FUTURE_CALL)):
         os._exit(5)
+    elif name == "zero":
+        if ctypes.CDLL(None).fallocate(os.open("/tmp/file", os.O_RDWR | os.O_CREAT), FALLOC_FL_ZERO_RANGE, ctypes.c_long(0), ctypes.c_long(1)):
+            os._exit(5)
     elif name == "read":
         open("/proc/sys/kernel/ostype").close()
     elif name == "hang":

@@ -126,6 +126,26 @@ class IsolationTest {
   }
 
   @Test
+  void wrapperMayRaiseTheLimitsThatTheSandboxHasLowered() throws Exception {
+    try (Sandbox sandbox = Sandbox.create(SandboxOptions.ofSeed(1))) {
+      assertThat(
+              runShell(
+                  sandbox, "ulimit -n 65536 && ulimit -c unlimited && ulimit -n 99 && ulimit -n"))
+          .isEqualTo(new Programs.Result(0, "99\n"));
+    }
+  }
+
+  @Test
+  void programWithLeakSanitizerCanExit() throws Exception {
+    Path program = Programs.compileProgram(directory, "host", "-fsanitize=address");
+    try (Sandbox sandbox =
+        Sandbox.create(SandboxOptions.ofSeed(1).withSharedPaths(List.of(program)))) {
+      assertThat(Programs.runCommand(sandbox, program.toString(), "thread_order").exitCode())
+          .isZero();
+    }
+  }
+
+  @Test
   void portsAreSeparateFromTheHosts() throws Exception {
     Path server = Programs.compileProgram(directory, "server");
     try (ServerSocket hostSocket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());

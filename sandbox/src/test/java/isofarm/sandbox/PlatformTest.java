@@ -51,6 +51,38 @@ class PlatformTest {
     assertThat(runRestricted("", arguments)).isEqualTo(ChildJvm.runCases(cases));
   }
 
+  /** Runs a JVM without privileges under the shipped profile, less the rules of {@code omitted}. */
+  private static String runUnderProfile(String omitted, List<String> arguments) throws Exception {
+    List<String> command =
+        new ArrayList<>(
+            List.of(
+                "python3",
+                Path.of(PlatformTest.class.getResource("/programs/load_profile.py").toURI())
+                    .toString(),
+                Path.of("../examples/kubernetes/seccomp.json").toAbsolutePath().toString(),
+                omitted,
+                launcher,
+                ""));
+    command.addAll(ChildJvm.createCommand(classPath, arguments.toArray(String[]::new)));
+    return Programs.runNatively(directory, command).output();
+  }
+
+  @Test
+  void shippedSeccompProfileGivesTheSameResults() throws Exception {
+    List<String> cases = ConformanceTest.listCases(directory);
+    List<String> arguments = new ArrayList<>(List.of("run"));
+    arguments.addAll(cases);
+
+    assertThat(runUnderProfile("no rule", arguments)).isEqualTo(ChildJvm.runCases(cases));
+  }
+
+  @Test
+  void profileWithoutTheRulesOfTheSandboxIsNamedAsACause() throws Exception {
+    assertThat(runUnderProfile("sandbox", List.of("probe")))
+        .startsWith("the sandbox cannot create the user, PID, mount and network namespaces")
+        .contains("a seccomp filter restricts isofarm", "seccomp.json");
+  }
+
   /** The first row has what Docker's default profile refuses of the sandbox's calls. */
   @ParameterizedTest
   @CsvSource({

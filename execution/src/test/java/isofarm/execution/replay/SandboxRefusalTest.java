@@ -42,6 +42,7 @@ class SandboxRefusalTest {
   @ParameterizedTest
   @CsvSource({
     "need, perf_event_open",
+    "zero, fallocate",
     "future, system call 499",
     "probe x exit, perf_event_open",
     "probe x x x hang, perf_event_open",

@@ -1,5 +1,6 @@
 package isofarm.sandbox.call;
 
+import static isofarm.sandbox.linux.OpenFlags.O_CLOEXEC;
 import static isofarm.sandbox.linux.OpenFlags.O_CREAT;
 import static isofarm.sandbox.linux.OpenFlags.O_RDWR;
 import static isofarm.sandbox.linux.OpenFlags.O_TRUNC;
@@ -8,6 +9,7 @@ import static isofarm.sandbox.linux.Syscall.BIND;
 import static isofarm.sandbox.linux.Syscall.CHDIR;
 import static isofarm.sandbox.linux.Syscall.CHMOD;
 import static isofarm.sandbox.linux.Syscall.CHOWN;
+import static isofarm.sandbox.linux.Syscall.CLOSE;
 import static isofarm.sandbox.linux.Syscall.COPY_FILE_RANGE;
 import static isofarm.sandbox.linux.Syscall.CREAT;
 import static isofarm.sandbox.linux.Syscall.FALLOCATE;
@@ -50,6 +52,7 @@ import static isofarm.sandbox.linux.Syscall.WRITEV;
 
 import isofarm.sandbox.guest.GuestThread;
 import isofarm.sandbox.guest.Machine;
+import isofarm.sandbox.linux.Libc;
 import isofarm.sandbox.linux.Syscall;
 import isofarm.sandbox.namespace.HostOverlays;
 import isofarm.sandbox.namespace.PrivateMounts;
@@ -66,6 +69,12 @@ import java.util.Objects;
  * Gives the files that a call may change a private layer before it, and a virtual time after it.
  */
 final class FileChanges {
+  /** FALLOC_FL_KEEP_SIZE and FALLOC_FL_PUNCH_HOLE. */
+  private static final int TMPFS_ALLOCATION_MODES = 3;
+
+  private static final int O_DIRECT = 0x4000;
+  private static final int O_TMPFILE = 0x410000;
+
   private final Machine machine;
   private final FileTimes times;
 
@@ -81,8 +90,9 @@ final class FileChanges {
 
   void prepareChanges(GuestThread thread, Syscall call) {
     switch (call) {
-      case WRITE, WRITEV, PWRITE64, PWRITEV, PWRITEV2, FTRUNCATE, FALLOCATE, SENDFILE ->
+      case WRITE, WRITEV, PWRITE64, PWRITEV, PWRITEV2, FTRUNCATE, SENDFILE ->
           prepareWrite(thread, 0);
+      case FALLOCATE -> prepareAllocation(thread);
       case COPY_FILE_RANGE, SPLICE -> prepareWrite(thread, 2);
       case OPEN -> prepareOpen(thread, 1);
       case OPENAT -> prepareOpen(thread, 2);
@@ -137,7 +147,24 @@ final class FileChanges {
     }
   }
 
+  private void prepareAllocation(GuestThread thread) {
+    if ((thread.getIntArgument(1) & ~TMPFS_ALLOCATION_MODES) != 0) {
+      machine.refusals.recordRefusal(thread, "a mode of fallocate that tmpfs lacks");
+    }
+    prepareWrite(thread, 0);
+  }
+
+  /** Before Linux 6.6, tmpfs refuses O_DIRECT. */
+  private static boolean supportsDirectAccess(Path directory) {
+    int descriptor = Libc.open(directory.toString(), O_TMPFILE | O_RDWR | O_DIRECT | O_CLOEXEC);
+    return descriptor >= 0 && Libc.callKernel(CLOSE, descriptor, 0, 0, 0) == 0;
+  }
+
   private void prepareOpen(GuestThread thread, int flagsIndex) {
+    if ((thread.getIntArgument(flagsIndex) & O_DIRECT) != 0
+        && !supportsDirectAccess(machine.init.getHostPath(PrivateMounts.SUPERVISOR_DIRECTORY))) {
+      machine.refusals.recordRefusal(thread, "O_DIRECT, which the tmpfs of this kernel lacks");
+    }
     if ((thread.getIntArgument(flagsIndex) & (O_WRONLY | O_RDWR | O_CREAT | O_TRUNC)) != 0) {
       preparePath(
           thread,

@@ -1,6 +1,7 @@
 package isofarm.sandbox.call;
 
 import static isofarm.sandbox.linux.Errno.EINVAL;
+import static isofarm.sandbox.linux.Errno.EPERM;
 import static isofarm.sandbox.linux.Syscall.GETCPU;
 import static isofarm.sandbox.linux.Syscall.GETPRIORITY;
 import static isofarm.sandbox.linux.Syscall.GETRANDOM;
@@ -27,6 +28,7 @@ import isofarm.sandbox.guest.GuestThread;
 import isofarm.sandbox.guest.Machine;
 import isofarm.sandbox.linux.Libc;
 import isofarm.sandbox.linux.Tracer;
+import isofarm.sandbox.namespace.InitProcess;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 
@@ -62,7 +64,18 @@ final class MachineCalls {
         SCHED_SETPARAM,
         IOPRIO_SET,
         IOPRIO_GET);
-    table.addKernelCalls(SCHED_GET_PRIORITY_MAX, SCHED_GET_PRIORITY_MIN, PRLIMIT64, SETRLIMIT);
+    table.addKernelCalls(SCHED_GET_PRIORITY_MAX, SCHED_GET_PRIORITY_MIN);
+    table.addHandler(thread -> exchangeLimit(thread, thread.getIntArgument(0)), SETRLIMIT);
+    table.addHandler(thread -> exchangeLimit(thread, thread.getIntArgument(1)), PRLIMIT64);
+  }
+
+  /** The sandbox has lowered two hard limits, so raising those succeeds without an effect. */
+  private static long exchangeLimit(GuestThread thread, int resource) {
+    long result = thread.executeCall();
+    return result == -EPERM
+            && (resource == InitProcess.RLIMIT_CORE || resource == InitProcess.RLIMIT_NOFILE)
+        ? 0
+        : result;
   }
 
   private static long getRandomBytes(GuestThread thread) {

@@ -8,7 +8,9 @@ import static isofarm.sandbox.linux.Signals.SIGCHLD;
 import static isofarm.sandbox.linux.Signals.SIGKILL;
 import static isofarm.sandbox.linux.Signals.SIGRTMAX;
 import static isofarm.sandbox.linux.Syscall.CHDIR;
+import static isofarm.sandbox.linux.Syscall.CLOSE;
 import static isofarm.sandbox.linux.Syscall.CLOSE_RANGE;
+import static isofarm.sandbox.linux.Syscall.DUP2;
 import static isofarm.sandbox.linux.Syscall.EXECVE;
 import static isofarm.sandbox.linux.Syscall.GETEGID;
 import static isofarm.sandbox.linux.Syscall.GETEUID;
@@ -16,6 +18,7 @@ import static isofarm.sandbox.linux.Syscall.IOCTL;
 import static isofarm.sandbox.linux.Syscall.KILL;
 import static isofarm.sandbox.linux.Syscall.OPEN;
 import static isofarm.sandbox.linux.Syscall.PERSONALITY;
+import static isofarm.sandbox.linux.Syscall.PIPE;
 import static isofarm.sandbox.linux.Syscall.PRCTL;
 import static isofarm.sandbox.linux.Syscall.PRLIMIT64;
 import static isofarm.sandbox.linux.Syscall.RT_SIGACTION;
@@ -52,8 +55,9 @@ public final class InitProcess {
 
   private static final int ADDR_NO_RANDOMIZE = 0x40000;
   private static final int RLIMIT_STACK = 3;
-  private static final int RLIMIT_CORE = 4;
-  private static final int RLIMIT_NOFILE = 7;
+  public static final int RLIMIT_CORE = 4;
+  public static final int RLIMIT_NOFILE = 7;
+  private static final int PR_GET_SECCOMP = 21;
   private static final int SIG_DFL = 0;
   private static final int SIG_IGN = 1;
   private static final String HOST_NAME = "localhost";
@@ -91,8 +95,14 @@ public final class InitProcess {
       installFilter();
     } catch (IOException | SandboxException e) {
       throw new SandboxUnavailableException(
-          "the sandbox cannot " + step + " (" + e.getMessage() + ")");
+          "the sandbox cannot " + step + describeRestriction() + " (" + e.getMessage() + ")");
     }
+  }
+
+  private static String describeRestriction() {
+    return Libc.callKernel(PRCTL, PR_GET_SECCOMP, 0, 0, 0) > 0
+        ? "; a seccomp filter restricts isofarm, and a container needs the profile examples/kubernetes/seccomp.json"
+        : "";
   }
 
   /** Any program would do. This one also ends by itself if the JVM dies before it is traced. */
@@ -141,9 +151,11 @@ public final class InitProcess {
     long socket = init.requireCall(SOCKET, 2 /* AF_INET */, 2 /* SOCK_DGRAM */, 0);
     init.requireCall(IOCTL, socket, 0x8914, init.putLongs('l' | 'o' << 8, 0, 1, 0, 0));
     init.requireCall(CLOSE_RANGE, 0, 0xffffffffL, 0);
-    for (int descriptor = 0; descriptor < 3; descriptor++) {
-      init.requireCall(OPEN, init.putString("/dev/null"), O_RDWR);
-    }
+    // Standard output must not be /dev/null, for which programs such as grep print nothing.
+    init.requireCall(PIPE, init.putLongs(0));
+    init.requireCall(DUP2, 1, 2);
+    init.requireCall(CLOSE, 0);
+    init.requireCall(OPEN, init.putString("/dev/null"), O_RDWR);
     init.requireCall(UMASK, 022);
     // The limit 1 also disables a core_pattern that names a program.
     setLimit(RLIMIT_CORE, 1);
@@ -201,9 +213,12 @@ public final class InitProcess {
   private static long executeProgram(
       CallInjector child, List<String> command, Map<String, String> environment) {
     long arguments = child.putStrings(command);
+    Map<String, String> sortedEnvironment = new TreeMap<>(environment);
+    // LeakSanitizer traces its own process at exit, which a traced process cannot do.
+    sortedEnvironment.merge(
+        "LSAN_OPTIONS", "detect_leaks=0", (options, added) -> options + " " + added);
     long variables =
-        child.putStrings(
-            new TreeMap<>(environment).entrySet().stream().map(Object::toString).toList());
+        child.putStrings(sortedEnvironment.entrySet().stream().map(Object::toString).toList());
     String program = command.get(0);
     if (program.contains("/")) {
       return child.attemptCall(EXECVE, child.putString(program), arguments, variables);
