@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import isofarm.api.campaign.GroupEdit;
 import isofarm.api.campaign.Identifier;
+import isofarm.api.report.BuildSummary;
 import isofarm.api.report.CampaignReport;
 import isofarm.api.report.FindingSummary;
 import isofarm.api.report.GroupSummary;
@@ -66,6 +67,8 @@ class ArchiveSimulationTest {
       // The two farms retest different samples of each group, with the same results.
       for (String id : ids) {
         assertThat(actual.describeVerdict(id)).isEqualTo(expected.describeVerdict(id));
+        actual.checkRegressionRanges(id);
+        expected.checkRegressionRanges(id);
       }
     }
 
@@ -131,11 +134,26 @@ class ArchiveSimulationTest {
           .filter(group -> !group.provisional())
           .map(
               group ->
-                  Arrays.asList(group.title(), group.status(), group.introduced(), group.muted())
+                  Arrays.asList(group.title(), group.status(), group.introduced(), group.muted(), group.anomaly(), group.note(), group.firstCampaignId(), group.verdict(), group.fixedEarlier(), group.decisions().stream().map(each -> List.of(each.failOn(), each.status())).toList())
                       .toString())
           .sorted()
           .forEach(results::add);
       return results;
+    }
+
+    /** A pruned farm can know a wider range, but every build that it names must be right. */
+    void checkRegressionRanges(String campaignId) {
+      for (GroupSummary group : farm.getReport(campaignId).groups()) {
+        if (!group.provisional()) {
+          int bug = Integer.parseInt(group.title().substring("title of bug".length()));
+          assertThat(bugsByCampaignId.get(group.firstBadBuild().campaignId())).contains(bug);
+          for (BuildSummary build : Arrays.asList(group.lastGoodBuild(), group.fixedBuild())) {
+            if (build != null) {
+              assertThat(bugsByCampaignId.get(build.campaignId())).doesNotContain(bug);
+            }
+          }
+        }
+      }
     }
 
     int countRecords() {
