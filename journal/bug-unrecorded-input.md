@@ -23,10 +23,11 @@ runs with today's input and so reproduces today's bug, whatever the hashes say. 
 So behavior now overrules the hash, in both directions and for every kind of input:
 
 - **An added bug.** An acceptance does not cover a finding whose fingerprint its campaign never sighted, if the finding's own campaign sighted it in
-  too many runs (`SightingComparison`). With k such runs, and a share s of the commits of both campaigns, equal rates give that with probability s^k.
-  The bound is 1% if the accepted campaign was clean, and is divided by the number of its fingerprints otherwise. s is at least 0.2, because a bug can depend on the kind of
-  a run and not on its length, and a race or fault gets ten times its commits. So it takes 3 to 7 runs after a clean night of equal length.
-  Campaigns with a narrower search, and those of an earlier release, are no evidence.
+  too many runs (`SightingComparison`). Two tests must both reject equal rates: one per commit, in which ten sightings count as one event, and
+  Fisher's test per run, since a bug can depend on the kind of a run. The bound is 5% after a clean campaign, and 1e-4 otherwise. A race or fault may be ten times as frequent.
+  Three runs with a flood thus suffice after a clean night of three runs.
+  Campaigns with a narrower search, and those of an earlier release, are no evidence. Nor are sightings that a recorded change explains: the oracle found an old bug that
+  stayed introduced because an added one had flooded its fingerprint.
 - **A fix.** One case of each bug is retested on an unchanged build. If a case that failed in every replay, and needs no race, fault or sleep, is absent, the campaign gets
   a build id of its own.
 - **A fix together with a changed build.** The control then passes too, which gave exit code 3 on every later night. From the second time, the case is undecidable and lapses.
@@ -36,7 +37,7 @@ costs 5 s. An unopened data file counts with its hash if its name occurs in the 
 
 | Also considered | Why not |
 |---|---|
-| Fisher's test on runs | A minute on four loaded cores had 7 runs, of very different lengths. |
+| Counting only runs with a sighting, against the share of commits | My first version. On overloaded cores, a clean night of 396 commits in 10 runs was followed by one of 496 commits whose 4 runs all failed. That gave 9.5%, and exit code 0. |
 | Pinning the variables whose names occur in the build | `$BUILD_NUMBER` or `$TMPDIR` in a script would make the muted build unusable every night. In a cluster, the variables are those of each worker, not of the submitter. |
 | Running the accepted campaign's seeds again | Exact for plain runs, but it costs as much as that campaign, and seeds do not fix native races. |
 

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param index orders the campaigns; indexes need not be consecutive
  * @param commitCount the transactions that its fuzzing committed
  * @param isComplete whether it finished with enough work for exit code 0
+ * @param sightingCounts by fingerprint
  * @param sightingRunCounts the number of runs with a sighting, by fingerprint
  * @param hasAllSightings whether {@code sightingRunCounts} lacks no fingerprint that the present
  *     search and checker would have given
@@ -22,8 +23,10 @@ public record CampaignFacts(
     int index,
     BuildId build,
     Guarantee guarantee,
+    long runCount,
     long commitCount,
     boolean isComplete,
+    Map<String, Long> sightingCounts,
     Map<String, Long> sightingRunCounts,
     boolean hasAllSightings,
     @Nullable Set<String> openRetestIds,

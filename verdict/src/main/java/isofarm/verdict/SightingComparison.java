@@ -6,11 +6,13 @@ package isofarm.verdict;
  * no replay can show that. journal/bug-unrecorded-input.md gives the reasons for the constants.
  */
 final class SightingComparison {
-  /** Divided among the fingerprints of the waived campaign, which estimate the number of tests. */
-  private static final double ERROR_PROBABILITY = 0.01;
+  private static final double CLEAN_BUILD_ERROR_PROBABILITY = 0.05;
 
-  /** Some bugs depend on the kind of a run and not on its length, so two runs never suffice. */
-  private static final double MINIMUM_COMMIT_SHARE = 0.2;
+  /** The known bugs of a build give new fingerprints on every night, each of which is a test. */
+  private static final double ERROR_PROBABILITY = 1e-4;
+
+  /** One wrong write can be sighted by each later read of its key. */
+  private static final int SIGHTINGS_PER_EVENT = 10;
 
   private final CampaignSequence campaigns;
   private final SearchComparison searches;
@@ -22,7 +24,8 @@ final class SightingComparison {
 
   /**
    * Returns whether the waived campaign did not sight the finding, although it would have at the
-   * rate of the finding's own campaign. This is the conditional test for two Poisson rates.
+   * rate of the finding's own campaign. A bug can depend on the number of commits or on the kind of
+   * a run, so both the conditional test for two Poisson rates and Fisher's exact test must say so.
    */
   boolean contradictsWaivedCampaign(FindingHistory history, Waiver waiver) {
     CampaignFacts waived = campaigns.getCampaign(campaigns.getPosition(waiver.campaignIndex()));
@@ -34,15 +37,23 @@ final class SightingComparison {
         || origin.index() <= waived.index()) {
       return false;
     }
-    double commitCount =
-        origin.commitCount()
-            * (history.finding.dependsOnTiming() ? WaiverRule.TIMING_RATE_FACTOR : 1);
-    double share = (commitCount + 1) / (commitCount + 1 + waived.commitCount());
-    double probability =
-        Math.pow(
-            Math.max(MINIMUM_COMMIT_SHARE, share),
-            origin.sightingRunCounts().getOrDefault(fingerprint, 0L));
-    return probability <= ERROR_PROBABILITY / (1 + waived.sightingRunCounts().size())
+    long hitCount = origin.sightingRunCounts().getOrDefault(fingerprint, 0L);
+    long eventCount =
+        Math.max(
+            hitCount, origin.sightingCounts().getOrDefault(fingerprint, 0L) / SIGHTINGS_PER_EVENT);
+    double factor = history.finding.dependsOnTiming() ? WaiverRule.TIMING_RATE_FACTOR : 1;
+    double commitCount = factor * (origin.commitCount() + 1);
+    double commitProbability =
+        Math.pow(commitCount / (commitCount + waived.commitCount()), (double) eventCount);
+    double runProbability = 1;
+    for (long index = 0; index < hitCount && runProbability > ERROR_PROBABILITY; index++) {
+      double runCount = Math.max(1, factor * origin.runCount() - index);
+      runProbability *= runCount / (runCount + waived.runCount());
+    }
+    return Math.max(commitProbability, runProbability)
+            <= (waived.sightingRunCounts().isEmpty()
+                ? CLEAN_BUILD_ERROR_PROBABILITY
+                : ERROR_PROBABILITY)
         && searches.coversGuarantees(waived.index(), origin.index())
         && searches.coversSearch(waived.index(), origin.index());
   }

@@ -89,11 +89,7 @@ final class WaiverRule {
     if (!coverage.isRefuted() && hasEnded(history)) {
       return new Coverage(Reason.ENDED, waiver);
     }
-    if (coverage.isCovered()
-        && waiver.kind() == Waiver.Kind.ACCEPTED
-        && sightings.contradictsWaivedCampaign(history, waiver)
-        && findings.listPeers(history.finding).stream()
-            .noneMatch(peer -> peer.origin.index() == waiver.campaignIndex())) {
+    if (coverage.isCovered() && waiver.kind() == Waiver.Kind.ACCEPTED && hasChanged(history)) {
       return new Coverage(Reason.CHANGED_SINCE, waiver);
     }
     if (coverage.reason() == Reason.NEEDS_REDUCTION && successor.isPresent()) {
@@ -171,6 +167,16 @@ final class WaiverRule {
             ? listedFingerprints.contains(finding.fingerprint())
             : listedKeys.contains(FindingIndex.formatKey(finding))
                 || listedKeys.contains(FindingIndex.formatFingerprintKey(finding)));
+  }
+
+  /** A bug that the stored build lacks can explain the sightings of an old bug's fingerprint. */
+  private boolean hasChanged(FindingHistory history) {
+    return sightings.contradictsWaivedCampaign(history, waiver)
+        && findings.listPeers(history.finding).stream()
+            .noneMatch(peer -> peer.origin.index() == waiver.campaignIndex())
+        && findings.listByFingerprint(history.finding.fingerprint()).stream()
+            .filter(each -> each.failingPositions.get(history.originPosition))
+            .noneMatch(each -> new Coverage(compareBuilds(each), waiver).isRefuted());
   }
 
   private Reason compareBuilds(FindingHistory history) {

@@ -99,18 +99,21 @@ final class ScenarioScript {
     String level = takeOption("isolation", campaign.guarantee.isolation());
     campaign.guarantee = new Guarantee(level, level);
     campaign.commitCount = Long.parseLong(takeOption("commits", "" + campaign.commitCount));
+    campaign.runCount = Long.parseLong(takeOption("seeds", "" + campaign.runCount));
     campaign.searchWidth = Integer.parseInt(takeOption("search", "1"));
     campaign.targetWidth = Integer.parseInt(takeOption("target", "1"));
     campaign.isComplete = takeFlag("complete", true);
     takeList("baseline").forEach(name -> farm.acceptBuild(builds.get(name), campaign));
     takeList("uncompared").forEach(name -> campaign.uncomparedBuilds.add(new BuildId(name)));
     long runCount = Long.parseLong(takeOption("runs", "1"));
+    long sightingCount = Long.parseLong(takeOption("sightings", "" + runCount));
     for (String defects : takeList("finds")) {
       List<Defect> reachedDefects = parseDefects(defects);
       if (build.getRate(reachedDefects.get(0)) == 0) {
         throw new IllegalArgumentException("build " + build.name() + " lacks " + defects);
       }
       farm.addSighting(campaign, reachedDefects, runCount);
+      campaign.sightingCounts.put(reachedDefects.get(0).bug().fingerprint(), sightingCount);
     }
     Gate gate = farm.drainCampaign(campaign, takeConditions());
     if (takeFlag("printed", true)) {

@@ -27,8 +27,10 @@ final class SimulatedFarm {
     final int index;
     final Build build;
     final Map<String, Long> sightingRunCounts = new HashMap<>();
+    final Map<String, Long> sightingCounts = new HashMap<>();
     final Set<BuildId> uncomparedBuilds = new HashSet<>();
     Guarantee guarantee = DEFAULT_GUARANTEE;
+    long runCount = 100;
     long commitCount = DEFAULT_COMMIT_COUNT;
     int searchWidth = 1;
     int targetWidth = 1;
@@ -175,8 +177,10 @@ final class SimulatedFarm {
                         each.index,
                         each.build.getId(),
                         each.guarantee,
+                        each.runCount,
                         each.commitCount,
                         each.isComplete,
+                        each.sightingCounts,
                         each.sightingRunCounts,
                         /* hasAllSightings= */ true,
                         each.openRetestIds,

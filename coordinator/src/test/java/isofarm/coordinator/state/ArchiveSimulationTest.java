@@ -134,7 +134,19 @@ class ArchiveSimulationTest {
           .filter(group -> !group.provisional())
           .map(
               group ->
-                  Arrays.asList(group.title(), group.status(), group.introduced(), group.muted(), group.anomaly(), group.note(), group.firstCampaignId(), group.verdict(), group.fixedEarlier(), group.decisions().stream().map(each -> List.of(each.failOn(), each.status())).toList())
+                  Arrays.asList(
+                          group.title(),
+                          group.status(),
+                          group.introduced(),
+                          group.muted(),
+                          group.anomaly(),
+                          group.note(),
+                          group.firstCampaignId(),
+                          group.verdict(),
+                          group.fixedEarlier(),
+                          group.decisions().stream()
+                              .map(each -> List.of(each.failOn(), each.status()))
+                              .toList())
                       .toString())
           .sorted()
           .forEach(results::add);
