@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Preemptions in C++, Go and Java. {@link PreemptionTest} has the behavior that they share. */
 @Timeout(300)
@@ -128,16 +129,17 @@ class LanguagePreemptionTest {
     }
   }
 
-  @Test
-  void runtimeWithoutTheAgentsModulesStartsWithoutIt() throws Exception {
-    runShell(JAVA.resolveSibling("jlink") + " --add-modules java.base --output runtime");
+  @ParameterizedTest
+ @ValueSource(strings = {"java.base", "java.instrument"})
+ void runtimeWithoutTheAgentsModulesStartsWithoutIt(String module) throws Exception {
+    runShell(JAVA.resolveSibling("jlink") + " --add-modules " + module + " --output " + module);
     try (Sandbox sandbox = Sandbox.create(options)) {
       Programs.Result result =
           Programs.runCommand(
               sandbox,
               "/usr/bin/env",
               "JAVA_TOOL_OPTIONS=-Xss1m " + AgentHost.OPTION,
-              directory + "/runtime/bin/java",
+              directory + "/" + module + "/bin/java",
               "-cp",
               directory.toString(),
               "Races",

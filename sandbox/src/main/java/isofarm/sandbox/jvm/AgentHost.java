@@ -11,6 +11,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDateTime;
+import java.util.Map;
 import java.util.Objects;
 import java.util.jar.JarFile;
 import java.util.zip.CRC32;
@@ -42,13 +43,13 @@ public final class AgentHost {
   public static void writeJar(Path hostPath) throws IOException {
     String classFile = SiteInserter.AGENT_CLASS + ".class";
     try (InputStream input =
-            Objects.requireNonNull(AgentHost.class.getResourceAsStream("/" + classFile));
+            Objects.requireNonNull(AgentHost.class.getResourceAsStream("JavaAgent.class"));
         ZipOutputStream output = new ZipOutputStream(Files.newOutputStream(hostPath))) {
       String manifest = "Premain-Class: " + SiteInserter.AGENT_CLASS.replace('/', '.') + "\n";
       writeEntry(output, JarFile.MANIFEST_NAME, manifest.getBytes(StandardCharsets.UTF_8));
       ClassWriter writer = new ClassWriter(0);
       Remapper remapper =
-          new SimpleRemapper(Opcodes.ASM9, Type.getInternalName(Unsafe.class), "sun/misc/Unsafe");
+          new SimpleRemapper(Opcodes.ASM9, Map.of(Type.getInternalName(Unsafe.class), "sun/misc/Unsafe", Type.getInternalName(JavaAgent.class), SiteInserter.AGENT_CLASS));
       new ClassReader(input).accept(new ClassRemapper(writer, remapper), ClassReader.SKIP_DEBUG);
       byte[] bytes = writer.toByteArray();
       bytes[VERSION_OFFSET] = JAVA_8_VERSION;
@@ -80,7 +81,7 @@ public final class AgentHost {
               ? Files.readString(release, StandardCharsets.ISO_8859_1)
               : "";
       if (modules.contains("MODULES=")
-          && !(modules.contains("java.instrument") && modules.contains("jdk.unsupported"))) {
+          && !modules.contains("java.instrument")) {
         blankOption(thread);
       }
     } catch (IOException e) {

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * The only class that runs in guests. It must also run on Java 8, so it has no lambda, no string
  * concatenation and no nested class, and refers only to constants of other classes.
  */
+@SuppressWarnings("NullAway")
 public final class JavaAgent implements ClassFileTransformer {
   /** A request has the length of the class, the length of the result, and then the bytes. */
   static final int REQUEST_HEADER_SIZE = 8;
@@ -18,23 +19,28 @@ public final class JavaAgent implements ClassFileTransformer {
   /** A request has room for a result this many times as long as the class. */
   static final int MAX_GROWTH = 6;
 
-  private static final Unsafe UNSAFE = findUnsafe();
+  /** Null if the application's modules or the JVM's options forbid its use. */
+  private static final Unsafe UNSAFE;
 
-  private JavaAgent() {}
-
-  private static Unsafe findUnsafe() {
+  static {
+    Object unsafe;
     try {
       Field field = Unsafe.class.getDeclaredField("theUnsafe");
       field.setAccessible(true);
-      return (Unsafe) field.get(null);
-    } catch (ReflectiveOperationException e) {
-      throw new LinkageError("sun.misc.Unsafe is unavailable", e);
+      unsafe = field.get(null);
+      ((Unsafe) unsafe).getInt(SharedPage.SITE_WORD_ADDRESS);
+    } catch (ReflectiveOperationException | RuntimeException | LinkageError e) {
+      unsafe = null;
     }
+    UNSAFE = (Unsafe) unsafe;
   }
 
+  private JavaAgent() {}
+
   public static void premain(String arguments, Instrumentation instrumentation) {
-    UNSAFE.getInt(SharedPage.SITE_WORD_ADDRESS);
-    instrumentation.addTransformer(new JavaAgent());
+    if (UNSAFE != null) {
+      instrumentation.addTransformer(new JavaAgent());
+    }
   }
 
   /** The store has release semantics, so that no compiler merges it with the next. */
