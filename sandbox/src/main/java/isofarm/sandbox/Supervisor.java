@@ -96,7 +96,9 @@ final class Supervisor implements AutoCloseable {
         () -> {
           Tracee tracee =
               machine.init.startProgram(
-                  options.command(), options.environment(), options.workingDirectory());
+                  options.command(),
+                  AgentHost.addOption(options.environment()),
+                  options.workingDirectory());
           GuestThread thread = machine.processes.addFirstProcess(node, tracee);
           VirtualFile output = new OutputFile(options.output());
           thread.process.descriptors.setFile(1, output, false);

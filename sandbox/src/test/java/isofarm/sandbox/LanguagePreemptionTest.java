@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import isofarm.sandbox.RaceProgram.Run;
 import isofarm.sandbox.binary.Frame;
-import isofarm.sandbox.jvm.AgentHost;
 import isofarm.sandbox.preempt.Hit;
 import isofarm.sandbox.preempt.SiteKind;
 import java.io.InputStream;
@@ -62,7 +61,6 @@ class LanguagePreemptionTest {
         options,
         List.of(
             JAVA.toString(),
-            AgentHost.OPTION,
             "-XX:+UseSerialGC",
             "-XX:TieredStopAtLevel=1",
             "-cp",
@@ -130,15 +128,13 @@ class LanguagePreemptionTest {
   }
 
   @ParameterizedTest
- @ValueSource(strings = {"java.base", "java.instrument"})
- void runtimeWithoutTheAgentsModulesStartsWithoutIt(String module) throws Exception {
+  @ValueSource(strings = {"java.base", "java.instrument"})
+  void runtimeWithoutTheAgentsModulesStartsWithoutIt(String module) throws Exception {
     runShell(JAVA.resolveSibling("jlink") + " --add-modules " + module + " --output " + module);
     try (Sandbox sandbox = Sandbox.create(options)) {
       Programs.Result result =
           Programs.runCommand(
               sandbox,
-              "/usr/bin/env",
-              "JAVA_TOOL_OPTIONS=-Xss1m " + AgentHost.OPTION,
               directory + "/" + module + "/bin/java",
               "-cp",
               directory.toString(),

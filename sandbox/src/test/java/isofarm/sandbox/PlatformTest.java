@@ -12,6 +12,9 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.objectweb.asm.ClassReader;
+import org.objectweb.asm.commons.Remapper;
+import org.objectweb.asm.tree.ClassNode;
 
 /** Runs a JVM with fewer rights than the test has. */
 @Timeout(300)
@@ -25,7 +28,14 @@ class PlatformTest {
   static void prepareDirectory() throws Exception {
     launcher = Programs.compileProgram(directory, "restrict").toString();
     List<String> entries = new ArrayList<>();
-    for (Class<?> type : List.of(Sandbox.class, ChildJvm.class, Native.class)) {
+    for (Class<?> type :
+        List.of(
+            Sandbox.class,
+            ChildJvm.class,
+            Native.class,
+            ClassReader.class,
+            ClassNode.class,
+            Remapper.class)) {
       Path source = Path.of(type.getProtectionDomain().getCodeSource().getLocation().toURI());
       entries.add(directory.resolve("entry" + entries.size()).toString());
       Programs.runNatively(

@@ -30,7 +30,10 @@ record RaceProgram(SandboxOptions options, List<String> command) {
   Run runProgram(Function<Preemptions, Preemption> arming) throws Exception {
     try (Sandbox sandbox = Sandbox.create(options)) {
       Preemption preemption = arming.apply(sandbox.getPreemptions());
-      Programs.Result result = Programs.runCommand(sandbox, command.toArray(String[]::new));
+      Programs.Result output = Programs.runCommand(sandbox, command.toArray(String[]::new));
+      Programs.Result result =
+          new Programs.Result(
+              output.exitCode(), output.output().replaceFirst("Picked up .*\n", ""));
       Hit hit = preemption == null ? null : preemption.getHit();
       return new Run(
           result,

@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.time.LocalDateTime;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.jar.JarFile;
 import java.util.zip.CRC32;
 import java.util.zip.ZipEntry;
@@ -31,13 +32,19 @@ public final class AgentHost {
   /** The guest path of the agent. */
   public static final Path JAR = PrivateMounts.SUPERVISOR_DIRECTORY.resolve("agent.jar");
 
-  /** Belongs into JAVA_TOOL_OPTIONS. */
-  public static final String OPTION = "-javaagent:" + JAR;
+  private static final String OPTION = "-javaagent:" + JAR;
 
   private static final int VERSION_OFFSET = 7;
   private static final int JAVA_8_VERSION = 52;
 
   private AgentHost() {}
+
+  /** Returns {@code environment} with the option that makes every JVM load the agent. */
+  public static Map<String, String> addOption(Map<String, String> environment) {
+    Map<String, String> result = new TreeMap<>(environment);
+    result.merge("JAVA_TOOL_OPTIONS", OPTION, (existing, added) -> existing + " " + added);
+    return result;
+  }
 
   /** Writes equal bytes on every machine. */
   public static void writeJar(Path hostPath) throws IOException {
@@ -49,7 +56,13 @@ public final class AgentHost {
       writeEntry(output, JarFile.MANIFEST_NAME, manifest.getBytes(StandardCharsets.UTF_8));
       ClassWriter writer = new ClassWriter(0);
       Remapper remapper =
-          new SimpleRemapper(Opcodes.ASM9, Map.of(Type.getInternalName(Unsafe.class), "sun/misc/Unsafe", Type.getInternalName(JavaAgent.class), SiteInserter.AGENT_CLASS));
+          new SimpleRemapper(
+              Opcodes.ASM9,
+              Map.of(
+                  Type.getInternalName(Unsafe.class),
+                  "sun/misc/Unsafe",
+                  Type.getInternalName(JavaAgent.class),
+                  SiteInserter.AGENT_CLASS));
       new ClassReader(input).accept(new ClassRemapper(writer, remapper), ClassReader.SKIP_DEBUG);
       byte[] bytes = writer.toByteArray();
       bytes[VERSION_OFFSET] = JAVA_8_VERSION;
@@ -80,8 +93,7 @@ public final class AgentHost {
           Files.isRegularFile(release)
               ? Files.readString(release, StandardCharsets.ISO_8859_1)
               : "";
-      if (modules.contains("MODULES=")
-          && !modules.contains("java.instrument")) {
+      if (modules.contains("MODULES=") && !modules.contains("java.instrument")) {
         blankOption(thread);
       }
     } catch (IOException e) {

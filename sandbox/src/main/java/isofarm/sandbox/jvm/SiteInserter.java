@@ -33,7 +33,7 @@ import org.objectweb.asm.tree.MethodNode;
 /** Finds the sites of one class. The result depends on nothing but its bytes. */
 final class SiteInserter {
   /** The agent's name in guests, whose class path may contain this module. */
- static final String AGENT_CLASS = "isofarm/agent/JavaAgent";
+  static final String AGENT_CLASS = "isofarm/agent/JavaAgent";
 
   private static final Pattern LIBRARY_CLASS =
       Pattern.compile(

@@ -26,6 +26,11 @@ public final class Choices {
       return minimum + Long.remainderUnsigned(hash, maximum - minimum + 1);
     }
 
+    /** Half of the seeds schedule threads by priorities. */
+    boolean usesPriorities() {
+      return combineKeys(seed, 0) < 0;
+    }
+
     /** Returns random bytes. They do not repeat when the same seed is set again. */
     public byte[] generateBytes(int length) {
       ByteBuffer bytes = ByteBuffer.allocate(length + Long.BYTES);

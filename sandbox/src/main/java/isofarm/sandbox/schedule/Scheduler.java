@@ -24,6 +24,12 @@ public final class Scheduler {
   private static final long MIN_YIELD_DURATION = MICROSECOND;
   private static final long MAX_YIELD_DURATION = 100 * MICROSECOND;
 
+  /** The due delay of a task with the lowest priority. */
+  private static final long MAX_PRIORITY_DELAY = 500 * MICROSECOND;
+
+  /** The mean number of scheduling points between two changes of a task's priority. */
+  private static final int PRIORITY_DURATION = 32;
+
   /** Tasks that are paused together. */
   public final class Group {
     private final List<Task> pausedTasks = new ArrayList<>();
@@ -49,6 +55,7 @@ public final class Scheduler {
   }
 
   private final VirtualClock clock;
+
   private final PriorityQueue<Task> runQueue =
       new PriorityQueue<>(
           Comparator.<Task>comparingLong(task -> task.dueTime)
@@ -82,7 +89,8 @@ public final class Scheduler {
     }
     task = runQueue.remove();
     currentTask = task;
-    remainingSliceLength = task.choices.chooseValue(1, MAX_SLICE_LENGTH);
+    remainingSliceLength =
+        task.choices.usesPriorities() ? 1 : task.choices.chooseValue(1, MAX_SLICE_LENGTH);
     return task;
   }
 
@@ -147,10 +155,20 @@ public final class Scheduler {
     if (task.group.isPaused) {
       task.group.pausedTasks.add(task);
     } else {
-      task.dueTime = clock.getTime() + task.choices.chooseValue(0, MAX_DUE_DELAY);
+      task.dueTime = clock.getTime() + chooseDueDelay(task);
       task.sequenceNumber = enqueueCount++;
       runQueue.add(task);
     }
+  }
+
+  private long chooseDueDelay(Task task) {
+    if (!task.choices.usesPriorities()) {
+      return task.choices.chooseValue(0, MAX_DUE_DELAY);
+    }
+    if (task.priorityDelay < 0 || task.choices.chooseValue(1, PRIORITY_DURATION) == 1) {
+      task.priorityDelay = task.choices.chooseValue(0, MAX_PRIORITY_DELAY);
+    }
+    return task.priorityDelay;
   }
 
   private void dequeueTask(Task task) {

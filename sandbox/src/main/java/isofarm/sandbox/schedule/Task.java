@@ -20,6 +20,10 @@ public abstract class Task {
   boolean isSuspended;
   long dueTime;
   long sequenceNumber;
+
+  /** The due delay that stands for the task's priority; -1 until it is chosen. */
+  long priorityDelay = -1;
+
   VirtualClock.@Nullable Timer wakeTimer;
 
   /** The number of yields since the task last did something else. */

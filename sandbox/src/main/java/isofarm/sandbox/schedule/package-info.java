@@ -8,6 +8,11 @@
  * <p><b>Bounded delay.</b> A thread that becomes runnable draws a due time at most 50 µs ahead, and
  * the earliest due time runs first, for at most 32 scheduling points. So a thread is overtaken only
  * by threads that became runnable within 50 µs after it.
+ *
+ * <p><b>Priorities.</b> Under half of the seeds, a thread keeps one delay of up to 500 µs, and
+ * every scheduling point chooses again. The delay then acts as the priority of PCT (Burckhardt et
+ * al., ASPLOS 2010): a favored thread runs until it blocks, and a starved one only when no other
+ * can or after 500 µs. A thread draws another priority at random points.
  */
 @NullMarked
 package isofarm.sandbox.schedule;

@@ -4,7 +4,6 @@ import isofarm.sandbox.Connection;
 import isofarm.sandbox.Node;
 import isofarm.sandbox.NodeOptions;
 import isofarm.sandbox.Sandbox;
-import isofarm.sandbox.jvm.AgentHost;
 import java.io.ByteArrayOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
@@ -22,8 +21,6 @@ final class SandboxDeployment implements Deployment {
           "/usr/sbin:/usr/bin:/bin",
           "TZ",
           "UTC",
-          "JAVA_TOOL_OPTIONS",
-          Boolean.getBoolean("noAgent") ? "" : AgentHost.OPTION,
           "GOMAXPROCS",
           System.getProperty("goProcessors", "4"));
 
