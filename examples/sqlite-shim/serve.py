@@ -1,5 +1,8 @@
 #!/usr/bin/env python3
-"""Serves SQLite over the target protocol. Usage: serve.py PORT DATA_DIRECTORY. Needs Python 3.11."""
+"""Serves SQLite over the target protocol, with Python 3.11.
+
+Usage: serve.py PORT DATA_DIRECTORY [sync]. With sync, a commit survives a power loss.
+"""
 
 import socketserver
 import sqlite3
@@ -24,7 +27,7 @@ def open_database() -> sqlite3.Connection:
     # timeout=0: SQLite's busy handler retries on a timer, which no schedule could repeat.
     # isolation_level=None: the sqlite3 module must not send a BEGIN of its own.
     database = sqlite3.connect(Path(sys.argv[2], "kv.db"), timeout=0, isolation_level=None)
-    database.execute("PRAGMA synchronous = OFF")
+    database.execute(f"PRAGMA synchronous = {'FULL' if sys.argv[3:] else 'OFF'}")
     # With a cache of 16 pages, a large transaction spills to the log before it commits.
     database.execute("PRAGMA cache_size = 16")
     return database
@@ -95,7 +98,7 @@ class Server(socketserver.ThreadingTCPServer):
 
 
 if __name__ == "__main__":
-    if len(sys.argv) != 3:
+    if len(sys.argv) < 3 or sys.argv[3:] not in ([], ["sync"]):
         sys.exit(__doc__)
     # This connection stays open: closing the last one would checkpoint under an exclusive lock.
     with closing(open_database()) as first_connection:

@@ -17,7 +17,9 @@ public final class ExecutionRules {
 
   /** Returns a fault of {@code target} that no native run can inject. */
   public static Optional<FaultType> findSandboxFault(TargetSpec target) {
-    return target.faults().stream().filter(fault -> fault == FaultType.CLOCK).findFirst();
+    return target.faults().stream()
+        .filter(fault -> fault == FaultType.CLOCK || fault == FaultType.DISK_ERROR)
+        .findFirst();
   }
 
   /** Returns whether {@code execution: auto} sandboxes some runs, if the set-up check permits. */
@@ -45,10 +47,7 @@ public final class ExecutionRules {
     } else if (!search.clientCommand().isEmpty()) {
       return Optional.of("the sandbox cannot serve client_command, which runs in real time");
     }
-    return target.faults().stream()
-        .filter(FaultType::isDiskFault)
-        .findFirst()
-        .map(fault -> "the sandbox cannot inject the fault " + fault);
+    return Optional.empty();
   }
 
   static void checkCampaign(YamlSection root, TargetSpec target, SearchSettings search) {

@@ -14,13 +14,20 @@ public enum FaultType {
   PARTITION,
   /** Holds writes or syncs in a node's data directory. */
   SLOW_DISK,
-  /** A kill that also drops the file data that the node has not synced. */
+  /** A kill that also drops changes that the node has not synced. */
   POWER_LOSS,
+  /** Failing writes and syncs in a node's data directory, which only the sandbox has. */
+  DISK_ERROR,
   /** Steps of a node's wall clock, which only the sandbox has. */
   CLOCK;
 
   public boolean isDiskFault() {
-    return this == SLOW_DISK || this == POWER_LOSS;
+    return this == SLOW_DISK || dropsUnsyncedData();
+  }
+
+  /** Returns whether only a target that syncs each commit can survive this fault. */
+  public boolean dropsUnsyncedData() {
+    return this == POWER_LOSS || this == DISK_ERROR;
   }
 
   @JsonCreator

@@ -93,9 +93,11 @@ final class PlaceholderRules {
     boolean isH2 =
         target.protocol() == Protocol.H2
             || (target.jdbc() != null && target.jdbc().url().startsWith("jdbc:h2:"));
-    if (isH2 && target.faults().contains(FaultType.POWER_LOSS)) {
-      throw root.describeKeyError(
-          "faults", "power-loss does not apply to H2, which has no setting that syncs each commit");
+    for (FaultType fault : target.faults()) {
+      if (isH2 && fault.dropsUnsyncedData()) {
+        throw root.describeKeyError(
+            "faults", fault + " does not apply to H2, which has no setting that syncs each commit");
+      }
     }
     if (target.faults().contains(FaultType.PARTITION) && target.nodes() == 1) {
       throw root.describeKeyError("faults", "partition requires target.nodes above 1");

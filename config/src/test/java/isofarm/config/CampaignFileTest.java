@@ -53,7 +53,7 @@ class CampaignFileTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"faults: [power-loss], power-loss", "client_command: [./client], client_command"})
+  @CsvSource({"client_command: [./client], client_command"})
   void refusesWhatTheSandboxCannotServe(String line, String cause) {
     assertThatThrownBy(() -> readText(MINIMAL + "execution: sandbox\n" + line))
         .isInstanceOf(InvalidInputException.class)
@@ -71,11 +71,25 @@ class CampaignFileTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"faults: [clock]\nexecution: native", "faults: [clock, power-loss]"})
+  @ValueSource(strings = {"faults: [clock]\nexecution: native", "  cores: 2\nfaults: [clock]"})
   void refusesClockWithoutTheSandbox(String lines) {
-    assertThatThrownBy(() -> readText(MINIMAL + lines))
+    assertThatThrownBy(() -> readText(MINIMAL.replace("isolation:", lines + "\nisolation:")))
         .isInstanceOf(InvalidInputException.class)
         .hasMessageContaining("clock needs the sandbox");
+  }
+
+  @Test
+  void refusesDiskErrorWithoutTheSandbox() {
+    assertThatThrownBy(() -> readText(MINIMAL + "faults: [disk-error]\nexecution: native"))
+        .isInstanceOf(InvalidInputException.class)
+        .hasMessageContaining("disk-error needs the sandbox");
+  }
+
+  @Test
+  void permitsEveryDiskFaultInTheSandbox() throws IOException {
+    String lines = "faults: [clock, slow-disk, power-loss, disk-error]";
+
+    assertThat(ExecutionRules.permitsSandbox(readText(MINIMAL + lines))).isTrue();
   }
 
   @Test

@@ -31,11 +31,18 @@ public final class ActionSupport {
         .map(node -> "a step names node " + node + ", but target.nodes is " + spec.nodes());
   }
 
+  static boolean isDiskFault(Action action) {
+    FaultType fault = findFaultType(action);
+    return fault != null && fault.isDiskFault();
+  }
+
   private static @Nullable FaultType findFaultType(Action action) {
     if (action instanceof Action.Kill kill) {
       return kill.losesPower() ? FaultType.POWER_LOSS : FaultType.KILL;
     } else if (action instanceof Action.DiskHold) {
       return FaultType.SLOW_DISK;
+    } else if (action instanceof Action.DiskError || action instanceof Action.RepairDisk) {
+      return FaultType.DISK_ERROR;
     } else if (action instanceof Action.ShiftClock) {
       return FaultType.CLOCK;
     } else if (action instanceof Action.Pause) {

@@ -281,6 +281,9 @@ public final class Executor {
         unsetSteps.put(session.stepIndex, createStep(session, session.reply));
       }
     }
+    if (faults != null) {
+      unsetSteps.putAll(faults.getStepsWithEffects());
+    }
     return steps.createSnapshot(unsetSteps);
   }
 

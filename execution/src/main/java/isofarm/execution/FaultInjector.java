@@ -22,6 +22,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -41,6 +42,7 @@ final class FaultInjector implements FaultState {
 
   private final SplitNodes splitNodes = new SplitNodes();
   private final StepKeys stepKeys = new StepKeys();
+  private final FaultEffects effects = new FaultEffects();
   private final BitSet unrecoveredNodes = new BitSet();
 
   /** By node. Its connection to each peer may be stale after a fault, and fail one statement. */
@@ -87,6 +89,9 @@ final class FaultInjector implements FaultState {
     if (!action.listNodes().isEmpty()) {
       markLogs(stepIndex, action.getName());
     }
+    if (action instanceof Action.NodeAction fault && ActionSupport.isDiskFault(action)) {
+      deployment.getDisk(fault.node()).setEffectListener(effects.createListener(stepIndex, action));
+    }
     if (action instanceof Action.Connect connect) {
       driver.connectSession(session, connect.node());
       hasNewConnection = true;
@@ -97,6 +102,13 @@ final class FaultInjector implements FaultState {
       holdDisk(hold);
     } else if (action instanceof Action.ReleaseDisk release) {
       releaseDisk(release.node());
+    } else if (action instanceof Action.DiskError error) {
+      recordDisruption();
+      deployment
+          .getDisk(error.node())
+          .failCalls(error.kind(), error.afterCallCount(), limitCallCount(error.callCount()));
+    } else if (action instanceof Action.RepairDisk repair) {
+      repairDisk(repair.node());
     } else if (action instanceof Action.ShiftClock shift) {
       setClockOffset(shift.node(), shift.offsetMillis());
     } else if (action instanceof Action.RestoreClock restore) {
@@ -149,15 +161,14 @@ final class FaultInjector implements FaultState {
           .forEach(session -> session.isKilled = !driver.isConnected(session.number));
     }
     if (action instanceof Action.Kill kill && kill.losesPower()) {
-      deployment.dropUnsyncedData(kill.node());
+      deployment.dropUnsyncedData(kill);
     }
   }
 
   private void holdDisk(Action.DiskHold hold) {
     recordDisruption();
     NodeDisk disk = deployment.getDisk(hold.node());
-    int holdCount =
-        hold.callCount() == Action.DiskHold.ALL_CALLS ? Integer.MAX_VALUE : hold.callCount();
+    int holdCount = limitCallCount(hold.callCount());
     if (hold instanceof Action.HoldWrite) {
       disk.holdWrites(hold.afterCallCount(), holdCount);
     } else {
@@ -170,6 +181,27 @@ final class FaultInjector implements FaultState {
       recordDisruption();
       deployment.getDisk(node).endHold();
     }
+  }
+
+  private static int limitCallCount(int callCount) {
+    return callCount == Action.DiskHold.ALL_CALLS ? Integer.MAX_VALUE : callCount;
+  }
+
+  /** After a failed call, a node may have exited, or refuse work until it is restarted. */
+  private void repairDisk(int node) throws InterruptedException {
+    NodeDisk disk = deployment.getDisk(node);
+    if (disk.hasError()) {
+      recordDisruption();
+      disk.endErrors();
+    }
+    if (disk.hasFailedCall() && getNodeState(node) != NodeState.KILLED) {
+      restartNode(node);
+    }
+  }
+
+  /** Returns the steps of disk faults that have had an effect, with that. */
+  NavigableMap<Integer, Step> getStepsWithEffects() {
+    return effects.getStepsByIndex();
   }
 
   private void setClockOffset(int node, int offsetMillis) {
@@ -231,15 +263,19 @@ final class FaultInjector implements FaultState {
   private void restartSplitNodes() throws InterruptedException {
     for (int node : splitNodes.takeNodes()) {
       if (deployment.getSpec().faultTolerance().restartsSplitNodes()) {
-        // The source does not know of this kill, and goes on using the node's idle sessions.
-        for (int number = 1; number <= sessions.getHighestNumber(); number++) {
-          sessions.getSession(number).isKilled |=
-              driver.isConnected(number) && driver.getNode(number) == node;
-        }
-        executeNodeAction(new Action.Kill(node));
-        executeNodeAction(new Action.Start(node));
+        restartNode(node);
       }
     }
+  }
+
+  private void restartNode(int node) throws InterruptedException {
+    // The source does not know of this kill, and goes on using the node's idle sessions.
+    for (int number = 1; number <= sessions.getHighestNumber(); number++) {
+      sessions.getSession(number).isKilled |=
+          driver.isConnected(number) && driver.getNode(number) == node;
+    }
+    executeNodeAction(new Action.Kill(node));
+    executeNodeAction(new Action.Start(node));
   }
 
   /** The run's own transactions may hold what a probe waits for. Returns whether there was one. */

@@ -2,10 +2,14 @@ package isofarm.sandbox;
 
 import static isofarm.sandbox.linux.Signals.SIGRTMAX;
 
+import isofarm.sandbox.disk.Disk;
 import isofarm.sandbox.guest.GuestNode;
+import isofarm.sandbox.guest.Output;
 import isofarm.sandbox.linux.Signals;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.OptionalInt;
+import java.util.Set;
 
 /** A command and the processes that it starts. */
 public final class Node {
@@ -34,12 +38,15 @@ public final class Node {
     if (isRunning()) {
       throw new IllegalStateException("node " + guest.number + " is already running");
     }
+    if (guest.disk != null) {
+      guest.disk.recoverFiles();
+    }
     tracerThread.runAction(() -> supervisor.startNode(guest, options));
   }
 
   /** Kills all processes of the node, and ends a pause. */
   public void kill() {
-    guest.deferKill(0);
+    guest.deferKill(0, Set.of());
     tracerThread.runUnchecked(() -> supervisor.killNode(guest));
   }
 
@@ -48,7 +55,23 @@ public final class Node {
    * messages to other nodes or to clients, and changes of its files. {@link #kill} cancels that.
    */
   public void killAfterOutputs(int outputCount) {
-    guest.deferKill(outputCount);
+    killAfterOutputs(outputCount, Set.of(Output.values()));
+  }
+
+  /** Like {@link #killAfterOutputs(int)}, but counts only {@code outputs}. */
+  public void killAfterOutputs(int outputCount, Set<Output> outputs) {
+    guest.deferKill(outputCount, outputs);
+  }
+
+  /** Puts {@code guestDirectory}, which must exist, on a modeled disk. Precedes the first start. */
+  public Disk attachDisk(Path guestDirectory) throws IOException {
+    Disk disk =
+        new Disk(
+            guestDirectory,
+            supervisor.machine.init.getHostPath(guestDirectory),
+            supervisor.machine.clock);
+    guest.disk = disk;
+    return disk;
   }
 
   /** Whether {@link #killAfterOutputs} has taken effect since the last {@link #kill}. */

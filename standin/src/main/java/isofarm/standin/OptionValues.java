@@ -49,6 +49,14 @@ final class OptionValues {
     return addresses;
   }
 
+  /** Returns whether {@code text} asks for syncs. */
+  static boolean parseDurability(String text) throws UsageException {
+    if (!text.equals("kill") && !text.equals("power-loss")) {
+      throw new UsageException("--durability must be kill or power-loss, not '" + text + "'");
+    }
+    return text.equals("power-loss");
+  }
+
   static File parseDataDirectory(String text) throws UsageException {
     if (text.isEmpty()) {
       throw new UsageException("--data-dir must name a directory");

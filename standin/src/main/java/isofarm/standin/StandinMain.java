@@ -122,6 +122,6 @@ public final class StandinMain {
   }
 
   private static Disk openDisk(StandinOptions options) {
-    return new DirectoryDisk(requireNonNull(options.dataDirectory));
+    return new DirectoryDisk(requireNonNull(options.dataDirectory), options.syncsFiles);
   }
 }

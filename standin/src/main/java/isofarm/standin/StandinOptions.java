@@ -28,6 +28,7 @@ final class StandinOptions {
   Set<Feature> features = EnumSet.complementOf(EnumSet.noneOf(Feature.class));
   int port;
   @Nullable File dataDirectory;
+  boolean syncsFiles;
   int node;
   int peerPort;
   Election election = Election.FIXED;
@@ -82,6 +83,7 @@ final class StandinOptions {
       case "--election" -> election = OptionValues.parseElection(value);
       case "--peers" -> peers = OptionValues.parsePeers(value);
       case "--data-dir" -> dataDirectory = OptionValues.parseDataDirectory(value);
+      case "--durability" -> syncsFiles = OptionValues.parseDurability(value);
       case "--engine" -> engine = OptionValues.parseEngine(value);
       case "--bug" -> bugs.addAll(OptionValues.parseBugs(value));
       case "--features" -> features = OptionValues.parseFeatures(value);

@@ -1,5 +1,6 @@
 package isofarm.target;
 
+import isofarm.history.step.Action;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -28,13 +29,18 @@ public interface FaultController {
 
   boolean hasClockOffset(int node);
 
-  /** Requires a disk fault, as the next two methods do. */
+  /** Requires a disk fault, as the next three methods do. */
   NodeDisk getDisk(int node);
 
   long countDiskWrites();
 
-  /** Completes the power loss of {@code node}, which was killed. */
-  void dropUnsyncedData(int node);
+  /** Returns whether a node can write in a way that only the sandbox counts. */
+  default boolean hasUncountedWrites() {
+    return false;
+  }
+
+  /** Completes the power loss {@code kill}, at the latest when its node starts again. */
+  void dropUnsyncedData(Action.Kill kill);
 
   /** Lets everything that the nodes have written so far survive a power loss. */
   void markDisksDurable();

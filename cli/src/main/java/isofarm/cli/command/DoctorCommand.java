@@ -5,6 +5,7 @@ import isofarm.cli.ExitCodes;
 import isofarm.config.Campaign;
 import isofarm.config.ExecutionMode;
 import isofarm.config.ExecutionRules;
+import isofarm.config.FaultType;
 import isofarm.execution.doctor.Diagnosis;
 import isofarm.execution.doctor.Doctor;
 import isofarm.history.run.RunMode;
@@ -57,8 +58,17 @@ public final class DoctorCommand implements Callable<Integer> {
     if (ExecutionRules.findSandboxFault(campaign.target()).isPresent()) {
       campaign = campaign.withTarget(RunMode.SANDBOX.selectExecution(campaign.target()));
     }
-    Diagnosis diagnosis;
     CpuAffinity.shareCoreWithTarget(campaign.target());
+    if (campaign.target().faults().stream().anyMatch(FaultType::isDiskFault)
+        && ExecutionRules.permitsSandbox(campaign)) {
+      // The rules must meet the disk model that the campaign's runs will have.
+      try (Target target = Targets.openTemporaryTarget(campaign.target())) {
+        if (new SandboxCheck(target, campaign).awaitProblem() == null) {
+          campaign = campaign.withTarget(RunMode.SANDBOX.selectExecution(campaign.target()));
+        }
+      }
+    }
+    Diagnosis diagnosis;
     try (Target target =
         dataDirectory == null
             ? Targets.openTemporaryTarget(campaign.target())

@@ -58,6 +58,8 @@ record FaultRules(TargetSpec spec) {
                         checkSurvival(
                             client,
                             node -> new Action.HoldWrite(node, 0, Action.DiskHold.ALL_CALLS)));
+            case DISK_ERROR ->
+                new Rule("an acknowledged commit survives a failed write", this::checkWriteError);
             case CLOCK ->
                 new Rule(
                     "the target recovers after a step of its clock",
@@ -88,6 +90,17 @@ record FaultRules(TargetSpec spec) {
 
   private void checkPause(ScriptClient client) throws RuleViolation, InterruptedException {
     checkSurvival(client, Action.Pause::new);
+  }
+
+  private void checkWriteError(ScriptClient client) throws RuleViolation, InterruptedException {
+    String key = client.createKey("k");
+    client.commitWrites(createPut(key, "1"));
+    Action.DiskError error =
+        new Action.DiskError(1, Action.DiskError.Kind.FAIL_WRITE, 0, Action.DiskHold.ALL_CALLS);
+    executeActions(client, Stream.of(error));
+    attemptTransaction(client, 1, createPut(client.createKey("failing"), "1"));
+    executeAndRecover(client, Stream.of(error.createEnd()));
+    expectValueOnAllNodes(client, key);
   }
 
   /** Applies {@code fault} to every node, at most {@code max_faulty_nodes} at a time. */

@@ -3,6 +3,7 @@ package isofarm.execution.doctor;
 import isofarm.base.EnumNames;
 import isofarm.base.InvalidInputException;
 import isofarm.config.Campaign;
+import isofarm.config.ExecutionRules;
 import isofarm.config.FaultType;
 import isofarm.config.TargetSpec;
 import isofarm.history.step.Reply;
@@ -93,7 +94,7 @@ public final class Preflight {
       throws InterruptedException {
     try {
       checkIsolationLevel(client);
-      checkDiskFaults(client, campaign.target());
+      checkDiskFaults(client, campaign);
       if (campaign.search().clientCommand().isEmpty()) {
         boolean usesScans =
             client.getInstance().getInfo().features().contains(Feature.SCAN)
@@ -113,8 +114,9 @@ public final class Preflight {
   }
 
   /** A fault that has no effect would let a campaign pass without testing anything. */
-  private static void checkDiskFaults(ScriptClient client, TargetSpec target)
+  private static void checkDiskFaults(ScriptClient client, Campaign campaign)
       throws InterruptedException {
+    TargetSpec target = campaign.target();
     if (target.faults().stream().noneMatch(FaultType::isDiskFault)
         || !(client.getInstance().getDriver() instanceof RoutingDriver driver)) {
       return;
@@ -125,9 +127,13 @@ public final class Preflight {
     }
     long deadlineNanos = driver.getClock().getNanos() + target.statementTimeout().toNanos();
     while (driver.getDeployment().countDiskWrites() == writeCount) {
-      if (driver.getClock().getNanos() - deadlineNanos >= 0) {
+      if (ExecutionRules.permitsSandbox(campaign) && driver.getDeployment().hasUncountedWrites()) {
+        return;
+      } else if (driver.getClock().getNanos() - deadlineNanos >= 0) {
         throw new InvalidInputException(
-            "faults: slow-disk and power-loss need a target that calls write(2) on files in {data_dir}, but a commit caused no such call within statement_timeout; isofarm cannot follow writes through mmap(2) or asynchronous I/O");
+            driver.getDeployment().getSeed().isPresent()
+                ? "faults: disk faults need a target that writes files in {data_dir}, but a commit changed none within statement_timeout"
+                : "faults: slow-disk and power-loss need a target that calls write(2) on files in {data_dir}, but a commit caused no such call within statement_timeout; without the sandbox, isofarm cannot follow writes through mmap(2) or asynchronous I/O");
       }
       driver.getClock().sleepMillis(1);
     }

@@ -47,7 +47,7 @@ public record Timeline(
       List<Integer> sentenceIndexes)
       implements Row {}
 
-  /** Consecutive steps of transactions that the proof does not cite. */
+  /** Consecutive steps of transactions that the proof does not cite, or a remark on the steps. */
   public record Fold(String description) implements Row {}
 
   /**

@@ -1,6 +1,7 @@
 package isofarm.report.timeline;
 
 import isofarm.checker.exact.ExactCheck;
+import isofarm.checker.render.ProofText;
 import isofarm.history.finding.Counterexample;
 import isofarm.history.proof.Anomaly;
 import isofarm.history.proof.Edge;
@@ -253,6 +254,12 @@ final class TimelineBuilder {
       return;
     } else if (!step.isRequest()) {
       addEvent(step.action().startsFault() ? Kind.FAULT : Kind.STATEMENT, stepIndex, "");
+      step.effects()
+          .forEach(
+              effect ->
+                  rows.add(
+                      new Timeline.Fold(
+                          "step " + (stepIndex + 1) + " " + ProofText.escapeBytes(effect))));
       return;
     }
     Verb verb = step.request().verb();

@@ -5,6 +5,8 @@ import static isofarm.sandbox.call.CallHandler.PASS_THROUGH;
 import isofarm.sandbox.linux.Syscall;
 import java.util.EnumMap;
 import java.util.Map;
+import java.util.Objects;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** The handler of each system call. */
@@ -22,6 +24,11 @@ final class CallTable {
   /** Adds calls that are scheduling points and part of the trace, but need no emulation. */
   void addKernelCalls(Syscall... calls) {
     addHandler(thread -> PASS_THROUGH, calls);
+  }
+
+  /** Replaces the handler of {@code call} by what {@code wrapper} makes of it. */
+  void wrapHandler(Syscall call, UnaryOperator<CallHandler> wrapper) {
+    handlers.put(call, wrapper.apply(Objects.requireNonNull(handlers.get(call))));
   }
 
   @Nullable CallHandler findHandler(Syscall call) {

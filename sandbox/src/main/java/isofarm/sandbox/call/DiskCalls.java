@@ -1,8 +1,5 @@
 package isofarm.sandbox.call;
 
-import static isofarm.sandbox.call.CallHandler.BUSY;
-import static isofarm.sandbox.linux.Errno.EBADF;
-import static isofarm.sandbox.linux.Errno.EINVAL;
 import static isofarm.sandbox.linux.Syscall.CHMOD;
 import static isofarm.sandbox.linux.Syscall.CHOWN;
 import static isofarm.sandbox.linux.Syscall.CREAT;
@@ -11,10 +8,8 @@ import static isofarm.sandbox.linux.Syscall.FCHMOD;
 import static isofarm.sandbox.linux.Syscall.FCHMODAT;
 import static isofarm.sandbox.linux.Syscall.FCHOWN;
 import static isofarm.sandbox.linux.Syscall.FCHOWNAT;
-import static isofarm.sandbox.linux.Syscall.FDATASYNC;
 import static isofarm.sandbox.linux.Syscall.FREMOVEXATTR;
 import static isofarm.sandbox.linux.Syscall.FSETXATTR;
-import static isofarm.sandbox.linux.Syscall.FSYNC;
 import static isofarm.sandbox.linux.Syscall.FTRUNCATE;
 import static isofarm.sandbox.linux.Syscall.FUTIMESAT;
 import static isofarm.sandbox.linux.Syscall.LCHOWN;
@@ -37,8 +32,6 @@ import static isofarm.sandbox.linux.Syscall.RMDIR;
 import static isofarm.sandbox.linux.Syscall.SETXATTR;
 import static isofarm.sandbox.linux.Syscall.SYMLINK;
 import static isofarm.sandbox.linux.Syscall.SYMLINKAT;
-import static isofarm.sandbox.linux.Syscall.SYNC;
-import static isofarm.sandbox.linux.Syscall.SYNCFS;
 import static isofarm.sandbox.linux.Syscall.SYNC_FILE_RANGE;
 import static isofarm.sandbox.linux.Syscall.TRUNCATE;
 import static isofarm.sandbox.linux.Syscall.UNLINK;
@@ -46,24 +39,29 @@ import static isofarm.sandbox.linux.Syscall.UNLINKAT;
 import static isofarm.sandbox.linux.Syscall.UTIME;
 import static isofarm.sandbox.linux.Syscall.UTIMENSAT;
 import static isofarm.sandbox.linux.Syscall.UTIMES;
-import static isofarm.sandbox.time.Nanos.MICROSECOND;
 
+import isofarm.sandbox.disk.Disk;
 import isofarm.sandbox.guest.GuestThread;
-import isofarm.sandbox.linux.ProcFiles;
+import isofarm.sandbox.linux.Syscall;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.HashMap;
+import java.util.Map;
 
 /**
  * The calls that change regular files and directories, or make changes durable. The kernel executes
- * the changes. A sync only takes virtual time, since no instance outlives a crash of the host.
+ * the changes. Those in the data directory of a node with a {@link Disk} also pass through that.
  */
 final class DiskCalls {
-  private static final long MIN_SYNC_DURATION = 50 * MICROSECOND;
-  private static final long MAX_SYNC_DURATION = 500 * MICROSECOND;
+  private final CallTable table;
+  private final Map<GuestThread, DiskCall> suspendedCalls = new HashMap<>();
 
-  private DiskCalls() {}
+  private DiskCalls(CallTable table) {
+    this.table = table;
+  }
 
+  /** Must follow the registration of all other handlers. */
   static void registerHandlers(CallTable table) {
-    table.addHandler(DiskCalls::syncFile, FSYNC, FDATASYNC);
-    table.addHandler(DiskCalls::syncFiles, SYNC, SYNCFS);
     table.addKernelCalls(
         PWRITE64,
         PWRITEV,
@@ -104,22 +102,35 @@ final class DiskCalls {
         REMOVEXATTR,
         LREMOVEXATTR,
         FREMOVEXATTR);
+    DiskCalls calls = new DiskCalls(table);
+    SyncCalls.registerHandlers(table, calls);
+    WriteCalls.registerHandlers(calls);
+    DirectoryCalls.registerHandlers(calls);
   }
 
-  private static long syncFile(GuestThread thread) {
-    if (!thread.isRetry && thread.findFile() != null) {
-      return -EINVAL;
+  /** Puts {@code handler} before the handler of each of {@code calls}, for nodes with a disk. */
+  void addHandler(DiskCall.Handler handler, Syscall... calls) {
+    for (Syscall call : calls) {
+      table.wrapHandler(call, inner -> thread -> handleCall(thread, handler, inner));
     }
-    return thread.isRetry
-            || ProcFiles.hasDescriptor(thread.tracee.hostTid, thread.getIntArgument(0))
-        ? syncFiles(thread)
-        : -EBADF;
   }
 
-  private static long syncFiles(GuestThread thread) {
-    if (!thread.isRetry) {
-      thread.setTimeout(thread.choices.chooseValue(MIN_SYNC_DURATION, MAX_SYNC_DURATION));
+  private long handleCall(GuestThread thread, DiskCall.Handler handler, CallHandler inner) {
+    Disk disk = thread.process.node.disk;
+    DiskCall suspended = thread.isRetry ? suspendedCalls.remove(thread) : null;
+    if (disk == null || (thread.isRetry && suspended == null)) {
+      return inner.handleCall(thread);
     }
-    return thread.isTimedOut() ? 0 : BUSY;
+    DiskCall call = suspended == null ? new DiskCall(thread, disk, inner) : suspended;
+    try {
+      long result = suspended == null ? handler.handleCall(call) : call.resumeCall();
+      if (call.isSuspended()) {
+        suspendedCalls.keySet().removeIf(other -> other.process.threads.isEmpty());
+        suspendedCalls.put(thread, call);
+      }
+      return result;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 }

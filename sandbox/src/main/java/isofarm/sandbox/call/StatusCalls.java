@@ -9,6 +9,7 @@ import static isofarm.sandbox.linux.Syscall.STATFS;
 import static isofarm.sandbox.linux.Syscall.STATX;
 import static isofarm.sandbox.time.Nanos.SECOND;
 
+import isofarm.sandbox.disk.Disk;
 import isofarm.sandbox.guest.GuestThread;
 import isofarm.sandbox.guest.SharedPage;
 import isofarm.sandbox.linux.Libc;
@@ -133,6 +134,13 @@ final class StatusCalls {
     ByteBuffer status = thread.memory.readStructure(address, STAT_SIZE);
     int type = status.getInt(MODE_OFFSET) >> 12;
     long time = chooseTime(thread, file, status);
+    Disk disk = thread.process.node.disk;
+    if (disk != null && status.getLong(DEVICE_OFFSET) == times.privateDevice) {
+      status.putLong(
+          LINK_COUNT_OFFSET,
+          status.getLong(LINK_COUNT_OFFSET)
+              - disk.countRetainedLinks(status.getLong(INODE_OFFSET)));
+    }
     putTime(status, MODIFICATION_TIME_OFFSET, time);
     putTime(status, CHANGE_TIME_OFFSET, time);
     putTime(status, ACCESS_TIME_OFFSET, FileTimes.DEFAULT_TIME);

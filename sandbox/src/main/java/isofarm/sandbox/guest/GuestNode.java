@@ -1,5 +1,6 @@
 package isofarm.sandbox.guest;
 
+import isofarm.sandbox.disk.Disk;
 import isofarm.sandbox.schedule.Choices;
 import isofarm.sandbox.schedule.Scheduler;
 import isofarm.sandbox.time.NodeClock;
@@ -7,6 +8,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.Queue;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** The processes that one command has started, and the state that they share. */
 public final class GuestNode {
@@ -23,7 +26,11 @@ public final class GuestNode {
   /** The outputs after which the node is killed; 0 if no kill is deferred. */
   private int outputCountBeforeKill;
 
+  private Set<Output> countedOutputs = Set.of();
   private boolean hasReachedKill;
+
+  /** Null if no fault needs a model of the node's data directory. */
+  public @Nullable Disk disk;
 
   public GuestNode(Machine machine, int number) {
     this.number = number;
@@ -31,21 +38,29 @@ public final class GuestNode {
     group = machine.scheduler.createGroup();
     choices = machine.choices;
     nodesToKill = machine.nodesToKill;
-    machine.network.setSendListener(number, this::recordOutput);
+    machine.network.setSendListener(number, () -> recordOutput(Output.OTHER));
   }
 
-  /** Has the node killed after {@code outputCount} further outputs; 0 cancels that. */
-  public void deferKill(int outputCount) {
+  /** Has the node killed after {@code outputCount} further {@code outputs}; 0 cancels that. */
+  public void deferKill(int outputCount, Set<Output> outputs) {
+    countedOutputs = outputs;
     outputCountBeforeKill = outputCount;
     hasReachedKill = false;
   }
 
-  /** Counts a message that the node has sent, or a change of its files. */
-  public void recordOutput() {
-    if (outputCountBeforeKill > 0 && --outputCountBeforeKill == 0) {
+  /**
+   * Counts a message that the node has sent, or a change of its files. Returns whether the kill is
+   * due.
+   */
+  public boolean recordOutput(Output output) {
+    if (outputCountBeforeKill > 0
+        && countedOutputs.contains(output)
+        && --outputCountBeforeKill == 0) {
       hasReachedKill = true;
       nodesToKill.add(this);
+      return true;
     }
+    return false;
   }
 
   /** Whether the node has made the outputs of the latest {@link #deferKill}. */

@@ -7,10 +7,14 @@ import java.util.List;
 
 /** One kind of fault. The {@link Outage} decides when the faults start and end. */
 interface FaultKind {
-  static FaultKind forType(FaultType type, TargetSpec target) {
+  static FaultKind forType(FaultType type, TargetSpec target, boolean isSandboxed) {
     return switch (type) {
       case KILL -> new KillFault(/* losesPower= */ false);
-      case POWER_LOSS -> new KillFault(/* losesPower= */ true);
+      case POWER_LOSS -> {
+        FaultKind kills = new KillFault(/* losesPower= */ true);
+        yield isSandboxed ? new PowerLossFault(kills) : kills;
+      }
+      case DISK_ERROR -> new DiskErrorFault();
       case SLOW_DISK -> new SlowDiskFault();
       case CLOCK -> new ClockFault(target);
       case PAUSE -> new PauseFault();

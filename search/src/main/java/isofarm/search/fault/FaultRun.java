@@ -1,5 +1,6 @@
 package isofarm.search.fault;
 
+import isofarm.config.FaultType;
 import isofarm.config.TargetSpec;
 import isofarm.execution.FaultState;
 import isofarm.execution.Release;
@@ -19,9 +20,13 @@ final class FaultRun {
   /** After this many probes in a row without a leader, the target is taken to have none. */
   private static final int LEADER_ATTEMPT_COUNT = 2;
 
+  /** The other outages overlap disk faults with open transactions and with other faults. */
+  private static final int DISK_OUTAGE_PERCENT = 75;
+
   final Load load;
   final OutageTimer timer;
   final SeededRandom random;
+  final List<FaultType> types;
   final List<FaultKind> kinds;
   final List<String> tasks;
   final int maxFaultyNodeCount;
@@ -48,10 +53,22 @@ final class FaultRun {
     this.load = load;
     this.random = random;
     timer = new OutageTimer(load, state, target.statementTimeout(), timeouts);
-    kinds = target.faults().stream().map(type -> FaultKind.forType(type, target)).toList();
+    types = target.faults();
+    kinds =
+        types.stream().map(type -> FaultKind.forType(type, target, state.isSandboxed())).toList();
     maxFaultyNodeCount = target.getMaxFaultyNodeCount();
     restartsSplitNodes = target.faultTolerance().restartsSplitNodes();
     timeoutMillis = (int) Math.min(Integer.MAX_VALUE, target.statementTimeout().toMillis());
+  }
+
+  /**
+   * Returns whether the next outage is a {@link DiskOutage}. Their share follows the listed faults.
+   */
+  boolean drawDiskOutage(SeededRandom faultRandom) {
+    return state.isSandboxed()
+        && types.stream().anyMatch(FaultType::dropsUnsyncedData)
+        && faultRandom.drawElement(types).isDiskFault()
+        && faultRandom.drawChance(DISK_OUTAGE_PERCENT);
   }
 
   int getLeaderOr(int node) {

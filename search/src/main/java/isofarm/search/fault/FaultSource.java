@@ -15,6 +15,7 @@ import isofarm.search.swarm.Settings;
 import isofarm.target.TargetInfo;
 import java.util.List;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Spreads a run's rounds over the nodes, and interrupts them with {@link Outage}s. */
@@ -109,15 +110,21 @@ public final class FaultSource implements StatementSource {
     // From the first outage on, the draws of the load depend on time.
     SeededRandom faultRandom = hasHadOutage ? new SeededRandom(outageSeeds.drawSeed()) : random;
     hasHadOutage = true;
-    Outage outage =
-        new Outage(
-            faultRun, OutageSettings.drawSettings(settings, faultRandom), probes, faultRandom);
-    outage.addInstructions();
+    OutageSettings outageSettings = OutageSettings.drawSettings(settings, faultRandom);
+    Supplier<List<String>> writtenKeys;
+    if (faultRun.drawDiskOutage(faultRandom)) {
+      new DiskOutage(faultRun, outageSettings, probes, faultRandom).addInstructions();
+      writtenKeys = probes::getKeys;
+    } else {
+      Outage outage = new Outage(faultRun, outageSettings, probes, faultRandom);
+      outage.addInstructions();
+      writtenKeys = outage::listWrittenKeys;
+    }
     int timeoutMillis = (int) campaign.target().startTimeout().toMillis();
     load.nodes.forEach(node -> script.addAction(new Action.AwaitRecovery(node, timeoutMillis)));
     faultRun.addLeader();
     load.addCompletion();
-    script.addInstruction(() -> addAudit(outage.listWrittenKeys()));
+    script.addInstruction(() -> addAudit(writtenKeys.get()));
     script.addInstruction(() -> addFaultFreeInterval(outageStartMillis));
     return true;
   }

@@ -23,11 +23,29 @@ public final class FaultSites {
     return site.getStep().action().startsFault() && !makesNodeUnreachable(site);
   }
 
+  /** One missing check of a result usually shows under each error of that call. */
+  static String nameFault(Site site) {
+    if (site.getStep().action() instanceof Action.DiskError error) {
+      return switch (error.kind()) {
+        case SHORTEN_WRITE, FILL_DISK, FAIL_WRITE -> "write error";
+        case FAIL_SYNC, FAIL_WRITEBACK -> "sync error";
+      };
+    }
+    return site.getStep().action().getName();
+  }
+
   /** Returns whether the same fault has hit the same node before. */
   static boolean followsRecovery(Site site) {
     return isNamedFault(site)
         && site.getTrace().getSteps().subList(0, site.index()).stream()
-            .anyMatch(step -> step.action().equals(site.getStep().action()));
+            .anyMatch(step -> isSameFault(step.action(), site.getStep().action()));
+  }
+
+  /** Two kills are the same fault wherever they fall, and whatever they drop. */
+  private static boolean isSameFault(Action first, Action second) {
+    return first instanceof Action.Kill
+        ? first.getName().equals(second.getName()) && first.listNodes().equals(second.listNodes())
+        : first.equals(second);
   }
 
   /** Returns whether this is the last access of the core, a read, while a fault is active. */

@@ -25,7 +25,7 @@ public enum WorkloadFeature {
       "a %s",
       FaultSites::isNamedFault,
       OperationEdits::removeStatement,
-      site -> site.getStep().action().getName()),
+      FaultSites::nameFault),
   /** Peers cannot tell these two faults apart, so one bug usually shows under both. */
   UNREACHABLE_NODE(
       Rank.FAULT,

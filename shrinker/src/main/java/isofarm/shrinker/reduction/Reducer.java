@@ -18,6 +18,7 @@ public record Reducer(List<ReductionPass> passes) {
       new Reducer(
           List.of(
               UnitRemoval::removeUnits,
+              DiskFaultPasses::simplifyFaults,
               Reducer::redirectReads,
               RacePasses::narrowRace,
               PreemptionPasses::replacePreemptions));

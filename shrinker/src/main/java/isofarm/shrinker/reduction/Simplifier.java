@@ -60,7 +60,8 @@ public final class Simplifier {
               Simplifier::removeYields,
               reduction ->
                   adoptFirst(reduction, FaultEdits.listNodeMerges(reduction.getSchedule())),
-              Simplifier::shortenAllNames));
+              Simplifier::shortenAllNames,
+              DiskFaultPasses::shrinkLosses));
 
   private Simplifier() {}
 

@@ -15,6 +15,7 @@ import java.util.stream.IntStream;
 public final class ScheduleOrder {
   public static final Comparator<List<Step>> ORDER =
       Comparator.comparing(ScheduleOrder::measureSize, Arrays::compare)
+          .thenComparing(DiskFaultEdits::measureFaults, Arrays::compare)
           .thenComparing(ScheduleOrder::measureReadability, Arrays::compare)
           .thenComparing(ScheduleOrder::compareActions);
 

@@ -16,6 +16,7 @@ import java.util.EnumSet;
 import java.util.Locale;
 import java.util.Queue;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Follows the writes and syncs of one node in its data directory. Thread-safe. */
 public final class Disk implements CallHandler, NodeDisk {
@@ -50,6 +51,9 @@ public final class Disk implements CallHandler, NodeDisk {
   private int remainingPassCount;
   private int remainingHoldCount;
   private long writeCount;
+  private boolean hasMappedFile;
+  private boolean defersRefusal;
+  private @Nullable InvalidInputException refusal;
 
   /** {@code directory} has no symbolic link. Only with {@code canLosePower} is an undo log kept. */
   public Disk(Path directory, boolean canLosePower) {
@@ -76,11 +80,11 @@ public final class Disk implements CallHandler, NodeDisk {
     switch (call.getCall()) {
       case SYNC, SYNCFS -> markDurable();
       case MMAP -> recordMapping(call);
-      case IO_SUBMIT, IO_URING_SETUP -> throw createRefusal(call);
+      case IO_SUBMIT, IO_URING_SETUP -> refuseCall(call);
       case MSYNC -> {
         // Without MS_SYNC the call does nothing; stack unwinders test addresses with it.
         if ((call.getArgument(2) & MS_SYNC) != 0) {
-          throw createRefusal(call);
+          refuseCall(call);
         }
       }
       default -> {
@@ -101,9 +105,26 @@ public final class Disk implements CallHandler, NodeDisk {
     call.continueCall();
   }
 
+  /** Refuses a call that this class cannot follow only at a power loss, which may never come. */
+  public synchronized void deferRefusal() {
+    defersRefusal = true;
+  }
+
+  /** Returns whether a file in the directory has had a shared, writable mapping. */
+  public synchronized boolean hasMappedFile() {
+    return hasMappedFile;
+  }
+
+  private void refuseCall(Notification call) {
+    refusal = createRefusal(call);
+    if (!defersRefusal) {
+      throw refusal;
+    }
+  }
+
   private static InvalidInputException createRefusal(Notification call) {
     return new InvalidInputException(
-        "faults: power-loss cannot follow the writes of a target that calls %s(2); configure it to use write(2) and fsync(2), or use the fault kill"
+        "faults: without the sandbox, power-loss cannot follow the writes of a target that calls %s(2); configure it to use write(2) and fsync(2), or use the fault kill"
             .formatted(call.getCall().name().toLowerCase(Locale.ROOT)));
   }
 
@@ -190,6 +211,7 @@ public final class Disk implements CallHandler, NodeDisk {
     if ((call.getArgument(2) & PROT_WRITE) != 0
         && (flags & MAP_ANONYMOUS) == 0
         && isInDirectory(call)) {
+      hasMappedFile = true;
       undoLog.recordMapping(getDescriptorPath(call), (flags & MAP_SYNC) != 0);
     }
   }
@@ -268,7 +290,9 @@ public final class Disk implements CallHandler, NodeDisk {
 
   /** Reverts each file to its last sync. Requires that the node has no process. */
   public synchronized void dropUnsyncedData() throws IOException {
-    if (undoLog.listUnsyncedFiles(directory).isEmpty()) {
+    if (refusal != null) {
+      throw refusal;
+    } else if (undoLog.listUnsyncedFiles(directory).isEmpty()) {
       metadataLog.revertChanges();
     } else {
       // A restored log would hide that it was truncated or replaced before this content was synced.

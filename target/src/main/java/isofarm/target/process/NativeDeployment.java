@@ -7,6 +7,7 @@ import isofarm.config.ExecutionRules;
 import isofarm.config.FaultType;
 import isofarm.config.TargetSpec;
 import isofarm.history.proof.TargetFailure;
+import isofarm.history.step.Action;
 import isofarm.target.DaemonThreadFactory;
 import isofarm.target.Deployment;
 import isofarm.target.NodeState;
@@ -287,6 +288,11 @@ public final class NativeDeployment implements Deployment {
   }
 
   @Override
+  public boolean hasUncountedWrites() {
+    return processes.stream().anyMatch(process -> process.getDisk().hasMappedFile());
+  }
+
+  @Override
   public void setClockOffset(int node, int offsetMillis) {
     throw new InvalidInputException(ExecutionRules.CLOCK_PROBLEM);
   }
@@ -351,7 +357,8 @@ public final class NativeDeployment implements Deployment {
   }
 
   @Override
-  public void dropUnsyncedData(int node) {
+  public void dropUnsyncedData(Action.Kill kill) {
+    int node = kill.node();
     // A call that was not followed may have synced data that the undo log would drop.
     checkInterception();
     try {

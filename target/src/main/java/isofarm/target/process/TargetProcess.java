@@ -133,7 +133,14 @@ public final class TargetProcess implements Server, AutoCloseable {
       temporaryDirectory.addToEnvironment(builder.environment());
     }
     CrashScanner.addToEnvironment(builder.environment());
-    disk = new Disk(getDataDirectory().toRealPath(), faults.contains(FaultType.POWER_LOSS));
+    disk =
+        new Disk(
+            getDataDirectory().toRealPath(),
+            faults.stream().anyMatch(FaultType::dropsUnsyncedData));
+    if (launcher.getSpec().execution() == null) {
+      // The disk faults of such a campaign are usually sandboxed.
+      disk.deferRefusal();
+    }
     if (faults.stream().anyMatch(FaultType::isDiskFault)) {
       supervisor.addHandler(disk);
     }

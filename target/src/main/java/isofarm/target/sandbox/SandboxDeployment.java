@@ -3,13 +3,13 @@ package isofarm.target.sandbox;
 import isofarm.base.Durations;
 import isofarm.base.InconclusiveException;
 import isofarm.base.InvalidInputException;
+import isofarm.config.FaultType;
 import isofarm.config.TargetSpec;
 import isofarm.history.proof.TargetFailure;
 import isofarm.history.step.Action;
 import isofarm.sandbox.schedule.Choices;
 import isofarm.target.Deployment;
 import isofarm.target.Links;
-import isofarm.target.NodeDisk;
 import isofarm.target.NodeState;
 import isofarm.target.Preemptor;
 import isofarm.target.ServerConnector;
@@ -25,10 +25,12 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -73,6 +75,9 @@ final class SandboxDeployment implements Deployment {
     for (int node = 1; node <= spec.nodes(); node++) {
       nodes.add(createNode(node, command, paths, placeholders));
     }
+    for (int node = 1; hasDisks() && node <= spec.nodes(); node++) {
+      getNode(node).attachDisk(SandboxPlaceholders.getDataDirectory(node));
+    }
     links = new SandboxLinks(host.getSandbox(), nodes.stream().map(SandboxNode::getNode).toList());
     for (SandboxNode node : nodes) {
       node.startCommand();
@@ -106,6 +111,15 @@ final class SandboxDeployment implements Deployment {
         host, words, environment, paths.getWorkingDirectory(), placeholders.getClientPort(node));
   }
 
+  /** A deferred kill also needs the model, to fall between the changes of files. */
+  private boolean hasDisks() {
+    return spec.faults().stream().anyMatch(fault -> fault.isDiskFault() || fault == FaultType.KILL);
+  }
+
+  private Stream<SandboxDisk> listDisks() {
+    return nodes.stream().map(SandboxNode::getDisk).filter(Objects::nonNull);
+  }
+
   private SandboxNode getNode(int node) {
     return nodes.get(node - 1);
   }
@@ -132,7 +146,7 @@ final class SandboxDeployment implements Deployment {
 
   @Override
   public void deferKill(Action.Kill kill) {
-    getNode(kill.node()).deferKill(kill.afterOutputCount());
+    getNode(kill.node()).deferKill(kill);
   }
 
   @Override
@@ -216,7 +230,9 @@ final class SandboxDeployment implements Deployment {
   }
 
   @Override
-  public void finishStart() {}
+  public void finishStart() {
+    markDisksDurable();
+  }
 
   @Override
   public boolean hasRestarted() {
@@ -373,32 +389,36 @@ final class SandboxDeployment implements Deployment {
   }
 
   @Override
-  public NodeDisk getDisk(int node) {
-    throw createDiskError();
+  public SandboxDisk getDisk(int node) {
+    SandboxDisk disk = getNode(node).getDisk();
+    if (disk == null) {
+      throw new InvalidInputException("a step needs a disk fault, but faults is " + spec.faults());
+    }
+    return disk;
   }
 
   @Override
   public long countDiskWrites() {
-    throw createDiskError();
+    return listDisks().mapToLong(SandboxDisk::countWrites).sum();
   }
 
   @Override
-  public void dropUnsyncedData(int node) {
-    throw createDiskError();
-  }
-
-  private static InvalidInputException createDiskError() {
-    return new InvalidInputException(
-        "the sandbox cannot inject disk faults; use execution: native");
+  public void dropUnsyncedData(Action.Kill kill) {
+    getDisk(kill.node()).schedulePowerLoss(kill.loss());
   }
 
   @Override
-  public void markDisksDurable() {}
+  public void markDisksDurable() {
+    listDisks().forEach(SandboxDisk::markDurable);
+  }
 
   @Override
   public boolean hasActiveFault() {
     for (SandboxNode node : nodes) {
-      if (node.getState() != NodeState.RUNNING || node.hasClockOffset() || node.hasDeferredKill()) {
+      if (node.getState() != NodeState.RUNNING
+          || node.hasClockOffset()
+          || node.hasDeferredKill()
+          || node.hasDiskFault()) {
         return true;
       }
     }
@@ -414,7 +434,12 @@ final class SandboxDeployment implements Deployment {
         }
       }
       setClockOffset(node, 0);
-      if (hasDeferredKill(node)) {
+      SandboxDisk disk = getNode(node).getDisk();
+      if (disk != null) {
+        disk.endFault();
+      }
+      if (hasDeferredKill(node)
+          || (disk != null && disk.hasFailedCall() && getNodeState(node) != NodeState.KILLED)) {
         changeNodeState(node, NodeState.KILLED);
       }
       if (getNodeState(node) != NodeState.RUNNING) {

@@ -2,8 +2,10 @@ package isofarm.target.sandbox;
 
 import isofarm.base.InconclusiveException;
 import isofarm.history.proof.TargetFailure;
+import isofarm.history.step.Action;
 import isofarm.sandbox.Node;
 import isofarm.sandbox.NodeOptions;
+import isofarm.sandbox.guest.Output;
 import isofarm.sandbox.guest.Refusals;
 import isofarm.target.Deployment;
 import isofarm.target.NodeState;
@@ -20,9 +22,11 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** One command in a sandbox, with its port and its log, which stay the same across restarts. */
 final class SandboxNode implements Server {
@@ -42,6 +46,7 @@ final class SandboxNode implements Server {
   private long startNanos;
   private int clockOffsetMillis;
   private boolean hasDeferredKill;
+  private @Nullable SandboxDisk disk;
 
   SandboxNode(
       SandboxHost host,
@@ -67,6 +72,19 @@ final class SandboxNode implements Server {
 
   Node getNode() {
     return node;
+  }
+
+  void attachDisk(Path dataDirectory) throws IOException {
+    disk = new SandboxDisk(node.attachDisk(dataDirectory));
+  }
+
+  /** Returns null without {@link #attachDisk}. */
+  @Nullable SandboxDisk getDisk() {
+    return disk;
+  }
+
+  boolean hasDiskFault() {
+    return disk != null && (disk.hasHold() || disk.hasError());
   }
 
   LogTail getLog() {
@@ -123,12 +141,22 @@ final class SandboxNode implements Server {
               return newState;
             });
     hasDeferredKill &= state != NodeState.KILLED;
+    if (state == NodeState.KILLED && disk != null) {
+      disk.endFault();
+    }
   }
 
-  void deferKill(int outputCount) {
+  void deferKill(Action.Kill kill) {
     if (!hasDeferredKill) {
       hasDeferredKill = true;
-      node.killAfterOutputs(outputCount);
+      node.killAfterOutputs(
+          kill.afterOutputCount(),
+          switch (kill.countedOutput()) {
+            case ANY -> Set.of(Output.values());
+            case SYNC -> Set.of(Output.SYNC);
+            case RENAME -> Set.of(Output.RENAME);
+            case DELETION -> Set.of(Output.DELETION);
+          });
     }
   }
 
@@ -150,12 +178,14 @@ final class SandboxNode implements Server {
   }
 
   /**
-   * Returns whether the command has ended by itself, without leaving a server in the background.
+   * Returns whether the command has ended by itself, without leaving a server in the background,
+   * and without a disk error as its reason.
    */
   boolean hasExited() {
     OptionalInt exitCode = node.getExitCode();
     return state != NodeState.KILLED
         && !node.hasReachedKill()
+        && (disk == null || !disk.hasFailedCall())
         && exitCode.isPresent()
         && (exitCode.getAsInt() != 0 || !node.isRunning());
   }

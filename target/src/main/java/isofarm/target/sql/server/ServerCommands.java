@@ -40,7 +40,7 @@ public interface ServerCommands {
   /** Returns the settings of {@code spec}, after those that its faults need, in a fixed order. */
   default Map<String, String> selectSettings(TargetSpec spec) {
     Map<String, String> settings = new LinkedHashMap<>();
-    if (spec.faults().contains(FaultType.POWER_LOSS)
+    if (spec.faults().stream().anyMatch(FaultType::dropsUnsyncedData)
         || spec.listInjectedFaults().contains(FaultType.KILL)) {
       settings.putAll(new TreeMap<>(getDurableSettings()));
     }

@@ -1,0 +1,58 @@
+# The disk model of the sandbox
+
+## Problem
+
+The native `power-loss` reverted each file to its last sync, whole. It kept deletions, kept a rename after any later sync, tore nothing, refused
+`msync`, and fell inside a commit only by a race. It missed three of five defects of a small log store, and there was no fault for a failing disk.
+A state that no real machine can produce is a false alarm, so the model had to follow real file systems, and not only POSIX.
+
+## What ext4 and XFS guarantee
+
+The sources that were read are `ext4_sync_file` (Linux 3.8 and 4.14), `xfs_dir_fsync` and `xfs_file_fsync` (4.x and 5.x), and the later change of
+`xfs_fsync_seq`. The other rows rest on knowledge of the kernel, and no state was compared with that of a real block device.
+
+| question | answer | in the model |
+| --- | --- | --- |
+| Can directory operations be reordered? | No. Each file system has one journal, whose transactions commit in order. | A loss drops a suffix. |
+| What does a sync commit? | The transaction that last touched the inode: `i_sync_tid` or `i_datasync_tid` in ext4, the inode's commit sequence in XFS. | Two sequence numbers for each inode. |
+| Does the sync of a new file persist its name? | Yes. The inode and its entry are created in one transaction. | The creation sets both numbers. |
+| Does it persist the file's rename? | `fsync` does, because the change time is logged. On ext4, `fdatasync` does not. | A rename sets only the first. |
+| Does `fsync` after an overwrite commit earlier renames? | Only if the write changed the modification time, whose clock ticks every 1 to 10 ms. | Only if 10 ms have passed since the last change of it. |
+| Can an append survive an earlier creation that is lost? | No. Its size and its extent are metadata of a later transaction. The same holds for the first write to a block of `fallocate`. | Such a write is *allocating*, and requires the journal up to itself. |
+| Can the size survive without the data? | On ext4, with unwritten extents or within the last block. | The outcome `ZEROED`. |
+| Does a rename over a file flush its data? | ext4 starts the writeback (`auto_da_alloc`); XFS does not. | No. |
+| Is a direct write durable? | It is in the device's cache, and any regular file's sync flushes that. | A flag on the write. |
+| What follows a failed writeback? | The pages are clean and keep their content. Each open file gets `EIO` once. A later write to the page writes all of it. | `fail-writeback`. |
+
+The first draft gave `EIO` only to the failing call. PostgreSQL's backends each have their own descriptor of the log, so a second backend could have
+acknowledged a discarded record. Each descriptor now gets the error once.
+
+## Decisions
+
+**Ordered metadata, not POSIX.** With any subset of directory operations, a target that syncs a new file but not its directory loses commits. That happens on neither
+file system, so it would be a false alarm. The cost is that such a defect is never reported, although other file systems can show it.
+
+**Undo, not redo.** The tmpfs holds the page cache's view, and a change stores the sectors that it replaced. An append stores nothing. The other design, a durable
+image with a log of new bytes, would copy every byte that a target writes.
+
+**One rule for syncs and for survivors.** A power loss first makes the chosen changes durable with the code that a sync uses, and then undoes the rest in reverse. Keeping
+a sector thereby keeps its earlier writes, its size and its journal prefix, so no choice can build an impossible state. A separate pass that pinned sectors was
+dropped on paper, because it repeated every rule.
+
+**Deleted files are kept by a link** beside the data directory, whose count `stat` hides. A copy would miss later writes through an open descriptor, and
+an open descriptor in the supervisor would be state outside the instance, which a snapshot cannot copy.
+
+**Mapped stores are found by comparison** with a copy of the file's data pages, at a sync, a write or a kill. `SEEK_DATA` skips holes, so the native limit of 4 MiB is gone. Only
+the synced and the latest version of a mapped sector can survive.
+
+**A discarded page is evicted at the restart.** Linux can keep it longer, and a recovery then builds on data that is not on the disk. Nearly every database would fail that, and
+"restarted on a healthy disk" promises less.
+
+**`repair-disk` restarts the node as part of one step.** With separate steps, a reduction could remove the restart and report the node's refusal as a hang.
+
+**A loss is a seed and a set of change numbers**, not a list of steps. The search cannot know what will be unsynced when it arms a deferred power loss. The
+seed picks a mode for each file, such as "tear the latest write", keyed by the name without its digits and by the position from the latest write, so that it
+survives the removal of earlier transactions. The numbers are fragile, so they are shrunk last.
+
+**An outage of its own.** The general outage holds ten rounds and waits for failovers. `DiskOutage` only arms a fault, sends 1 to 12 commits or tasks and restarts, up to three
+times, also inside the recovery.

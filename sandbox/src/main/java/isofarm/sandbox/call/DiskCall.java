@@ -1,0 +1,140 @@
+package isofarm.sandbox.call;
+
+import static isofarm.sandbox.call.CallHandler.BUSY;
+import static isofarm.sandbox.call.CallHandler.PASS_THROUGH;
+
+import isofarm.sandbox.disk.Disk;
+import isofarm.sandbox.disk.DiskFault;
+import isofarm.sandbox.disk.DiskFile;
+import isofarm.sandbox.disk.KernelCall;
+import isofarm.sandbox.guest.GuestThread;
+import isofarm.sandbox.guest.Output;
+import isofarm.sandbox.linux.ProcFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** A pending call of a node with a {@link Disk}. */
+final class DiskCall implements KernelCall {
+  /** The rest of a call. It returns what a {@link CallHandler} does. */
+  interface Continuation {
+    long continueCall() throws IOException;
+  }
+
+  /** Decides a call of a node with a disk. */
+  interface Handler {
+    long handleCall(DiskCall call) throws IOException;
+  }
+
+  private static final int MAX_SYMBOLIC_LINK_COUNT = 40;
+
+  final GuestThread thread;
+  final Disk disk;
+  private final CallHandler defaultHandler;
+  private @Nullable Continuation continuation;
+
+  DiskCall(GuestThread thread, Disk disk, CallHandler defaultHandler) {
+    this.thread = thread;
+    this.disk = disk;
+    this.defaultHandler = defaultHandler;
+  }
+
+  /** Treats the call as on a node without a disk. */
+  long passCall() {
+    return defaultHandler.handleCall(thread);
+  }
+
+  @Override
+  public long executeCall() {
+    long result = passCall();
+    return result == PASS_THROUGH ? thread.executeCall() : result;
+  }
+
+  /** Lets the thread wait, without interruption by signals, and run {@code rest} when it wakes. */
+  long suspendCall(Continuation rest) {
+    continuation = rest;
+    return BUSY;
+  }
+
+  boolean isSuspended() {
+    return continuation != null;
+  }
+
+  long resumeCall() throws IOException {
+    Continuation rest = Objects.requireNonNull(continuation);
+    continuation = null;
+    return rest.continueCall();
+  }
+
+  /** Runs {@code rest} at once, or after the end of a fault of {@code kind} that holds the call. */
+  long holdCall(DiskFault.Kind kind, String description, Continuation rest) throws IOException {
+    DiskFault fault = disk.countCall(kind);
+    if (fault != null) {
+      fault.reportEffect("held " + description);
+    }
+    return awaitRelease(fault, rest);
+  }
+
+  private long awaitRelease(@Nullable DiskFault fault, Continuation rest) throws IOException {
+    if (fault == null || fault != disk.getFault()) {
+      return rest.continueCall();
+    }
+    fault.heldThreads.addTask(thread);
+    return suspendCall(() -> awaitRelease(fault, rest));
+  }
+
+  /** Counts the call for a fault of {@code kind}, and returns whether it must fail. */
+  boolean failsCall(DiskFault.Kind kind, String description, String errorName) {
+    DiskFault fault = disk.countCall(kind);
+    if (fault != null) {
+      fault.reportEffect("failed " + description + " with " + errorName);
+    }
+    return fault != null;
+  }
+
+  /** Counts the call for a deferred kill if {@code result} is no error, and returns that. */
+  long recordOutput(long result, Output output, String description) {
+    if (result >= 0 && thread.process.node.recordOutput(output)) {
+      disk.reportKill(
+          (output == Output.SYNC ? "occurred during " : "occurred after ") + description);
+    }
+    return result;
+  }
+
+  /** Returns the file of the descriptor in argument {@code index}, if that is on the disk. */
+  @Nullable DiskFile findOpenFile(int index) throws IOException {
+    int descriptor = thread.getIntArgument(index);
+    return thread.process.descriptors.findFile(descriptor) == null
+        ? disk.findOpenFile(thread.tracee.hostTid, descriptor)
+        : null;
+  }
+
+  /**
+   * Returns the guest path of {@code argument} without symbolic links, except a final one unless
+   * {@code followsLink}. A path that cannot be on the disk may be returned as the root.
+   */
+  Path resolvePath(PathArgument argument, boolean followsLink) throws IOException {
+    Path root = Path.of("/");
+    Path path = argument.findGuestPath(thread).orElse(root);
+    int linkCount = 0;
+    // The supervisor would follow an absolute link into the host's files.
+    for (int count = 1; count <= path.getNameCount() - (followsLink ? 0 : 1); count++) {
+      Path prefix = root.resolve(path.subpath(0, count));
+      Path hostPath = ProcFiles.getPath(thread.tracee.hostTid, "root" + prefix);
+      if (prefix.startsWith("/proc") || linkCount == MAX_SYMBOLIC_LINK_COUNT) {
+        return root;
+      } else if (Files.isSymbolicLink(hostPath)) {
+        path =
+            prefix
+                .resolveSibling(Files.readSymbolicLink(hostPath))
+                .resolve(prefix.relativize(path))
+                .normalize();
+        linkCount++;
+        count = 0;
+      }
+    }
+    return path;
+  }
+}

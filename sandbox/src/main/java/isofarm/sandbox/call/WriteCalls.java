@@ -1,0 +1,172 @@
+package isofarm.sandbox.call;
+
+import static isofarm.sandbox.linux.Errno.EBADF;
+import static isofarm.sandbox.linux.Errno.EIO;
+import static isofarm.sandbox.linux.Errno.ENOSPC;
+import static isofarm.sandbox.linux.Syscall.COPY_FILE_RANGE;
+import static isofarm.sandbox.linux.Syscall.FALLOCATE;
+import static isofarm.sandbox.linux.Syscall.FTRUNCATE;
+import static isofarm.sandbox.linux.Syscall.MMAP;
+import static isofarm.sandbox.linux.Syscall.PWRITE64;
+import static isofarm.sandbox.linux.Syscall.PWRITEV;
+import static isofarm.sandbox.linux.Syscall.PWRITEV2;
+import static isofarm.sandbox.linux.Syscall.SENDFILE;
+import static isofarm.sandbox.linux.Syscall.SPLICE;
+import static isofarm.sandbox.linux.Syscall.WRITE;
+import static isofarm.sandbox.linux.Syscall.WRITEV;
+
+import isofarm.sandbox.disk.DiskFault;
+import isofarm.sandbox.disk.DiskFile;
+import isofarm.sandbox.guest.Output;
+import java.io.IOException;
+
+/** The calls that change the content or the size of an open file on a disk. */
+final class WriteCalls {
+  private static final int FALLOC_FL_PUNCH_HOLE = 2;
+  private static final int FALLOC_FL_ZERO_RANGE = 0x10;
+  private static final int PROT_WRITE = 2;
+  private static final int MAP_SHARED = 1;
+  private static final int MAP_ANONYMOUS = 0x20;
+
+  /** Decides a call on a regular file of the disk. */
+  private interface FileHandler {
+    long handleCall(DiskCall call, DiskFile file) throws IOException;
+  }
+
+  private WriteCalls() {}
+
+  static void registerHandlers(DiskCalls calls) {
+    calls.addHandler(
+        call -> holdCall(call, 0, WriteCalls::writeFile),
+        WRITE,
+        WRITEV,
+        PWRITE64,
+        PWRITEV,
+        PWRITEV2,
+        SENDFILE);
+    calls.addHandler(call -> holdCall(call, 2, WriteCalls::writeFile), COPY_FILE_RANGE, SPLICE);
+    calls.addHandler(
+        call ->
+            holdCall(call, 0, (same, file) -> truncateFile(call, file, call.thread.getArgument(1))),
+        FTRUNCATE);
+    calls.addHandler(call -> holdCall(call, 0, WriteCalls::allocateRange), FALLOCATE);
+    calls.addHandler(WriteCalls::mapFile, MMAP);
+  }
+
+  /** Argument {@code index} is the descriptor. */
+  private static long holdCall(DiskCall call, int index, FileHandler handler) throws IOException {
+    DiskFile file = call.findOpenFile(index);
+    if (file == null || file.isDirectory) {
+      return call.passCall();
+    }
+    return call.holdCall(
+        DiskFault.Kind.HOLD_WRITE,
+        "a write to " + file.name,
+        () -> {
+          // Other threads have run during a hold.
+          DiskFile current = call.thread.isRetry ? call.findOpenFile(index) : file;
+          return current == null ? -EBADF : handler.handleCall(call, current);
+        });
+  }
+
+  private static long writeFile(DiskCall call, DiskFile file) throws IOException {
+    WriteArguments write = WriteArguments.readArguments(call.thread, file.size);
+    if (!write.isValid()) {
+      return call.executeCall();
+    }
+    String description =
+        "the write of "
+            + write.length()
+            + " bytes at offset "
+            + write.offset()
+            + " of "
+            + file.name;
+    if (call.failsCall(DiskFault.Kind.WRITE_ERROR, description, "EIO")) {
+      return -EIO;
+    }
+    long length = limitLength(call, file, write, description);
+    if (length == 0) {
+      return -ENOSPC;
+    }
+    long result =
+        call.disk.contents.writeFile(
+            file,
+            write.offset(),
+            length,
+            write.isDirect(),
+            length == write.length() ? call : () -> write.executePrefix(call.thread, length));
+    if (result <= 0 || !write.syncsData()) {
+      return call.recordOutput(result, Output.OTHER, description);
+    }
+    return SyncCalls.executeSync(
+        call,
+        "the sync of " + description,
+        call.thread.getIntArgument(write.descriptorIndex()),
+        result,
+        () ->
+            SyncCalls.startFileSync(
+                call,
+                write.descriptorIndex(),
+                write.offset(),
+                write.offset() + result,
+                /* isDataOnly= */ !write.syncsMetadata()));
+  }
+
+  /** Returns how many bytes of {@code write} the disk's fault lets pass. */
+  private static long limitLength(
+      DiskCall call, DiskFile file, WriteArguments write, String description) {
+    long length = Math.min(write.length(), file.countAllocatedBytes(write.offset()));
+    DiskFault fault = length < write.length() ? call.disk.countCall(DiskFault.Kind.NO_SPACE) : null;
+    if (fault == null) {
+      length = write.getShortLength();
+      fault = length > 0 ? call.disk.countCall(DiskFault.Kind.SHORT_WRITE) : null;
+    }
+    if (fault == null) {
+      return write.length();
+    }
+    fault.reportEffect(
+        length == 0 ? "failed " + description + " with ENOSPC" : "shortened " + description);
+    return length;
+  }
+
+  static long truncateFile(DiskCall call, DiskFile file, long size) throws IOException {
+    return call.recordOutput(
+        call.disk.contents.truncateFile(file, size, call),
+        Output.OTHER,
+        "the resizing of " + file.name);
+  }
+
+  private static long allocateRange(DiskCall call, DiskFile file) throws IOException {
+    int mode = call.thread.getIntArgument(1);
+    long start = call.thread.getArgument(2);
+    long end = start + call.thread.getArgument(3);
+    String description = "the fallocate of " + file.name;
+    if (start < 0 || end <= start || end > Long.MAX_VALUE / 2) {
+      return call.executeCall();
+    } else if ((mode & (FALLOC_FL_PUNCH_HOLE | FALLOC_FL_ZERO_RANGE)) != 0) {
+      boolean releasesBlocks = (mode & FALLOC_FL_PUNCH_HOLE) != 0;
+      return call.recordOutput(
+          call.disk.contents.zeroRange(file, start, end, releasesBlocks, call),
+          Output.OTHER,
+          description);
+    } else if (file.countAllocatedBytes(start) < end - start
+        && call.failsCall(DiskFault.Kind.NO_SPACE, description, "ENOSPC")) {
+      return -ENOSPC;
+    }
+    return call.recordOutput(
+        call.disk.contents.reserveRange(file, start, end, call), Output.OTHER, description);
+  }
+
+  /** A mapping without any access is usually made writable by mprotect, which is not traced. */
+  private static long mapFile(DiskCall call) throws IOException {
+    int protection = call.thread.getIntArgument(2);
+    if ((call.thread.getIntArgument(3) & (MAP_SHARED | MAP_ANONYMOUS)) == MAP_SHARED
+        && (protection == 0 || (protection & PROT_WRITE) != 0)) {
+      DiskFile file = call.findOpenFile(4);
+      if (file != null && !file.isDirectory) {
+        call.disk.contents.recordMapping(file);
+      }
+    }
+    return call.passCall();
+  }
+}

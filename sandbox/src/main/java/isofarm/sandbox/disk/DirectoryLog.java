@@ -1,0 +1,133 @@
+package isofarm.sandbox.disk;
+
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+import static java.util.Objects.requireNonNull;
+
+import isofarm.sandbox.disk.NameChange.EmptyDirectory;
+import isofarm.sandbox.disk.NameChange.Entry;
+import isofarm.sandbox.disk.NameChange.ExchangedEntry;
+import isofarm.sandbox.disk.NameChange.RetainedFile;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Executes and logs the operations on directories. Paths are the guest's, and their parents contain
+ * no symbolic link.
+ */
+public final class DirectoryLog {
+  private final ChangeLog log;
+  private final InodeTable inodes;
+  private int retainedCount;
+
+  DirectoryLog(ChangeLog log, InodeTable inodes) {
+    this.log = log;
+    this.inodes = inodes;
+  }
+
+  /** {@code path} is in the data directory. With {@code isLink}, its inode already exists. */
+  public long createEntry(Path path, boolean isLink, KernelCall call) throws IOException {
+    long result = call.executeCall();
+    DiskFile file = result < 0 ? null : inodes.findEntry(path);
+    if (file == null) {
+      return result;
+    }
+    long sequence = log.allocateSequence();
+    if (isLink) {
+      file.inode.syncSequence = sequence;
+    } else {
+      inodes.removeInode(file.inode);
+      requireNonNull(inodes.findEntry(path)).inode.recordMetadataChange(sequence);
+    }
+    addChange(sequence, (isLink ? "the link " : "the creation of ") + file.name, path, null, null);
+    return result;
+  }
+
+  /** {@code path} is in the data directory. */
+  public long deleteEntry(Path path, KernelCall call) throws IOException {
+    DiskFile file = inodes.findEntry(path);
+    if (file == null) {
+      return call.executeCall();
+    }
+    Entry removed = retainEntry(file);
+    long result = call.executeCall();
+    if (result < 0) {
+      removed.releaseEntry();
+    } else {
+      file.inode.syncSequence = log.allocateSequence();
+      addChange(log.getSequence(), "the deletion of " + file.name, path, null, removed);
+    }
+    return result;
+  }
+
+  /** At least one of the paths is in the data directory. */
+  public long renameEntry(Path source, Path target, boolean isExchange, KernelCall call)
+      throws IOException {
+    DiskFile moved = inodes.findEntry(source);
+    DiskFile replaced = inodes.findEntry(target);
+    if (!inodes.containsPath(source) || !inodes.containsPath(target)) {
+      // The model cannot undo this, so the journal happens to be committed after it.
+      long result = call.executeCall();
+      log.commitJournal(log.allocateSequence());
+      return result;
+    } else if (moved == null || (replaced != null && replaced.inode == moved.inode)) {
+      return call.executeCall();
+    }
+    Entry removed =
+        replaced == null
+            ? null
+            : isExchange
+                ? new ExchangedEntry(moved.hostPath, allocateRetainedPath())
+                : retainEntry(replaced);
+    long result = call.executeCall();
+    if (result < 0) {
+      if (removed != null) {
+        removed.releaseEntry();
+      }
+      return result;
+    }
+    long sequence = log.allocateSequence();
+    moved.inode.syncSequence = sequence;
+    moved.inode.path = inodes.getHostPath(target);
+    if (replaced != null) {
+      replaced.inode.syncSequence = sequence;
+    }
+    recordParentChange(source, sequence);
+    addChange(
+        sequence,
+        (isExchange ? "the exchange of %s and %s" : "the renaming of %s to %s")
+            .formatted(moved.name, inodes.formatName(target)),
+        target,
+        moved.hostPath,
+        removed);
+    return result;
+  }
+
+  private Entry retainEntry(DiskFile file) throws IOException {
+    if (file.isDirectory) {
+      return new EmptyDirectory(Files.getPosixFilePermissions(file.hostPath, NOFOLLOW_LINKS));
+    }
+    file.inode.path = Files.createLink(allocateRetainedPath(), file.hostPath);
+    file.inode.retainedLinkCount++;
+    return new RetainedFile(file.inode, file.inode.path);
+  }
+
+  private Path allocateRetainedPath() {
+    return inodes.retentionDirectory.resolve(String.valueOf(retainedCount++));
+  }
+
+  private void addChange(
+      long sequence, String description, Path path, @Nullable Path source, @Nullable Entry removed)
+      throws IOException {
+    recordParentChange(path, sequence);
+    log.addChange(new NameChange(sequence, description, inodes.getHostPath(path), source, removed));
+  }
+
+  private void recordParentChange(Path path, long sequence) throws IOException {
+    DiskFile parent = inodes.findEntry(requireNonNull(path.getParent()));
+    if (parent != null) {
+      parent.inode.recordMetadataChange(sequence);
+    }
+  }
+}

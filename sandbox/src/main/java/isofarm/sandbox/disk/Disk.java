@@ -1,0 +1,193 @@
+package isofarm.sandbox.disk;
+
+import static isofarm.sandbox.disk.ChangeLog.END_OF_FILE;
+import static isofarm.sandbox.disk.HostFile.SECTOR_SIZE;
+
+import isofarm.sandbox.linux.ProcFiles;
+import isofarm.sandbox.time.VirtualClock;
+import java.io.IOException;
+import java.nio.file.FileSystemException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The disk of one node's data directory. What that contains at first is durable. */
+public final class Disk {
+  public final ContentLog contents;
+  public final DirectoryLog directories;
+  private final ChangeLog log = new ChangeLog();
+  private final InodeTable inodes;
+  private @Nullable DiskFault fault;
+  private @Nullable PowerLoss pendingLoss;
+  private boolean hasFailedCall;
+
+  public Disk(Path guestDirectory, Path hostDirectory, VirtualClock clock) throws IOException {
+    inodes = new InodeTable(guestDirectory, hostDirectory);
+    contents = new ContentLog(log, inodes, clock);
+    directories = new DirectoryLog(log, inodes);
+  }
+
+  public boolean containsPath(Path guestPath) {
+    return inodes.containsPath(guestPath);
+  }
+
+  /** Returns {@code guestPath} relative to the data directory, if it is in that. */
+  public String formatName(Path guestPath) {
+    return inodes.formatName(guestPath);
+  }
+
+  /** Returns what has the name {@code guestPath} on this disk. */
+  public @Nullable DiskFile findEntry(Path guestPath) throws IOException {
+    return inodes.findEntry(guestPath);
+  }
+
+  /** Returns the regular file or directory on this disk that {@code descriptor} refers to. */
+  public @Nullable DiskFile findOpenFile(int hostTid, int descriptor) throws IOException {
+    Path link = ProcFiles.getPath(hostTid, "fd/" + descriptor);
+    Path guestPath;
+    try {
+      guestPath = Files.readSymbolicLink(link);
+    } catch (FileSystemException e) {
+      // The descriptor is not open.
+      return null;
+    }
+    return containsPath(guestPath) ? inodes.findFile(guestPath, link, /* isEntry= */ false) : null;
+  }
+
+  public boolean containsMapping(ProcFiles.Mapping mapping) {
+    return mapping.path().startsWith(inodes.guestDirectory + "/");
+  }
+
+  /**
+   * Requires {@link #containsMapping}. Returns null for a file that can never have a name again.
+   */
+  public @Nullable DiskFile findMappedFile(ProcFiles.Mapping mapping) throws IOException {
+    Path guestPath = Path.of(mapping.path());
+    Inode inode = inodes.findInode(Long.parseUnsignedLong(mapping.fileId().split(" ", 2)[1]));
+    Path path = inode == null ? null : inodes.findPath(inode);
+    return path == null ? null : inodes.findFile(guestPath, path, /* isEntry= */ true);
+  }
+
+  /** Returns how many links of an inode belong to the model, and not to the guest. */
+  public int countRetainedLinks(long inodeNumber) {
+    Inode inode = inodes.findInode(inodeNumber);
+    return inode == null ? 0 : inode.retainedLinkCount;
+  }
+
+  /** Starts a sync of the bytes from {@code start} to {@code end} of {@code file}. */
+  public Sync startSync(DiskFile file, long start, long end, boolean isDataOnly)
+      throws IOException {
+    contents.logMappedWrites(file, start, Math.min(end, END_OF_FILE));
+    return new Sync(log, file, start, end, isDataOnly);
+  }
+
+  /** Starts a sync of the whole file system. */
+  public Sync startSync() throws IOException {
+    contents.logMappedWrites(/* areUnmapped= */ false);
+    return new Sync(log, null, 0, END_OF_FILE, /* isDataOnly= */ false);
+  }
+
+  /** Returns how many writes there have been, including those to mappings. */
+  public long countWrites() throws IOException {
+    contents.logMappedWrites(/* areUnmapped= */ false);
+    return contents.getWriteCount();
+  }
+
+  /** Replaces the fault, whose held calls continue. Null sets none. */
+  public void setFault(@Nullable DiskFault newFault) {
+    if (fault != null) {
+      fault.heldThreads.wakeTasks();
+    }
+    fault = newFault;
+  }
+
+  public @Nullable DiskFault getFault() {
+    return fault;
+  }
+
+  /** Counts a call that a fault of {@code kind} can affect, and returns the fault if it does. */
+  public @Nullable DiskFault countCall(DiskFault.Kind kind) {
+    if (fault == null || fault.kind != kind || !fault.countCall()) {
+      return null;
+    }
+    hasFailedCall |= kind != DiskFault.Kind.HOLD_WRITE && kind != DiskFault.Kind.HOLD_SYNC;
+    return fault;
+  }
+
+  /** Returns whether a fault has made a call fail since the node's last start. */
+  public boolean hasFailedCall() {
+    return hasFailedCall;
+  }
+
+  /**
+   * Makes the next {@link #recoverFiles} drop unsynced changes. {@code effects} then receives a
+   * sentence for each.
+   */
+  public void schedulePowerLoss(LossPattern pattern, Consumer<String> effects) {
+    if (pendingLoss == null) {
+      pendingLoss = new PowerLoss(pattern, effects);
+    }
+  }
+
+  /** Tells the receiver of a scheduled power loss's effects where the node was killed. */
+  public void reportKill(String effect) {
+    if (pendingLoss != null) {
+      pendingLoss.effects().accept(effect);
+    }
+  }
+
+  /** Gives the files the state in which the next start finds them. The node has no process. */
+  public void recoverFiles() throws IOException {
+    contents.logMappedWrites(/* areUnmapped= */ true);
+    hasFailedCall = false;
+    inodes.clearWritebackErrors();
+    if (pendingLoss != null) {
+      pendingLoss.applyLoss(log, inodes);
+      pendingLoss = null;
+    }
+    evictDiscardedPages();
+  }
+
+  /** A page that has been changed again since its failed writeback is dirty, and so stays. */
+  private void evictDiscardedPages() throws IOException {
+    List<Change> changes = new ArrayList<>(log.listChanges());
+    Collections.reverse(changes);
+    List<ContentChange> laterChanges = new ArrayList<>();
+    for (Change change : changes) {
+      if (change instanceof ContentChange write && write.isDiscarded) {
+        evictPages(write, laterChanges);
+      } else if (change instanceof ContentChange dirty) {
+        laterChanges.add(dirty);
+      }
+    }
+    log.removeDurableChanges();
+  }
+
+  private void evictPages(ContentChange write, List<ContentChange> laterChanges)
+      throws IOException {
+    Path path = inodes.findPath(write.inode);
+    if (path == null) {
+      return;
+    }
+    try (HostFile file = new HostFile(path)) {
+      Iterator<Map.Entry<Long, byte[]>> sectors = write.oldSectors.entrySet().iterator();
+      while (sectors.hasNext()) {
+        Map.Entry<Long, byte[]> sector = sectors.next();
+        long offset = sector.getKey();
+        if (laterChanges.stream()
+            .noneMatch(
+                later ->
+                    later.inode == write.inode && later.sharesPage(offset, offset + SECTOR_SIZE))) {
+          file.overwriteBytes(offset, sector.getValue());
+          sectors.remove();
+        }
+      }
+    }
+  }
+}

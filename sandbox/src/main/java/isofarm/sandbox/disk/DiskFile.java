@@ -1,0 +1,30 @@
+package isofarm.sandbox.disk;
+
+import java.nio.file.Path;
+
+/** A file or a directory of the data directory, as one system call sees it. */
+public final class DiskFile {
+  /** The path relative to the data directory. */
+  public final String name;
+
+  public final long size;
+  public final boolean isRegular;
+  public final boolean isDirectory;
+  final Inode inode;
+  final Path hostPath;
+
+  DiskFile(
+      String name, long size, boolean isRegular, boolean isDirectory, Inode inode, Path hostPath) {
+    this.name = name;
+    this.size = size;
+    this.isRegular = isRegular;
+    this.isDirectory = isDirectory;
+    this.inode = inode;
+    this.hostPath = hostPath;
+  }
+
+  /** Returns how many bytes can be written at {@code offset} of a full disk. */
+  public long countAllocatedBytes(long offset) {
+    return inode.countAllocatedBytes(offset);
+  }
+}

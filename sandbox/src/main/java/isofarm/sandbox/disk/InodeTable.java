@@ -1,0 +1,133 @@
+package isofarm.sandbox.disk;
+
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+
+import java.io.IOException;
+import java.nio.file.FileSystemException;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The inodes of a data directory that a call has used. */
+final class InodeTable {
+  private static final int TYPE_DIRECTORY = 4;
+  private static final int TYPE_REGULAR = 8;
+
+  final Path guestDirectory;
+  final Path hostDirectory;
+
+  /** Holds the files whose deletion is not durable. */
+  final Path retentionDirectory;
+
+  private final Map<Long, Inode> inodes = new LinkedHashMap<>();
+
+  InodeTable(Path guestDirectory, Path hostDirectory) throws IOException {
+    this.guestDirectory = guestDirectory;
+    this.hostDirectory = hostDirectory;
+    retentionDirectory =
+        Files.createDirectory(
+            hostDirectory.resolveSibling("." + hostDirectory.getFileName() + "-deleted"));
+  }
+
+  boolean containsPath(Path guestPath) {
+    return guestPath.startsWith(guestDirectory);
+  }
+
+  /** Requires {@link #containsPath}. */
+  Path getHostPath(Path guestPath) {
+    return hostDirectory.resolve(guestDirectory.relativize(guestPath));
+  }
+
+  String formatName(Path guestPath) {
+    if (!containsPath(guestPath)) {
+      return guestPath.toString();
+    }
+    return guestPath.equals(guestDirectory)
+        ? "the data directory"
+        : guestDirectory.relativize(guestPath).toString();
+  }
+
+  /** Returns what has the name {@code guestPath} in the data directory, also a symbolic link. */
+  @Nullable DiskFile findEntry(Path guestPath) throws IOException {
+    return containsPath(guestPath) ? findFile(guestPath, getHostPath(guestPath), true) : null;
+  }
+
+  /**
+   * Returns the file at {@code hostPath}. Without {@code isEntry}, that is a link in /proc, and the
+   * result is a regular file or a directory.
+   */
+  @Nullable DiskFile findFile(Path guestPath, Path hostPath, boolean isEntry) throws IOException {
+    Map<String, Object> status;
+    try {
+      status =
+          Files.readAttributes(
+              hostPath,
+              "unix:ino,mode,size",
+              isEntry ? new LinkOption[] {NOFOLLOW_LINKS} : new LinkOption[0]);
+    } catch (FileSystemException e) {
+      // The guest's own call fails too.
+      return null;
+    }
+    int type = (Integer) status.getOrDefault("mode", 0) >> 12;
+    if (!isEntry && type != TYPE_REGULAR && type != TYPE_DIRECTORY) {
+      return null;
+    }
+    long size = type == TYPE_REGULAR ? (Long) status.getOrDefault("size", 0L) : 0;
+    Inode inode =
+        inodes.computeIfAbsent(
+            (Long) status.getOrDefault("ino", 0L),
+            number -> new Inode(number, getHostPath(guestPath), size));
+    return new DiskFile(
+        formatName(guestPath), size, type == TYPE_REGULAR, type == TYPE_DIRECTORY, inode, hostPath);
+  }
+
+  @Nullable Inode findInode(long number) {
+    return inodes.get(number);
+  }
+
+  /** Called for a new file, because a file system can reuse the number of a deleted one. */
+  void removeInode(Inode inode) {
+    inodes.remove(inode.number);
+  }
+
+  void clearWritebackErrors() {
+    inodes.values().forEach(inode -> inode.errorSequence = 0);
+  }
+
+  List<Inode> listMappedInodes() {
+    return inodes.values().stream().filter(inode -> inode.mappedPages != null).toList();
+  }
+
+  /** Returns a host path of {@code inode}, or null if it has no name and is not retained. */
+  @Nullable Path findPath(Inode inode) throws IOException {
+    if (!inode.isDeleted && !hasValidPath(inode)) {
+      updatePaths(hostDirectory);
+      updatePaths(retentionDirectory);
+    }
+    return !inode.isDeleted && hasValidPath(inode) ? inode.path : null;
+  }
+
+  private void updatePaths(Path root) throws IOException {
+    try (Stream<Path> paths = Files.walk(root)) {
+      for (Path path : paths.toList()) {
+        Inode inode = inodes.get(readNumber(path));
+        if (inode != null) {
+          inode.path = path;
+        }
+      }
+    }
+  }
+
+  private static boolean hasValidPath(Inode inode) throws IOException {
+    return Files.exists(inode.path, NOFOLLOW_LINKS) && readNumber(inode.path) == inode.number;
+  }
+
+  private static long readNumber(Path path) throws IOException {
+    return (Long) Files.getAttribute(path, "unix:ino", NOFOLLOW_LINKS);
+  }
+}

@@ -1,0 +1,252 @@
+package isofarm.sandbox;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import isofarm.sandbox.disk.LossPattern;
+import isofarm.sandbox.guest.Output;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeSet;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The states that a power loss leaves. See {@link DiskScript} for the notation. */
+@Timeout(300)
+class PowerLossTest {
+  private static final int SEED_COUNT = 64;
+
+  @TempDir static Path directory;
+  private static Path program;
+
+  private Sandbox sandbox;
+
+  @BeforeAll
+  static void compileProgram() throws Exception {
+    program = Programs.compileProgram(directory, "operations");
+  }
+
+  @BeforeEach
+  void createSandbox() {
+    sandbox = Sandbox.create(SandboxOptions.ofSeed(1).withSharedPaths(List.of(directory)));
+  }
+
+  @AfterEach
+  void closeSandbox() {
+    sandbox.close();
+  }
+
+  private DiskScript runScript(String text) throws Exception {
+    DiskScript script = new DiskScript(sandbox, program, text);
+    assertThat(script.runScript()).as(text).isEmpty();
+    return script;
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          # Data, its syncs, and the flags that imply one.
+          write a x 10 0; fsync b                                  | a=a b=b
+          write a x 10 0; fdatasync a; writev a y 10 5             | a=x10,a4086 b=b
+          write a x 10 0; append b y 5; syncfs                     | a=x10,a4086 b=b4096,y5
+          copy a b 10 4096                                         | a=a b=b
+          open a 1400; write a x 10 0                              | a=a4096,x10 b=b
+          append a x 8192; open a 1000; write a y 10 0             | a=y10,a4086 b=b
+          append a x 4096; open a 101000; write a y 10 8192        | a=a4096,_4096,y10 b=b
+          write a x 10 0; write-back a 7                           | a=a b=b
+          write a x 10 0; write-back a 7; fdatasync b              | a=x10,a4086 b=b
+          write a x 10 0; write-back a 2; fdatasync b              | a=a b=b
+          write a x 10 0; chmod a 400                              | a=a b=b
+          # Mappings.
+          map a 4096; store a x 10 0                               | a=a b=b
+          map a 4096; store a x 10 0; fsync a; store a y 1 0       | a=x10,a4086 b=b
+          map a 4096; store a x 10 0; write a y 1 0                | a=a b=b
+          truncate a 8192; map a 8192; store a x 8192 0; msync a 4096 4096 | a=a4096,x4096 b=b
+          truncate a 9000000; map a 9000000; msync a 1 0; store a x 1 8999999 | a=a4096,_8995904 b=b
+          # Sizes.
+          truncate a 10; append a x 5                              | a=a b=b
+          create a; append a x 5                                   | a=a b=b
+          truncate-path a 10; fdatasync a                          | a=a10 b=b
+          write a x 20 0; truncate a 10; truncate a 30; mkdir d; fsync . | a=a10,_20 b=b d/
+          fallocate a 0 8192 0                                     | a=a b=b
+          fallocate a 3 100 10                                     | a=a b=b
+          write a x 200 0; fallocate a 3 100 10; fsync b; mkdir d; fsync d | a=a10,_100,a3986 b=b d/
+          # Directory operations.
+          unlink a; create c; mkdir d; symlink b s; link b l       | a=a b=b
+          rename a b                                               | a=a b=b
+          exchange a b                                             | a=a b=b
+          mkdir d; fsync d; rmdir d                                | a=a b=b d/
+          mkdir d; rename a d/a; rename d e; write e/a x 1 0       | a=a b=b
+          symlink $DATA s; fsync .; unlink s/a                     | a=a b=b s@
+          open a 0; unlink a; write a x 10 0; fdatasync a          | a=x10,a4086 b=b
+          create c; append c x 5; rename c a; fsync .              | a= b=b
+          # A sync commits the journal up to the inode's last change.
+          unlink b; create c; fdatasync c; unlink a                | a=a c=
+          rename b c; append a x 5; fdatasync a                    | a=a4096,x5 c=b
+          rename b c; write a x 5 0; fdatasync a                   | a=x5,a4091 b=b
+          rename b c; write a x 5 0; fsync a                       | a=x5,a4091 c=b
+          write a x 5 0; rename b c; write a y 5 0; fsync a        | a=y5,a4091 b=b
+          rename a c; fsync c                                      | b=b c=a
+          rename a c; fdatasync c                                  | a=a b=b
+          fallocate a 0 8192 0; fsync a; unlink b; write a x 5 4096; fdatasync a | a=a4096,x5,_4091
+          mkdir d; fsync .; unlink a; fsync d                      | a=a b=b d/
+          """)
+  void completeLossLeavesOnlyWhatIsGuaranteed(String text, String expectedFiles) throws Exception {
+    assertThat(runScript(text).losePower(LossPattern.ALL)).isEqualTo(expectedFiles);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          append a x 5                   | a=a b=b; a=a4096,_5 b=b; a=a4096,x5 b=b
+          write a x 2 511                | a=a b=b; a=a511,x1,a3584 b=b; a=a512,x1,a3583 b=b; a=a511,x2,a3583 b=b
+          write a x 1 0; write a y 1 1   | a=a b=b; a=x1,a4095 b=b; a=x1,y1,a4094 b=b
+          write a x 1 0; write a y 1 512 | a=a b=b; a=x1,a4095 b=b; a=a512,y1,a3583 b=b; a=x1,a511,y1,a3583 b=b
+          unlink a; unlink b; mkdir d    | a=a b=b; b=b; ; d/
+          unlink b; write a x 1 0        | a=a b=b; a=a; a=x1,a4095 b=b; a=x1,a4095
+          unlink b; append a x 1         | a=a b=b; a=a; a=a4096,_1; a=a4096,x1
+          map a 4096; store a x 1 0      | a=a b=b; a=x1,a4095 b=b
+          """)
+  void partialLossesLeaveExactlyTheStatesOfTheFileSystem(String text, String expectedStates)
+      throws Exception {
+    Set<String> states = new TreeSet<>();
+    for (int seed = 0; seed < SEED_COUNT; seed++) {
+      states.add(runScript(text).losePower(new LossPattern(seed, Set.of())));
+    }
+
+    assertThat(states).containsExactlyInAnyOrder(expectedStates.split("; ?", -1));
+  }
+
+  @Test
+  void selectedChangeIsLostWithThoseThatDependOnIt() throws Exception {
+    DiskScript script = runScript("write a x 1 0; rename b c; append c y 5; write a z 1 600");
+
+    assertThat(script.losePower(new LossPattern(0, Set.of(3)))).isEqualTo("a=x1,a599,z1,a3495 b=b");
+    assertThat(script.effects)
+        .containsExactly(
+            "lost the renaming of b to c", "lost the write of 5 bytes at offset 4096 of c");
+  }
+
+  @Test
+  void directWriteNeedsAFlushOfTheDevice() throws Exception {
+    DiskScript probe = new DiskScript(sandbox, program, "open a 4000");
+    assumeTrue(probe.runScript().isEmpty(), "tmpfs has O_DIRECT since Linux 6.6");
+
+    assertThat(
+            runScript("open a 4000; write a x 4096 0; fdatasync b; write a y 4096 0")
+                .losePower(LossPattern.ALL))
+        .isEqualTo("a=x4096 b=b");
+  }
+
+  @Test
+  void unsyncedChangesSurviveAKillButNotALaterPowerLoss() throws Exception {
+    DiskScript script = runScript("map a 4096; store a x 1 0; unlink b");
+    script.disk.recoverFiles();
+
+    assertThat(script.describeFiles()).isEqualTo("a=x1,a4095");
+    assertThat(script.losePower(LossPattern.ALL)).isEqualTo("a=a b=b");
+  }
+
+  @Test
+  void guestDoesNotSeeTheLinkThatRetainsADeletedFile() throws Exception {
+    DiskScript script =
+        new DiskScript(
+            sandbox, program, "link a c; unlink c; print-links a; unlink a; print-links a");
+
+    assertThat(script.runScript()).isEqualTo("1; 0");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          SYNC     | 2 | a=x1,a4095 c=b | during the fdatasync of c
+          RENAME   | 1 | a=x1,a4095 b=b | after the renaming of b to c
+          DELETION | 1 | a=x1,a4095 c=y1,b4095 | after the deletion of a
+          """)
+  void deferredKillFallsAtTheCountedCall(
+      Output output, int count, String expectedFiles, String point) throws Exception {
+    DiskScript script =
+        new DiskScript(
+            sandbox,
+            program,
+            "write a x 1 0; fsync a; rename b c; write c y 1 0; fdatasync c; fsync .; unlink a; print end");
+    script.node.start();
+    script.node.killAfterOutputs(count, Set.of(output));
+    // Only the latest change is lost.
+    script.disk.schedulePowerLoss(new LossPattern(0, Set.of(1)), script.effects::add);
+
+    assertThat(script.runScript()).isEmpty();
+    assertThat(script.losePower(LossPattern.ALL)).isEqualTo(expectedFiles);
+    assertThat(script.effects).startsWith("occurred " + point);
+  }
+
+  @Test
+  void randomOperationsAreUndoneToTheLastSyncOfTheFileSystem() throws Exception {
+    for (int seed = 0; seed < 40; seed++) {
+      Random random = new Random(seed);
+      String prefix = drawOperations(random) + "; syncfs";
+      String text = prefix + "; " + drawOperations(random);
+      DiskScript synced = new DiskScript(sandbox, program, prefix);
+      DiskScript interrupted = new DiskScript(sandbox, program, text);
+      synced.runScript();
+      interrupted.runScript();
+
+      assertThat(interrupted.losePower(LossPattern.ALL)).as(text).isEqualTo(synced.describeFiles());
+    }
+  }
+
+  @Test
+  void syncedFileSurvivesAnyLossAfterRandomOperations() throws Exception {
+    for (int seed = 1; seed <= 40; seed++) {
+      String text =
+          drawOperations(new Random(seed)).replaceAll("(rename|exchange|unlink) [^;]*", "fsync b")
+              + "; fdatasync a; unlink b; create b; append b x 700";
+      DiskScript script = new DiskScript(sandbox, program, text);
+      script.runScript();
+      String expectedFile = script.describeFiles().split(" ", -1)[0];
+
+      assertThat(script.losePower(new LossPattern(seed, Set.of())))
+          .as(text)
+          .startsWith(expectedFile + " ");
+    }
+  }
+
+  private static String drawOperations(Random random) {
+    List<String> operations = new ArrayList<>();
+    for (int index = 0; index < 14; index++) {
+      char name = (char) ('a' + random.nextInt(3));
+      char otherName = (char) ('a' + random.nextInt(3));
+      int length = 1 + random.nextInt(6000);
+      int offset = random.nextInt(9000);
+      operations.add(
+          switch (random.nextInt(11)) {
+            case 0 -> "create " + name;
+            case 1 -> "truncate " + name + " " + offset;
+            case 2 ->
+                "fallocate %s %s %s %s".formatted(name, 3 * random.nextInt(2), length, offset);
+            case 3 -> "rename " + name + " " + otherName;
+            case 4 -> "exchange " + name + " " + otherName;
+            case 5 -> "unlink " + name;
+            case 6 -> "link " + name + " " + otherName;
+            case 7 -> "append %s %s %s".formatted(name, (char) ('k' + index), length);
+            default -> "write %s %s %s %s".formatted(name, (char) ('k' + index), length, offset);
+          });
+    }
+    return String.join("; ", operations);
+  }
+}

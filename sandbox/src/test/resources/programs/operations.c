@@ -1,0 +1,87 @@
+/* Executes each argument as one operation on the files of the working directory, and prints the
+ * errors and short counts. A file is named by its path, and stays open once it has been used. */
+#define _GNU_SOURCE
+#include <errno.h>
+#include <fcntl.h>
+#include <stdio.h>
+#include <string.h>
+#include <stdlib.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+#include <sys/uio.h>
+#include <unistd.h>
+
+static char names[64][64];
+static int descriptors[64], file_count;
+static char *mapping;
+static char buffer[1 << 20] __attribute__((aligned(4096)));
+
+static int open_file(const char *name, int flags) {
+  int descriptor = open(name, O_RDWR | flags, 0600);
+  if (descriptor < 0 && errno == EISDIR) descriptor = open(name, O_RDONLY);
+  strcpy(names[file_count], name);
+  return descriptors[file_count++] = descriptor;
+}
+
+static int find_file(const char *name) {
+  for (int index = file_count - 1; index >= 0; index--) {
+    if (!strcmp(names[index], name)) return descriptors[index];
+  }
+  return open_file(name, 0);
+}
+
+static long execute_operation(const char *text) {
+  char verb[32], name[64] = "", word[64] = "";
+  long first = 0, second = 0;
+  sscanf(text, "%s %s %s %ld %ld", verb, name, word, &first, &second);
+#define IS(expected) (!strcmp(verb, expected))
+  if (IS("create")) return open_file(name, O_CREAT | O_TRUNC);
+  if (IS("open")) return open_file(name, strtol(word, NULL, 16));
+  if (IS("write") || IS("append") || IS("writev")) {
+    /* write NAME CHARACTER LENGTH OFFSET */
+    memset(buffer, word[0], first);
+    struct iovec parts[] = {{buffer, 0}, {buffer, first - 1}, {buffer, 1}};
+    int descriptor = find_file(name);
+    if (IS("append")) lseek(descriptor, 0, SEEK_END);
+    long count = IS("append")   ? write(descriptor, buffer, first)
+                 : IS("writev") ? pwritev(descriptor, parts, 3, second)
+                                : pwrite(descriptor, buffer, first, second);
+    if (count >= 0 && count < first) printf("%s: %ld\n", text, count);
+    return count;
+  }
+  if (IS("copy")) return copy_file_range(find_file(name), &(off_t){0}, find_file(word), &second, first, 0);
+  if (IS("truncate")) return ftruncate(find_file(name), atol(word));
+  if (IS("truncate-path")) return truncate(name, atol(word));
+  if (IS("fallocate")) return fallocate(find_file(name), atoi(word), second, first);
+  if (IS("map")) return (long)(mapping = mmap(NULL, atol(word), PROT_READ | PROT_WRITE, MAP_SHARED, find_file(name), 0));
+  if (IS("store")) return (long)memset(mapping + second, word[0], first);
+  if (IS("msync")) return msync(mapping + first, atol(word), MS_SYNC);
+  if (IS("fsync")) return fsync(find_file(name));
+  if (IS("fdatasync")) return fdatasync(find_file(name));
+  if (IS("write-back")) return sync_file_range(find_file(name), 0, 0, atoi(word));
+  if (IS("syncfs")) return syncfs(find_file("."));
+  if (IS("rename")) return rename(name, word);
+  if (IS("exchange")) return renameat2(AT_FDCWD, name, AT_FDCWD, word, RENAME_EXCHANGE);
+  if (IS("link")) return link(name, word);
+  if (IS("symlink")) return symlink(name, word);
+  if (IS("unlink")) return unlink(name);
+  if (IS("mkdir")) return mkdir(name, 0700);
+  if (IS("rmdir")) return rmdir(name);
+  if (IS("chmod")) return chmod(name, strtol(word, NULL, 8));
+  if (IS("sleep")) return usleep(1000 * atoi(name));
+  if (IS("print")) return puts(name);
+  if (IS("print-links")) {
+    struct stat status;
+    fstat(find_file(name), &status);
+    return printf("%ld\n", (long)status.st_nlink);
+  }
+  abort();
+}
+
+int main(int count, char **arguments) {
+  setvbuf(stdout, NULL, _IOLBF, 0);
+  for (int index = 1; index < count; index++) {
+    if (execute_operation(arguments[index]) == -1) printf("%s: %s\n", arguments[index], strerrorname_np(errno));
+  }
+  return 0;
+}
