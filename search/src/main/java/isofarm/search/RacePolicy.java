@@ -13,6 +13,12 @@ final class RacePolicy {
   /** The default of {@code race_share} (journal/races.md). */
   private static final double DEFAULT_SHARE = 0.15;
 
+  /** The same where runs can use the sandbox (journal/preemption-search.md). */
+  private static final double SANDBOX_SHARE = 0.36;
+
+  /** There, one race run in this many is native. The sandbox never runs two threads at once. */
+  private static final int NATIVE_PERIOD = 6;
+
   /** One thread can still interleave statements, in an event loop. Such runs also end early. */
   private static final double SERIAL_TARGET_SHARE = 0.01;
 
@@ -28,6 +34,7 @@ final class RacePolicy {
   private final @Nullable Double requestedShare;
   private final boolean hasDefaultShare;
   private final boolean isFarm;
+ private final boolean isAlwaysSandboxed;
   private long runCount;
 
   /** Some runtimes start one thread for each core, so this makes every race run use several. */
@@ -37,22 +44,26 @@ final class RacePolicy {
 
   RacePolicy(Campaign campaign, boolean isFarm) {
     this.isFarm = isFarm;
+ isAlwaysSandboxed = campaign.target().usesSandbox();
     SearchSettings settings = campaign.search();
     requestedShare = settings.raceShare();
     hasDefaultShare =
         isFarm
-            && !campaign.target().usesSandbox()
+            
             && StrategyName.parseName(settings.strategy()) == StrategyName.PORTFOLIO
             && settings.clientCommand().isEmpty();
   }
 
   /** Spaces the racing runs evenly, so that a short campaign gets its share too. */
-  RaceMode chooseMode(long seed) {
+  RaceMode chooseMode(long seed, boolean hasSandbox) {
+ boolean canPreempt = hasSandbox || isAlwaysSandboxed;
     // A lone run has no position in a campaign.
     long index = isFarm ? runCount++ : Math.floorMod(seed, Integer.MAX_VALUE);
-    double defaultShare = isTargetSerial ? SERIAL_TARGET_SHARE : DEFAULT_SHARE;
+    double defaultShare = isTargetSerial ? SERIAL_TARGET_SHARE : canPreempt ? SANDBOX_SHARE : DEFAULT_SHARE;
     double share = Objects.requireNonNullElse(requestedShare, hasDefaultShare ? defaultShare : 0);
-    if (isSelected(index, share)) {
+    if (isSelected(index, share) && canPreempt) {
+ return !isAlwaysSandboxed && countSelected(index, share) % NATIVE_PERIOD == 3 ? RaceMode.MULTICORE : RaceMode.PREEMPTIONS;
+ } else if (isSelected(index, share)) {
       return isSerialOnOneCore || countSelected(index, share) % MULTICORE_PERIOD == 3
           ? RaceMode.MULTICORE
           : RaceMode.STATEMENTS;
@@ -71,7 +82,7 @@ final class RacePolicy {
   }
 
   void acceptFeedback(RaceMode mode, RunFeedback feedback) {
-    if (mode == RaceMode.MULTICORE) {
+    if (mode == RaceMode.MULTICORE || mode == RaceMode.PREEMPTIONS) {
       isTargetSerial = feedback.isTargetSerial();
     } else {
       isSerialOnOneCore = feedback.isTargetSerial();

@@ -92,7 +92,7 @@ public final class SearchGuide {
     StrategyName strategy = StrategyName.parseName(settings.strategy());
     int sessionCount =
         random.drawInteger(settings.sessions().minimum(), settings.sessions().maximum());
-    RaceMode races = racePolicy.chooseMode(seed);
+    RaceMode races = racePolicy.chooseMode(seed, hasSandbox);
     RunMode mode = modePolicy.chooseMode(races, hasSandbox);
     RunLengthPolicy lengthPolicy = getLengthPolicy(races, mode);
     boolean avoidsKnownBugs = random.drawChance(AVOIDING_PERCENT);
