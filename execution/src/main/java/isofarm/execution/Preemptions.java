@@ -36,11 +36,15 @@ final class Preemptions implements ThreadControl {
   /** Even a statement that waits behind several suspensions stays within its timeout. */
   private static final int TIMEOUT_TO_DURATION_RATIO = 8;
 
-  /** After this delay behind a suspended thread, a target may fail a statement with any text. */
+  /** After this delay behind a suspended thread, a target may fail a statement with most texts. */
   private static final long LONG_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private static final Pattern TIMEOUT_TEXT =
       Pattern.compile("(?i)timed? ?-?out|deadline|expired|busy|try again|too (long|slow|old)");
+
+  /** No delay explains these errors. */
+  private static final Pattern DEFECT_TEXT =
+      Pattern.compile("(?i)corrupt|checksum|no such file|bad file|assert|null ?pointer|panic");
 
   private final Preemptor preemptor;
   private final TargetClock clock;
@@ -155,12 +159,10 @@ final class Preemptions implements ThreadControl {
     if (!(reply instanceof Reply.Failure error) || Reply.isAborted(error)) {
       return false;
     }
-    boolean isTimeout = Reply.isUnknown(error) || TIMEOUT_TEXT.matcher(error.text()).find();
-    boolean isDelayed = clock.getNanos() - session.releaseNanos >= LONG_DELAY_NANOS;
-    if (preemptionsById.values().stream().anyMatch(each -> each.getHit() != null)) {
-      return isTimeout || isDelayed;
+    long endNanos = preemptionsById.values().stream().anyMatch(each -> each.getHit() != null) ? clock.getNanos() : suspendedNanos;
+    if (Reply.isUnknown(error) || TIMEOUT_TEXT.matcher(error.text()).find()) {
+      return endNanos >= session.beginNanos;
     }
-    return suspendedNanos >= session.beginNanos
-        && (isTimeout || (isDelayed && error.equals(Reply.CLOSED)));
+    return endNanos >= session.releaseNanos + LONG_DELAY_NANOS && !DEFECT_TEXT.matcher(error.text()).find();
   }
 }

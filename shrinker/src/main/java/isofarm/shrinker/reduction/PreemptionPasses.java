@@ -1,5 +1,8 @@
 package isofarm.shrinker.reduction;
 
+import isofarm.shrinker.schedule.ScheduleEditor;
+import java.util.function.Function;
+import java.util.ArrayList;
 import isofarm.history.step.Action;
 import isofarm.history.step.PreemptionSteps;
 import isofarm.history.step.Suspension;
@@ -15,6 +18,7 @@ public final class PreemptionPasses {
   private static final int MAX_MISS_STREAK = 3;
 
   private static final int MAX_MOVE_COUNT = 8;
+ private static final int SIMILAR_POINT_COUNT = 2;
 
   private PreemptionPasses() {}
 
@@ -22,7 +26,37 @@ public final class PreemptionPasses {
   static void replacePreemptions(Reduction reduction) throws InterruptedException {
     if (reduction.getSchedule().hasPreemption()) {
       new EditPass(WorkloadFeature.PREEMPTION::listRemovals, false).runPass(reduction);
+ shortenChains(reduction);
     }
+  }
+
+  /**
+   * A statement can be suspended several times only to reach the last location, as by contending a
+   * lock. That suspension alone is then tried at the most similar locations.
+   */
+  private static void shortenChains(Reduction reduction) throws InterruptedException {
+    Schedule schedule = reduction.getSchedule();
+    List<Suspension> suspensions = listSuspensions(reduction);
+    List<Schedule> candidates = new ArrayList<>();
+    for (Suspension last : schedule.isShort() ? suspensions : List.<Suspension>of()) {
+      if (last.originIndex() < 0
+          || last.anchorIndex() == last.originIndex()
+          || !reduction.markEdit(List.of(Suspension.class, schedule.getId(last.index())))) {
+        continue;
+      }
+      for (int rank = 1; rank <= SIMILAR_POINT_COUNT; rank++) {
+        ScheduleEditor editor =
+            new ScheduleEditor(
+                schedule.withSteps(
+                    PreemptionSteps.replacePreemption(
+                        schedule.getSteps(), last.index(), last.preempt().withRelocation(rank, 0))));
+        suspensions.stream()
+            .filter(each -> each.originIndex() == last.originIndex() && each.endIndex() < last.index())
+            .forEach(each -> editor.removeStep(each.index()).removeStep(each.endIndex()));
+        candidates.add(editor.moveStep(last.originIndex(), last.anchorIndex()).buildSchedule());
+      }
+    }
+    var unused = reduction.adoptFirstCandidate(candidates, Function.identity());
   }
 
   /**
