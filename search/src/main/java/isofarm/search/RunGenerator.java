@@ -187,8 +187,12 @@ final class RunGenerator implements PlanListener {
   }
 
   boolean hasSlowSteps() {
-    return preemptions != null || (faults != null && faults.hasOutages());
-  }
+    return preemptions != null || hasOutages();
+}
+
+boolean hasOutages() {
+ return faults != null && faults.hasOutages();
+}
 
   /** Continues the run with the statements of {@code newSource}, and without preemptions. */
   void replaceSource(StatementSource newSource) {

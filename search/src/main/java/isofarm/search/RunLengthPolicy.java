@@ -22,7 +22,10 @@ final class RunLengthPolicy {
   /** A fresh instance also costs its warm-up, which its start time does not show. */
   private static final double MINIMUM_RUN_SECONDS = 10;
 
-  /** A slower target needs more time to amortize its connections and its JIT compiler. */
+  /** A race can depend on the state of background work, so a short history helps its reduction. */
+ private static final double MINIMUM_PREEMPTION_SECONDS = 6;
+
+/** A slower target needs more time to amortize its connections and its JIT compiler. */
   private static final int AMORTIZING_OPERATION_COUNT = 100_000;
 
   private static final double MAXIMUM_AMORTIZING_SECONDS = 30;
@@ -43,6 +46,7 @@ final class RunLengthPolicy {
   private static final int CAMPAIGN_TO_RACE_RATIO = 6;
 
   private final Campaign campaign;
+ private final boolean hasPreemptions;
   private int runCount;
   private int longestOperationCount;
 
@@ -53,7 +57,12 @@ final class RunLengthPolicy {
   private double operationCount;
 
   RunLengthPolicy(Campaign campaign) {
-    this.campaign = campaign;
+ this(campaign, false);
+}
+
+RunLengthPolicy(Campaign campaign, boolean hasPreemptions) {
+ this.campaign = campaign;
+ this.hasPreemptions = hasPreemptions;
   }
 
   void acceptFeedback(RunFeedback feedback) {
@@ -101,9 +110,11 @@ final class RunLengthPolicy {
     if (runCount == 0) {
       return new RunLength(FIRST_OPERATION_COUNT, FIRST_TIME_LIMIT);
     }
-    double seconds = Math.max(MINIMUM_RUN_SECONDS, RUN_TO_START_RATIO * startSeconds / runWeight);
+    double seconds = Math.max(hasPreemptions ? MINIMUM_PREEMPTION_SECONDS : MINIMUM_RUN_SECONDS, RUN_TO_START_RATIO * startSeconds / runWeight);
     double amortizingSeconds = AMORTIZING_OPERATION_COUNT * runSeconds / operationCount;
-    seconds = Math.max(seconds, Math.min(amortizingSeconds, MAXIMUM_AMORTIZING_SECONDS));
+    if (!hasPreemptions) {
+seconds = Math.max(seconds, Math.min(amortizingSeconds, MAXIMUM_AMORTIZING_SECONDS));
+}
     double limit = (double) GROWTH_FACTOR * longestOperationCount;
     if (runCount >= RUNS_BEFORE_LONG_RUNS && random.drawChance(LONG_RUN_PERCENT)) {
       seconds =

@@ -61,7 +61,7 @@ public final class SearchGuide {
     racePolicy = new RacePolicy(campaign, allowsDefaultRaces);
     settings = campaign.search();
     duration = campaign.duration();
-    preemptionLengthPolicy = new RunLengthPolicy(campaign);
+    preemptionLengthPolicy = new RunLengthPolicy(campaign, true);
     modePolicy = new ModePolicy(campaign, allowsDefaultRaces);
     for (RunMode mode : RunMode.values()) {
       lengthPolicies.put(mode, new RunLengthPolicy(campaign));

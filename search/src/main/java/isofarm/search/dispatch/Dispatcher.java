@@ -1,5 +1,9 @@
 package isofarm.search.dispatch;
 
+import isofarm.search.workload.ConflictGenerator.SuspendedStatement;
+import isofarm.search.workload.ConflictGenerator.ConflictProgram;
+import isofarm.search.workload.ConflictGenerator;
+import java.util.Collections;
 import isofarm.execution.Release;
 import isofarm.execution.StatementSource;
 import isofarm.history.run.RaceMode;
@@ -9,7 +13,6 @@ import isofarm.history.step.Request;
 import isofarm.history.step.Verb;
 import isofarm.search.swarm.SeededRandom;
 import isofarm.search.workload.Conflict;
-import isofarm.search.workload.ConflictProgram;
 import isofarm.search.workload.Program;
 import isofarm.search.workload.RoundContext;
 import java.util.ArrayDeque;
@@ -64,7 +67,9 @@ public final class Dispatcher implements StatementSource {
   private final Queue<Release> pendingActions = new ArrayDeque<>();
 
   private @Nullable RunningStage current;
-  private @Nullable RoundContext latestRound;
+  private final ConflictGenerator conflicts = new ConflictGenerator();
+private @Nullable RoundContext latestRound;
+private @Nullable Request lastRequest;
   private int backgroundCount;
   private boolean isProbingLimit;
   private int stepCount;
@@ -118,6 +123,7 @@ public final class Dispatcher implements StatementSource {
               task.program.yielding(), current != null && current.stage.reusesSessions());
     }
     Request request = task.releaseRequest(session);
+ lastRequest = request;
     tasksBySession.put(session.number, task);
     outstandingCount++;
     stepCount++;
@@ -212,7 +218,7 @@ public final class Dispatcher implements StatementSource {
 
   /**
    * Starts the statements of {@code conflict} after {@code delaySteps}, because the latest step has
-   * suspended a thread. Returns null if there are none.
+   * suspended a thread. Returns null if no round can take them.
    */
   public @Nullable ConflictProgram injectConflict(Conflict conflict, int delaySteps) {
     RunningProgram suspended = lastReleased;
@@ -222,21 +228,29 @@ public final class Dispatcher implements StatementSource {
       return null;
     }
     ConflictProgram result =
-        ConflictProgram.createProgram(
+        conflicts.createProgram(
             round,
             conflict,
-            suspended == null || (!suspended.isOutstanding() && random.drawChance(50))
+            suspended == null || lastRequest == null || (!suspended.isOutstanding() && random.drawChance(50))
                 ? null
-                : suspended.program);
-    if (result.program().statements().isEmpty()) {
-      return null;
-    }
-    // An earlier conflict may be what the suspended thread serves, or may be unfinished.
-    RunningProgram task = addTask(result.program(), null);
-    tasks.remove(task);
-    tasks.add(0, task);
-    task.suspendTask(delaySteps);
+                : new SuspendedStatement(suspended.program, lastRequest));
+    addUrgentTask(result.program(), delaySteps);
     return result;
+  }
+
+  /** Starts commits that fill the target's buffers, unless background programs are running. */
+  public void injectFiller() {
+    if (latestRound != null && backgroundCount < BACKGROUND_LIMIT && !isEnding()) {
+      addUrgentTask(conflicts.createFiller(latestRound), 0);
+    }
+  }
+
+  /** Adds a program that precedes the other background programs, such as an earlier conflict. */
+  private void addUrgentTask(Program program, int delaySteps) {
+    if (!program.statements().isEmpty()) {
+      addTask(program, null).suspendTask(delaySteps);
+      Collections.rotate(tasks, 1);
+    }
   }
 
   private static boolean drawDisconnect(RunningProgram task, Verb verb) {

@@ -1,5 +1,9 @@
 package isofarm.search.preempt;
 
+import java.util.function.LongSupplier;
+import isofarm.search.preempt.LocationSelector.StepKind;
+import isofarm.history.step.VolumeFiller;
+import isofarm.history.step.Verb;
 import isofarm.execution.FaultState;
 import isofarm.execution.Release;
 import isofarm.execution.StatementSource;
@@ -11,7 +15,7 @@ import isofarm.sandbox.preempt.SiteKind;
 import isofarm.search.dispatch.Dispatcher;
 import isofarm.search.swarm.SeededRandom;
 import isofarm.search.workload.Conflict;
-import isofarm.search.workload.ConflictProgram;
+import isofarm.search.workload.ConflictGenerator.ConflictProgram;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
@@ -28,6 +32,9 @@ public final class PreemptionSource implements StatementSource {
   /** By the number of suspended threads, the percentage of steps that can suspend another. */
   private static final List<Integer> ARMED_PERCENTS = List.of(100, 15, 5);
 
+  /** The other stimuli of a suspension run their background work to its end. */
+  private static final int NESTED_STIMULUS_PERCENT = 40;
+
   /** Plain accesses are many times more frequent than the other sites. */
   private static final int PLAIN_ACCESS_PERCENT = 10;
 
@@ -40,21 +47,27 @@ public final class PreemptionSource implements StatementSource {
   private static final int MAX_BACKGROUND_STEPS = 300;
   private static final int MAX_BLOCKED_COUNT = 4;
   private static final int MAX_INNER_SLEEP_MILLIS = 1_100;
-  private static final int STEPS_PER_SLEEP = 40;
-  private static final int MIN_SLEEP_MILLIS = 30;
-  private static final int MAX_SLEEP_MILLIS = 70_000;
+  private static final int MIN_INNER_SLEEP_MILLIS = 30;
+  private static final int MAX_DELAY_STEPS = 8;
+
+  /** The range of a run's mean number of steps between fillers. */
+  private static final int MIN_STEPS_PER_FILLER = 50;
+
+  private static final int MAX_STEPS_PER_FILLER = 2_000;
 
   /** A suspended thread. Steps count the releases of {@code source}. */
   private static final class Suspension {
     final int id;
+ final boolean isBackground;
     int sleepStep = NO_SLEEP;
     int endStep;
 
     /** A thread that holds a lock blocks all others, so it resumes after this many have blocked. */
     int remainingBlockedCount;
 
-    Suspension(int id) {
-      this.id = id;
+    Suspension(int id, boolean isBackground) {
+ this.id = id;
+ this.isBackground = isBackground;
     }
   }
 
@@ -62,6 +75,10 @@ public final class PreemptionSource implements StatementSource {
   private final Dispatcher dispatcher;
   private final SeededRandom random;
   private final LocationSelector selector;
+ private final SleepBudget sleeps;
+ private final List<Conflict> conflicts = new ArrayList<>(Conflict.ALL);
+ private final int conflictSalt;
+ private final int stepsPerFiller;
   private final List<Suspension> suspensions = new ArrayList<>();
   private @Nullable ThreadControl control;
 
@@ -70,12 +87,17 @@ public final class PreemptionSource implements StatementSource {
 
   private int armedId = NOT_ARMED;
 
+ /** The session whose open transaction is a filler, or 0. */
+ private int fillerSession;
+
   /** The session of the latest release until it replies; otherwise 0. */
   private int awaitedSession;
 
   private boolean isRacing;
   private boolean isStopped;
   private int stepCount;
+ private int nextFillerStep;
+ private LongSupplier clock = () -> 0;
   private int addedCount;
 
   /** {@code dispatcher} generates the rounds of {@code source}, and takes the conflicts. */
@@ -83,7 +105,12 @@ public final class PreemptionSource implements StatementSource {
     this.source = source;
     this.dispatcher = dispatcher;
     random = new SeededRandom(Long.reverseBytes(seed));
-    selector = new LocationSelector(random);
+    selector = new LocationSelector(random, () -> clock.getAsLong());
+ sleeps = new SleepBudget(random);
+ random.shuffleElements(conflicts);
+ conflictSalt = random.drawIndex(Integer.MAX_VALUE);
+ stepsPerFiller = random.drawLogUniform(MIN_STEPS_PER_FILLER, MAX_STEPS_PER_FILLER);
+ nextFillerStep = stepsPerFiller;
   }
 
   public int getAddedCount() {
@@ -108,24 +135,36 @@ public final class PreemptionSource implements StatementSource {
   @Override
   public void armPreemptions(Release release, ThreadControl threads) {
     control = threads;
-    int count = suspensions.size();
-    if (!release.equals(candidate)
-        || isStopped
-        || count >= MAX_SUSPENDED_COUNT
-        || !random.drawChance(ARMED_PERCENTS.get(count))) {
+    // A suspended background thread leaves all sessions free.
+ int count = suspensions.size() == 1 && suspensions.get(0).isBackground ? 0 : suspensions.size();
+    if (!release.equals(candidate) || isStopped || count >= MAX_SUSPENDED_COUNT) {
+ return;
+ }
+    StepKind kind = classifyStep(release);
+    boolean isStimulus = kind == StepKind.FILLER || kind == StepKind.SLEEP;
+    if (!random.drawChance(isStimulus && count == 1 ? NESTED_STIMULUS_PERCENT : ARMED_PERCENTS.get(count))) {
       return;
     }
     armedId = 1;
     while (isIdInUse(armedId, release)) {
       armedId++;
     }
-    selector.startStep();
-    threads.armSelector(
+    selector.startStep(kind);
+threads.armSelector(
         armedId,
         random.drawChance(PLAIN_ACCESS_PERCENT)
             ? EnumSet.allOf(SiteKind.class)
             : SYNCHRONIZATION_KINDS,
         selector::selectHit);
+  }
+
+  private StepKind classifyStep(Release release) {
+    if (release.action() instanceof Action.Sleep sleep) {
+ return SleepBudget.isLong(sleep.millis()) ? StepKind.LONG_SLEEP : StepKind.SLEEP;
+ } else if (!release.isRequest()) {
+ return StepKind.RESUMPTION;
+ }
+    return release.request().verb() == Verb.COMMIT && release.session() == fillerSession ? StepKind.FILLER : StepKind.STATEMENT;
   }
 
   private boolean isIdInUse(int id, Release release) {
@@ -151,7 +190,12 @@ public final class PreemptionSource implements StatementSource {
   }
 
   private @Nullable Release passRelease(@Nullable Release release) {
-    stepCount++;
+    if (release != null && release.isRequest() && VolumeFiller.isFiller(release.request())) {
+ fillerSession = release.session();
+ } else if (release != null && release.isRequest() && release.request().verb() == Verb.BEGIN && release.session() == fillerSession) {
+ fillerSession = 0;
+ }
+ stepCount++;
     isRacing = release != null && release.isRequest() && release.raced();
     candidate = release != null && release.isRequest() && !isRacing ? release : null;
     awaitedSession = candidate == null ? 0 : candidate.session();
@@ -163,6 +207,11 @@ public final class PreemptionSource implements StatementSource {
     Hit hit = armedId == NOT_ARMED ? null : threads.findHit(armedId);
     int id = armedId;
     armedId = NOT_ARMED;
+ if (id != NOT_ARMED && candidate != null && candidate.action() instanceof Action.Sleep sleep) {
+   sleeps.recordSleep(hit == null ? sleep.millis() : 0, selector.getStepHitCount());
+ } else if (id != NOT_ARMED) {
+   sleeps.recordStatement(selector.getStepHitCount());
+ }
     if (hit != null) {
       suspensions.add(planSuspension(id, hit));
       return new Action.Preempt(
@@ -180,12 +229,15 @@ public final class PreemptionSource implements StatementSource {
         return continueSuspension(suspension);
       }
     }
-    return !isStopped
-            && suspensions.isEmpty()
-            && candidate != null
-            && random.drawIndex(STEPS_PER_SLEEP) == 0
-        ? new Action.Sleep(random.drawPareto(MIN_SLEEP_MILLIS, MAX_SLEEP_MILLIS))
-        : null;
+    if (isStopped || !suspensions.isEmpty() || candidate == null) {
+ return null;
+ }
+ if (stepCount >= nextFillerStep) {
+ nextFillerStep = stepCount + random.drawInteger(1, 2 * stepsPerFiller);
+   dispatcher.injectFiller();
+ }
+ int sleepMillis = sleeps.drawSleepMillis(stepCount);
+ return sleepMillis == 0 ? null : new Action.Sleep(sleepMillis);
   }
 
   /** Returns the planned sleep of {@code suspension}, or else its end. */
@@ -195,9 +247,8 @@ public final class PreemptionSource implements StatementSource {
     }
     suspension.sleepStep = NO_SLEEP;
     return new Action.Sleep(
-        random.drawChance(30)
-            ? MAX_INNER_SLEEP_MILLIS
-            : random.drawLogUniform(MIN_SLEEP_MILLIS, MAX_INNER_SLEEP_MILLIS));
+        random.drawChance(60) ? MAX_INNER_SLEEP_MILLIS
+            : random.drawLogUniform(MIN_INNER_SLEEP_MILLIS, MAX_INNER_SLEEP_MILLIS));
   }
 
   private Action endSuspension(Suspension suspension) {
@@ -206,22 +257,31 @@ public final class PreemptionSource implements StatementSource {
   }
 
   private Suspension planSuspension(int id, Hit hit) {
-    selector.recordPreemption(hit);
-    Conflict conflict = random.drawElement(Conflict.ALL);
-    int delaySteps = random.drawChance(70) ? 0 : random.drawLogUniform(1, 8);
+    // Each location takes the conflicts in an order of its own, and so meets them all early.
+    int position = hit.location().hashCode() ^ conflictSalt;
+    Conflict conflict =
+        conflicts.get(Math.floorMod(position + selector.recordPreemption(hit), conflicts.size()));
+    int delaySteps = random.drawChance(70) ? 0 : random.drawLogUniform(1, MAX_DELAY_STEPS);
     ConflictProgram program = dispatcher.injectConflict(conflict, delaySteps);
-    Suspension suspension = new Suspension(id);
+    Suspension suspension = new Suspension(id, !hit.isClientThread());
     int startStep = stepCount + delaySteps;
     suspension.endStep = startStep + (program == null ? 0 : program.resumeIndex());
-    if (conflict.observer() == Conflict.Observer.NONE || program == null) {
+    if (suspension.endStep == startStep) {
       suspension.endStep +=
-          random.drawLogUniform(1, hit.isClientThread() ? MAX_ROUND_STEPS : MAX_BACKGROUND_STEPS)
-              - (suspension.endStep > stepCount ? 1 : 0);
+          random.drawLogUniform(1, suspension.isBackground ? MAX_BACKGROUND_STEPS : MAX_ROUND_STEPS);
     }
-    if (conflict.sleeps()) {
-      suspension.sleepStep = startStep + (program == null ? 0 : program.observerIndex());
+    if (program != null && program.sleepIndex() >= 0) {
+      suspension.sleepStep = startStep + program.sleepIndex();
     }
     suspension.remainingBlockedCount = random.drawInteger(1, MAX_BLOCKED_COUNT);
+    for (Suspension outer : suspensions) {
+      // The rest of the outer thread's work, such as a collection, then falls into this window.
+      if (random.drawChance(outer.isBackground ? 70 : 40)) {
+        outer.endStep = random.drawInteger(Math.min(startStep + (program == null ? 0 : program.writeCount()), suspension.endStep), suspension.endStep);
+        outer.sleepStep = NO_SLEEP;
+        outer.remainingBlockedCount++;
+      }
+    }
     return suspension;
   }
 
@@ -233,7 +293,8 @@ public final class PreemptionSource implements StatementSource {
 
   @Override
   public void acceptFaultState(FaultState state) {
-    source.acceptFaultState(state);
+    clock = state::getClockMillis;
+source.acceptFaultState(state);
   }
 
   @Override

@@ -3,14 +3,9 @@ package isofarm.search.workload;
 import java.util.ArrayList;
 import java.util.List;
 
-/**
- * What runs, in this order, while a thread is suspended.
- *
- * @param runsTasks whether maintenance tasks follow the writes
- * @param sleeps whether time passes, so that the target's timers fire
- */
-public record Conflict(Writes writes, boolean runsTasks, boolean sleeps, Observer observer) {
-  /** Every combination. */
+/** What runs, in this order, while a thread is suspended. */
+public record Conflict(Writes writes, Stimulus stimulus, Observer observer) {
+  /** Every combination. Most races need no stimulus, so those without one occur twice. */
   public static final List<Conflict> ALL = listConflicts();
 
   /** The transactions that commit first. */
@@ -20,14 +15,25 @@ public record Conflict(Writes writes, boolean runsTasks, boolean sleeps, Observe
     /** One or two updates of the suspended transaction's keys. */
     SAME_KEYS,
 
-    /** The same, but they delete registers. */
+    /** The same, but the last one deletes registers. */
     DELETES,
 
-    /** An insert beside those keys, which shares only counters, logs and pages with them. */
-    OTHER_KEY,
+    /** Inserts beside those keys, which share only ranges, counters, logs and pages with them. */
+    OTHER_KEYS
+  }
 
-    /** Many inserts with long values, which split pages and fill buffers. */
-    VOLUME
+  /** What starts the target's background work. */
+  public enum Stimulus {
+    NONE,
+
+    /** Maintenance tasks or, if the target has none, both of the others. */
+    TASKS,
+
+    /** Commits of long values, which fill its buffers. */
+    VOLUME,
+
+    /** A sleep, in which its timers fire. */
+    TIME
   }
 
   /** The transaction that begins last. It may end after the thread has resumed. */
@@ -42,15 +48,11 @@ public record Conflict(Writes writes, boolean runsTasks, boolean sleeps, Observe
     List<Conflict> conflicts = new ArrayList<>();
     for (Writes writes : Writes.values()) {
       for (Observer observer : Observer.values()) {
-        boolean isCostly = writes == Writes.VOLUME;
-        if (!isCostly || observer != Observer.UPDATER) {
-          conflicts.add(new Conflict(writes, true, false, observer));
-          conflicts.add(new Conflict(writes, false, true, observer));
-          conflicts.add(new Conflict(writes, false, false, observer));
-        }
-        // Most races need neither a task nor a timer.
-        if (!isCostly && writes != Writes.DELETES) {
-          conflicts.add(new Conflict(writes, false, false, observer));
+        conflicts.add(new Conflict(writes, Stimulus.NONE, observer));
+        for (Stimulus stimulus : Stimulus.values()) {
+          if (stimulus == Stimulus.NONE || observer != Observer.UPDATER) {
+            conflicts.add(new Conflict(writes, stimulus, observer));
+          }
         }
       }
     }

@@ -152,7 +152,7 @@ public final class RoundContext {
     return createPut(key, value);
   }
 
-  Request createPut(Key key, String value) {
+  private Request createPut(Key key, String value) {
     recordWrite(key, true, value.length() + 1);
     return new Request(Verb.PUT, key.name, value);
   }
