@@ -159,10 +159,14 @@ final class Preemptions implements ThreadControl {
     if (!(reply instanceof Reply.Failure error) || Reply.isAborted(error)) {
       return false;
     }
-    long endNanos = preemptionsById.values().stream().anyMatch(each -> each.getHit() != null) ? clock.getNanos() : suspendedNanos;
+    long endNanos =
+        preemptionsById.values().stream().anyMatch(each -> each.getHit() != null)
+            ? clock.getNanos()
+            : suspendedNanos;
     if (Reply.isUnknown(error) || TIMEOUT_TEXT.matcher(error.text()).find()) {
       return endNanos >= session.beginNanos;
     }
-    return endNanos >= session.releaseNanos + LONG_DELAY_NANOS && !DEFECT_TEXT.matcher(error.text()).find();
+    return endNanos >= session.releaseNanos + LONG_DELAY_NANOS
+        && !DEFECT_TEXT.matcher(error.text()).find();
   }
 }

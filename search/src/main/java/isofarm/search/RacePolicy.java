@@ -34,7 +34,7 @@ final class RacePolicy {
   private final @Nullable Double requestedShare;
   private final boolean hasDefaultShare;
   private final boolean isFarm;
- private final boolean isAlwaysSandboxed;
+  private final boolean isAlwaysSandboxed;
   private long runCount;
 
   /** Some runtimes start one thread for each core, so this makes every race run use several. */
@@ -44,26 +44,28 @@ final class RacePolicy {
 
   RacePolicy(Campaign campaign, boolean isFarm) {
     this.isFarm = isFarm;
- isAlwaysSandboxed = campaign.target().usesSandbox();
+    isAlwaysSandboxed = campaign.target().usesSandbox();
     SearchSettings settings = campaign.search();
     requestedShare = settings.raceShare();
     hasDefaultShare =
         isFarm
-            
             && StrategyName.parseName(settings.strategy()) == StrategyName.PORTFOLIO
             && settings.clientCommand().isEmpty();
   }
 
   /** Spaces the racing runs evenly, so that a short campaign gets its share too. */
   RaceMode chooseMode(long seed, boolean hasSandbox) {
- boolean canPreempt = hasSandbox || isAlwaysSandboxed;
+    boolean canPreempt = hasSandbox || isAlwaysSandboxed;
     // A lone run has no position in a campaign.
     long index = isFarm ? runCount++ : Math.floorMod(seed, Integer.MAX_VALUE);
-    double defaultShare = isTargetSerial ? SERIAL_TARGET_SHARE : canPreempt ? SANDBOX_SHARE : DEFAULT_SHARE;
+    double defaultShare =
+        isTargetSerial ? SERIAL_TARGET_SHARE : canPreempt ? SANDBOX_SHARE : DEFAULT_SHARE;
     double share = Objects.requireNonNullElse(requestedShare, hasDefaultShare ? defaultShare : 0);
     if (isSelected(index, share) && canPreempt) {
- return !isAlwaysSandboxed && countSelected(index, share) % NATIVE_PERIOD == 3 ? RaceMode.MULTICORE : RaceMode.PREEMPTIONS;
- } else if (isSelected(index, share)) {
+      return !isAlwaysSandboxed && countSelected(index, share) % NATIVE_PERIOD == 3
+          ? RaceMode.MULTICORE
+          : RaceMode.PREEMPTIONS;
+    } else if (isSelected(index, share)) {
       return isSerialOnOneCore || countSelected(index, share) % MULTICORE_PERIOD == 3
           ? RaceMode.MULTICORE
           : RaceMode.STATEMENTS;

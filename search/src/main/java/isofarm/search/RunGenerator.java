@@ -188,11 +188,11 @@ final class RunGenerator implements PlanListener {
 
   boolean hasSlowSteps() {
     return preemptions != null || hasOutages();
-}
+  }
 
-boolean hasOutages() {
- return faults != null && faults.hasOutages();
-}
+  boolean hasOutages() {
+    return faults != null && faults.hasOutages();
+  }
 
   /** Continues the run with the statements of {@code newSource}, and without preemptions. */
   void replaceSource(StatementSource newSource) {

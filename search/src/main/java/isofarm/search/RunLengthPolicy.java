@@ -23,9 +23,9 @@ final class RunLengthPolicy {
   private static final double MINIMUM_RUN_SECONDS = 10;
 
   /** A race can depend on the state of background work, so a short history helps its reduction. */
- private static final double MINIMUM_PREEMPTION_SECONDS = 6;
+  private static final double MINIMUM_PREEMPTION_SECONDS = 6;
 
-/** A slower target needs more time to amortize its connections and its JIT compiler. */
+  /** A slower target needs more time to amortize its connections and its JIT compiler. */
   private static final int AMORTIZING_OPERATION_COUNT = 100_000;
 
   private static final double MAXIMUM_AMORTIZING_SECONDS = 30;
@@ -46,7 +46,7 @@ final class RunLengthPolicy {
   private static final int CAMPAIGN_TO_RACE_RATIO = 6;
 
   private final Campaign campaign;
- private final boolean hasPreemptions;
+  private final boolean hasPreemptions;
   private int runCount;
   private int longestOperationCount;
 
@@ -57,12 +57,12 @@ final class RunLengthPolicy {
   private double operationCount;
 
   RunLengthPolicy(Campaign campaign) {
- this(campaign, false);
-}
+    this(campaign, false);
+  }
 
-RunLengthPolicy(Campaign campaign, boolean hasPreemptions) {
- this.campaign = campaign;
- this.hasPreemptions = hasPreemptions;
+  RunLengthPolicy(Campaign campaign, boolean hasPreemptions) {
+    this.campaign = campaign;
+    this.hasPreemptions = hasPreemptions;
   }
 
   void acceptFeedback(RunFeedback feedback) {
@@ -110,11 +110,14 @@ RunLengthPolicy(Campaign campaign, boolean hasPreemptions) {
     if (runCount == 0) {
       return new RunLength(FIRST_OPERATION_COUNT, FIRST_TIME_LIMIT);
     }
-    double seconds = Math.max(hasPreemptions ? MINIMUM_PREEMPTION_SECONDS : MINIMUM_RUN_SECONDS, RUN_TO_START_RATIO * startSeconds / runWeight);
+    double seconds =
+        Math.max(
+            hasPreemptions ? MINIMUM_PREEMPTION_SECONDS : MINIMUM_RUN_SECONDS,
+            RUN_TO_START_RATIO * startSeconds / runWeight);
     double amortizingSeconds = AMORTIZING_OPERATION_COUNT * runSeconds / operationCount;
     if (!hasPreemptions) {
-seconds = Math.max(seconds, Math.min(amortizingSeconds, MAXIMUM_AMORTIZING_SECONDS));
-}
+      seconds = Math.max(seconds, Math.min(amortizingSeconds, MAXIMUM_AMORTIZING_SECONDS));
+    }
     double limit = (double) GROWTH_FACTOR * longestOperationCount;
     if (runCount >= RUNS_BEFORE_LONG_RUNS && random.drawChance(LONG_RUN_PERCENT)) {
       seconds =

@@ -63,7 +63,7 @@ public final class SeedRunner {
    */
   private static final int OUTAGE_GROWTH_DIVISOR = 8;
 
- private static final int PREEMPTION_GROWTH_DIVISOR = 3;
+  private static final int PREEMPTION_GROWTH_DIVISOR = 3;
 
   /** A long prefix is not checked if it has more than this share of the planned operations. */
   private static final double LAST_PREFIX_SHARE = 0.3;
@@ -244,7 +244,11 @@ public final class SeedRunner {
         }
         checkStepCount =
             generator.hasSlowSteps() && stepCount < SPARSE_STEP_COUNT
-                ? stepCount + stepCount / (generator.hasOutages() ? OUTAGE_GROWTH_DIVISOR : PREEMPTION_GROWTH_DIVISOR)
+                ? stepCount
+                    + stepCount
+                        / (generator.hasOutages()
+                            ? OUTAGE_GROWTH_DIVISOR
+                            : PREEMPTION_GROWTH_DIVISOR)
                 : computeNextCheckStepCount(stepCount);
       }
       if (!listener.acceptProgress(generator.summarizeCounts())

@@ -11,9 +11,9 @@ public final class VolumeFiller {
   private static final String VALUE = "v".repeat(33_000);
 
   /** Later writes replace earlier ones, which bounds the store and gives compactions work. */
- private static final int KEY_COUNT = 32;
+  private static final int KEY_COUNT = 32;
 
-private VolumeFiller() {}
+  private VolumeFiller() {}
 
   public static Request createWrite(int number) {
     return new Request(Verb.PUT, KEY_PREFIX + number % KEY_COUNT, VALUE);

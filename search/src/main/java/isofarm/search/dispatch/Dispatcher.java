@@ -1,9 +1,5 @@
 package isofarm.search.dispatch;
 
-import isofarm.search.workload.ConflictGenerator.SuspendedStatement;
-import isofarm.search.workload.ConflictGenerator.ConflictProgram;
-import isofarm.search.workload.ConflictGenerator;
-import java.util.Collections;
 import isofarm.execution.Release;
 import isofarm.execution.StatementSource;
 import isofarm.history.run.RaceMode;
@@ -13,10 +9,14 @@ import isofarm.history.step.Request;
 import isofarm.history.step.Verb;
 import isofarm.search.swarm.SeededRandom;
 import isofarm.search.workload.Conflict;
+import isofarm.search.workload.ConflictGenerator;
+import isofarm.search.workload.ConflictGenerator.ConflictProgram;
+import isofarm.search.workload.ConflictGenerator.SuspendedStatement;
 import isofarm.search.workload.Program;
 import isofarm.search.workload.RoundContext;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -68,8 +68,8 @@ public final class Dispatcher implements StatementSource {
 
   private @Nullable RunningStage current;
   private final ConflictGenerator conflicts = new ConflictGenerator();
-private @Nullable RoundContext latestRound;
-private @Nullable Request lastRequest;
+  private @Nullable RoundContext latestRound;
+  private @Nullable Request lastRequest;
   private int backgroundCount;
   private boolean isProbingLimit;
   private int stepCount;
@@ -123,7 +123,7 @@ private @Nullable Request lastRequest;
               task.program.yielding(), current != null && current.stage.reusesSessions());
     }
     Request request = task.releaseRequest(session);
- lastRequest = request;
+    lastRequest = request;
     tasksBySession.put(session.number, task);
     outstandingCount++;
     stepCount++;
@@ -231,7 +231,9 @@ private @Nullable Request lastRequest;
         conflicts.createProgram(
             round,
             conflict,
-            suspended == null || lastRequest == null || (!suspended.isOutstanding() && random.drawChance(50))
+            suspended == null
+                    || lastRequest == null
+                    || (!suspended.isOutstanding() && random.drawChance(50))
                 ? null
                 : new SuspendedStatement(suspended.program, lastRequest));
     addUrgentTask(result.program(), delaySteps);

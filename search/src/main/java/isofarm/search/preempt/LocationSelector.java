@@ -1,11 +1,11 @@
 package isofarm.search.preempt;
 
-import java.util.function.LongSupplier;
 import isofarm.sandbox.preempt.Hit;
 import isofarm.search.swarm.SeededRandom;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.LongSupplier;
 
 /**
  * Chooses the hits at which threads are suspended, without a profiling pass. The probability falls
@@ -22,8 +22,8 @@ final class LocationSelector {
     FILLER(0.3),
     SLEEP(0.45),
 
- /** A sleep whose first seconds are skipped, so that only rare timers have first hits. */
- LONG_SLEEP(0.5);
+    /** A sleep whose first seconds are skipped, so that only rare timers have first hits. */
+    LONG_SLEEP(0.5);
 
     /** The share of the armed steps that should suspend a thread. */
     final double targetRate;
@@ -37,7 +37,7 @@ final class LocationSelector {
   private static final int HIT_CLASS_COUNT = 3;
 
   private static final int SKIPPED_MILLIS = 3_000;
-private static final double SCALE_STEP = 0.15;
+  private static final double SCALE_STEP = 0.15;
   private static final double MIN_SCALE = 0.01;
   private static final double MAX_SCALE = 1e6;
 
@@ -48,19 +48,19 @@ private static final double SCALE_STEP = 0.15;
   private static final double BACKGROUND_COST = 0.3;
 
   private final SeededRandom random;
- private final LongSupplier clock;
+  private final LongSupplier clock;
   private final Map<String, int[]> countsByLocation = new HashMap<>();
   private final Map<Integer, Long> firstThreadsByNode = new HashMap<>();
   private final double[] scalesByKind = new double[StepKind.values().length];
   private boolean hasSeenSecondThread;
   private long stepSeed;
- private long stepStartMillis;
+  private long stepStartMillis;
   private StepKind stepKind = StepKind.STATEMENT;
   private int stepHitCount;
 
   /** {@code clock} reads the target time in milliseconds. */
-LocationSelector(SeededRandom random, LongSupplier clock) {
- this.clock = clock;
+  LocationSelector(SeededRandom random, LongSupplier clock) {
+    this.clock = clock;
     this.random = random;
     Arrays.fill(scalesByKind, 1);
   }
@@ -68,7 +68,7 @@ LocationSelector(SeededRandom random, LongSupplier clock) {
   void startStep(StepKind kind) {
     stepSeed = random.drawSeed();
     stepKind = kind;
- stepStartMillis = clock.getAsLong();
+    stepStartMillis = clock.getAsLong();
     stepHitCount = 0;
   }
 
@@ -80,12 +80,14 @@ LocationSelector(SeededRandom random, LongSupplier clock) {
     stepHitCount++;
     if (!hasSeenSecondThread) {
       hasSeenSecondThread =
-          firstThreadsByNode.computeIfAbsent(hit.node(), unused -> hit.threadId()) != hit.threadId();
+          firstThreadsByNode.computeIfAbsent(hit.node(), unused -> hit.threadId())
+              != hit.threadId();
     }
-    if (stepKind == StepKind.LONG_SLEEP && (hit.hitCount() > 1 || clock.getAsLong() - stepStartMillis < SKIPPED_MILLIS)) {
- return false;
- }
- int[] counts = countsByLocation.get(hit.location());
+    if (stepKind == StepKind.LONG_SLEEP
+        && (hit.hitCount() > 1 || clock.getAsLong() - stepStartMillis < SKIPPED_MILLIS)) {
+      return false;
+    }
+    int[] counts = countsByLocation.get(hit.location());
     double attempt = 1 + (counts == null ? 0 : counts[findHitClass(hit)]);
     double weight =
         attempt

@@ -1,18 +1,17 @@
 package isofarm.search.preempt;
 
-import java.util.function.LongSupplier;
-import isofarm.search.preempt.LocationSelector.StepKind;
-import isofarm.history.step.VolumeFiller;
-import isofarm.history.step.Verb;
 import isofarm.execution.FaultState;
 import isofarm.execution.Release;
 import isofarm.execution.StatementSource;
 import isofarm.execution.ThreadControl;
 import isofarm.history.step.Action;
 import isofarm.history.step.Reply;
+import isofarm.history.step.Verb;
+import isofarm.history.step.VolumeFiller;
 import isofarm.sandbox.preempt.Hit;
 import isofarm.sandbox.preempt.SiteKind;
 import isofarm.search.dispatch.Dispatcher;
+import isofarm.search.preempt.LocationSelector.StepKind;
 import isofarm.search.swarm.SeededRandom;
 import isofarm.search.workload.Conflict;
 import isofarm.search.workload.ConflictGenerator.ConflictProgram;
@@ -20,6 +19,7 @@ import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Adds preemptions, and sleeps in which timers fire, to the steps of another source. */
@@ -35,8 +35,8 @@ public final class PreemptionSource implements StatementSource {
   /** The other stimuli of a suspension run their background work to its end. */
   private static final int NESTED_STIMULUS_PERCENT = 40;
 
-  /** Plain accesses are many times more frequent than the other sites. */
-  private static final int PLAIN_ACCESS_PERCENT = 10;
+  /** The runs that use plain accesses too, which cost up to ten times as many stops. */
+  private static final int PLAIN_ACCESS_PERCENT = 40;
 
   private static final Set<SiteKind> SYNCHRONIZATION_KINDS =
       EnumSet.complementOf(EnumSet.of(SiteKind.SHARED_ACCESS));
@@ -58,7 +58,7 @@ public final class PreemptionSource implements StatementSource {
   /** A suspended thread. Steps count the releases of {@code source}. */
   private static final class Suspension {
     final int id;
- final boolean isBackground;
+    final boolean isBackground;
     int sleepStep = NO_SLEEP;
     int endStep;
 
@@ -66,8 +66,8 @@ public final class PreemptionSource implements StatementSource {
     int remainingBlockedCount;
 
     Suspension(int id, boolean isBackground) {
- this.id = id;
- this.isBackground = isBackground;
+      this.id = id;
+      this.isBackground = isBackground;
     }
   }
 
@@ -75,10 +75,11 @@ public final class PreemptionSource implements StatementSource {
   private final Dispatcher dispatcher;
   private final SeededRandom random;
   private final LocationSelector selector;
- private final SleepBudget sleeps;
- private final List<Conflict> conflicts = new ArrayList<>(Conflict.ALL);
- private final int conflictSalt;
- private final int stepsPerFiller;
+  private final SleepBudget sleeps;
+  private final List<Conflict> conflicts = new ArrayList<>(Conflict.ALL);
+  private final int conflictSalt;
+  private final Set<SiteKind> kinds;
+  private final int stepsPerFiller;
   private final List<Suspension> suspensions = new ArrayList<>();
   private @Nullable ThreadControl control;
 
@@ -87,8 +88,8 @@ public final class PreemptionSource implements StatementSource {
 
   private int armedId = NOT_ARMED;
 
- /** The session whose open transaction is a filler, or 0. */
- private int fillerSession;
+  /** The session whose open transaction is a filler, or 0. */
+  private int fillerSession;
 
   /** The session of the latest release until it replies; otherwise 0. */
   private int awaitedSession;
@@ -96,8 +97,8 @@ public final class PreemptionSource implements StatementSource {
   private boolean isRacing;
   private boolean isStopped;
   private int stepCount;
- private int nextFillerStep;
- private LongSupplier clock = () -> 0;
+  private int nextFillerStep;
+  private LongSupplier clock = () -> 0;
   private int addedCount;
 
   /** {@code dispatcher} generates the rounds of {@code source}, and takes the conflicts. */
@@ -106,11 +107,15 @@ public final class PreemptionSource implements StatementSource {
     this.dispatcher = dispatcher;
     random = new SeededRandom(Long.reverseBytes(seed));
     selector = new LocationSelector(random, () -> clock.getAsLong());
- sleeps = new SleepBudget(random);
- random.shuffleElements(conflicts);
- conflictSalt = random.drawIndex(Integer.MAX_VALUE);
- stepsPerFiller = random.drawLogUniform(MIN_STEPS_PER_FILLER, MAX_STEPS_PER_FILLER);
- nextFillerStep = stepsPerFiller;
+    sleeps = new SleepBudget(random);
+    kinds =
+        random.drawChance(PLAIN_ACCESS_PERCENT)
+            ? EnumSet.allOf(SiteKind.class)
+            : SYNCHRONIZATION_KINDS;
+    random.shuffleElements(conflicts);
+    conflictSalt = random.drawIndex(Integer.MAX_VALUE);
+    stepsPerFiller = random.drawLogUniform(MIN_STEPS_PER_FILLER, MAX_STEPS_PER_FILLER);
+    nextFillerStep = stepsPerFiller;
   }
 
   public int getAddedCount() {
@@ -136,13 +141,14 @@ public final class PreemptionSource implements StatementSource {
   public void armPreemptions(Release release, ThreadControl threads) {
     control = threads;
     // A suspended background thread leaves all sessions free.
- int count = suspensions.size() == 1 && suspensions.get(0).isBackground ? 0 : suspensions.size();
+    int count = suspensions.size() == 1 && suspensions.get(0).isBackground ? 0 : suspensions.size();
     if (!release.equals(candidate) || isStopped || count >= MAX_SUSPENDED_COUNT) {
- return;
- }
+      return;
+    }
     StepKind kind = classifyStep(release);
     boolean isStimulus = kind == StepKind.FILLER || kind == StepKind.SLEEP;
-    if (!random.drawChance(isStimulus && count == 1 ? NESTED_STIMULUS_PERCENT : ARMED_PERCENTS.get(count))) {
+    if (!random.drawChance(
+        isStimulus && count == 1 ? NESTED_STIMULUS_PERCENT : ARMED_PERCENTS.get(count))) {
       return;
     }
     armedId = 1;
@@ -150,21 +156,18 @@ public final class PreemptionSource implements StatementSource {
       armedId++;
     }
     selector.startStep(kind);
-threads.armSelector(
-        armedId,
-        random.drawChance(PLAIN_ACCESS_PERCENT)
-            ? EnumSet.allOf(SiteKind.class)
-            : SYNCHRONIZATION_KINDS,
-        selector::selectHit);
+    threads.armSelector(armedId, kinds, selector::selectHit);
   }
 
   private StepKind classifyStep(Release release) {
     if (release.action() instanceof Action.Sleep sleep) {
- return SleepBudget.isLong(sleep.millis()) ? StepKind.LONG_SLEEP : StepKind.SLEEP;
- } else if (!release.isRequest()) {
- return StepKind.RESUMPTION;
- }
-    return release.request().verb() == Verb.COMMIT && release.session() == fillerSession ? StepKind.FILLER : StepKind.STATEMENT;
+      return SleepBudget.isLong(sleep.millis()) ? StepKind.LONG_SLEEP : StepKind.SLEEP;
+    } else if (!release.isRequest()) {
+      return StepKind.RESUMPTION;
+    }
+    return release.request().verb() == Verb.COMMIT && release.session() == fillerSession
+        ? StepKind.FILLER
+        : StepKind.STATEMENT;
   }
 
   private boolean isIdInUse(int id, Release release) {
@@ -191,11 +194,14 @@ threads.armSelector(
 
   private @Nullable Release passRelease(@Nullable Release release) {
     if (release != null && release.isRequest() && VolumeFiller.isFiller(release.request())) {
- fillerSession = release.session();
- } else if (release != null && release.isRequest() && release.request().verb() == Verb.BEGIN && release.session() == fillerSession) {
- fillerSession = 0;
- }
- stepCount++;
+      fillerSession = release.session();
+    } else if (release != null
+        && release.isRequest()
+        && release.request().verb() == Verb.BEGIN
+        && release.session() == fillerSession) {
+      fillerSession = 0;
+    }
+    stepCount++;
     isRacing = release != null && release.isRequest() && release.raced();
     candidate = release != null && release.isRequest() && !isRacing ? release : null;
     awaitedSession = candidate == null ? 0 : candidate.session();
@@ -207,11 +213,11 @@ threads.armSelector(
     Hit hit = armedId == NOT_ARMED ? null : threads.findHit(armedId);
     int id = armedId;
     armedId = NOT_ARMED;
- if (id != NOT_ARMED && candidate != null && candidate.action() instanceof Action.Sleep sleep) {
-   sleeps.recordSleep(hit == null ? sleep.millis() : 0, selector.getStepHitCount());
- } else if (id != NOT_ARMED) {
-   sleeps.recordStatement(selector.getStepHitCount());
- }
+    if (id != NOT_ARMED && candidate != null && candidate.action() instanceof Action.Sleep sleep) {
+      sleeps.recordSleep(hit == null ? sleep.millis() : 0, selector.getStepHitCount());
+    } else if (id != NOT_ARMED) {
+      sleeps.recordStatement(selector.getStepHitCount());
+    }
     if (hit != null) {
       suspensions.add(planSuspension(id, hit));
       return new Action.Preempt(
@@ -230,14 +236,14 @@ threads.armSelector(
       }
     }
     if (isStopped || !suspensions.isEmpty() || candidate == null) {
- return null;
- }
- if (stepCount >= nextFillerStep) {
- nextFillerStep = stepCount + random.drawInteger(1, 2 * stepsPerFiller);
-   dispatcher.injectFiller();
- }
- int sleepMillis = sleeps.drawSleepMillis(stepCount);
- return sleepMillis == 0 ? null : new Action.Sleep(sleepMillis);
+      return null;
+    }
+    if (stepCount >= nextFillerStep) {
+      nextFillerStep = stepCount + random.drawInteger(1, 2 * stepsPerFiller);
+      dispatcher.injectFiller();
+    }
+    int sleepMillis = sleeps.drawSleepMillis(stepCount);
+    return sleepMillis == 0 ? null : new Action.Sleep(sleepMillis);
   }
 
   /** Returns the planned sleep of {@code suspension}, or else its end. */
@@ -247,7 +253,8 @@ threads.armSelector(
     }
     suspension.sleepStep = NO_SLEEP;
     return new Action.Sleep(
-        random.drawChance(60) ? MAX_INNER_SLEEP_MILLIS
+        random.drawChance(60)
+            ? MAX_INNER_SLEEP_MILLIS
             : random.drawLogUniform(MIN_INNER_SLEEP_MILLIS, MAX_INNER_SLEEP_MILLIS));
   }
 
@@ -268,7 +275,8 @@ threads.armSelector(
     suspension.endStep = startStep + (program == null ? 0 : program.resumeIndex());
     if (suspension.endStep == startStep) {
       suspension.endStep +=
-          random.drawLogUniform(1, suspension.isBackground ? MAX_BACKGROUND_STEPS : MAX_ROUND_STEPS);
+          random.drawLogUniform(
+              1, suspension.isBackground ? MAX_BACKGROUND_STEPS : MAX_ROUND_STEPS);
     }
     if (program != null && program.sleepIndex() >= 0) {
       suspension.sleepStep = startStep + program.sleepIndex();
@@ -277,7 +285,11 @@ threads.armSelector(
     for (Suspension outer : suspensions) {
       // The rest of the outer thread's work, such as a collection, then falls into this window.
       if (random.drawChance(outer.isBackground ? 70 : 40)) {
-        outer.endStep = random.drawInteger(Math.min(startStep + (program == null ? 0 : program.writeCount()), suspension.endStep), suspension.endStep);
+        outer.endStep =
+            random.drawInteger(
+                Math.min(
+                    startStep + (program == null ? 0 : program.writeCount()), suspension.endStep),
+                suspension.endStep);
         outer.sleepStep = NO_SLEEP;
         outer.remainingBlockedCount++;
       }
@@ -294,7 +306,7 @@ threads.armSelector(
   @Override
   public void acceptFaultState(FaultState state) {
     clock = state::getClockMillis;
-source.acceptFaultState(state);
+    source.acceptFaultState(state);
   }
 
   @Override

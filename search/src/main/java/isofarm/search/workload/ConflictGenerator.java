@@ -41,13 +41,15 @@ public final class ConflictGenerator {
   public record SuspendedStatement(Program program, Request request) {}
 
   private int fillerCount;
- private int conflictCount;
+  private int conflictCount;
 
-  /** Returns {@code conflict} on the keys of {@code suspended}, or else on those of {@code round}. */
+  /**
+   * Returns {@code conflict} on the keys of {@code suspended}, or else on those of {@code round}.
+   */
   public ConflictProgram createProgram(
       RoundContext round, Conflict conflict, @Nullable SuspendedStatement suspended) {
     conflictCount++;
-SeededRandom random = round.random;
+    SeededRandom random = round.random;
     List<Key> keys = selectKeys(round, suspended);
     List<Statement> statements = new ArrayList<>();
     if (conflict.writes() == Conflict.Writes.OTHER_KEYS) {
@@ -59,7 +61,7 @@ SeededRandom random = round.random;
       }
     }
     int writeCount = statements.size();
-boolean lacksTasks =
+    boolean lacksTasks =
         conflict.stimulus() == Stimulus.TASKS && !round.workload.hasFeature(Feature.MAINTAIN);
     if (conflict.stimulus() == Stimulus.VOLUME || lacksTasks) {
       statements.addAll(createFiller(round).statements());
@@ -79,7 +81,9 @@ boolean lacksTasks =
       statements.addAll(createLaterReader(round, keys).statements());
     }
     return new ConflictProgram(
-        new Program(statements, false), writeCount, conflict.stimulus() == Stimulus.TIME || lacksTasks ? observerIndex : -1,
+        new Program(statements, false),
+        writeCount,
+        conflict.stimulus() == Stimulus.TIME || lacksTasks ? observerIndex : -1,
         resumeIndex);
   }
 

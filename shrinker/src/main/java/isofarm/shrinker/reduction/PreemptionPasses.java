@@ -1,16 +1,16 @@
 package isofarm.shrinker.reduction;
 
-import isofarm.shrinker.schedule.ScheduleEditor;
-import java.util.function.Function;
-import java.util.ArrayList;
 import isofarm.history.step.Action;
 import isofarm.history.step.PreemptionSteps;
 import isofarm.history.step.Suspension;
 import isofarm.shrinker.feature.WorkloadFeature;
 import isofarm.shrinker.schedule.Recording;
 import isofarm.shrinker.schedule.Schedule;
+import isofarm.shrinker.schedule.ScheduleEditor;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 
 /** The edits of preemptions that are no plain removals. */
 public final class PreemptionPasses {
@@ -18,7 +18,7 @@ public final class PreemptionPasses {
   private static final int MAX_MISS_STREAK = 3;
 
   private static final int MAX_MOVE_COUNT = 8;
- private static final int SIMILAR_POINT_COUNT = 2;
+  private static final int SIMILAR_POINT_COUNT = 2;
 
   private PreemptionPasses() {}
 
@@ -26,7 +26,7 @@ public final class PreemptionPasses {
   static void replacePreemptions(Reduction reduction) throws InterruptedException {
     if (reduction.getSchedule().hasPreemption()) {
       new EditPass(WorkloadFeature.PREEMPTION::listRemovals, false).runPass(reduction);
- shortenChains(reduction);
+      shortenChains(reduction);
     }
   }
 
@@ -49,9 +49,12 @@ public final class PreemptionPasses {
             new ScheduleEditor(
                 schedule.withSteps(
                     PreemptionSteps.replacePreemption(
-                        schedule.getSteps(), last.index(), last.preempt().withRelocation(rank, 0))));
+                        schedule.getSteps(),
+                        last.index(),
+                        last.preempt().withRelocation(rank, 0))));
         suspensions.stream()
-            .filter(each -> each.originIndex() == last.originIndex() && each.endIndex() < last.index())
+            .filter(
+                each -> each.originIndex() == last.originIndex() && each.endIndex() < last.index())
             .forEach(each -> editor.removeStep(each.index()).removeStep(each.endIndex()));
         candidates.add(editor.moveStep(last.originIndex(), last.anchorIndex()).buildSchedule());
       }
