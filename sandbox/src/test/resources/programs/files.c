@@ -3,6 +3,8 @@
 #include <dirent.h>
 #include <sched.h>
 #include <sys/epoll.h>
+#include <sys/inotify.h>
+#include <sys/ioctl.h>
 #include <sys/sendfile.h>
 #include <sys/stat.h>
 #include <sys/timex.h>
@@ -162,4 +164,39 @@ CASE(clock_state_is_readable) {
   struct timex state = {0};
   SHOW(adjtimex(&state) >= 0);
   SHOW(labs(state.time.tv_sec - time(NULL)) < 60);
+}
+
+static void *change_files(void *unused) {
+  usleep(20000);
+  int descriptor = creat("directory/a", 0600);
+  write(descriptor, "a", 1);
+  close(descriptor);
+  rename("directory/a", "directory/b");
+  unlink("directory/b");
+  return NULL;
+}
+
+CASE(changes_are_notified) {
+  int descriptor = inotify_init1(IN_CLOEXEC), byte_count, cookie = 0;
+  mkdir("directory", 0700);
+  SHOW(inotify_add_watch(descriptor, "absent", IN_CREATE));
+  SHOW(inotify_add_watch(STDOUT_FILENO, "directory", IN_CREATE));
+  SHOW(inotify_add_watch(descriptor, "directory", IN_CREATE | IN_MODIFY | IN_ATTRIB | IN_CLOSE_WRITE | IN_MOVE | IN_DELETE));
+  SHOW(get_events(descriptor));
+  pthread_t thread = start_thread(change_files, NULL);
+  SHOW(wait_for_events(descriptor, POLLIN));
+  join_thread(thread);
+  SHOW(inotify_rm_watch(descriptor, 1));
+  SHOW(inotify_rm_watch(descriptor, 1));
+  SHOW(read(descriptor, buffer, 8));
+  ioctl(descriptor, FIONREAD, &byte_count);
+  SHOW(read(descriptor, buffer, 40));
+  SHOW(read(descriptor, buffer + 32, 4096) + 32 == byte_count);
+  for (char *next = buffer; next < buffer + byte_count;) {
+    struct inotify_event *event = (void *)next;
+    printf("%d %x %d %d %s\n", event->wd, event->mask, event->cookie != 0, event->cookie == cookie, event->len ? event->name : "");
+    cookie = event->cookie;
+    next += sizeof *event + event->len;
+  }
+  SHOW(read(inotify_init1(IN_NONBLOCK), buffer, 64));
 }

@@ -6,8 +6,6 @@ import static isofarm.sandbox.linux.Syscall.BPF;
 import static isofarm.sandbox.linux.Syscall.FACCESSAT2;
 import static isofarm.sandbox.linux.Syscall.FANOTIFY_INIT;
 import static isofarm.sandbox.linux.Syscall.GET_MEMPOLICY;
-import static isofarm.sandbox.linux.Syscall.INOTIFY_INIT;
-import static isofarm.sandbox.linux.Syscall.INOTIFY_INIT1;
 import static isofarm.sandbox.linux.Syscall.IO_SETUP;
 import static isofarm.sandbox.linux.Syscall.IO_URING_ENTER;
 import static isofarm.sandbox.linux.Syscall.IO_URING_REGISTER;
@@ -50,8 +48,6 @@ final class AbsentCalls {
         PIDFD_OPEN,
         PIDFD_GETFD,
         PIDFD_SEND_SIGNAL,
-        INOTIFY_INIT,
-        INOTIFY_INIT1,
         FANOTIFY_INIT,
         PERF_EVENT_OPEN,
         BPF,

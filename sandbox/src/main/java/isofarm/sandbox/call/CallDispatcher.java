@@ -79,6 +79,7 @@ public final class CallDispatcher {
     fileChanges = new FileChanges(machine, times);
     new PathCalls(machine, hostFiles).registerHandlers(table);
     new StatusCalls(hostFiles, times).registerHandlers(table);
+    new WatchCalls(machine).registerHandlers(table);
     AbsentCalls.registerHandlers(table);
     new ProcessCalls(machine, breakpoints).registerHandlers(table);
     new SignalCalls(machine).registerHandlers(table);

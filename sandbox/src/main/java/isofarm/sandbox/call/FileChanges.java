@@ -17,6 +17,7 @@ import static isofarm.sandbox.linux.Syscall.FCHMODAT;
 import static isofarm.sandbox.linux.Syscall.FCHOWNAT;
 import static isofarm.sandbox.linux.Syscall.FTRUNCATE;
 import static isofarm.sandbox.linux.Syscall.FUTIMESAT;
+import static isofarm.sandbox.linux.Syscall.INOTIFY_ADD_WATCH;
 import static isofarm.sandbox.linux.Syscall.LCHOWN;
 import static isofarm.sandbox.linux.Syscall.LINK;
 import static isofarm.sandbox.linux.Syscall.LINKAT;
@@ -50,6 +51,7 @@ import static isofarm.sandbox.linux.Syscall.UTIMES;
 import static isofarm.sandbox.linux.Syscall.WRITE;
 import static isofarm.sandbox.linux.Syscall.WRITEV;
 
+import isofarm.sandbox.file.WatchFile;
 import isofarm.sandbox.guest.GuestThread;
 import isofarm.sandbox.guest.Machine;
 import isofarm.sandbox.linux.Libc;
@@ -127,14 +129,18 @@ final class FileChanges {
       case BIND -> prepareBind(thread);
       // A later overlay would not affect the paths that are relative to the new directory.
       case CHDIR -> makeWritable(thread, PathArgument.fromPath(thread, 0));
+      // Nor would it affect a watch.
+      case INOTIFY_ADD_WATCH -> makeWritable(thread, PathArgument.fromPath(thread, 1));
       default -> {}
     }
   }
 
   void finishChanges() {
+    machine.watchFiles.forEach(WatchFile::collectEvents);
     if (!writtenFiles.isEmpty() || !namedFiles.isEmpty()) {
       writtenFiles.forEach(file -> times.replaceRealTime(file, changeTime));
       namedFiles.forEach(file -> times.replacePrivateTime(file, changeTime));
+      machine.watchFiles.forEach(WatchFile::discardEvents);
       writtenFiles.clear();
       namedFiles.clear();
     }

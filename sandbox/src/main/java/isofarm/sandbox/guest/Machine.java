@@ -1,5 +1,6 @@
 package isofarm.sandbox.guest;
 
+import isofarm.sandbox.file.WatchFile;
 import isofarm.sandbox.linux.Tracer;
 import isofarm.sandbox.namespace.InitProcess;
 import isofarm.sandbox.network.Network;
@@ -8,7 +9,10 @@ import isofarm.sandbox.schedule.Scheduler;
 import isofarm.sandbox.time.VirtualClock;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 
 /** The state of one instance. */
 public final class Machine {
@@ -26,6 +30,7 @@ public final class Machine {
   public final Scheduler scheduler = new Scheduler(clock);
   public final FutexTable futexes = new FutexTable();
   public final ProcessTable processes = new ProcessTable(scheduler, futexes);
+  public final Set<WatchFile> watchFiles = new LinkedHashSet<>();
   public final Refusals refusals = new Refusals();
   public final Network network;
 
@@ -47,6 +52,7 @@ public final class Machine {
   /** Releases the supervisor's mappings, which would keep the instance's tmpfs in memory. */
   public void unmapFiles() {
     sharedPage.unmapFile();
+    List.copyOf(watchFiles).forEach(WatchFile::closeFile);
     processes
         .getProcesses()
         .forEach(process -> process.threads.forEach(GuestThread::deleteStateFile));

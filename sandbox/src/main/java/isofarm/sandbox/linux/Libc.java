@@ -32,6 +32,10 @@ public final class Libc {
 
   public static native int utimensat(int directory, String path, byte[] times, int flags);
 
+  public static native int inotify_add_watch(int descriptor, String path, int mask);
+
+  public static native long read(int descriptor, byte[] bytes, long length);
+
   public static native long mmap(
       long address, long length, int protection, int flags, int descriptor, long offset);
 
