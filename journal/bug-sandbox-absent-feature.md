@@ -6,8 +6,48 @@
   advances a file's modification time, and reading an inherited environment variable.
 - **Cause:** The sandbox answers these with `ENOSYS`, `EINVAL`, `ENOENT` or a constant, and assumes that each program has a fallback. A program
   without one that needs the feature at its start gives a start failure, which is right. One that needs it later is accused.
-- **Fix:** The kernel now executes `pwritev2`, `preadv2` and `copy_file_range` on regular files (`regular_files_accept_flags_and_copies` in
-  `descriptors.c`). The restricted environment is intended, and needs an upgrade step for campaigns that list `clock`.
-- **Open:** The other variants. `SandboxReplayTest.fileThatTheSandboxHidesCausesNoCrash` is expected to fail. To end the run at each refusal would
-  refuse most targets, because the C library probes `rseq` and `clone3`. An untried rule is to make a failure inconclusive if the node got a new
-  kind of refusal after it was ready. It would not cover the timestamps.
+
+## Serving more
+
+`pwritev2`, `copy_file_range`, `sendfile`, `statx`, `close_range`, `adjtimex`, inotify and the common files of `/proc` now work; `files.c` compares
+them with the kernel. The restricted environment is intended.
+
+**Timestamps.** To assign a time at the first `stat` after a change would need no hook, but gives the wrong age and order, and recovery code sorts
+by it. So after each changing call the supervisor stores the virtual time in the inode. A time within the instance's real lifetime means that the
+kernel has changed the file, so failed calls need no special case.
+
+**inotify.** Berkeley DB JE cannot start without it. The supervisor owns the kernel's instance and drains it at each scheduling point. That is
+less code than deriving events from calls, but the instance is native state, which a snapshot must recreate.
+
+## The rule for what remains
+
+| option | judgement |
+| --- | --- |
+| End the run at any refusal | Refuses nearly every target: the C library, Go, the JVM and jemalloc all probe. |
+| Doubt each failure after a refusal that follows the start | Hides every crash of a JVM, whose error report reads many files of `/sys`. |
+| Remember across instances which refusals were survived | The verdict of a replay would depend on earlier runs. |
+| Serve late files from the host, and doubt failures only after late calls | Chosen. |
+
+A feature that was refused before a node became ready is optional: the start is the evidence. A file that is first asked for later is the host's,
+so nothing is refused. Any other refusal is recorded, by its errno and not by a list of calls, which covers calls that do not exist yet.
+It explains a crash until three commits have followed. It explains a hang or an error for the rest of the instance, because a background thread that
+has given up shows much later. `execution: auto` repeats an inconclusive run natively, which is the further evidence.
+
+**Still open:** a target that starts without a feature and needs it later; a crash more than three commits after its refusal; and differences that
+are no refusal, such as the environment. Only a native confirmation of each sandboxed failure would cover those, and it would lose the rare ones.
+
+## What small programs showed
+
+Each ran natively and three times in the sandbox, and the last two trace hashes were compared.
+
+| program | result |
+| --- | --- |
+| C++20 threads: static, jemalloc, tcmalloc, ASan, TSan; C with musl; tokio; Go, also with `-race`; Node.js; Python asyncio and multiprocessing; Java NIO | equal output and hashes |
+| asserts, five fatal signals, exceptions, sanitizer reports, Rust and Go panics, a JVM's segfault and heap exhaustion | equal exit codes; the output differed in ids and addresses |
+| `echo abc \| grep b` | printed nothing: the placeholder of standard output was `/dev/null`, which grep detects. It is now a pipe. |
+| `ulimit -c unlimited` | failed, since the sandbox lowers the hard limit. Raising it is now ignored. |
+| any exit under ASan | unsupported, because LeakSanitizer traces its process. It is switched off. |
+| a segfault of a thread under ASan | two crashes: the stack after the summary was parsed as a second report. Fixed in the scanner that both modes share. |
+| Node.js `cluster`; a named pipe | unsupported, with the cause |
+
+`splice` stays refused. Go falls back only if its first call fails, so serving socket to pipe without pipe to file would break a copy in the middle.

@@ -35,3 +35,7 @@ every path, System V key and process id, and nothing could clean up after a kill
 With namespaces but without `personality`, as under Podman's profile, it is unavailable too. That case keeps isolation and could serve Go and
 JVM targets, but needs a trace hash without addresses, which detects a divergence later. It is the cheapest next step if users have
 that platform.
+
+Since then the [private view of the host's files](bug-sandbox-shared-files.md) has also come to depend on mounts. The determinism check would not
+notice its absence, because two instances share a file only when they run together. So there is still no such mode, and the project ships a seccomp
+profile instead. Under moby's default profile, loaded with libseccomp, the sandbox names `unshare` and that profile as its cause.
