@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which failures are the target's after the sandbox has refused it a feature. */
 class SandboxRefusalTest {
@@ -68,6 +69,13 @@ class SandboxRefusalTest {
     assertThat(performActions(startAction, actions))
         .extracting(TargetFailure::anomaly)
         .containsExactly(anomaly);
+  }
+
+  @Test
+  @ExpectedToFail(value = "sandbox-optional-feature", withExceptions = AssertionError.class)
+  void featureThatIsOptionalAtTheStartAndNeededLaterCausesNoCrash() {
+    assertThatThrownBy(() -> performActions("probe", "need"))
+        .isInstanceOf(InconclusiveException.class);
   }
 
   @Test
