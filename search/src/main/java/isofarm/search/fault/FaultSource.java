@@ -31,6 +31,10 @@ public final class FaultSource implements StatementSource {
    */
   private static final int OUTAGE_TO_INTERVAL_RATIO = 24;
 
+  // The steps after a DiskOutage. Long intervals fill logs and tables.
+  private static final int MIN_INTERVAL_STEP_COUNT = 20;
+  private static final int MAX_INTERVAL_STEP_COUNT = 5_000;
+
   private final Campaign campaign;
   private final TargetInfo info;
   private final RunParameters parameters;
@@ -112,7 +116,8 @@ public final class FaultSource implements StatementSource {
     hasHadOutage = true;
     OutageSettings outageSettings = OutageSettings.drawSettings(settings, faultRandom);
     Supplier<List<String>> writtenKeys;
-    if (faultRun.drawDiskOutage(faultRandom)) {
+    boolean isDiskOutage = faultRun.drawDiskOutage(faultRandom);
+    if (isDiskOutage) {
       new DiskOutage(faultRun, outageSettings, probes, faultRandom).addInstructions();
       writtenKeys = probes::getKeys;
     } else {
@@ -125,7 +130,13 @@ public final class FaultSource implements StatementSource {
     faultRun.addLeader();
     load.addCompletion();
     script.addInstruction(() -> addAudit(writtenKeys.get()));
-    script.addInstruction(() -> addFaultFreeInterval(outageStartMillis));
+    if (isDiskOutage) {
+      // Its virtual sleeps cost nothing, so they must not lengthen the interval.
+      script.addLoop(
+          random.drawPareto(MIN_INTERVAL_STEP_COUNT, MAX_INTERVAL_STEP_COUNT), load::advanceMain);
+    } else {
+      script.addInstruction(() -> addFaultFreeInterval(outageStartMillis));
+    }
     return true;
   }
 

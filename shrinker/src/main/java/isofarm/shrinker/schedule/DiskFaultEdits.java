@@ -8,6 +8,7 @@ import isofarm.history.step.Verb;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 
 /** Edits of the steps that count calls, and of what a power loss drops. */
 public final class DiskFaultEdits {
@@ -62,6 +63,7 @@ public final class DiskFaultEdits {
         forms.add(setLoss(schedule, index, new DiskLoss(0, kill.loss().changeNumbers())));
       }
     } else if (action instanceof Action.DiskError error) {
+      forms.addAll(listFormsWithoutError(schedule, index));
       addLaterForms(
           forms,
           schedule,
@@ -75,6 +77,25 @@ public final class DiskFaultEdits {
       }
     }
     return forms;
+  }
+
+  /**
+   * An error may serve only to stop the node inside a commit, which the kill after it can do too.
+   */
+  private static List<Schedule> listFormsWithoutError(Schedule schedule, int index) {
+    int endIndex = findEnd(schedule, index);
+    if (endIndex == schedule.countSteps()
+        || !(schedule.getStep(endIndex).action() instanceof Action.Kill kill)) {
+      return List.of();
+    }
+    Schedule rest =
+        schedule.selectSteps(
+            IntStream.range(0, schedule.countSteps()).filter(each -> each != endIndex).toArray());
+    return IntStream.rangeClosed(1, COUNTS_PER_STATEMENT)
+        .mapToObj(
+            count ->
+                moveStep(rest, index, kill.withOutputCount(Action.Kill.Output.ANY, count), index))
+        .toList();
   }
 
   /**
