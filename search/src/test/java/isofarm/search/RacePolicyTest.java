@@ -22,9 +22,23 @@ class RacePolicyTest {
   @Test
   void farmRacesAShareOfItsRunsAndSomeOnSeveralCores() {
     assertThat(listModes(SearchGuide.forFarm(DEFAULTS)))
-        .contains(RaceMode.values())
+        .containsOnly(RaceMode.NONE, RaceMode.DISCONNECTS, RaceMode.STATEMENTS, RaceMode.MULTICORE)
         .filteredOn(RaceMode::racesStatements)
         .hasSize(150);
+  }
+
+  @Test
+  void sandboxReplacesTimedSuspensionsFromTheSecondRunOn() {
+    SearchGuide guide = SearchGuide.forFarm(DEFAULTS);
+    List<RaceMode> modes =
+        IntStream.range(0, 1000)
+            .mapToObj(seed -> guide.chooseParameters(seed, List.of(), true).races())
+            .toList();
+
+    assertThat(modes.get(1)).isEqualTo(RaceMode.PREEMPTIONS);
+    assertThat(modes).doesNotContain(RaceMode.STATEMENTS);
+    assertThat(modes).filteredOn(RaceMode.PREEMPTIONS::equals).hasSize(300);
+    assertThat(modes).filteredOn(RaceMode.MULTICORE::equals).hasSize(60);
   }
 
   @Test
