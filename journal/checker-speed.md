@@ -102,3 +102,21 @@ two passes, because a key's kind is known only at the end, so it cannot overlap 
 
 `huge-scc` spends 0.2 s in reading, checking and verifying, and the rest in starting. A dynamic archive omits classes of old
 versions, such as picocli's, as far as we know. A static one, in six alternating runs on two loaded cores: median 0.515 s (0.38-0.53) against 0.55 s (0.49-0.65).
+
+## A witness under the strongest model
+
+`check` of 500,000 register operations had gone from 1.8 to 13 s once a pass needed an execution. A profile showed three saturations. The survey's, under
+the strongest model, took 10% of the time. The other two ran under the checked model, which has no real-time order to prune with: one to sort the
+transactions for a guess that then failed (28%), and one before the case analysis, whose result only served to refute (32%).
+
+An execution under a stronger model is one under the checked model. So a short `ExecutionSearch` now runs first, under the strongest model that the survey
+left, without a saturation. If it fails, the full search follows as before. CPU seconds of one cold process each, on a loaded machine, with equal output:
+
+| history | before | after |
+| --- | --- | --- |
+| serializable | 15.1 | 5.9 |
+| serializable, 2% unknown commits | 21.1 | 8.2 |
+| snapshot isolation | 8.1 | 4.6 |
+| snapshot isolation, 2% unknown commits | 39.2 | 6.2 |
+
+Skipping the constraints whose events had not moved was not tried: the whole search was 3% of the old profile.

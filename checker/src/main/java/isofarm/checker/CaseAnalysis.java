@@ -37,6 +37,28 @@ record CaseAnalysis(
     boolean usesDeclaredModels) {
   private static final int INVERSION_COST_FACTOR = 8;
 
+  /** About 2 s. */
+  private static final long BASE_STEP_LIMIT = 200_000_000;
+
+  private static final long STEPS_PER_ACCESS = 1000;
+  private static final long QUICK_STEPS_PER_ACCESS = 200;
+
+  /**
+   * Returns whether a short search finds an execution under {@code model}. It omits the saturation,
+   * which takes most of a full search's time and can only refute.
+   */
+  boolean hasQuickExecution(ConsistencyModel model) {
+    EventGraph events =
+        history.assumeCommitted(
+            listUnknownTransactions(),
+            () ->
+                new EventGraph(
+                    inferEdges(model).getGraph(), ModelRules.forModel(model), new BitSet()));
+    return searchGraph(
+            events, model, INVERSION_COST_FACTOR, QUICK_STEPS_PER_ACCESS * history.getAccessCount())
+        .isEmpty();
+  }
+
   /** Returns why the history cannot pass, unless it has an execution under {@code model}. */
   Optional<String> findOmission(ConsistencyModel model) {
     Optional<String> omission = searchExecution(model);
@@ -77,13 +99,27 @@ record CaseAnalysis(
   }
 
   private Optional<String> searchExecution(ConsistencyModel model, int inversionCostFactor) {
+    // The edges of a reinserted key would imply the excused write conflict.
+    EventGraph events =
+        history.assumeCommitted(
+            listUnknownTransactions(), () -> applyModels(true, () -> buildGraph(model)));
+    return searchGraph(
+        events,
+        model,
+        inversionCostFactor,
+        BASE_STEP_LIMIT + STEPS_PER_ACCESS * history.getAccessCount());
+  }
+
+  private BitSet listUnknownTransactions() {
     BitSet unknown = new BitSet();
     IntStream.range(0, history.getTransactionCount())
         .filter(each -> history.getOutcome(each) == Outcome.UNKNOWN && !history.isPartial(each))
         .forEach(unknown::set);
-    // The edges of a reinserted key would imply the excused write conflict.
-    EventGraph events =
-        history.assumeCommitted(unknown, () -> applyModels(true, () -> buildGraph(model)));
+    return unknown;
+  }
+
+  private Optional<String> searchGraph(
+      EventGraph events, ConsistencyModel model, int inversionCostFactor, long stepLimit) {
     EventOrder order = new EventOrder(events, sortEvents(events, model));
     if (order.hasCycle()) {
       return Optional.of(Omissions.NO_VALID_ORDER);
@@ -93,7 +129,13 @@ record CaseAnalysis(
             false,
             () ->
                 new ExecutionSearch(
-                    history, inference, model, order, inversionCostFactor, usesDeclaredModels));
+                    history,
+                    inference,
+                    model,
+                    order,
+                    inversionCostFactor,
+                    stepLimit,
+                    usesDeclaredModels));
     return switch (search.searchOrders()) {
       case VALID -> Optional.empty();
       case UNDECIDED -> Optional.of(stepLimitOmission);
@@ -111,15 +153,19 @@ record CaseAnalysis(
         : action.get();
   }
 
+  private Inference inferEdges(ConsistencyModel model) {
+    ModelRules rules = ModelRules.forModel(model);
+    return new Inference(
+        history,
+        rules,
+        new MixingRule(history, rules, true),
+        key -> true,
+        new AnomalyCollector(history, model, 1));
+  }
+
   private EventGraph buildGraph(ConsistencyModel model) {
     ModelRules rules = ModelRules.forModel(model);
-    Inference assumed =
-        new Inference(
-            history,
-            rules,
-            new MixingRule(history, rules, true),
-            key -> true,
-            new AnomalyCollector(history, model, 1));
+    Inference assumed = inferEdges(model);
     try (Saturation saturation =
         new Saturation(history, assumed, rules, new BitSet(), closureWords)) {
       return saturation.hasCycle()

@@ -229,10 +229,12 @@ public final class Checker {
     UnknownOutcomes outcomes = new UnknownOutcomes(history, inference);
     List<Anomaly> conditional =
         surveyObservedCommits(outcomes, satisfiedModels, anomalies.isEmpty());
-    List<String> omissions = listOmissions(anomalies.isEmpty() && conditional.isEmpty(), outcomes);
+    List<String> omissions =
+        listOmissions(anomalies.isEmpty() && conditional.isEmpty(), outcomes, satisfiedModels);
     if (omissions.stream().anyMatch(omission -> omission.startsWith(Omissions.NO_VALID_ORDER))) {
       conditional = outcomes.splitOutcomes(model).stream().toList();
-      omissions = conditional.isEmpty() ? omissions : listOmissions(false, outcomes);
+      omissions =
+          conditional.isEmpty() ? omissions : listOmissions(false, outcomes, satisfiedModels);
     }
     return buildResult(anomalies, satisfiedModels, omissions)
         .addAnomalies(conditional, Integer.MAX_VALUE);
@@ -301,7 +303,8 @@ public final class Checker {
     return ModelRules.forModel(checkedModel).includesRealTimeOrder() && !history.hasRealTimeOrder();
   }
 
-  private List<String> listOmissions(boolean isAcyclic, UnknownOutcomes outcomes) {
+  private List<String> listOmissions(
+      boolean isAcyclic, UnknownOutcomes outcomes, Set<ConsistencyModel> satisfiedModels) {
     List<String> omissions = new ArrayList<>(history.listOmissions());
     if (lacksRealTimeOrder(model)) {
       omissions.add("the history does not record the real-time order that " + model + " promises");
@@ -309,7 +312,8 @@ public final class Checker {
     if (isAcyclic) {
       omissions.addAll(
           new Omissions(history, inference, derived, model)
-              .listOmissions(invalidTransactions, outcomes.getObservedTransactions()));
+              .listOmissions(
+                  invalidTransactions, outcomes.getObservedTransactions(), satisfiedModels));
     }
     return omissions;
   }

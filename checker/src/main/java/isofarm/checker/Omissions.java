@@ -15,6 +15,7 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -31,7 +32,11 @@ record Omissions(
    * {@code unprovedTransactions} have no valid order, but are too many for a proof. {@code
    * observed} are the unknown transactions whose writes were read.
    */
-  List<String> listOmissions(BitSet unprovedTransactions, BitSet observed) {
+  List<String> listOmissions(
+      BitSet unprovedTransactions, BitSet observed, Set<ConsistencyModel> satisfiedModels) {
+    if (unprovedTransactions.isEmpty() && hasStrongExecution(observed, satisfiedModels)) {
+      return List.of();
+    }
     List<String> omissions = new ArrayList<>();
     UndecidedKeys search = new UndecidedKeys(history, inference, model, this::sortTransactions);
     BitSet invalidKeys = search.getInvalidKeys();
@@ -71,6 +76,26 @@ record Omissions(
       omissions.addAll(checkReinsertingTransactions(observed));
     }
     return omissions;
+  }
+
+  /**
+   * An execution under a stronger model is one under this model too, and the strongest leaves the
+   * fewest orders to try. That holds only if all transactions have one level.
+   */
+  private boolean hasStrongExecution(BitSet observed, Set<ConsistencyModel> satisfiedModels) {
+    return derived.mayForceOrders(model)
+        && history.listOmissions().isEmpty()
+        && !history.hasReinsertedKey()
+        && IntStream.range(0, history.getTransactionCount())
+            .allMatch(transaction -> history.getOwnModel(transaction) == null)
+        && !TruncatedScans.mayHideCycle(history, inference.getGraph(), ModelRules.forModel(model))
+        && satisfiedModels.stream()
+            .filter(other -> other.implies(model))
+            .max(Comparator.naturalOrder())
+            .filter(
+                new CaseAnalysis(history, inference, 0, observed, STEP_LIMIT_REACHED, false)
+                    ::hasQuickExecution)
+            .isPresent();
   }
 
   /**

@@ -39,10 +39,6 @@ import org.jspecify.annotations.Nullable;
  * each violation. A transaction with an unknown outcome that did not commit can come last.
  */
 public final class ExecutionSearch {
-  /** About 2 s. */
-  private static final long BASE_STEP_LIMIT = 200_000_000;
-
-  private static final long STEPS_PER_ACCESS = 1000;
   private static final int STEPS_PER_TEST = 8;
 
   /** A failing {@code test} adds arcs to its argument, of which each valid order has one. */
@@ -79,6 +75,7 @@ public final class ExecutionSearch {
       ConsistencyModel model,
       EventOrder order,
       long inversionCostFactor,
+      long stepLimit,
       boolean excusesReinsertion) {
     this.excusesReinsertion = excusesReinsertion;
     this.inversionCostFactor = inversionCostFactor;
@@ -92,7 +89,7 @@ public final class ExecutionSearch {
         new PrecedenceSolver(
             order,
             (int) IntStream.range(0, history.getAccessCount()).filter(this::mayBeOptional).count(),
-            BASE_STEP_LIMIT + STEPS_PER_ACCESS * history.getAccessCount(),
+            stepLimit,
             this::reorderVersions);
     for (int position = 0; position < order.getPositionCount(); position++) {
       int vertex = events.getVertex(order.getEvent(position));
