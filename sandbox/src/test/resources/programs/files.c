@@ -200,3 +200,20 @@ CASE(changes_are_notified) {
   }
   SHOW(read(inotify_init1(IN_NONBLOCK), buffer, 64));
 }
+
+static int is_same_file(int first, int second) {
+  struct stat a, b;
+  fstat(first, &a), fstat(second, &b);
+  return a.st_dev == b.st_dev && a.st_ino == b.st_ino;
+}
+
+/* grep prints nothing if its output is /dev/null, and cmp does not read two equal files. */
+CASE(special_files_are_distinct) {
+  int first[2], second[2], null = open("/dev/null", O_RDONLY);
+  pipe(first), pipe(second);
+  SHOW(is_same_file(STDOUT_FILENO, null));
+  SHOW(is_same_file(open("/dev/zero", O_RDONLY), null));
+  SHOW(is_same_file(first[0], second[0]));
+  SHOW(is_same_file(first[0], first[1]));
+  SHOW(system("echo text | grep x"));
+}

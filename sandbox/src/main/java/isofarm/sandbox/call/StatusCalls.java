@@ -15,6 +15,7 @@ import isofarm.sandbox.guest.SharedPage;
 import isofarm.sandbox.linux.Libc;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /** The calls that read the metadata of files, without what would show the host. */
@@ -37,6 +38,10 @@ final class StatusCalls {
   private static final int TYPE_DIRECTORY = 4;
   private static final int TYPE_REGULAR = 8;
   private static final int AT_STATX_SYNC_TYPE = 0x6000;
+
+  /** Above the numbers of the regular files on the same device. */
+  private static final long FIRST_SPECIAL_INODE = 1L << 48;
+
   private static final int STATX_SIZE = 256;
   private static final int STATX_BASIC_STATS_AND_BTIME = 0xfff;
 
@@ -49,6 +54,9 @@ final class StatusCalls {
 
   /** The host numbers the devices of overlays, so guests see them in the order of first use. */
   private final Map<Long, Integer> deviceNumbers = new HashMap<>();
+
+  /** Likewise for pipes, sockets, links and devices, by device and inode number. */
+  private final Map<List<Long>, Long> specialInodeNumbers = new HashMap<>();
 
   StatusCalls(HostFiles hostFiles, FileTimes times) {
     this.hostFiles = hostFiles;
@@ -154,7 +162,11 @@ final class StatusCalls {
           .putLong(SIZE_OFFSET, 4096)
           .putLong(BLOCK_COUNT_OFFSET, 8);
     } else if (type != TYPE_REGULAR) {
-      status.putLong(INODE_OFFSET, 1);
+      status.putLong(
+          INODE_OFFSET,
+          specialInodeNumbers.computeIfAbsent(
+              List.of(status.getLong(DEVICE_OFFSET), status.getLong(INODE_OFFSET)),
+              unused -> FIRST_SPECIAL_INODE + specialInodeNumbers.size()));
     }
     return status;
   }
