@@ -409,7 +409,7 @@ public final class Shrinker {
           reduction, Precision.REDUCTION, result -> Stabilizer.listVariants(result, target, 0))) {
         return Optional.empty();
       }
-      PreemptionPasses.moveToWindowStarts(reduction);
+      PreemptionPasses.findEnclosingCalls(reduction);
     } catch (BudgetExceededException e) {
       // A finding that replays must not end as not reproduced. Its publication reduces it further.
       if (!context.isLastResort()) {

@@ -70,6 +70,7 @@ final class ScheduleSource implements StatementSource {
   private final BitSet nodesWithDeferredKill = new BitSet();
   private boolean isRacing;
   private @Nullable ThreadControl threads;
+  private final BitSet armedIndexes = new BitSet();
   private @Nullable Consumer<Hit> hitObserver;
   private int remainingRaceCount = Integer.MAX_VALUE;
 
@@ -129,9 +130,10 @@ final class ScheduleSource implements StatementSource {
         index < schedule.size() && schedule.get(index).action() instanceof Action.Preempt preempt;
         index++) {
       Consumer<Hit> observer = index == schedule.size() - 1 ? hitObserver : null;
-      if (observer == null) {
+      if (observer == null && !preempt.isMissed()) {
         control.armLocation(preempt);
-      } else {
+        armedIndexes.set(index);
+      } else if (observer != null) {
         control.armSelector(
             preempt.id(),
             EnumSet.allOf(SiteKind.class),
@@ -245,7 +247,7 @@ final class ScheduleSource implements StatementSource {
             && scheduleIndex != ADDED_STEP
             && schedule.get(scheduleIndex).raced()
             && (isRacing || remainingRaceCount-- > 0);
-    Release release = new Release(script.getSession(), action, isRacing);
+    Release release = new Release(script.getSession(), markMiss(action, scheduleIndex), isRacing);
     if (action instanceof Action.Connect connect) {
       script.acceptConnect(connect.node());
     } else if (action instanceof Action.NodeAction nodeAction) {
@@ -274,6 +276,15 @@ final class ScheduleSource implements StatementSource {
       nodesWithDeferredKill.clear(action.node());
       scripts.values().forEach(each -> each.acceptKill(action.node()));
     }
+  }
+
+  private Action markMiss(Action action, int scheduleIndex) {
+    return action instanceof Action.Preempt preempt
+            && (threads == null
+                || !armedIndexes.get(scheduleIndex)
+                || threads.findHit(preempt.id()) == null)
+        ? preempt.asMissed()
+        : action;
   }
 
   /** Plans the recorded steps up to the first that may need a repair, or that blocked or paused. */

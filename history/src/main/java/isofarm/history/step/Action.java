@@ -1,5 +1,6 @@
 package isofarm.history.step;
 
+import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import isofarm.base.EnumNames;
 import java.util.List;
@@ -190,9 +191,8 @@ public sealed interface Action
    * @param location an instruction and its call stack in one build
    * @param background whether the thread has never served a client
    * @param stack the frames of {@code location}, the innermost first; empty until they are needed
-   * @param rank if positive, a replay uses instead the point of that step with this rank in the
-   *     similarity of its stack. On another build, 0 means 1
-   * @param distance if positive, a replay uses instead a point that is this many functions earlier
+   * @param frameIndex if positive, the frame whose call contains the race's whole window
+   * @param rank which of the most similar locations a replay uses, if it needs another; 0 means 1
    */
   record Preempt(
       int id,
@@ -200,20 +200,46 @@ public sealed interface Action
       int hitCount,
       boolean background,
       List<SourceFrame> stack,
-      int rank,
-      int distance)
+      int frameIndex,
+      @JsonFormat(shape = JsonFormat.Shape.NUMBER) Move move,
+      int rank)
       implements Action {
+    /** Which location of the preceding step a replay uses, and records instead of this one. */
+    public enum Move {
+      /** This one, or a similar one on another build. */
+      NONE,
+      SIMILAR,
+
+      /** The last one before the call that names this one. */
+      BEFORE_CALL,
+      AFTER_CALL
+    }
+
     public Preempt(
         int id, String location, int hitCount, boolean background, List<SourceFrame> stack) {
-      this(id, location, hitCount, background, stack, 0, 0);
+      this(id, location, hitCount, background, stack, 0, Move.NONE, 0);
     }
 
     public Preempt withStack(List<SourceFrame> newStack) {
-      return new Preempt(id, location, hitCount, background, newStack, rank, distance);
+      return new Preempt(id, location, hitCount, background, newStack, frameIndex, move, rank);
     }
 
-    public Preempt withRelocation(int newRank, int newDistance) {
-      return new Preempt(id, location, hitCount, background, stack, newRank, newDistance);
+    public Preempt withFrameIndex(int newIndex) {
+      return new Preempt(id, location, hitCount, background, stack, newIndex, move, rank);
+    }
+
+    public Preempt withMove(Move newMove, int newRank) {
+      return new Preempt(id, location, hitCount, background, stack, frameIndex, newMove, newRank);
+    }
+
+    /** Returns this step as a replay records it if it has suspended no thread. */
+    public Preempt asMissed() {
+      return new Preempt(id, location, 0, background, stack, frameIndex, Move.NONE, 0);
+    }
+
+    @JsonIgnore
+    public boolean isMissed() {
+      return hitCount == 0;
     }
   }
 

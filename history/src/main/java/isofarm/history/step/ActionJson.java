@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class ActionJson {
   /** These fields are omitted if they are 0. */
   private static final Set<String> OPTIONAL_FIELDS =
-      Set.of("background", "rank", "distance", "after_message_count", "loss_seed");
+      Set.of("background", "rank", "move", "frame_index", "after_message_count", "loss_seed");
 
   private final String name;
   private final Map<String, Integer> fields;
@@ -155,14 +155,19 @@ final class ActionJson {
     if (location == null) {
       throw new InvalidInputException("action '" + name + "' has no field 'location'");
     }
+    int move = takeField("move");
+    if (move >= Action.Preempt.Move.values().length) {
+      throw new InvalidInputException("action '" + name + "' has the unknown move " + move);
+    }
     return new Action.Preempt(
         takeField("id"),
         location,
         takeField("hit_count"),
         takeField("background") == 1,
         Objects.requireNonNullElse(stack, List.of()),
-        takeField("rank"),
-        takeField("distance"));
+        takeField("frame_index"),
+        Action.Preempt.Move.values()[move],
+        takeField("rank"));
   }
 
   private Action parseKill(boolean losesPower) {

@@ -3,16 +3,18 @@ package isofarm.history.step;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntPredicate;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /** Interprets the {@link Action.Preempt} steps of a schedule. */
 public final class PreemptionSteps {
-  /** A target's own locks and allocators have many callers, so their frames tell no races apart. */
+  /** A target's own locks, allocators and lambdas have names that tell no races apart. */
   private static final Pattern PRIMITIVE =
       Pattern.compile(
           "(?i)mutex|spin_?lock|rw_?lock|lwlock|atomic|lock_?guard|semaphore|condvar"
-              + "|(^|::|\\.)(try_?|r|w)?(un)?lock(_shared)?$|(^|::|\\.)[mp]alloc$");
+              + "|(^|::|\\.)(try_?|r|w)?(un)?lock(_shared)?$|(^|::|\\.)([mp]alloc|operator\\(\\))$");
 
   private PreemptionSteps() {}
 
@@ -43,15 +45,24 @@ public final class PreemptionSteps {
     return findOwnFrame(preempt).map(SourceFrame::function).orElse(preempt.location());
   }
 
+  private static Optional<SourceFrame> findOwnFrame(Action.Preempt preempt) {
+    return preempt.stack().stream().skip(findOwnFrameIndex(preempt)).findFirst();
+  }
+
   /**
-   * Returns the innermost frame that is neither of a library nor of a synchronization primitive.
+   * Returns the frame that names {@code preempt}: from its {@code frameIndex} outwards, the first
+   * that is neither of a library nor of a synchronization primitive.
    */
-  public static Optional<SourceFrame> findOwnFrame(Action.Preempt preempt) {
-    return preempt.stack().stream()
-        .filter(frame -> !frame.isLibrary() && !PRIMITIVE.matcher(frame.function()).find())
+  public static int findOwnFrameIndex(Action.Preempt preempt) {
+    List<SourceFrame> stack = preempt.stack();
+    IntPredicate isOwn = index -> !stack.get(index).isLibrary();
+    IntPredicate isCaller =
+        isOwn.and(index -> !PRIMITIVE.matcher(stack.get(index).function()).find());
+    return IntStream.concat(
+            IntStream.range(preempt.frameIndex(), stack.size()).filter(isCaller),
+            IntStream.range(0, stack.size()).filter(isOwn))
         .findFirst()
-        .or(() -> preempt.stack().stream().filter(frame -> !frame.isLibrary()).findFirst())
-        .or(() -> preempt.stack().stream().findFirst());
+        .orElse(0);
   }
 
   /** Returns a text such as "commit_batch (store.cc:212)". */

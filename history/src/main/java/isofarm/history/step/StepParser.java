@@ -56,7 +56,8 @@ public final class StepParser {
           "hit_count",
           "background",
           "rank",
-          "distance");
+          "move",
+          "frame_index");
   private static final Set<String> ACTION_LIST_FIELDS =
       Set.of("yield_points", "lost_changes", "effects");
   private static final int ABSENT = -1;

@@ -105,7 +105,7 @@ class ActionFormatTest {
           {"action":"delay-message","from":1,"to":2,"after_message_count":2}
           {"action":"preempt","id":1,"location":"db+1f0","hit_count":2}
           {"action":"preempt","id":2,"location":"db+1f0","hit_count":1,"stack":[{"function":"f","file":"a.cc","line":3,"is_library":true}]}
-          {"action":"preempt","id":1,"location":"db+1f0","hit_count":1,"background":true,"rank":2,"distance":3}
+          {"action":"preempt","id":1,"location":"db+1f0","hit_count":1,"background":true,"frame_index":4,"move":3,"rank":2}
           {"action":"resume-thread","id":1}
           """)
   void laterSandboxActionsStateFormat5(String line, @TempDir Path directory) throws IOException {

@@ -32,6 +32,12 @@ public final class PreemptionSource implements StatementSource {
   /** By the number of suspended threads, the percentage of steps that can suspend another. */
   private static final List<Integer> ARMED_PERCENTS = List.of(100, 15, 5);
 
+  /** Nested preemptions make a history hard to reduce, so only these runs nest those of clients. */
+  private static final int NESTING_RUN_PERCENT = 30;
+
+  /** The resumptions after which the same statement or job can be suspended again. */
+  private static final int CHAIN_PERCENT = 50;
+
   /** The other stimuli of a suspension run their background work to its end. */
   private static final int NESTED_STIMULUS_PERCENT = 40;
 
@@ -46,8 +52,10 @@ public final class PreemptionSource implements StatementSource {
 
   private static final int MAX_BACKGROUND_STEPS = 300;
   private static final int MAX_BLOCKED_COUNT = 4;
-  private static final int MAX_INNER_SLEEP_MILLIS = 1_100;
-  private static final int MIN_INNER_SLEEP_MILLIS = 30;
+
+  /** Fires every timer of up to a second, whatever its phase. */
+  private static final int INNER_SLEEP_MILLIS = 1_100;
+
   private static final int MAX_DELAY_STEPS = 8;
 
   /** The range of a run's mean number of steps between fillers. */
@@ -78,6 +86,7 @@ public final class PreemptionSource implements StatementSource {
   private final SleepBudget sleeps;
   private final List<Conflict> conflicts = new ArrayList<>(Conflict.ALL);
   private final int conflictSalt;
+  private final boolean nestsPreemptions;
   private final Set<SiteKind> kinds;
   private final int stepsPerFiller;
   private final List<Suspension> suspensions = new ArrayList<>();
@@ -112,6 +121,7 @@ public final class PreemptionSource implements StatementSource {
         random.drawChance(PLAIN_ACCESS_PERCENT)
             ? EnumSet.allOf(SiteKind.class)
             : SYNCHRONIZATION_KINDS;
+    nestsPreemptions = random.drawChance(NESTING_RUN_PERCENT);
     random.shuffleElements(conflicts);
     conflictSalt = random.drawIndex(Integer.MAX_VALUE);
     stepsPerFiller = random.drawLogUniform(MIN_STEPS_PER_FILLER, MAX_STEPS_PER_FILLER);
@@ -140,15 +150,12 @@ public final class PreemptionSource implements StatementSource {
   @Override
   public void armPreemptions(Release release, ThreadControl threads) {
     control = threads;
-    // A suspended background thread leaves all sessions free.
-    int count = suspensions.size() == 1 && suspensions.get(0).isBackground ? 0 : suspensions.size();
-    if (!release.equals(candidate) || isStopped || count >= MAX_SUSPENDED_COUNT) {
+
+    if (!release.equals(candidate) || isStopped || suspensions.size() >= MAX_SUSPENDED_COUNT) {
       return;
     }
     StepKind kind = classifyStep(release);
-    boolean isStimulus = kind == StepKind.FILLER || kind == StepKind.SLEEP;
-    if (!random.drawChance(
-        isStimulus && count == 1 ? NESTED_STIMULUS_PERCENT : ARMED_PERCENTS.get(count))) {
+    if (!random.drawChance(chooseArmedPercent(kind))) {
       return;
     }
     armedId = 1;
@@ -157,6 +164,21 @@ public final class PreemptionSource implements StatementSource {
     }
     selector.startStep(kind);
     threads.armSelector(armedId, kinds, selector::selectHit);
+  }
+
+  private int chooseArmedPercent(StepKind kind) {
+    int count = suspensions.size();
+    if (count == 0) {
+      return kind == StepKind.RESUMPTION ? CHAIN_PERCENT : 100;
+    } else if (count == 1 && suspensions.get(0).isBackground) {
+      // The rest of the job can then run inside a statement, whatever its timer.
+      return kind == StepKind.STATEMENT ? ARMED_PERCENTS.get(nestsPreemptions ? 0 : 1) : 0;
+    } else if (!nestsPreemptions) {
+      return 0;
+    }
+    return count == 1 && (kind == StepKind.FILLER || kind == StepKind.SLEEP)
+        ? NESTED_STIMULUS_PERCENT
+        : ARMED_PERCENTS.get(count);
   }
 
   private StepKind classifyStep(Release release) {
@@ -252,10 +274,7 @@ public final class PreemptionSource implements StatementSource {
       return endSuspension(suspension);
     }
     suspension.sleepStep = NO_SLEEP;
-    return new Action.Sleep(
-        random.drawChance(60)
-            ? MAX_INNER_SLEEP_MILLIS
-            : random.drawLogUniform(MIN_INNER_SLEEP_MILLIS, MAX_INNER_SLEEP_MILLIS));
+    return new Action.Sleep(INNER_SLEEP_MILLIS);
   }
 
   private Action endSuspension(Suspension suspension) {

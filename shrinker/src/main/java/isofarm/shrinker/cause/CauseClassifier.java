@@ -12,6 +12,9 @@ import isofarm.shrinker.BaselineComparison;
 import isofarm.shrinker.feature.PlainForm;
 import isofarm.shrinker.reduction.SearchContext;
 import isofarm.shrinker.schedule.Recording;
+import isofarm.shrinker.schedule.Schedule;
+import isofarm.shrinker.trial.FailureMatcher;
+import isofarm.shrinker.trial.FailureMatcher.Criterion;
 import isofarm.shrinker.trial.ReplayCache;
 import isofarm.shrinker.trial.ReplayEvaluator;
 import isofarm.target.TargetInfo;
@@ -21,6 +24,7 @@ import java.util.NoSuchElementException;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -103,12 +107,28 @@ public final class CauseClassifier {
   public List<String> listConditions(SearchContext context, Recording slice)
       throws InterruptedException {
     SymptomFinder finder = createFinder(context);
-    return finder.listConditionNames(finder.findCitedSymptom(slice));
+    return Stream.concat(
+            finder.listConditionNames(finder.findCitedSymptom(slice)).stream(),
+            PreemptionConditions.streamPossibleNames(slice))
+        .distinct()
+        .toList();
   }
 
   /** Replays {@code slice} once with only {@code allowedNames}, and looks for its symptom. */
   public boolean failsInPlainForm(SearchContext context, Recording slice, Set<String> allowedNames)
       throws InterruptedException {
+    List<Schedule> preempted = PreemptionConditions.listPlainForms(slice, allowedNames);
+    FailureMatcher matcher = new FailureMatcher(model, slice, Criterion.OWN_PROOF);
+    for (Schedule form : preempted) {
+      if (matcher
+          .matchReplay(form, context.evaluator().runReplay(form, ReplayMode.FRESH))
+          .isPresent()) {
+        return true;
+      }
+    }
+    if (!preempted.isEmpty()) {
+      return false;
+    }
     SymptomFinder finder = createFinder(context);
     Symptom symptom = finder.findCitedSymptom(slice);
     return (allowedNames.contains(symptom.formatName())

@@ -49,12 +49,12 @@ record Classification(
     if (reduced.schedule().hasPreemption()) {
       // The location names the bug, and an edit of the statements would move that location.
       Explanation explanation = new Explanation(failure, listReducedConditions(failure));
-      Symptom cited = finder.findCitedSymptom(reduced);
+
       return CauseFormatter.formatCause(
           explanation,
           reduced.failure(),
           CauseFormatter.formatPreemptionVariant(explanation),
-          finder.listConditionNames(cited));
+          explanation.conditions().stream().map(TriggerCondition::formatName).sorted().toList());
     }
     Symptom first = finder.findSymptom(recordWithoutRandomAborts(failure));
     if (reduced.isRepeated()) {

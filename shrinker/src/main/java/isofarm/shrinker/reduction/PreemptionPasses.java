@@ -1,76 +1,94 @@
 package isofarm.shrinker.reduction;
 
 import isofarm.history.step.Action;
+import isofarm.history.step.Action.Preempt;
 import isofarm.history.step.PreemptionSteps;
 import isofarm.history.step.Suspension;
 import isofarm.shrinker.feature.WorkloadFeature;
 import isofarm.shrinker.schedule.Recording;
 import isofarm.shrinker.schedule.Schedule;
-import isofarm.shrinker.schedule.ScheduleEditor;
+import isofarm.shrinker.schedule.SingleSuspension;
+import isofarm.shrinker.schedule.Unit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** The edits of preemptions that are no plain removals. */
 public final class PreemptionPasses {
-  /** A window can contain regions under a lock, in which a suspension only blocks the others. */
-  private static final int MAX_MISS_STREAK = 3;
-
-  private static final int MAX_MOVE_COUNT = 8;
+  private static final int MAX_MOVE_COUNT = 6;
   private static final int SIMILAR_POINT_COUNT = 2;
 
+  /** Each costs a start. Delta debugging finds the other ones. */
+  private static final int MAX_ISOLATED_COUNT = 12;
+
   private PreemptionPasses() {}
+
+  /**
+   * Most races need one preemption. A search for it takes fewer replays than delta debugging, and
+   * also resolves the suspensions that start at a resumption.
+   */
+  static void isolatePreemption(Reduction reduction) throws InterruptedException {
+    Recording current = reduction.getCurrent();
+    if (!current.schedule().hasPreemption() || listSuspensions(reduction).size() < 2) {
+      return;
+    }
+    List<SingleSuspension> singles = SingleSuspension.listByRelevance(current, MAX_ISOLATED_COUNT);
+    List<Supplier<Schedule>> candidates = new ArrayList<>();
+    if (reduction.markEdit(SingleSuspension.class)) {
+      for (boolean isLate : List.of(false, true)) {
+        singles.forEach(single -> candidates.add(() -> single.createSchedule(isLate, 0)));
+      }
+    } else if (current.schedule().isShort()
+        && singles.size() <= 4
+        && reduction.markEdit(Preempt.Move.SIMILAR)) {
+      // The others may be needed only to reach its location, as by contending a lock.
+      for (int rank = 1; rank <= SIMILAR_POINT_COUNT; rank++) {
+        int similarRank = rank;
+        singles.forEach(single -> candidates.add(() -> single.createSchedule(true, similarRank)));
+      }
+    }
+    var unused = reduction.adoptFirstCandidate(candidates, Supplier::get);
+  }
+
+  /** Removes the preemptions that suspended no thread in the latest replay. */
+  static void removeMissedPreemptions(Reduction reduction) throws InterruptedException {
+    Schedule schedule = reduction.getSchedule();
+    List<Unit> missed =
+        !schedule.hasPreemption()
+            ? List.of()
+            : reduction.listRoots().stream()
+                .filter(
+                    root -> {
+                      Action action = schedule.getStep(root.getFirstIndex()).action();
+                      return action instanceof Preempt preempt
+                          ? preempt.isMissed()
+                          : action instanceof Action.ResumeThread;
+                    })
+                .toList();
+    if (!missed.isEmpty()) {
+      reduction.adoptCandidate(schedule.removeUnits(missed));
+    }
+  }
 
   /** Removes the preemptions that only delay a statement, or only lead to the next preemption. */
   static void replacePreemptions(Reduction reduction) throws InterruptedException {
     if (reduction.getSchedule().hasPreemption()) {
       new EditPass(WorkloadFeature.PREEMPTION::listRemovals, false).runPass(reduction);
-      shortenChains(reduction);
     }
   }
 
   /**
-   * A statement can be suspended several times only to reach the last location, as by contending a
-   * lock. That suspension alone is then tried at the most similar locations.
+   * Names each preemption by the innermost call that contains the whole window in which it causes
+   * the failure. All findings of one race then have one name, wherever in the window they were.
    */
-  private static void shortenChains(Reduction reduction) throws InterruptedException {
-    Schedule schedule = reduction.getSchedule();
-    List<Suspension> suspensions = listSuspensions(reduction);
-    List<Schedule> candidates = new ArrayList<>();
-    for (Suspension last : schedule.isShort() ? suspensions : List.<Suspension>of()) {
-      if (last.originIndex() < 0
-          || last.anchorIndex() == last.originIndex()
-          || !reduction.markEdit(List.of(Suspension.class, schedule.getId(last.index())))) {
-        continue;
-      }
-      for (int rank = 1; rank <= SIMILAR_POINT_COUNT; rank++) {
-        ScheduleEditor editor =
-            new ScheduleEditor(
-                schedule.withSteps(
-                    PreemptionSteps.replacePreemption(
-                        schedule.getSteps(),
-                        last.index(),
-                        last.preempt().withRelocation(rank, 0))));
-        suspensions.stream()
-            .filter(
-                each -> each.originIndex() == last.originIndex() && each.endIndex() < last.index())
-            .forEach(each -> editor.removeStep(each.index()).removeStep(each.endIndex()));
-        candidates.add(editor.moveStep(last.originIndex(), last.anchorIndex()).buildSchedule());
-      }
-    }
-    var unused = reduction.adoptFirstCandidate(candidates, Function.identity());
-  }
-
-  /**
-   * Moves each preemption to the first function of the window in which it causes the failure. All
-   * findings of one race then name the function in which the protection ends.
-   */
-  public static void moveToWindowStarts(Reduction reduction) throws InterruptedException {
+  public static void findEnclosingCalls(Reduction reduction) throws InterruptedException {
     int count = reduction.getSchedule().isShort() ? listSuspensions(reduction).size() : 0;
     for (int position = 0; position < count; position++) {
       int moveCount = 0;
-      while (moveCount < MAX_MOVE_COUNT && moveEarlier(reduction, position)) {
+      while (moveCount < MAX_MOVE_COUNT
+          && (movePreemption(reduction, position, Preempt.Move.BEFORE_CALL)
+              || movePreemption(reduction, position, Preempt.Move.AFTER_CALL))) {
         moveCount++;
       }
     }
@@ -80,28 +98,24 @@ public final class PreemptionPasses {
     return Suspension.listSuspensions(reduction.getSchedule().getSteps());
   }
 
-  private static boolean moveEarlier(Reduction reduction, int position)
+  private static boolean movePreemption(Reduction reduction, int position, Preempt.Move move)
       throws InterruptedException {
     Schedule schedule = reduction.getSchedule();
-    Suspension suspension = listSuspensions(reduction).get(position);
-    for (int distance = 1; distance <= MAX_MISS_STREAK; distance++) {
-      Action.Preempt moved = suspension.preempt().withRelocation(0, distance);
-      Optional<Recording> hit =
-          reduction.findHit(
-              schedule.withSteps(
-                  PreemptionSteps.replacePreemption(
-                      schedule.getSteps(), suspension.index(), moved)));
-      if (hit.isPresent()) {
-        // A distance beyond the first function leaves the location unchanged.
-        boolean hasMoved = hit.get().schedule().hashActions() != schedule.hashActions();
-        boolean isComplete =
-            Suspension.listSuspensions(hit.get().schedule().getSteps()).size() > position;
-        if (hasMoved && isComplete) {
-          reduction.setCurrent(hit.get());
-        }
-        return hasMoved && isComplete;
-      }
-    }
-    return false;
+    List<Suspension> suspensions = listSuspensions(reduction);
+    Suspension moved = suspensions.get(position);
+    Optional<Recording> hit =
+        reduction
+            .findHit(
+                schedule.withSteps(
+                    PreemptionSteps.replacePreemption(
+                        schedule.getSteps(), moved.index(), moved.preempt().withMove(move, 0))))
+            .filter(
+                each ->
+                    Suspension.listSuspensions(each.schedule().getSteps()).stream()
+                            .filter(suspension -> !suspension.preempt().isMissed())
+                            .count()
+                        == suspensions.size());
+    hit.ifPresent(reduction::setCurrent);
+    return hit.isPresent();
   }
 }

@@ -17,6 +17,8 @@ public record Reducer(List<ReductionPass> passes) {
   public static final Reducer FINDINGS =
       new Reducer(
           List.of(
+              PreemptionPasses::isolatePreemption,
+              PreemptionPasses::removeMissedPreemptions,
               UnitRemoval::removeUnits,
               DiskFaultPasses::simplifyFaults,
               Reducer::redirectReads,

@@ -4,6 +4,7 @@ import static isofarm.shrinker.retest.SerialRun.isSettled;
 
 import isofarm.execution.replay.Replay;
 import isofarm.history.proof.Anomaly;
+import isofarm.history.step.Action;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Step;
 import isofarm.history.step.Transaction;
@@ -72,6 +73,12 @@ final class TriggerCheck {
       return new Result(
           Status.NOT_EXECUTED,
           "the case suspends a thread of the target, and this system refuses ptrace");
+    }
+    if (stored.isShort()
+        && replay.steps().stream()
+            .anyMatch(
+                step -> step.action() instanceof Action.Preempt preempt && preempt.isMissed())) {
+      return new Result(Status.NOT_EXECUTED, "no thread reached the location of a preemption");
     }
     Transactions transactions = Transactions.splitSteps(replay.steps());
     int[] sourceIndexes = replay.sourceIndexes();

@@ -1,6 +1,7 @@
 package isofarm.shrinker.trial;
 
 import isofarm.history.step.Action;
+import isofarm.history.step.PreemptionSteps;
 import isofarm.history.step.SandboxSteps;
 import isofarm.shrinker.schedule.Schedule;
 import it.unimi.dsi.fastutil.HashCommon;
@@ -49,9 +50,18 @@ public final class Neighborhood {
   private Schedule createMember(Schedule schedule, int number) {
     Action.Seed stored = SandboxSteps.findSeedAction(schedule.getSteps()).orElseThrow();
     long hash = HashCommon.murmurHash3(HashCommon.mix((long) salt << 32 | stored.seed()) + number);
+    // Another build has other locations. Every second member uses the most similar one there.
+    int rank = number % 2 == 1 ? 0 : 1 + number / 2;
     return schedule.withSteps(
         SandboxSteps.replaceSeed(
-            schedule.getSteps(),
+            schedule.hasPreemption()
+                ? PreemptionSteps.mapPreemptions(
+                    schedule.getSteps(),
+                    preempt ->
+                        preempt.move() == Action.Preempt.Move.NONE
+                            ? preempt.withMove(preempt.move(), rank)
+                            : preempt)
+                : schedule.getSteps(),
             new Action.Seed(SandboxSteps.deriveSeed(hash), stored.yieldPoints())));
   }
 }

@@ -1,0 +1,119 @@
+package isofarm.execution.replay;
+
+import isofarm.history.step.Action.Preempt;
+import isofarm.history.step.PreemptionSteps;
+import isofarm.history.step.SourceFrame;
+import isofarm.sandbox.preempt.Hit;
+import isofarm.sandbox.preempt.SiteKind;
+import isofarm.target.StackSimilarity;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+
+/** The points at which one step could suspend a thread, in the order in which it reaches them. */
+record Survey(List<Point> points) {
+  record Point(Hit hit, List<SourceFrame> stack) {
+    Preempt toPreempt(int id, int frameIndex) {
+      return new Preempt(id, hit.location(), hit.hitCount(), !hit.isClientThread(), stack)
+          .withFrameIndex(frameIndex);
+    }
+  }
+
+  /** Returns the point that {@code preempt} asks for. It is never reached if there is none. */
+  Preempt choosePoint(Preempt preempt) {
+    Optional<Preempt> point =
+        switch (preempt.move()) {
+          case NONE, SIMILAR -> findSimilarPoint(preempt);
+          case BEFORE_CALL -> findPointOutsideCall(preempt, -1);
+          case AFTER_CALL -> findPointOutsideCall(preempt, 1);
+        };
+    return point.orElseGet(preempt::asMissed);
+  }
+
+  /** Plain accesses are many, so those of other functions follow all other points. */
+  private Optional<Preempt> findSimilarPoint(Preempt preempt) {
+    record RankedPoint(Point point, boolean isMinor, double similarity, int difference) {}
+    String innermost = preempt.stack().isEmpty() ? "" : preempt.stack().get(0).function();
+    List<RankedPoint> ranked =
+        points.stream()
+            .map(
+                point ->
+                    new RankedPoint(
+                        point,
+                        point.hit.kind() == SiteKind.SHARED_ACCESS
+                            && point.stack.stream()
+                                .noneMatch(frame -> frame.function().equals(innermost)),
+                        StackSimilarity.computeSimilarity(preempt.stack(), point.stack),
+                        2 * Math.abs(point.hit.hitCount() - preempt.hitCount())
+                            + (haveOneKind(point.hit.location(), preempt.location()) ? 0 : 1)))
+            .sorted(
+                Comparator.comparing(RankedPoint::isMinor)
+                    .thenComparingDouble(each -> -each.similarity)
+                    .thenComparingInt(RankedPoint::difference))
+            .toList();
+    int index = Math.max(0, preempt.rank() - 1);
+    if (ranked.isEmpty() || (index >= ranked.size() && preempt.move() == Preempt.Move.SIMILAR)) {
+      return Optional.empty();
+    }
+    Point point = ranked.get(index % ranked.size()).point;
+    List<String> functions = point.stack.stream().map(SourceFrame::function).toList();
+    int frameIndex =
+        preempt.frameIndex() == 0 ? 0 : functions.indexOf(PreemptionSteps.nameFunction(preempt));
+    return Optional.of(point.toPreempt(preempt.id(), Math.max(0, frameIndex)));
+  }
+
+  /** The points before and after an atomic instruction have one stack. */
+  private static boolean haveOneKind(String firstLocation, String secondLocation) {
+    return firstLocation.regionMatches(0, secondLocation, 0, secondLocation.indexOf(':') + 1);
+  }
+
+  /**
+   * Returns the nearest point of the thread, in {@code direction}, outside the call that names
+   * {@code preempt}. It is named by the innermost call that contains both.
+   */
+  private Optional<Preempt> findPointOutsideCall(Preempt preempt, int direction) {
+    int startIndex = points.size() - 1;
+    while (startIndex >= 0
+        && !(points.get(startIndex).hit.location().equals(preempt.location())
+            && points.get(startIndex).hit.hitCount() == preempt.hitCount())) {
+      startIndex--;
+    }
+    if (startIndex < 0) {
+      return Optional.empty();
+    }
+    Point start = points.get(startIndex);
+    int callDepth = start.stack.size() - PreemptionSteps.findOwnFrameIndex(preempt);
+    for (int index = startIndex + direction;
+        0 <= index && index < points.size();
+        index += direction) {
+      Point point = points.get(index);
+      int commonDepth = countCommonCalls(start.stack, point.stack);
+      if (point.hit.threadId() == start.hit.threadId()
+          && commonDepth < callDepth
+          && (point.hit.kind() != SiteKind.SHARED_ACCESS
+              || start.hit.kind() == SiteKind.SHARED_ACCESS)) {
+        // Without a common call, as in the single frames of a JVM, the earliest point is the name.
+        return commonDepth == 0 && direction > 0
+            ? Optional.empty()
+            : Optional.of(
+                point.toPreempt(
+                    preempt.id(), commonDepth == 0 ? 0 : point.stack.size() - commonDepth));
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** Returns how many of the outermost frames belong to the same calls in both stacks. */
+  private static int countCommonCalls(List<SourceFrame> first, List<SourceFrame> second) {
+    int count = 0;
+    while (count < Math.min(first.size(), second.size())) {
+      SourceFrame one = first.get(first.size() - 1 - count);
+      SourceFrame other = second.get(second.size() - 1 - count);
+      if (!one.equals(other)) {
+        return count + (one.function().equals(other.function()) ? 1 : 0);
+      }
+      count++;
+    }
+    return count;
+  }
+}

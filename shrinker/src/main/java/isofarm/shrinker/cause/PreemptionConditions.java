@@ -1,0 +1,49 @@
+package isofarm.shrinker.cause;
+
+import isofarm.history.step.Action;
+import isofarm.history.step.PreemptionSteps;
+import isofarm.history.step.SourceFrame;
+import isofarm.history.step.Suspension;
+import isofarm.shrinker.feature.TriggerCondition;
+import isofarm.shrinker.feature.WorkloadFeature;
+import isofarm.shrinker.schedule.Recording;
+import isofarm.shrinker.schedule.Schedule;
+import isofarm.shrinker.schedule.SingleSuspension;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** Matches the preemptions of an unreduced slice with those of known causes. */
+final class PreemptionConditions {
+  /** A cause names a call that contains its window. An outer call has other windows too. */
+  private static final int MAX_CALL_DEPTH = 5;
+
+  private static final int MAX_PLAIN_FORM_COUNT = 3;
+
+  private PreemptionConditions() {}
+
+  /** Returns the names that a cause of {@code slice} could have for its preemptions. */
+  static Stream<String> streamPossibleNames(Recording slice) {
+    return Suspension.listSuspensions(slice.schedule().getSteps()).stream()
+        .flatMap(suspension -> streamNames(suspension.preempt()));
+  }
+
+  private static Stream<String> streamNames(Action.Preempt preempt) {
+    return preempt.stack().stream()
+        .skip(PreemptionSteps.findOwnFrameIndex(preempt))
+        .filter(frame -> !frame.isLibrary())
+        .map(SourceFrame::function)
+        .distinct()
+        .limit(MAX_CALL_DEPTH)
+        .map(function -> new TriggerCondition(WorkloadFeature.PREEMPTION, function).formatName());
+  }
+
+  /** Returns the schedules that keep one preemption of {@code slice} with one of {@code names}. */
+  static List<Schedule> listPlainForms(Recording slice, Set<String> names) {
+    return SingleSuspension.listByRelevance(slice, Integer.MAX_VALUE).stream()
+        .filter(single -> streamNames(single.kept().preempt()).anyMatch(names::contains))
+        .limit(MAX_PLAIN_FORM_COUNT)
+        .map(single -> single.createSchedule(false, 0))
+        .toList();
+  }
+}
