@@ -84,3 +84,12 @@ On one core, with an implicit bundle and 5 s of fuzzing, a correct build passed 
 
 For that last case I considered overwriting the prefix in the copies with a path of equal length, as conda does, and bind mounts. The former needs a short path outside the
 sandbox's private `/tmp`, and changes the program under test. The latter needs namespaces, which the default profile of Docker refuses. An installation in a new directory needs neither.
+
+## An independent test on real nights
+
+A model that had not written the gate found two wrong exit codes, both about a replay that gives another failure.
+
+- **On the waived build.** A build had a lost update and a crash on `DELETE`, both muted. After the crash was fixed, a case of the lost update with an incidental `DELETE` failed the night,
+  because the muted build crashed in it. That shows nothing about the lost update. Such a case is now covered if another finding of its cause fails on the waived build.
+- **On the tested build.** The masked case of a fixed bug gives the masking bug by definition. It waited for a lapse, which the old bug's sightings of the same fingerprint restarted every night.
+  A schedule that was reliable, or absent since, now needs no lapse. The other failure is stored, and decides.

@@ -292,7 +292,9 @@ public final class Gate {
       return FindingStatus.REPRESENTED;
     }
     if (history.getTestedEvidence().outcome() == ReplayOutcome.OTHER_FAILURE) {
-      return lapses.hasLapsed(history) ? FindingStatus.LAPSED : FindingStatus.OTHER_FAILURE;
+      return isSuperseded(history) || lapses.hasLapsed(history)
+          ? FindingStatus.LAPSED
+          : FindingStatus.OTHER_FAILURE;
     }
     if (history.getTestedEvidence().outcome() == ReplayOutcome.ALLOWED) {
       return FindingStatus.ALLOWED;
@@ -305,6 +307,17 @@ public final class Gate {
           lapses.hasLapsed(history) ? FindingStatus.LAPSED : FindingStatus.AWAITING_LAPSE;
       case REPRODUCED, OTHER_FAILURE, UNUSABLE -> FindingStatus.REPRESENTED;
     };
+  }
+
+  /**
+   * Returns whether the finding that a retest has stored for another failure decides alone. A
+   * reliable schedule would have shown its own failure too, as a masked case does.
+   */
+  private boolean isSuperseded(FindingHistory history) {
+    int position = campaigns.getTestedPosition();
+    return (history.isReliable(history.origin.build())
+            || history.poolEvidenceSinceFailure(position).outcome() == ReplayOutcome.ABSENT)
+        && findings.listHistories().stream().anyMatch(each -> each.originPosition == position);
   }
 
   /**

@@ -185,7 +185,7 @@ final class WaiverRule {
       case ABSENT, ALLOWED, UNSUPPORTED -> Reason.NOT_ON_BUILD;
       // A schedule that is not reduced also meets the other bugs of the waived build.
       case OTHER_FAILURE ->
-          history.finding.cause() == null ? Reason.NEEDS_REDUCTION : Reason.NOT_ON_BUILD;
+          history.finding.cause() == null ? Reason.NEEDS_REDUCTION : compareCauses(history);
       case UNDECIDABLE -> wasSighted(history) ? Reason.SAME_FINGERPRINT : Reason.NOT_SIGHTED;
       // No user renews a reported waiver, so one whose build does not start must give way.
       case UNUSABLE ->
@@ -193,6 +193,16 @@ final class WaiverRule {
               ? Reason.BUILD_UNUSABLE
               : Reason.NEEDS_REPLAY;
     };
+  }
+
+  /** A build that crashes in a case, for example, has not shown that it lacks the case's bug. */
+  private Reason compareCauses(FindingHistory history) {
+    return findings.listPeers(history.finding).stream()
+            .filter(peer -> peer.finding.cause() != null)
+            .anyMatch(
+                peer -> peer.getEvidence(waiver.build()).outcome() == ReplayOutcome.REPRODUCED)
+        ? Reason.SAME_CAUSE
+        : Reason.NOT_ON_BUILD;
   }
 
   private Reason compareRates(FindingHistory history) {

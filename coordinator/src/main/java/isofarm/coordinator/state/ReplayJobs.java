@@ -19,6 +19,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -68,7 +69,9 @@ final class ReplayJobs {
             .anyMatch(row -> row.replay().isRetest() && row.replay().isControlled());
     // An equal bundle would only repeat the replays of the tested one.
     boolean isEqual =
-        Definitions.describeCampaign(control).hasSameBuild(Definitions.describeCampaign(campaign));
+        Objects.equals(control.findBundleHash(), campaign.findBundleHash())
+            && Definitions.describeCampaign(control)
+                .hasSameBuild(Definitions.describeCampaign(campaign));
     boolean hasControl = !isFixed && !(isEqual && member.isCase()) && isAvailable(control);
     // On a build without the masking bug, a masked case can become a 1-minimal one.
     boolean needsCause =
