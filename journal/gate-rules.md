@@ -59,7 +59,7 @@ built to meet them: half of its sequences give three bugs one key, and 2% of its
 - **One absence of an intermittent schedule ends no waiver.** All schedules with its key must pass.
 - **An unreduced finding that fails on the muted build gives 3, not 1,** if its fingerprint is unlisted, because its cause may be listed.
 - **A reliable bug does not explain a failure that never replays,** although it has the fingerprint. An added intermittent crash would hide behind an old one.
-- **Rates must differ by a factor too:** 2, or 10 with a race, fault or sleep. The table pools series from machines of different speed.
+- **Rates must differ by a factor too:** 1.5, or 10 with a race, fault or sleep. The table pools series from machines of different speed.
   At first every finding of a campaign with `faults` got the factor 10, so a muted bug that needs no fault could go from 16 to 128 hits in 128 runs and pass.
   The key of a confirmed anomaly names its faults, and now decides. Storing a flag with each schedule would also cover crashes, but old data lacks it.
 
@@ -93,3 +93,9 @@ A model that had not written the gate found two wrong exit codes, both about a r
   because the muted build crashed in it. That shows nothing about the lost update. Such a case is now covered if another finding of its cause fails on the waived build.
 - **On the tested build.** The masked case of a fixed bug gives the masking bug by definition. It waited for a lapse, which the old bug's sightings of the same fingerprint restarted every night.
   A schedule that was reliable, or absent since, now needs no lapse. The other failure is stored, and decides.
+
+It also found two false passes in the gate alone:
+
+- A case that went from 50% to 100% passed half the time, because the estimate of that ratio is below 2 as often as above. The factor is now 1.5, so that the documented factor of two holds.
+- A finding without counted replays counted as intermittent, so an added bug that never replays could hide behind the duplicate of a reliable one. The oracle had excused every shared
+  fingerprint. Such a finding now takes the counts of its successor or of its cause, and the oracle excuses only intermittent bugs.

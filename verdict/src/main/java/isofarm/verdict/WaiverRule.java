@@ -20,7 +20,8 @@ final class WaiverRule {
   private static final int MINIMUM_RUN_COUNT = 8;
 
   // Series from different machines are pooled, and their speed changes the rate of a race.
-  private static final double RATE_FACTOR = 2;
+  // The factors apply to estimates, so a doubled rate would often stay below a factor of 2.
+  private static final double RATE_FACTOR = 1.5;
   static final double TIMING_RATE_FACTOR = 10;
 
   final Waiver waiver;
@@ -239,9 +240,24 @@ final class WaiverRule {
         unused ->
             findings.listByFingerprint(fingerprint).stream()
                 .anyMatch(
-                    each ->
-                        each.origin.build().equals(waiver.build())
-                            && !each.isReliable(waiver.build())));
+                    each -> each.origin.build().equals(waiver.build()) && !hasReliableBug(each)));
+  }
+
+  /** A duplicate has no counted replays, so those of its successor or of its cause decide. */
+  private boolean hasReliableBug(FindingHistory history) {
+    BuildId build = waiver.build();
+    if (history.finding.cause() == null || history.getEvidence(build).runCount() > 0) {
+      return history.isReliable(build)
+          || (history.getEvidence(build).runCount() == 0
+              && findings.findSuccessor(history).filter(this::hasReliableBug).isPresent());
+    }
+    List<FindingHistory> counted =
+        findings.listPeers(history.finding).stream()
+            .filter(peer -> peer.finding.cause() != null && peer.getEvidence(build).runCount() > 0)
+            .toList();
+    return !history.finding.dependsOnTiming()
+        && !counted.isEmpty()
+        && counted.stream().allMatch(peer -> peer.isReliable(build));
   }
 
   /** One absence of an unreliable schedule may be chance, so only its key can end the waiver. */

@@ -113,7 +113,7 @@ final class NightOracle {
       return Optional.empty();
     }
     if (!bug.isReplayable()) {
-      if (listing.stream().anyMatch(each -> hasSighting(each.build, bug))) {
+      if (listing.stream().anyMatch(each -> hasIntermittentSighting(each.build, bug))) {
         return Optional.of(Observation.LIMIT_WAIVED_FINGERPRINT);
       }
       return Optional.of(
@@ -161,12 +161,13 @@ final class NightOracle {
     return waived.getRate(defect) * ADDED_RATE_FACTOR > campaign.build.getRate(defect);
   }
 
-  private boolean hasSighting(Build build, Bug bug) {
+  private boolean hasIntermittentSighting(Build build, Bug bug) {
     return farm.findings.values().stream()
         .anyMatch(
             each ->
                 each.campaign.build.equals(build)
-                    && each.getBug().fingerprint().equals(bug.fingerprint()));
+                    && each.getBug().fingerprint().equals(bug.fingerprint())
+                    && (!each.getBug().isReplayable() || build.getRate(each.getDefect()) < 1));
   }
 
   /** A rate is compared only by a campaign that finds the schedule. */
