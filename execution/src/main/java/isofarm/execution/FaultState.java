@@ -21,6 +21,14 @@ public interface FaultState {
    */
   int findLeader(int timeoutMillis);
 
+  /**
+   * Returns how much of an optional sleep of {@code millis} the run can afford, and charges that.
+   * Only a sandbox affords any.
+   */
+  default int reserveSleepMillis(int millis) {
+    return 0;
+  }
+
   /** Reads the target time. */
   long getClockMillis();
 

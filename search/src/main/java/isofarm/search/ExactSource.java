@@ -18,6 +18,7 @@ final class ExactSource implements StatementSource {
   private final StatementSource source;
   private final Queue<Release> releases = new ArrayDeque<>();
   private final BitSet outstandingSessions = new BitSet();
+  private @Nullable FaultState faultState;
   private int addedCount;
   private boolean isRacing;
 
@@ -69,7 +70,13 @@ final class ExactSource implements StatementSource {
 
   @Override
   public void acceptFaultState(FaultState state) {
+    faultState = state;
     source.acceptFaultState(state);
+  }
+
+  /** See {@link FaultState#reserveSleepMillis}. */
+  int reserveSleepMillis(int millis) {
+    return faultState == null ? 0 : faultState.reserveSleepMillis(millis);
   }
 
   @Override

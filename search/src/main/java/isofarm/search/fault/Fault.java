@@ -16,6 +16,11 @@ record Fault(
     this(node, effect, List.of(start), List.of(), List.of(start.createEnd()));
   }
 
+  /** Returns whether this is one kill that keeps the page cache and has no output count. */
+  boolean isPlainKill() {
+    return starts.equals(List.of(new Action.Kill(node)));
+  }
+
   /** What a fault does to its node, in ascending order of severity. */
   enum Effect {
     /** The node still exchanges some messages with its peers. */

@@ -12,6 +12,7 @@ import java.util.Map;
  *     expected to send; empty if unknown
  * @param needsAllPeers whether a partition must affect all peers, so that it shows which node to
  *     restart
+ * @param isSandboxed whether the faults may have steps that only the sandbox executes
  */
 record FaultSite(
     int node,
@@ -19,4 +20,5 @@ record FaultSite(
     List<Integer> sparePeers,
     boolean precedesCommits,
     Map<List<Integer>, Integer> commitMessageCounts,
-    boolean needsAllPeers) {}
+    boolean needsAllPeers,
+ boolean isSandboxed) {}

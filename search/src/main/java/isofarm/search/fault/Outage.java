@@ -49,6 +49,12 @@ final class Outage {
   /** The other sessions of held rounds are on a random node. */
   private static final int FIRST_NODE_SESSION_PERCENT = 35;
 
+  private static final int DEFERRED_KILL_PERCENT = 50;
+  private static final int RECOVERY_KILL_PERCENT = 12;
+
+  /** The messages and file changes of the held commits on one node, or of a small recovery. */
+  private static final int MAX_OUTPUT_COUNT = 48;
+
   private final FaultRun run;
   private final Load load;
   private final Script script;
@@ -239,22 +245,44 @@ final class Outage {
                 firstNode, first == null ? Map.of() : run.getCommitMessageCounts(first.node));
     Fault.Effect effect = faults.get(0).effect();
     boolean stopsNode = effect.compareTo(Fault.Effect.SUSPENDED) >= 0;
-    // A commit stops at a pause point by itself. Without one, only a race puts the fault inside it.
+    boolean defersKill =
+        timer.isSandboxed()
+            && faults.get(0).isPlainKill()
+            && !heldRounds.isEmpty()
+            && !needsMeasurement
+            && faultRandom.drawChance(DEFERRED_KILL_PERCENT);
+    if (defersKill) {
+      script.addAction(drawDeferredKill(firstNode));
+    }
+    // A commit stops at a pause point by itself. Without one, only a race or a deferred kill puts
+    // the fault inside it.
     boolean races =
         settings.isUnscheduled()
-            || (stopsNode && random.drawChance(load.nodes.size() == 1 ? 80 : 35));
+            || (!defersKill && stopsNode && random.drawChance(load.nodes.size() == 1 ? 80 : 35));
     List<RoundStream> laterRounds = new ArrayList<>();
     for (RoundStream round : heldRounds) {
       interruptedKeys.addAll(listNextKeys(round));
       Connection connection = round.findNextConnection();
       boolean pauses = stopsNode && connection != null && connection.state.hasYieldsOn();
-      if (races || pauses) {
+      if (defersKill) {
+        addHeldStatement(round, races, 100);
+      } else if (races || pauses) {
         addHeldStatement(round, !pauses, 55);
       } else {
         laterRounds.add(round);
       }
     }
-    addFaultStarts(faults);
+    if (defersKill) {
+      // The node counts as down from here on, and its start completes the kill.
+      Fault kill = faults.get(0);
+      addFaultStarts(
+          Stream.concat(
+                  Stream.of(new Fault(kill.node(), effect, List.of(), List.of(), kill.ends())),
+                  faults.stream().skip(1))
+              .toList());
+    } else {
+      addFaultStarts(faults);
+    }
     if (faults.get(0).starts().stream().anyMatch(Action.DiskHold.class::isInstance)) {
       // The hold then pauses a flush or a checkpoint, inside which the remaining commits run.
       addTasks(firstNode);
@@ -291,6 +319,10 @@ final class Outage {
     script.addInstruction(this::addInterval);
   }
 
+  private Action drawDeferredKill(int node) {
+    return new Action.Kill(node, /* losesPower= */ false, faultRandom.drawLogUniform(1, MAX_OUTPUT_COUNT));
+  }
+
   /** Prefers an isolated node, since its own statements then wait for their timeout. */
   private List<Fault> drawMeasuredFaults(int node) {
     return Stream.generate(() -> drawFaults(node, Map.of()))
@@ -324,7 +356,8 @@ final class Outage {
             sparePeers,
             startedCount == 0 && !heldRounds.isEmpty() && !needsMeasurement,
             commitMessageCounts,
-            run.restartsSplitNodes),
+            run.restartsSplitNodes,
+ timer.isSandboxed()),
         faultRandom);
   }
 
@@ -365,7 +398,7 @@ final class Outage {
         addLoad();
       }
       if (length == Length.ALL_TIMEOUTS) {
-        timer.addTimeoutWait();
+        timer.addTimeoutWait(random);
         addLoad();
       }
     }
@@ -443,6 +476,11 @@ final class Outage {
     probesByFault.getOrDefault(fault, () -> {}).run();
     script.addInstruction(() -> load.activeFaults.remove(fault));
     fault.ends().forEach(script::addAction);
+    if (timer.isSandboxed() && fault.isPlainKill() && random.drawChance(RECOVERY_KILL_PERCENT)) {
+      script.addAction(drawDeferredKill(fault.node()));
+      script.addAction(new Action.AwaitRecovery(fault.node(), timer.getFailoverTimeoutMillis()));
+      fault.ends().forEach(script::addAction);
+    }
     script.addInstruction(this::addInterval);
   }
 

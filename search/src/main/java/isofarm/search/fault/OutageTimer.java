@@ -1,5 +1,6 @@
 package isofarm.search.fault;
 
+import isofarm.search.swarm.SeededRandom;
 import isofarm.execution.FaultState;
 import isofarm.execution.Release;
 import isofarm.history.run.TargetTimeouts;
@@ -28,6 +29,11 @@ final class OutageTimer {
 
   /** Election timeouts are usually drawn from T to 2T, and a split vote adds another. */
   private static final int FAILOVER_TIMEOUT_FACTOR = 3;
+
+  private static final int LONG_WAIT_PERCENT = 15;
+
+  /** Ten minutes. A cluster may need an operator for a member that has been away for hours. */
+  private static final int MAX_LONG_WAIT_MILLIS = 600_000;
 
   private final Load load;
   private final Script script;
@@ -142,9 +148,21 @@ final class OutageTimer {
         });
   }
 
-  /** Waits until the target's longest timeout has expired. */
-  void addTimeoutWait() {
-    addSleepUntil(getTimeouts().longestMillis() * 5 / 4);
+  boolean isSandboxed() {
+    return state.isSandboxed();
+  }
+
+  /**
+   * Waits until the longest timeout that the target has shown has expired. In virtual time, some
+   * waits also outlast timers that no reply shows, such as a lease or the removal of a member.
+   */
+  void addTimeoutWait(SeededRandom random) {
+    int millis = getTimeouts().longestMillis() * 5 / 4;
+    addSleepUntil(millis);
+    if (state.isSandboxed() && millis < MAX_LONG_WAIT_MILLIS && random.drawChance(LONG_WAIT_PERCENT)) {
+      int drawnMillis = random.drawLogUniform(millis, MAX_LONG_WAIT_MILLIS);
+      script.addInstruction(() -> addSleepUntil(getFaultMillis() + state.reserveSleepMillis(drawnMillis)));
+    }
   }
 
   /** Measures both timeouts. One node must just have been cut off from a majority. */

@@ -27,6 +27,9 @@ final class PartitionFault implements FaultKind {
 
   private static final int ALL_PEERS_PERCENT = 65;
 
+  /** On a target with one connection for each link, a delayed message is a one-way stall. */
+  private static final int DELAYED_MESSAGE_PERCENT = 12;
+
   /** A partition has many shapes, and needs no restart. */
   @Override
   public int getWeight() {
@@ -36,6 +39,9 @@ final class PartitionFault implements FaultKind {
   @Override
   public List<Fault> drawFaults(FaultSite site, SeededRandom random) {
     int node = site.node();
+    if (site.isSandboxed() && !site.needsAllPeers() && random.drawChance(DELAYED_MESSAGE_PERCENT)) {
+      return List.of(drawDelayedMessage(site, random));
+    }
     boolean cutsAllPeers = site.needsAllPeers() || random.drawChance(ALL_PEERS_PERCENT);
     List<Integer> peers = cutsAllPeers ? site.peers() : site.peers().subList(0, 1);
     List<Action.Stall> output =
@@ -87,5 +93,18 @@ final class PartitionFault implements FaultKind {
             starts,
             changes,
             ends));
+  }
+
+  /** The message arrives when the fault ends, after those of other connections and terms. */
+  private static Fault drawDelayedMessage(FaultSite site, SeededRandom random) {
+    List<Integer> link =
+        random.drawChance(50)
+            ? List.of(site.node(), site.peers().get(0))
+            : List.of(site.peers().get(0), site.node());
+    int messageCount = random.drawIndex(site.commitMessageCounts().getOrDefault(link, 0) + 1);
+    return new Fault(
+        site.node(),
+        Fault.Effect.DEGRADED,
+        new Action.Stall(link.get(0), link.get(1), messageCount, /* holdsOneMessage= */ true));
   }
 }

@@ -1,5 +1,7 @@
 package isofarm.shrinker.slice;
 
+import isofarm.shrinker.trial.Neighborhood;
+import java.util.Comparator;
 import isofarm.history.proof.Anomaly;
 import isofarm.history.proof.Observation;
 import isofarm.history.proof.Proof;
@@ -50,6 +52,9 @@ public final class HistorySlices {
 
   /** Bounds the history of a key that the workload uses for long. */
   private static final int RECENT_WRITER_COUNT = 16;
+
+  /** The other slices insert shorter sleeps of their own. */
+  private static final int MIN_TIMER_MILLIS = 300;
 
   private final Schedule history;
   private final Transactions transactions;
@@ -132,6 +137,32 @@ public final class HistorySlices {
             () -> history.selectWithSetUp(narrow.get()),
             () -> history.selectWithSetUp(preemptions.addPreemptions(narrow.get(), false)))
         : List.of();
+  }
+
+  /**
+   * Returns a sparse slice with the longest sleep, if only virtual time affords it. Its timer may
+   * have done damage long before the proof's transactions.
+   */
+  List<Supplier<Schedule>> listTimerSlices() {
+    return otherUnits.stream()
+        .filter(unit -> unit.getFirstIndex() <= windowEnd)
+        .filter(unit -> getSleepMillis(unit) >= MIN_TIMER_MILLIS && Neighborhood.hasMembers(history))
+        .max(Comparator.comparingInt(this::getSleepMillis))
+        .<Supplier<Schedule>>map(
+            sleep ->
+                () -> {
+                  BitSet indexes = collectSparseSteps(writesInWindow(), windowStart);
+                  setIndexes(indexes, sleep.stepIndexes());
+                  return history.selectWithSetUp(indexes);
+                })
+        .stream()
+        .toList();
+  }
+
+  private int getSleepMillis(Unit unit) {
+    return history.getStep(unit.getFirstIndex()).action() instanceof Action.Sleep sleep
+        ? sleep.millis()
+        : 0;
   }
 
   /** Returns the slices whose size does not grow with the unrelated traffic, narrowest first. */
