@@ -242,12 +242,12 @@ public final class Retest {
   private Optional<Variant> findFailingVariant(VariantSearch search, boolean mayBeAbsent)
       throws InterruptedException {
     try {
-      for (Variant variant : search.listEquivalentVariants()) {
+      for (Variant variant : search.replayInAdvance(search.listEquivalentVariants())) {
         if (showsOwnBug(search, variant, /* isRelated= */ false)) {
           return Optional.of(variant);
         }
       }
-      for (Variant variant : search.listRelatedVariants(original, includesNeighbors)) {
+      for (Variant variant : search.replayInAdvance(search.listRelatedVariants(original, includesNeighbors))) {
         if (showsOwnBug(search, variant, /* isRelated= */ true)) {
           return Optional.of(variant);
         }

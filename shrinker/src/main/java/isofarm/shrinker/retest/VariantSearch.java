@@ -1,5 +1,9 @@
 package isofarm.shrinker.retest;
 
+import isofarm.base.InconclusiveException;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import static isofarm.history.step.NodePermutation.createRotation;
 import static isofarm.history.step.NodePermutation.renumberNodes;
 
@@ -52,6 +56,7 @@ final class VariantSearch {
   private final Recording stored;
   private final ReplayEvaluator evaluator;
   private final SequentialTest test;
+  private final Map<Variant, Trial> decidedTrials = new IdentityHashMap<>();
   private int hitCount;
   private boolean wasRefused;
   private int timeBoundFactor = Integer.MAX_VALUE;
@@ -157,10 +162,41 @@ final class VariantSearch {
         new FailureMatcher(storedCase.origin().model(), finding, criterion));
   }
 
+  /**
+   * Replays side by side those of {@code variants} that each need a start, until one fails. {@link
+   * #findFailure} then returns their results.
+   */
+  List<Variant> replayInAdvance(List<Variant> variants) throws InterruptedException {
+    Map<Trial, Variant> variantsByTrial = new LinkedHashMap<>();
+    variants.stream()
+        .filter(variant -> !canReuseProcess(variant))
+        .forEach(variant -> variantsByTrial.put(createTrial(variant, variant.oracle()), variant));
+    try {
+      var unused = evaluator.rejectTrials(variantsByTrial.keySet().iterator());
+    } catch (InvalidInputException | InconclusiveException e) {
+      // The variant that caused it is replayed again in its turn.
+    }
+    variantsByTrial.forEach(
+        (trial, variant) -> {
+          if (trial.getDecision() != SequentialTest.Decision.UNDECIDED) {
+            decidedTrials.put(variant, trial);
+          }
+        });
+    return variants;
+  }
+
+  /** A long schedule needs accumulated state, which a reset may not clear. */
+  private static boolean canReuseProcess(Variant variant) {
+    return variant.schedule().isShort() && !variant.schedule().hasFault();
+  }
+
+  private Trial createTrial(Variant variant, Oracle oracle) {
+    return new Trial(variant.schedule(), oracle, test, test.countMissesToLow(0, 0));
+  }
+
   /** Returns a failure of any type. An anomaly counts only on a fresh instance. */
   Optional<Counterexample> findFailure(Variant variant) throws InterruptedException {
-    // A long schedule needs accumulated state, which a reset may not clear.
-    boolean canReuseProcess = variant.schedule().isShort() && !variant.schedule().hasFault();
+    boolean canReuseProcess = canReuseProcess(variant);
     try {
       Optional<Counterexample> failure =
           runTrial(variant, canReuseProcess ? ReplayMode.ACCELERATED : ReplayMode.FRESH);
@@ -177,6 +213,10 @@ final class VariantSearch {
 
   private Optional<Counterexample> runTrial(Variant variant, ReplayMode mode)
       throws InterruptedException {
+    Trial decided = decidedTrials.remove(variant);
+    if (decided != null) {
+      return decided.findAcceptedHit().map(Recording::toCounterexample);
+    }
     wasRefused = true;
     Oracle oracle =
         (schedule, trace) -> {
@@ -184,7 +224,7 @@ final class VariantSearch {
           return variant.oracle().matchTrace(schedule, trace);
         };
     return evaluator
-        .runTrial(new Trial(variant.schedule(), oracle, test, test.countMissesToLow(0, 0)), mode)
+        .runTrial(createTrial(variant, oracle), mode)
         .map(Recording::toCounterexample);
   }
 
