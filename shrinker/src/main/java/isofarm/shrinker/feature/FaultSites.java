@@ -1,5 +1,6 @@
 package isofarm.shrinker.feature;
 
+import isofarm.history.step.SandboxSteps;
 import isofarm.history.step.Action;
 import isofarm.history.step.Verb;
 import isofarm.shrinker.phenomenon.Trace;
@@ -12,11 +13,25 @@ public final class FaultSites {
   /** No fault is active, so the wait ends by its condition and this timeout is only a bound. */
   private static final int RECOVERY_TIMEOUT_MILLIS = 60_000;
 
+  /** The default {@code statement_timeout}, which exceeds a failover. */
+  private static final int MAX_OUTAGE_WAIT_MILLIS = 10_000;
+
   private FaultSites() {}
 
   static boolean makesNodeUnreachable(Site site) {
     Action action = site.getStep().action();
     return action instanceof Action.Pause || action instanceof Action.Stall;
+  }
+
+  /**
+   * Returns whether this is a short sleep in a sandboxed schedule with faults. In other findings of
+   * the same bug, a wait for a reply or for a recovery takes its place.
+   */
+  static boolean isOutageWait(Site site) {
+    return site.getStep().action() instanceof Action.Sleep sleep
+        && sleep.millis() < MAX_OUTAGE_WAIT_MILLIS
+        && site.getTrace().getFaults().getFaultCount() > 0
+        && SandboxSteps.findSeed(site.getTrace().getSteps()).isPresent();
   }
 
   static boolean isNamedFault(Site site) {

@@ -1,5 +1,6 @@
 package isofarm.shrinker.publication;
 
+import isofarm.shrinker.trial.Neighborhood;
 import isofarm.history.finding.Minimality;
 import isofarm.history.proof.Anomaly;
 import isofarm.history.run.ReplayMode;
@@ -72,6 +73,12 @@ final class RemovalCheck {
 
   /** At least this many uncited units are removed on fresh instances. */
   private static final int FRESH_SAMPLE_SIZE = 32;
+
+  /** Three replays on a reused sandbox. */
+  private static final SequentialTest OTHER_SEEDS_TEST = SequentialTest.forAbsence(0.9, ERROR_PROBABILITY);
+
+  /** Seven seeds for a removal that has failed on a reused sandbox. */
+  private static final SequentialTest FAILING_SEED_TEST = SequentialTest.forAbsence(0.3, 0.1);
 
   private final SearchContext context;
   private final Recording recording;
@@ -163,6 +170,9 @@ final class RemovalCheck {
   }
 
   private Optional<Trial> replayRemovals(NeededUnits needed) throws InterruptedException {
+    if (hasCheapNeighborhood()) {
+      return replaySeededRemovals(needed);
+    }
     double floor = getMinimality().reproductionFloor();
     double sharedRunCount =
         context.target().features().contains(Feature.RESET) && isScreeningAffordable()
@@ -209,6 +219,39 @@ final class RemovalCheck {
                     .isEmpty()
                 && failsAfterReset());
     return isDecided ? unrejected : evaluator.rejectTrials(createTrials(bulk, chooseTest));
+  }
+
+  private boolean hasCheapNeighborhood() {
+    Schedule schedule = recording.schedule();
+    return rate == 1
+        && schedule.isShort()
+        && !schedule.hasPreemption()
+        && Neighborhood.hasMembers(schedule)
+        && context.withEffort(0).chooseMode(recording) == ReplayMode.ACCELERATED;
+  }
+
+  /**
+   * One start decides a removal under the case's seed. A reused instance stands for the other
+   * seeds, and a removal that fails there gets further starts.
+   */
+  private Optional<Trial> replaySeededRemovals(NeededUnits needed) throws InterruptedException {
+    List<Unit> ordered = new ArrayList<>(units);
+    ordered.sort(Comparator.comparing(unit -> needed.containsUnit(recording.schedule(), unit)));
+    ReplayEvaluator evaluator = context.evaluator();
+    Iterator<Trial> screening = createTrials(ordered, unit -> OTHER_SEEDS_TEST);
+    while (screening.hasNext()) {
+      Trial removal = screening.next();
+      if (evaluator.runTrial(removal, ReplayMode.ACCELERATED).isPresent()) {
+        Trial fresh = new Trial(removal.getSchedule(), removal.getOracle(), FAILING_SEED_TEST, UNCOUNTED_RUN_LIMIT);
+        if (evaluator.runTrial(fresh, ReplayMode.FRESH).isPresent()) {
+          return Optional.of(fresh);
+        }
+      }
+    }
+    List<Trial> exact = new ArrayList<>();
+    createTrials(ordered, unit -> SequentialTest.forAbsence(LONG_FLOOR, ERROR_PROBABILITY))
+        .forEachRemaining(trial -> exact.add(trial.trustExactMisses()));
+    return evaluator.rejectTrials(exact.iterator());
   }
 
   /** Returns the floor that {@code runCount} replays reach for {@code unitCount} removals. */

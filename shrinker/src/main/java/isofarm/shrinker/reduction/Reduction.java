@@ -72,6 +72,7 @@ public final class Reduction {
   private @Nullable List<Site> sites;
   private double rate = 1;
   private int gainCount;
+  private int retriedGainCount;
   private boolean needsDeterminism;
 
   /** Whether a hit under one sandbox seed suffices. It gives a case, but shows no condition. */
@@ -389,6 +390,23 @@ public final class Reduction {
   /** Like {@link #markEdit}, for the removal of {@code units}. */
   boolean markRemoval(List<Unit> units) {
     return !current.isCostly() || triedEdits.addRemoval(getSchedule(), units);
+  }
+
+  /**
+   * Lets the passes try each edit again if that is cheap, and returns whether it did. A step can be
+   * needed only beside one that has gone since, and would then name a group of its own.
+   */
+  boolean retryEdits() {
+    boolean retries =
+        mode == ReplayMode.ACCELERATED
+            && gainCount > retriedGainCount
+            && getSchedule().isShort()
+            && Neighborhood.hasMembers(getSchedule());
+    if (retries) {
+      retriedGainCount = gainCount;
+      forgetEdits();
+    }
+    return retries;
   }
 
   void forgetEdits() {

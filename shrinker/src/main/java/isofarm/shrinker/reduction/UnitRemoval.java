@@ -122,12 +122,14 @@ public final class UnitRemoval {
   /**
    * Tries the removal of all faults, of each kind and of each outage, even if an earlier round has
    * rejected it. A fault can be needed only beside a step that has been removed since, and a cause
-   * names the faults that remain. Returns whether a removal succeeded.
+   * names the faults that remain. Returns whether the passes should run again.
    */
   static boolean retryFaultRemovals(Reduction reduction) throws InterruptedException {
     Schedule schedule = reduction.getSchedule();
     if (!schedule.hasFault()) {
       return false;
+    } else if (reduction.retryEdits()) {
+      return true;
     }
     Function<Unit, Action> getAction = root -> schedule.getStep(root.getFirstIndex()).action();
     List<Unit> faults =

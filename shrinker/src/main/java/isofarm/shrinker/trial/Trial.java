@@ -39,6 +39,7 @@ public final class Trial {
   private HarmlessErrors harmlessErrors = new HarmlessErrors();
   private @Nullable Recording bestHit;
   private Scope scope = Scope.ALL;
+  private boolean trustsExactMisses;
   private int requestCount;
   private int runCount;
   private int hitCount;
@@ -82,6 +83,12 @@ public final class Trial {
   /** Never replays the stored execution, whose result is known or is no evidence. */
   public Trial skipStoredExecution() {
     scope = Scope.OTHERS;
+    return this;
+  }
+
+  /** Counts each miss of a deterministic sandbox, in which no statement fails by chance. */
+  public Trial trustExactMisses() {
+    trustsExactMisses = true;
     return this;
   }
 
@@ -141,7 +148,7 @@ public final class Trial {
     Map<Integer, String> errors =
         replay.repetitions() == null ? collectNewErrors(schedule, replay) : new HashMap<>();
     harmlessErrors.removeHarmless(errors);
-    if ((errors.isEmpty() && replay.isComplete())
+    if ((replay.isComplete() && (errors.isEmpty() || (trustsExactMisses && replay.traceHash() != null)))
         || (usualErrors != null && usualErrors.contains(errors))) {
       undisturbedMissCount++;
     } else if (disturbanceCounts.merge(errors, 1, Integer::sum) > 1 && usualErrors != null) {

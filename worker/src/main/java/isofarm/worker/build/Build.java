@@ -1,5 +1,6 @@
 package isofarm.worker.build;
 
+import isofarm.config.ExecutionMode;
 import isofarm.api.campaign.CampaignDefinition;
 import isofarm.base.TimeSource;
 import isofarm.config.Campaign;
@@ -84,13 +85,13 @@ public final class Build {
     this.definition = definition;
     this.target = target;
     modes = new ModeSelector(target, definition.campaign());
-    // Replays of faults mostly wait, so the worker adds slots, whose restarts would starve
+    // Native replays of faults mostly wait, so the worker adds slots, whose restarts would starve
     // publications.
     triage =
         new Triage(
             definition.campaign().target().faults().isEmpty()
                 ? Integer.MAX_VALUE
-                : Math.max(1, CORE_COUNT / 2));
+                : definition.campaign().target().execution() == ExecutionMode.NATIVE ? Math.max(1, CORE_COUNT / 2) : CORE_COUNT);
   }
 
   CampaignDefinition getDefinition() {

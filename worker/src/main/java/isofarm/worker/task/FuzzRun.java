@@ -150,6 +150,11 @@ final class FuzzRun implements RunListener {
     boolean isFlooded =
         sightingCount >= Triage.chooseSightingLimit(task.seed())
             && runner.clock().hasElapsed(startNanos, getAttempt().startTime);
+    TargetSpec target = getAttempt().origin.target();
+    isFlooded |=
+        target.usesSandbox()
+            && !target.faults().isEmpty()
+            && triage.needsSlot(task.seed(), Duration.ofNanos(runner.clock().getNanos() - startNanos), getAttempt().startTime);
     return !held.isEnding()
         && !isFlooded
         && !runner.clock().hasElapsed(startNanos, task.timeLimit());

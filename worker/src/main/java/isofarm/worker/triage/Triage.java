@@ -45,6 +45,9 @@ public final class Triage {
   /** The sightings after which half of the runs end. Their triage takes a few seconds. */
   private static final int SIGHTINGS_PER_RUN = 256;
 
+  private static final int MIN_BACKLOG_SIZE = 8;
+  private static final int MIN_RUN_TO_START_RATIO = 3;
+
   /** The share of triage's time in which the search for a regression precedes all other stages. */
   private static final double COMPARISON_SHARE = 0.75;
 
@@ -129,8 +132,28 @@ public final class Triage {
    * (1993). Bugs that need accumulated state are thus still reached in a flood.
    */
   public static long chooseSightingLimit(long seed) {
-    return (long) SIGHTINGS_PER_RUN
-        << Integer.numberOfTrailingZeros(new SplittableRandom(seed).nextInt());
+    return SIGHTINGS_PER_RUN * drawLengthFactor(seed);
+  }
+
+  private static long drawLengthFactor(long seed) {
+    return 1L << Integer.numberOfTrailingZeros(new SplittableRandom(seed).nextInt());
+  }
+
+  /**
+   * Returns whether the sandboxed run of {@code seed}, which has faults and is {@code age} old,
+   * should leave its slot to unexplained sightings. Each takes seconds to examine, so a few already
+   * outlast the run, long before {@link #chooseSightingLimit}.
+   */
+  public synchronized boolean needsSlot(long seed, Duration age, Duration startTime) {
+    int waitingCount =
+        getQueue(Stage.SLICING).size() + getQueue(Stage.CONTROL).size() + getQueue(Stage.UNEXPLAINED).size();
+    return waitingCount >= MIN_BACKLOG_SIZE
+        && isProductive()
+        && age.compareTo(startTime.multipliedBy(MIN_RUN_TO_START_RATIO * drawLengthFactor(seed))) >= 0;
+  }
+
+  private boolean isProductive() {
+    return getTriageNanos() < UNPRODUCTIVE_TIME_FACTOR * lastNewCauseNanos;
   }
 
   public synchronized void addSightings(RunPrefix run, List<Sighting> sightings) {
@@ -214,8 +237,7 @@ public final class Triage {
   /** Records a run that has ended. */
   public synchronized void addRun(long nanos, long runStatementCount) {
     fuzzingNanos += nanos;
-    boolean isProductive = getTriageNanos() < UNPRODUCTIVE_TIME_FACTOR * lastNewCauseNanos;
-    grantedNanos += isProductive ? MAX_TRIAGE_TO_FUZZING_RATIO * nanos : nanos;
+    grantedNanos += isProductive() ? MAX_TRIAGE_TO_FUZZING_RATIO * nanos : nanos;
     statementCount += runStatementCount;
     evictRuns();
   }
