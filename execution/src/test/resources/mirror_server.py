@@ -136,6 +136,13 @@ class ClientHandler(socketserver.StreamRequestHandler):
             os._exit(8)
         elif verb == "GET" and "clock" in options:
             return encode_bulk(str(time.time()))
+        elif verb == "GET" and "spin" in options:
+            libc, lock = ctypes.CDLL(None), ctypes.c_int()
+            libc.pthread_spin_init(ctypes.byref(lock), 0)
+            libc.pthread_spin_lock(ctypes.byref(lock))
+            threading.Timer(0.001, libc.pthread_spin_unlock, [ctypes.byref(lock)]).start()
+            libc.pthread_spin_lock(ctypes.byref(lock))
+            return encode_bulk(None)
         elif verb == "GET" and "random" in options:
             return encode_bulk(os.urandom(8).hex())
         elif verb == "GET" and "unsupported-call" in options:

@@ -21,7 +21,8 @@ final class SleepBudget {
   private final double share;
   private double eventsPerMilli = DEFAULT_EVENTS_PER_MILLI;
   private int measuredMillis = MIN_MEASURED_MILLIS;
-  private double spentEventCount;
+  private long spentEventCount;
+  private boolean hasReservation;
 
   /** The sleeps may cause {@code share} of the run's events. */
   SleepBudget(double share) {
@@ -29,19 +30,20 @@ final class SleepBudget {
   }
 
   void recordSleep(int millis, long eventCount) {
+    spentEventCount += hasReservation ? eventCount : 0;
+    hasReservation = false;
     if (millis >= measuredMillis) {
       measuredMillis = millis;
       eventsPerMilli = (eventCount + 1.0) / millis;
     }
   }
 
-  /** Returns how much of {@code millis} a run with {@code runEventCount} events so far may sleep. */
+  /** Returns how much of {@code millis} a run with {@code runEventCount} events so far may sleep. The next sleep is charged. */
   int reserveMillis(int millis, long runEventCount) {
     double availableCount =
         Math.min(
             MAX_EVENTS_PER_SLEEP, INITIAL_EVENT_COUNT + share * runEventCount - spentEventCount);
-    int grantedMillis = (int) Math.min(millis, Math.max(0, availableCount) / eventsPerMilli);
-    spentEventCount += grantedMillis * eventsPerMilli;
-    return grantedMillis;
+    hasReservation = true;
+    return (int) Math.min(millis, Math.max(0, availableCount) / eventsPerMilli);
   }
 }

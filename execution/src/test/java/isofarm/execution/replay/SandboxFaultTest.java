@@ -1,5 +1,10 @@
 package isofarm.execution.replay;
 
+import isofarm.history.run.ReplayMode;
+import isofarm.target.InstancePool;
+import isofarm.history.step.SandboxSteps;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assumptions.assumeThat;
 
@@ -68,6 +73,40 @@ class SandboxFaultTest {
         0 killafter 1 100; 1 BEGIN; 1 PUT x 1; 1 COMMIT; 2 BEGIN; 0 start 1; 0 await 1
         2 GET x -> -CLOSED; 3 BEGIN; 3 GET x -> 1
         """);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4})
+  void killDuringARecoveryIsNoCrash(int outputCount) throws Exception {
+    assertSameSteps(
+        1,
+        "0 kill 1; 0 start 1; 0 killafter 1 %d; 0 await 1 1000; 0 start 1; 0 await 1; 1 BEGIN"
+            .formatted(outputCount));
+  }
+
+  @Test
+  void seedStepGetsTheYieldPointsOfItsOwnBuild() throws Exception {
+    List<Step> schedule = parseSteps("0 seed 1; 1 BEGIN; 1 GET x -> nil");
+
+    Replay first = replayOnNewLauncher(schedule);
+    List<String> points = SandboxSteps.findSeedAction(first.steps()).orElseThrow().yieldPoints();
+    String foreignPoint = points.get(0).replaceFirst("#.*", "#1");
+    Replay onOtherBuild =
+        replayOnNewLauncher(SandboxSteps.replaceSeed(schedule, new Action.Seed(1, List.of(foreignPoint))));
+
+    assertThat(points).singleElement().asString().startsWith("libc.so");
+    assertThat(first.traceHash()).isNotNull().isEqualTo(replayOnNewLauncher(first.steps()).traceHash());
+    assertThat(SandboxSteps.findSeedAction(onOtherBuild.steps()).orElseThrow().yieldPoints())
+        .containsExactlyInAnyOrder(foreignPoint, points.get(0));
+  }
+
+  private Replay replayOnNewLauncher(List<Step> steps) throws Exception {
+    try (Target target =
+            Targets.openTarget(TestTargets.createMirrorSpec(1, TestTargets.LONG_TIMEOUT, "spin"), directory);
+        InstancePool pool = new InstancePool(target, 0);
+        LocalReplayer replayer = new LocalReplayer(pool, 1)) {
+      return replayer.runReplay(steps, ReplayMode.FRESH);
+    }
   }
 
   @Test

@@ -1,5 +1,6 @@
 package isofarm.shrinker.schedule;
 
+import java.util.function.IntPredicate;
 import isofarm.execution.replay.Replay;
 import isofarm.execution.replay.Traces;
 import isofarm.history.step.Action;
@@ -275,8 +276,11 @@ public final class Schedule {
         || step.action() instanceof Action.Connect;
   }
 
-  /** Returns the steps at {@code indexes}, in that order. */
-  public Schedule selectSteps(int[] indexes) {
+  /** Returns the steps at {@code order}, in that order, except that a seed step comes first. */
+  public Schedule selectSteps(int[] order) {
+    IntPredicate isSeed = index -> steps.get(index).action() instanceof Action.Seed;
+    int[] indexes =
+        IntStream.concat(Arrays.stream(order).filter(isSeed), Arrays.stream(order).filter(isSeed.negate())).toArray();
     return new Schedule(
         Arrays.stream(indexes).mapToObj(steps::get).toList(),
         Arrays.stream(indexes).map(index -> ids[index]).toArray(),

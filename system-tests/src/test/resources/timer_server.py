@@ -1,0 +1,71 @@
+"""A serializable store with timers of minutes.
+
+Arguments: port, then an option. With "timeouts", it refuses old transactions and closes idle
+connections, which is correct. With "purge", it forgets conflicts after half an hour, which is not.
+"""
+import socketserver
+import sys
+import threading
+import time
+
+port, option = sys.argv[1:]
+lock = threading.Lock()
+# By key, the (commit number, time, value) of each version.
+versions: dict[str, list[tuple[int, float, str]]] = {}
+commit_count = 0
+
+
+class Handler(socketserver.StreamRequestHandler):
+    timeout = 120 if option == "timeouts" else None
+
+    def handle(self) -> None:
+        try:
+            for header in self.rfile:
+                words = [self.read_bulk() for _ in range(int(header[1:]))]
+                with lock:
+                    reply = self.execute_request(*words)
+                self.wfile.write((reply + "\r\n").encode("latin-1"))
+        except OSError:
+            pass
+
+    def read_bulk(self) -> str:
+        return self.rfile.read(int(self.rfile.readline()[1:]) + 2)[:-2].decode("latin-1")
+
+    def execute_request(self, verb: str, key: str = "", value: str = "") -> str:
+        if verb == "BEGIN":
+            self.snapshot, self.begin_time = commit_count, time.time()
+            self.writes: dict[str, str] = {}
+            self.keys: set[str] = set()
+        elif verb in ("GET", "PUT", "COMMIT") and option == "timeouts" and time.time() - self.begin_time > 20:
+            return "-ERR no such transaction"
+        elif verb == "GET":
+            self.keys.add(key)
+            visible = [text for number, _, text in versions.get(key, []) if number <= self.snapshot]
+            text = self.writes.get(key, visible[-1] if visible else None)
+            return "$-1" if text is None else f"${len(text)}\r\n{text}"
+        elif verb == "PUT":
+            self.keys.add(key)
+            self.writes[key] = value
+        elif verb == "COMMIT":
+            return self.commit_writes()
+        return {"PING": "+PONG", "BUILD": "$1\r\n1", "FEATURES": "*0"}.get(verb, "+OK")
+
+    def commit_writes(self) -> str:
+        global commit_count
+        oldest_time = time.time() - 1800 if option == "purge" else 0
+        for key in self.keys if self.writes else []:
+            if any(number > self.snapshot and at > oldest_time for number, at, _ in versions.get(key, [])):
+                return "-ABORTED conflict"
+        commit_count += 1
+        for key, value in self.writes.items():
+            versions.setdefault(key, []).append((commit_count, time.time(), value))
+        return "+OK"
+
+
+class Server(socketserver.ThreadingTCPServer):
+    allow_reuse_address = True
+    daemon_threads = True
+    request_queue_size = 512
+
+
+Server(("127.0.0.1", int(port)), Handler).serve_forever(poll_interval=600)
