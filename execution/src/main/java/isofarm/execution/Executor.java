@@ -498,7 +498,11 @@ public final class Executor {
       var unused =
           clock.sleepUntil(preemptions::hasNewHit, Duration.ofMillis(sleep.millis()).toNanos());
     } else if (action instanceof Action.Delay delay) {
+      long startEventCount = clock.getEventCount();
       clock.sleepRunningMillis(release.raced() ? 0 : delay.millis());
+      if (faults != null) {
+        faults.recordSleep(delay.millis(), startEventCount);
+      }
     } else if (action instanceof Action.Clear) {
       if (driver.getInfo().features().contains(Feature.RESET) && !sessions.hasActiveSession()) {
         var unused = instance.resetData();

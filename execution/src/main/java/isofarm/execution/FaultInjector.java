@@ -35,6 +35,14 @@ final class FaultInjector implements FaultState {
   /** With the defaults this gives a minute, six of MongoDB's default election timeouts. */
   private static final int STATEMENT_TIMEOUTS_PER_RECOVERY = 6;
 
+  /** Up to this age, {@link LimitCheck} lets no target refuse a transaction for its time. */
+  private static final int MAX_SAFE_SLEEP_MILLIS = 1_000;
+
+  // The shares of a sandboxed run's cost that its optional sleeps may have.
+  private static final double SLEEP_SHARE = 0.4;
+  private static final double SLEEP_SHARE_WITH_FAULTS = 0.1;
+
+  private final SleepBudget sleepBudget;
   private final RoutingDriver driver;
   private final Deployment deployment;
   private final Sessions sessions;
@@ -63,6 +71,7 @@ final class FaultInjector implements FaultState {
     this.driver = driver;
     this.sessions = sessions;
     deployment = driver.getDeployment();
+    sleepBudget = new SleepBudget(deployment.getSpec().faults().isEmpty() ? SLEEP_SHARE : SLEEP_SHARE_WITH_FAULTS);
 
     staleConnectionCounts = new int[deployment.getNodeCount() + 1];
     driver.setDisruptionCheck(this::isDisrupted);
@@ -120,6 +129,28 @@ final class FaultInjector implements FaultState {
     }
     // The source of an AwaitLeader or Rotate step has executed it.
 
+  }
+
+  /**
+   * Accounts for a sleep that has just ended, and began at the clock's {@code startEventCount}. A
+   * virtual one can exceed any timeout of a correct target for a transaction or an idle connection.
+   * So the current or next transaction of each session may fail, as it may during a fault.
+   */
+  void recordSleep(int millis, long startEventCount) {
+    if (!isSandboxed()) {
+      return;
+    }
+    sleepBudget.recordSleep(millis, driver.getClock().getEventCount() - startEventCount);
+    for (int number = 1; millis > MAX_SAFE_SLEEP_MILLIS && number <= sessions.getHighestNumber(); number++) {
+      Session session = sessions.getSession(number);
+      session.overlapsFault |= session.isActive();
+      session.followsLongSleep = driver.isConnected(number) && !session.isActive();
+    }
+  }
+
+  @Override
+  public int reserveSleepMillis(int millis) {
+    return isSandboxed() ? sleepBudget.reserveMillis(millis, driver.getClock().getEventCount()) : 0;
   }
 
   private void keyChoices(int session, Action action) {
@@ -370,7 +401,8 @@ final class FaultInjector implements FaultState {
     Session session = sessions.getSession(release.session());
     hasNewConnection |= !driver.isConnected(session.number);
     session.overlapsFault =
-        isDisrupted() || (session.overlapsFault && (session.isActive() || session.needsRollback));
+ isDisrupted() || session.followsLongSleep || (session.overlapsFault && (session.isActive() || session.needsRollback));
+    session.followsLongSleep = false;
     session.mayBeStale |= session.disruptionCount < disruptionCount;
     session.disruptionCount = disruptionCount;
   }

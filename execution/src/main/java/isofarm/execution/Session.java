@@ -29,6 +29,9 @@ final class Session {
   /** Whether the target was disrupted at any time during the current transaction. */
   boolean overlapsFault;
 
+  /** Whether the connection has had no release since a virtual sleep that it may not survive. */
+  boolean followsLongSleep;
+
   /** The number of disruptions before the latest release. */
   int disruptionCount;
 

@@ -235,9 +235,19 @@ public final class Sandbox implements AutoCloseable {
     return machine.trace.getHash();
   }
 
+  /** Returns the number of intercepted calls and yields, a reproducible measure of a run's cost. */
+  public long getEventCount() {
+    return machine.trace.getEventCount();
+  }
+
   /** Returns the number of ptrace stops, which dominate the cost of a run. */
   public long getStopCount() {
     return machine.tracer.getStopCount();
+  }
+
+  /** Returns the given and the learned yield points, sorted. */
+  public List<YieldPoint> listYieldPoints() {
+    return supervisor.breakpoints.listPoints();
   }
 
   /**

@@ -27,9 +27,9 @@ final class ExactSource implements StatementSource {
    */
   private boolean isStalled;
 
-  ExactSource(StatementSource source, int seed) {
+  ExactSource(StatementSource source, Action.Seed seed) {
     this.source = source;
-    addStep(new Action.Seed(seed));
+    addStep(seed);
   }
 
   /** Adds {@code action} before the release that {@code source} is choosing. */

@@ -1,5 +1,7 @@
 package isofarm.search;
 
+import isofarm.history.step.Action;
+import isofarm.history.run.RunMode;
 import isofarm.base.EnumNames;
 import isofarm.config.Campaign;
 import isofarm.config.ExtraSessions;
@@ -56,6 +58,11 @@ final class RunGenerator implements PlanListener {
 
   private static final int POSTGRESQL_DISCONNECT_RUN_PERCENT = 20;
 
+  private static final int FIRST_SLEEP_STEP = 300;
+
+  /** The outages come first, and have long sleeps of their own. */
+  private static final int FIRST_SLEEP_STEP_WITH_FAULTS = 2_000;
+
   private final PatternCoverage coverage = new PatternCoverage();
   private final RoundLog rounds = new RoundLog();
   private final List<Integer> clearingSteps = new ArrayList<>();
@@ -98,7 +105,10 @@ final class RunGenerator implements PlanListener {
                 new PlanLimits(
                     parameters.operationCount(),
                     ExtraSessions.countSessions(campaign),
-                    parameters.sleepMillis()),
+                    parameters.sleepMillis(),
+ parameters.mode() == RunMode.SANDBOX && !preempts
+   ? new PlanLimits.VirtualSleeps(campaign.target().faults().isEmpty() ? FIRST_SLEEP_STEP : FIRST_SLEEP_STEP_WITH_FAULTS, this::reserveSleepMillis)
+   : null),
                 this)
             : new ContinuousPlan(workload, sampler, strategy, limits);
     dispatcher = new Dispatcher(plan, limits, random);
@@ -207,9 +217,13 @@ final class RunGenerator implements PlanListener {
   }
 
   /** Returns the source to execute instead of {@link #getSource} on a sandbox with {@code seed}. */
-  ExactSource createExactSource(int seed) {
+  ExactSource createExactSource(Action.Seed seed) {
     exactSource = new ExactSource(preemptions == null ? tally : preemptions, seed);
     return exactSource;
+  }
+
+  private int reserveSleepMillis(int millis) {
+    return exactSource == null ? 0 : exactSource.reserveSleepMillis(millis);
   }
 
   RunStatistics summarizeCounts() {

@@ -1,5 +1,6 @@
 package isofarm.search;
 
+import isofarm.target.StartSeed;
 import isofarm.base.Durations;
 import isofarm.base.TimeSource;
 import isofarm.config.Campaign;
@@ -110,7 +111,7 @@ public final class SandboxCheck {
 
   private void runProbe() {
     try (InstancePool pool = new InstancePool(target, 0)) {
-      Instance instance = pool.startSandboxedInstance(OptionalInt.of(SandboxProbe.SEED));
+      Instance instance = pool.startSandboxedInstance(new StartSeed(SandboxProbe.SEED));
       try {
         recordProbe(SandboxProbe.runProbe(instance, campaign));
       } finally {

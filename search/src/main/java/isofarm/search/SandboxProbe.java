@@ -1,5 +1,6 @@
 package isofarm.search;
 
+import isofarm.history.step.Action;
 import isofarm.base.InconclusiveException;
 import isofarm.base.TimeSource;
 import isofarm.config.Campaign;
@@ -36,7 +37,7 @@ record SandboxProbe(List<String> traceHashes) {
    */
   static SandboxProbe runProbe(Instance instance, Campaign campaign) throws InterruptedException {
     RunGenerator generator = createGenerator(instance, campaign);
-    Executor executor = new Executor(instance, generator.createExactSource(SEED));
+    Executor executor = new Executor(instance, generator.createExactSource(new Action.Seed(SEED)));
     long startNanos = TimeSource.SYSTEM.getNanos();
     List<String> hashes = new ArrayList<>();
     for (int stepCount = MIN_STEP_COUNT; stepCount <= MAX_STEP_COUNT; stepCount *= 2) {

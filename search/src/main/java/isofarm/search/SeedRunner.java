@@ -100,9 +100,9 @@ public final class SeedRunner {
     this.listener = listener;
     this.instance = instance;
     segments = new ClearedSegments(model);
-    OptionalInt seed = instance.getSeed();
+    Action.Seed seed = instance.createSeedAction();
     ExactSource exactSource =
-        seed.isPresent() ? generator.createExactSource(seed.getAsInt()) : null;
+        seed == null ? null : generator.createExactSource(seed);
     executor = new Executor(instance, exactSource != null ? exactSource : generator.getSource());
     LongConsumer sleeper =
         exactSource != null

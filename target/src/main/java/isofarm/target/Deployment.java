@@ -31,6 +31,11 @@ public interface Deployment extends FaultController, AutoCloseable {
     return OptionalInt.empty();
   }
 
+  /** Returns the spin loops that a sandbox knows, which a repetition of its seed needs. */
+  default List<String> listYieldPoints() {
+    return List.of();
+  }
+
   /** Makes a sandbox derive its next choices from its seed and {@code key}. */
   default void setChoiceKey(long key) {}
 

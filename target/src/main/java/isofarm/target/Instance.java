@@ -1,5 +1,6 @@
 package isofarm.target;
 
+import isofarm.history.step.Action;
 import static java.util.Objects.requireNonNull;
 
 import isofarm.base.InconclusiveException;
@@ -93,6 +94,13 @@ public final class Instance implements AutoCloseable {
   /** See {@link Deployment#getSeed}. */
   public OptionalInt getSeed() {
     return deployment == null ? OptionalInt.empty() : deployment.getSeed();
+  }
+
+  /** Returns the step that starts an equal sandbox, with the yield points known so far. */
+  public Action.@Nullable Seed createSeedAction() {
+    return deployment == null || getSeed().isEmpty()
+        ? null
+        : new Action.Seed(getSeed().getAsInt(), deployment.listYieldPoints());
   }
 
   /** Returns whether this instance is sandboxed, and only a timer or a client can make it run. */

@@ -7,7 +7,7 @@ public interface InstanceFactory {
   Instance startInstance() throws InterruptedException;
 
   /** Starts an instance that has {@code seed} if it is sandboxed. */
-  default Instance startInstance(int seed) throws InterruptedException {
+  default Instance startInstance(StartSeed seed) throws InterruptedException {
     return startInstance();
   }
 }

@@ -75,7 +75,7 @@ public final class InstancePool implements AutoCloseable {
    * Returns a fresh instance in a sandbox, whatever the target's mode. Without {@code seed}, draws
    * one.
    */
-  public Instance startSandboxedInstance(OptionalInt seed) throws InterruptedException {
+  public Instance startSandboxedInstance(@Nullable StartSeed seed) throws InterruptedException {
     limit.acquirePermit();
     return startInstance(target.withSandbox(), seed);
   }
@@ -241,11 +241,11 @@ public final class InstancePool implements AutoCloseable {
   }
 
   private Instance startInstance() throws InterruptedException {
-    return startInstance(target, OptionalInt.empty());
+    return startInstance(target, null);
   }
 
   /** Starts an instance with a permit that the caller holds, and releases the permit on failure. */
-  private Instance startInstance(Target started, OptionalInt seed) throws InterruptedException {
+  private Instance startInstance(Target started, @Nullable StartSeed seed) throws InterruptedException {
     try {
       Instance instance = StartRetries.startInstance(started, seed);
       limit.recordInstanceSize(instance::measureMemoryBytes);

@@ -17,7 +17,7 @@ public interface Launcher {
   <T> T startDeployment(
       List<String> command,
       Map<String, String> environment,
-      int seed,
+      StartSeed seed,
       DeploymentConnector<T> connector)
       throws InterruptedException;
 }

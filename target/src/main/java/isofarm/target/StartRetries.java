@@ -1,5 +1,6 @@
 package isofarm.target;
 
+import org.jspecify.annotations.Nullable;
 import isofarm.base.InconclusiveException;
 import java.util.OptionalInt;
 import org.slf4j.Logger;
@@ -21,10 +22,10 @@ final class StartRetries {
   private StartRetries() {}
 
   /** Throws the exception of the last attempt if no attempt succeeds. */
-  static Instance startInstance(Target target, OptionalInt seed) throws InterruptedException {
-    if (seed.isPresent()) {
+  static Instance startInstance(Target target, @Nullable StartSeed seed) throws InterruptedException {
+    if (seed != null) {
       // A sandbox would repeat the same execution.
-      return target.startInstance(seed.getAsInt());
+      return target.startInstance(seed);
     }
     long startNanos = System.nanoTime();
     for (int attemptCount = 1; ; attemptCount++) {

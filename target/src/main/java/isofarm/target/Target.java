@@ -111,6 +111,10 @@ public final class Target implements AutoCloseable {
 
   /** Like {@link #startInstance()}. A sandboxed instance gets {@code seed}. */
   public Instance startInstance(int seed) throws InterruptedException {
+    return startInstance(new StartSeed(seed));
+  }
+
+  Instance startInstance(StartSeed seed) throws InterruptedException {
     long startNanos = System.nanoTime();
     Instance instance = factories.apply(spec).startInstance(seed);
     startTimes.put(spec.usesSandbox(), Duration.ofNanos(System.nanoTime() - startNanos));

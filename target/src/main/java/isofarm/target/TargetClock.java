@@ -30,6 +30,11 @@ public interface TargetClock {
     return condition.getAsBoolean();
   }
 
+  /** Returns how many events a sandbox has handled, which measures its cost; 0 for real time. */
+  default long getEventCount() {
+    return 0;
+  }
+
   /** Returns a monotonic time that does not advance while the whole host is suspended. */
   default long getRunningNanos() {
     return getNanos();

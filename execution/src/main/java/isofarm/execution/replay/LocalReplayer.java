@@ -1,5 +1,7 @@
 package isofarm.execution.replay;
 
+import java.util.concurrent.atomic.AtomicReference;
+import isofarm.target.StartSeed;
 import isofarm.base.TimeSource;
 import isofarm.execution.AdaptiveTimeout;
 import isofarm.history.run.ReplayMode;
@@ -33,6 +35,8 @@ public final class LocalReplayer implements Replayer, AutoCloseable {
 
   /** Bounds the share of replays that run twice on a target that crashes or aborts by chance. */
   private static final int UNBATCHED_REPLAYS_AFTER_FAILURE = 32;
+
+  private static final int MAX_LEARNING_REPLAY_COUNT = 5;
 
   private final AtomicInteger unbatchedReplayCount = new AtomicInteger();
   private final InstancePool pool;
@@ -92,8 +96,11 @@ public final class LocalReplayer implements Replayer, AutoCloseable {
    */
   static @Nullable Instance startRequiredSandbox(InstancePool pool, List<Step> schedule)
       throws InterruptedException {
-    OptionalInt seed = SandboxSteps.findSeed(schedule);
-    return seed.isPresent() || (!pool.usesSandbox() && SandboxSteps.needsSandbox(schedule))
+    StartSeed seed =
+        SandboxSteps.findSeedAction(schedule)
+            .map(action -> new StartSeed(action.seed(), action.yieldPoints()))
+            .orElse(null);
+    return seed != null || (!pool.usesSandbox() && SandboxSteps.needsSandbox(schedule))
         ? pool.startSandboxedInstance(seed)
         : null;
   }
@@ -107,8 +114,7 @@ public final class LocalReplayer implements Replayer, AutoCloseable {
             : relocation.startRequiredSandbox(schedule);
     if (sandboxed != null) {
       // A used instance, or a skipped wait, would give another execution.
-      return Objects.requireNonNull(
-          replayOnInstance(sandboxed.instance(), sandboxed.schedule(), ReplayMode.FRESH, false));
+      return replayExactly(sandboxed, MAX_LEARNING_REPLAY_COUNT);
     }
     // Every published result rests on fresh replays, so only those wait through a quiet period.
     if (mode == ReplayMode.ACCELERATED && schedule.stream().anyMatch(QuietPeriods::isQuietPeriod)) {
@@ -123,6 +129,28 @@ public final class LocalReplayer implements Replayer, AutoCloseable {
     }
     unbatchedReplayCount.set(UNBATCHED_REPLAYS_AFTER_FAILURE);
     return Objects.requireNonNull(tryReplay(schedule, mode, false));
+  }
+
+  /**
+   * Repeats a replay in which a thread spun, because the sandbox then interrupted it at a real time.
+   * The seed step of the result has the yield points that its execution needs.
+   */
+  private Replay replayExactly(Relocation.PreparedReplay prepared, int attemptCount)
+      throws InterruptedException {
+    Instance instance = prepared.instance();
+    Action.Seed initial = Objects.requireNonNull(instance.createSeedAction());
+    List<Step> steps = SandboxSteps.replaceSeed(prepared.schedule(), initial);
+    AtomicReference<Action.@Nullable Seed> latest = new AtomicReference<>();
+    Replay replay =
+        Objects.requireNonNull(
+            replayOnInstance(instance, steps, ReplayMode.FRESH, false, () -> latest.set(instance.createSeedAction())));
+    Action.Seed learned = Objects.requireNonNull(latest.get());
+    if (learned.equals(initial) || attemptCount == 1 || SandboxSteps.findSeed(steps).isEmpty()) {
+      return replay;
+    }
+    return replayExactly(
+        Objects.requireNonNull(relocation.startRequiredSandbox(SandboxSteps.replaceSeed(steps, learned))),
+        attemptCount - 1);
   }
 
   /** A preemption names a hit of one execution, but other steps suit any instance. */
@@ -142,11 +170,12 @@ public final class LocalReplayer implements Replayer, AutoCloseable {
     }
     Instance instance =
         mode == ReplayMode.FRESH ? pool.startFreshInstance() : pool.acquireResetInstance();
-    return replayOnInstance(instance, schedule, mode, sendsBatches);
+    return replayOnInstance(instance, schedule, mode, sendsBatches, () -> {});
   }
 
+  /** {@code onReplayed} runs before another thread can get {@code instance}. */
   private @Nullable Replay replayOnInstance(
-      Instance instance, List<Step> schedule, ReplayMode mode, boolean sendsBatches)
+      Instance instance, List<Step> schedule, ReplayMode mode, boolean sendsBatches, Runnable onReplayed)
       throws InterruptedException {
     boolean isReusable = false;
     try {
@@ -157,6 +186,7 @@ public final class LocalReplayer implements Replayer, AutoCloseable {
       if (replay == null) {
         return null;
       }
+      onReplayed.run();
       isReusable =
           !RaceBlock.isRepeated(schedule)
               && replay.isComplete()

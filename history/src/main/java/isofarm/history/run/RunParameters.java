@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param spanLimit the number of steps that earlier runs found a transaction to survive; 0 if the
  *     target has shown no lifetime limit
  * @param weights by swarm parameter, the weight of each level; a missing entry means the default
- * @param sleepMillis how long the run once releases nothing, so that timers in the target fire
+ * @param sleepMillis how long a native run once releases nothing, so that timers in the target fire
  * @param timeouts those that earlier runs have measured during faults; null if none has
  * @param mode in a stored run, the mode in which it executed
  */
@@ -114,8 +114,7 @@ public record RunParameters(
         races.needsSandbox() ? RaceMode.STATEMENTS : races,
         spanLimit,
         weights,
-        // A sleep in virtual time can be too long for real time.
-        mode == RunMode.SANDBOX ? 0 : sleepMillis,
+sleepMillis,
         timeouts,
         RunMode.NATIVE);
   }

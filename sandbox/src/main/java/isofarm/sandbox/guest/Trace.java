@@ -20,6 +20,7 @@ public final class Trace implements AutoCloseable {
   private final @Nullable PrintWriter writer;
   private final CRC32C checksum = new CRC32C();
   private long hash;
+  private long eventCount;
 
   public Trace(@Nullable Path file) throws IOException {
     writer = file == null ? null : new PrintWriter(Files.newBufferedWriter(file));
@@ -29,8 +30,13 @@ public final class Trace implements AutoCloseable {
     return hash;
   }
 
+  public long getEventCount() {
+    return eventCount;
+  }
+
   /** Records one attempt of the pending call of {@code thread}. */
   public void recordCall(GuestThread thread, Syscall call, long result) {
+    eventCount++;
     recordValue((long) thread.tid << 32 | call.number);
     recordValue(result);
     recordValue(thread.getTime());
@@ -53,6 +59,7 @@ public final class Trace implements AutoCloseable {
   }
 
   public void recordEvent(GuestThread thread, String name, Object value) {
+    eventCount++;
     recordValue((long) thread.tid << 32 ^ name.hashCode());
     recordValue(value.toString().hashCode());
     if (writer != null) {

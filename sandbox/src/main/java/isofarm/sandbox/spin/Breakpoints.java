@@ -1,5 +1,10 @@
 package isofarm.sandbox.spin;
 
+import java.util.zip.CRC32C;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.nio.channels.FileChannel;
+import java.nio.ByteBuffer;
 import static isofarm.sandbox.linux.Registers.RIP;
 
 import isofarm.sandbox.error.UnsupportedTargetException;
@@ -19,6 +24,7 @@ import java.util.TreeSet;
  */
 public final class Breakpoints {
 
+  private static final int CHECKED_BYTE_COUNT = 32;
   private static final int DEBUG_REGISTER_COUNT = 4;
   private static final int DEBUG_CONTROL_REGISTER = 7;
 
@@ -37,6 +43,10 @@ public final class Breakpoints {
     this.points = new TreeSet<>(points);
   }
 
+  public List<YieldPoint> listPoints() {
+    return List.copyOf(points);
+  }
+
   public Set<YieldPoint> getLearnedPoints() {
     return Collections.unmodifiableSet(new TreeSet<>(learnedPoints));
   }
@@ -52,7 +62,7 @@ public final class Breakpoints {
         long address = mapping.start() + point.offset() - mapping.offset();
         if (mapping.isFileCode()
             && mapping.containsAddress(address)
-            && point.module().equals(getModule(mapping))) {
+            && point.equals(createPoint(tracee, mapping, address))) {
           int originalByte = tracee.replaceCodeByte(address, Tracee.INT3_OPCODE);
           if (originalByte != Tracee.INT3_OPCODE) {
             process.breakpoints.put(address, originalByte);
@@ -151,13 +161,27 @@ public final class Breakpoints {
             .filter(mapping -> mapping.containsAddress(address) && mapping.isFileCode())
             .map(
                 mapping ->
-                    new YieldPoint(
-                        getModule(mapping), mapping.offset() + address - mapping.start()))
+                    createPoint(thread.tracee, mapping, address))
             .findFirst()
-            .orElseGet(() -> new YieldPoint(getGeneratedModule(thread.tracee), address));
+            .orElseGet(() -> new YieldPoint(getGeneratedModule(thread.tracee), address, 0));
     points.add(point);
     learnedPoints.add(point);
     processes.getProcesses().forEach(this::updateProcess);
+  }
+
+  /** Reads the file, because the code in memory has breakpoints. */
+  private static YieldPoint createPoint(Tracee tracee, ProcFiles.Mapping mapping, long address) {
+    long offset = mapping.offset() + address - mapping.start();
+    ByteBuffer code = ByteBuffer.allocate(CHECKED_BYTE_COUNT);
+    try (FileChannel file =
+        FileChannel.open(Path.of("/proc/" + tracee.hostTid + "/root" + mapping.path()))) {
+      file.read(code, offset);
+    } catch (IOException e) {
+      // A deleted file is known by its name alone.
+    }
+    CRC32C checksum = new CRC32C();
+    checksum.update(code.flip());
+    return new YieldPoint(getModule(mapping), offset, (int) checksum.getValue());
   }
 
   private static String getModule(ProcFiles.Mapping mapping) {

@@ -77,6 +77,7 @@ public final class Dispatcher implements StatementSource {
   private int blockedCount;
   private int outstandingCount;
   private int lastUnblockedStep;
+  private int lastSleepStep = -1;
   private @Nullable RunningProgram lastReleased;
 
   public Dispatcher(Plan plan, DispatchLimits limits, SeededRandom random) {
@@ -352,6 +353,7 @@ public final class Dispatcher implements StatementSource {
                 parked != null || !tasks.isEmpty()));
     if (stage != null && stage.sleepMillis() > 0) {
       pendingActions.add(new Release(0, new Action.Sleep(stage.sleepMillis())));
+      lastSleepStep = stepCount;
     }
     return stage == null ? resumeStage() : new RunningStage(stage);
   }
@@ -437,7 +439,9 @@ public final class Dispatcher implements StatementSource {
   }
 
   private void recordOutcome(RunningProgram task, Verb verb, Reply reply) {
-    if (reply instanceof Reply.Failure) {
+    if (task.computeAge() >= stepCount - lastSleepStep) {
+      return; // Its age in steps says nothing about its time.
+    } else if (reply instanceof Reply.Failure) {
       lifetimeLimit.recordOutcome(task.computeAge(), false);
     } else if (verb == Verb.COMMIT && reply.equals(Reply.OK) && !task.isRecovering()) {
       lifetimeLimit.recordOutcome(task.computeAge(), true);

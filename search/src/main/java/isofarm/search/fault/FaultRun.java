@@ -23,6 +23,15 @@ final class FaultRun {
   /** The other outages overlap disk faults with open transactions and with other faults. */
   private static final int DISK_OUTAGE_PERCENT = 75;
 
+  /** The other sandboxed runs keep long intervals, for bugs that need much data or an old process. */
+  private static final int DENSE_RUN_PERCENT = 80;
+
+  /**
+   * Whether the outages follow each other closely. In virtual time their waits are nearly free, so
+   * the statements between them would take most of the host's time.
+   */
+  final boolean isDense;
+
   final Load load;
   final OutageTimer timer;
   final SeededRandom random;
@@ -52,6 +61,7 @@ final class FaultRun {
     this.state = state;
     this.load = load;
     this.random = random;
+    isDense = state.isSandboxed() && random.drawChance(DENSE_RUN_PERCENT);
     timer = new OutageTimer(load, state, target.statementTimeout(), timeouts);
     types = target.faults();
     kinds =

@@ -51,6 +51,7 @@ final class Outage {
 
   private static final int DEFERRED_KILL_PERCENT = 50;
   private static final int RECOVERY_KILL_PERCENT = 12;
+  private static final int ISOLATED_RETURN_PERCENT = 25;
 
   /** The messages and file changes of the held commits on one node, or of a small recovery. */
   private static final int MAX_OUTPUT_COUNT = 48;
@@ -120,7 +121,7 @@ final class Outage {
   void addInstructions() {
     // A restart alone is short, and mostly tests the last commit.
     int roundCount =
-        load.nodes.size() == 1 ? random.drawLogUniform(1, HELD_ROUND_COUNT) : HELD_ROUND_COUNT;
+        load.nodes.size() == 1 || run.isDense ? random.drawLogUniform(1, HELD_ROUND_COUNT) : HELD_ROUND_COUNT;
     for (int count = 0; count < roundCount; count++) {
       script.addInstruction(
           () ->
@@ -474,6 +475,9 @@ final class Outage {
     Fault fault =
         load.activeFaults.get(random.drawChance(70) ? count - 1 : random.drawIndex(count));
     probesByFault.getOrDefault(fault, () -> {}).run();
+    if (timer.isSandboxed() && fault.effect().compareTo(Fault.Effect.SUSPENDED) >= 0 && random.drawChance(ISOLATED_RETURN_PERCENT)) {
+      addPartition(fault.node());
+    }
     script.addInstruction(() -> load.activeFaults.remove(fault));
     fault.ends().forEach(script::addAction);
     if (timer.isSandboxed() && fault.isPlainKill() && random.drawChance(RECOVERY_KILL_PERCENT)) {
@@ -482,6 +486,22 @@ final class Outage {
       fault.ends().forEach(script::addAction);
     }
     script.addInstruction(this::addInterval);
+  }
+
+  /** A node that returns behind a partition serves clients before its peers correct its state. */
+  private void addPartition(int node) {
+    List<Integer> peers = load.nodes.stream().filter(peer -> peer != node).toList();
+    for (FaultKind kind : run.kinds) {
+      if (kind instanceof PartitionFault) {
+        List<Fault> faults =
+            kind.drawFaults(
+                new FaultSite(node, peers, List.of(), /* precedesCommits= */ false, Map.of(), /* needsAllPeers= */ true, /* isSandboxed= */ true),
+                random);
+        if (Collections.disjoint(listSubjects(load.activeFaults), listSubjects(faults))) {
+          addFaultStarts(faults);
+        }
+      }
+    }
   }
 
   /**

@@ -19,7 +19,7 @@ public record Reducer(List<ReductionPass> passes) {
           List.of(
               PreemptionPasses::isolatePreemption,
               PreemptionPasses::removeMissedPreemptions,
-              UnitRemoval::removeUnits,
+              SleepPasses::shortenSleeps, UnitRemoval::removeUnits,
               DiskFaultPasses::simplifyFaults,
               Reducer::redirectReads,
               RacePasses::narrowRace,

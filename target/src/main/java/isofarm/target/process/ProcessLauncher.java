@@ -1,5 +1,6 @@
 package isofarm.target.process;
 
+import isofarm.target.StartSeed;
 import isofarm.base.InconclusiveException;
 import isofarm.base.InvalidInputException;
 import isofarm.config.FaultType;
@@ -189,7 +190,7 @@ public final class ProcessLauncher implements Launcher, AutoCloseable {
   public <T> T startDeployment(
       List<String> command,
       Map<String, String> environment,
-      int seed,
+      StartSeed seed,
       DeploymentConnector<T> connector)
       throws InterruptedException {
     return startDeployment(command, environment, DirectoryInitializer.EMPTY, connector);

@@ -1,5 +1,6 @@
 package isofarm.target.resp;
 
+import isofarm.target.StartSeed;
 import isofarm.base.InconclusiveException;
 import isofarm.config.TargetSpec;
 import isofarm.target.Driver;
@@ -28,11 +29,11 @@ public final class RespInstanceFactory implements InstanceFactory {
 
   @Override
   public Instance startInstance() throws InterruptedException {
-    return startInstance(0);
+    return startInstance(new StartSeed(0));
   }
 
   @Override
-  public Instance startInstance(int seed) throws InterruptedException {
+  public Instance startInstance(StartSeed seed) throws InterruptedException {
     return launcher.startDeployment(
         spec.jdbc() == null ? spec.substituteSettings() : JdbcCommand.buildCommand(spec),
         spec.jdbc() == null ? Map.of() : JdbcCommand.buildEnvironment(spec),

@@ -49,6 +49,11 @@ final class SandboxClock implements TargetClock {
   }
 
   @Override
+  public long getEventCount() {
+    return sandbox.getEventCount();
+  }
+
+  @Override
   public void sleepNanos(long durationNanos) throws InterruptedException {
     var unused = runUntil(() -> false, durationNanos);
   }

@@ -1,5 +1,6 @@
 package isofarm.target.sandbox;
 
+import isofarm.target.TargetFailureException;
 import isofarm.base.Durations;
 import isofarm.base.InconclusiveException;
 import isofarm.base.InvalidInputException;
@@ -140,6 +141,11 @@ final class SandboxDeployment implements Deployment {
   }
 
   @Override
+  public List<String> listYieldPoints() {
+    return host.getSandbox().listYieldPoints().stream().map(Object::toString).toList();
+  }
+
+  @Override
   public void setChoiceKey(long key) {
     host.getSandbox().setSeed(Choices.combineKeys(seed, key));
   }
@@ -216,10 +222,14 @@ final class SandboxDeployment implements Deployment {
       } catch (IOException e) {
         clock.checkRunning();
         latestError = String.valueOf(e.getMessage());
+      } catch (TargetFailureException e) {
+        if (!node.getNode().hasReachedKill()) {
+          throw e;
+        }
       }
       long delayNanos =
           Math.min(Math.max(node.getUptime().toNanos() / 16, MIN_RETRY_NANOS), MAX_RETRY_NANOS);
-      if (clock.getNanos() >= deadlineNanos || clock.runUntil(this::hasExitedNode, delayNanos)) {
+      if (clock.getNanos() >= deadlineNanos || node.getNode().hasReachedKill() || clock.runUntil(this::hasExitedNode, delayNanos)) {
         return null;
       }
     }

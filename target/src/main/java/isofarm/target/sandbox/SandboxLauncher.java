@@ -1,5 +1,8 @@
 package isofarm.target.sandbox;
 
+import isofarm.base.InvalidInputException;
+import java.util.HashSet;
+import isofarm.target.StartSeed;
 import isofarm.base.Durations;
 import isofarm.base.InconclusiveException;
 import isofarm.config.TargetSpec;
@@ -55,7 +58,7 @@ public final class SandboxLauncher implements Launcher, AutoCloseable {
   public <T> T startDeployment(
       List<String> command,
       Map<String, String> environment,
-      int seed,
+      StartSeed seed,
       DeploymentConnector<T> connector)
       throws InterruptedException {
     return startDeployment(
@@ -63,23 +66,30 @@ public final class SandboxLauncher implements Launcher, AutoCloseable {
   }
 
   /** Repeats a start in which a thread spun, because only a known yield point is reproducible. */
-  public <T> T startDeployment(SandboxCommand command, int seed, DeploymentConnector<T> connector)
+  public <T> T startDeployment(SandboxCommand command, StartSeed seed, DeploymentConnector<T> connector)
       throws InterruptedException {
+    Set<YieldPoint> points = new HashSet<>(yieldPoints);
+    if (seed.yieldPoints() != null) {
+      // A further point could change the recorded execution.
+      points.clear();
+      seed.yieldPoints().forEach(text -> points.add(parseYieldPoint(text)));
+    }
     for (int attemptCount = 1; ; attemptCount++) {
       boolean isLastAttempt = attemptCount == MAX_START_ATTEMPTS;
       Optional<T> result =
           runOnNewHost(
               command.words(),
-              seed,
+              SandboxOptions.ofSeed(seed.value()).withYieldPoints(points),
               host -> {
                 T connected =
                     connector.connectToDeployment(
-                        new SandboxDeployment(processLauncher, host, command, paths, seed));
+                        new SandboxDeployment(processLauncher, host, command, paths, seed.value()));
                 Set<YieldPoint> learned = host.getSandbox().getLearnedYieldPoints();
                 if (learned.isEmpty() || isLastAttempt) {
                   return Optional.of(connected);
                 }
                 yieldPoints.addAll(learned);
+                points.addAll(yieldPoints);
                 host.close();
                 return Optional.empty();
               });
@@ -99,7 +109,7 @@ public final class SandboxLauncher implements Launcher, AutoCloseable {
       throws InterruptedException {
     return runOnNewHost(
         commands.stream().flatMap(List::stream).toList(),
-        0,
+        SandboxOptions.ofSeed(0).withYieldPoints(yieldPoints),
         host -> {
           try (host) {
             host.writeFiles(files);
@@ -132,7 +142,7 @@ public final class SandboxLauncher implements Launcher, AutoCloseable {
     }
   }
 
-  private <T> T runOnNewHost(List<String> words, int seed, HostAction<T> action)
+  private <T> T runOnNewHost(List<String> words, SandboxOptions options, HostAction<T> action)
       throws InterruptedException {
     SandboxHost host = null;
     try {
@@ -141,7 +151,7 @@ public final class SandboxLauncher implements Launcher, AutoCloseable {
               this,
               Sandbox.create(
                   paths.addMounts(
-                      SandboxOptions.ofSeed(seed).withYieldPoints(yieldPoints), words)));
+                      options, words)));
       hosts.add(host);
       if (isClosed) {
         throw new InterruptedException("the target is being stopped");
@@ -160,7 +170,19 @@ public final class SandboxLauncher implements Launcher, AutoCloseable {
     }
   }
 
+  private static YieldPoint parseYieldPoint(String text) {
+    try {
+      return YieldPoint.parse(text);
+    } catch (IllegalArgumentException e) {
+      throw new InvalidInputException("yield_points: " + e.getMessage(), e);
+    }
+  }
+
+  /** Later runs start with the points that {@code host} learned, except those of one address. */
   void forgetHost(SandboxHost host) {
+    host.getSandbox().getLearnedYieldPoints().stream()
+        .filter(point -> !point.isGenerated())
+        .forEach(yieldPoints::add);
     hosts.remove(host);
   }
 

@@ -1,5 +1,6 @@
 package isofarm.target.sql;
 
+import isofarm.target.StartSeed;
 import isofarm.base.InvalidInputException;
 import isofarm.config.Protocol;
 import isofarm.config.TargetSpec;
@@ -65,11 +66,11 @@ public final class SqlInstanceFactory implements InstanceFactory {
 
   @Override
   public Instance startInstance() throws InterruptedException {
-    return startInstance(0);
+    return startInstance(new StartSeed(0));
   }
 
   @Override
-  public Instance startInstance(int seed) throws InterruptedException {
+  public Instance startInstance(StartSeed seed) throws InterruptedException {
     return servers.startServer(
         seed, deployment -> Instance.connectInstance(deployment, adaptConnector(this::openDriver)));
   }
@@ -87,8 +88,7 @@ public final class SqlInstanceFactory implements InstanceFactory {
    * Starts a MySQL or MariaDB server, asks whether the variable {@code name} is ON, and stops it.
    */
   public boolean querySetting(String name) throws InterruptedException {
-    return servers.startServer(
-        0,
+    return servers.startServer(new StartSeed(0),
         deployment -> {
           try (deployment) {
             return deployment.connectNode(1, adaptConnector(server -> querySetting(server, name)));

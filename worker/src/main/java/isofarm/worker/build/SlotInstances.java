@@ -1,5 +1,6 @@
 package isofarm.worker.build;
 
+import isofarm.target.StartSeed;
 import static java.util.Objects.requireNonNull;
 
 import isofarm.base.InconclusiveException;
@@ -116,7 +117,7 @@ public final class SlotInstances implements AutoCloseable {
     }
     if (pool.spec().usesSandbox()) {
       pool.instances().evictIdleInstances();
-      return pool.instances().startSandboxedInstance(OptionalInt.of(SandboxSteps.deriveSeed(seed)));
+      return pool.instances().startSandboxedInstance(new StartSeed(SandboxSteps.deriveSeed(seed)));
     }
     startInstances(pool.instances());
     return pool.instances().acquireFreshInstance();

@@ -1,5 +1,6 @@
 package isofarm.target.sql.server;
 
+import isofarm.target.StartSeed;
 import isofarm.base.InvalidInputException;
 import isofarm.config.ExecutionRules;
 import isofarm.config.Protocol;
@@ -49,7 +50,7 @@ public final class SandboxSqlServers implements SqlServers {
   }
 
   @Override
-  public <T> T startServer(int seed, DeploymentConnector<T> connector) throws InterruptedException {
+  public <T> T startServer(StartSeed seed, DeploymentConnector<T> connector) throws InterruptedException {
     return launcher.startDeployment(getCommand(), seed, connector);
   }
 

@@ -1,5 +1,6 @@
 package isofarm.target.sql.server;
 
+import isofarm.target.StartSeed;
 import static java.nio.file.attribute.PosixFilePermissions.asFileAttribute;
 import static java.nio.file.attribute.PosixFilePermissions.fromString;
 
@@ -53,7 +54,7 @@ public final class SqlServerLauncher implements SqlServers {
   }
 
   @Override
-  public <T> T startServer(int seed, DeploymentConnector<T> connector) throws InterruptedException {
+  public <T> T startServer(StartSeed seed, DeploymentConnector<T> connector) throws InterruptedException {
     return startServer(connector);
   }
 

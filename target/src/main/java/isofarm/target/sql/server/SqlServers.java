@@ -1,5 +1,6 @@
 package isofarm.target.sql.server;
 
+import isofarm.target.StartSeed;
 import isofarm.target.DeploymentConnector;
 import isofarm.target.Server;
 import isofarm.target.sql.dialect.Endpoint;
@@ -13,5 +14,5 @@ public interface SqlServers {
    * Starts a fresh server, and returns the result of {@code connector}. A sandbox gets {@code
    * seed}.
    */
-  <T> T startServer(int seed, DeploymentConnector<T> connector) throws InterruptedException;
+  <T> T startServer(StartSeed seed, DeploymentConnector<T> connector) throws InterruptedException;
 }

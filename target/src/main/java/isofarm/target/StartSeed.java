@@ -1,0 +1,15 @@
+package isofarm.target;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What fixes the execution of a sandboxed instance. A native one ignores it.
+ *
+ * @param yieldPoints those of a recording; null for all that the launcher has learned so far
+ */
+public record StartSeed(int value, @Nullable List<String> yieldPoints) {
+  public StartSeed(int value) {
+    this(value, null);
+  }
+}
