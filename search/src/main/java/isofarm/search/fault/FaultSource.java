@@ -35,6 +35,11 @@ public final class FaultSource implements StatementSource {
   private static final int MIN_INTERVAL_STEP_COUNT = 20;
   private static final int MAX_INTERVAL_STEP_COUNT = 5_000;
 
+  /** Gives intervals of about 45 steps in the mean. */
+  private static final int MIN_DENSE_INTERVAL_STEP_COUNT = 8;
+
+  private static final int DENSE_PROBE_PERCENT = 25;
+
   private final Campaign campaign;
   private final TargetInfo info;
   private final RunParameters parameters;
@@ -100,7 +105,7 @@ public final class FaultSource implements StatementSource {
     Settings settings = sideRounds.drawSettings();
     Probes probes = new Probes(load, campaign.isolation(), settings, sideRounds::createKey, random);
     load.addMainSettling();
-    if (load.nodes.size() > 1) {
+    if (load.nodes.size() > 1 && (!faultRun.isDense || faultRun.kinds.isEmpty() || random.drawChance(DENSE_PROBE_PERCENT))) {
       probes.addVisibilityProbe(
           faultRun.kinds.isEmpty() ? load.nodes : List.of(random.drawElement(load.nodes)));
       load.nodes.forEach(probes::addSnapshotProbe);
@@ -130,7 +135,9 @@ public final class FaultSource implements StatementSource {
     faultRun.addLeader();
     load.addCompletion();
     script.addInstruction(() -> addAudit(writtenKeys.get()));
-    if (isDiskOutage) {
+    if (faultRun.isDense) {
+      script.addLoop(random.drawPareto(MIN_DENSE_INTERVAL_STEP_COUNT, FAULTLESS_STEP_COUNT), load::advanceMain);
+    } else if (isDiskOutage) {
       // Its virtual sleeps cost nothing, so they must not lengthen the interval.
       script.addLoop(
           random.drawPareto(MIN_INTERVAL_STEP_COUNT, MAX_INTERVAL_STEP_COUNT), load::advanceMain);
