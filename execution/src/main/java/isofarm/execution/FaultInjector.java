@@ -71,7 +71,9 @@ final class FaultInjector implements FaultState {
     this.driver = driver;
     this.sessions = sessions;
     deployment = driver.getDeployment();
-    sleepBudget = new SleepBudget(deployment.getSpec().faults().isEmpty() ? SLEEP_SHARE : SLEEP_SHARE_WITH_FAULTS);
+    sleepBudget =
+        new SleepBudget(
+            deployment.getSpec().faults().isEmpty() ? SLEEP_SHARE : SLEEP_SHARE_WITH_FAULTS);
 
     staleConnectionCounts = new int[deployment.getNodeCount() + 1];
     driver.setDisruptionCheck(this::isDisrupted);
@@ -141,7 +143,9 @@ final class FaultInjector implements FaultState {
       return;
     }
     sleepBudget.recordSleep(millis, driver.getClock().getEventCount() - startEventCount);
-    for (int number = 1; millis > MAX_SAFE_SLEEP_MILLIS && number <= sessions.getHighestNumber(); number++) {
+    for (int number = 1;
+        millis > MAX_SAFE_SLEEP_MILLIS && number <= sessions.getHighestNumber();
+        number++) {
       Session session = sessions.getSession(number);
       session.overlapsFault |= session.isActive();
       session.followsLongSleep = driver.isConnected(number) && !session.isActive();
@@ -401,7 +405,9 @@ final class FaultInjector implements FaultState {
     Session session = sessions.getSession(release.session());
     hasNewConnection |= !driver.isConnected(session.number);
     session.overlapsFault =
- isDisrupted() || session.followsLongSleep || (session.overlapsFault && (session.isActive() || session.needsRollback));
+        isDisrupted()
+            || session.followsLongSleep
+            || (session.overlapsFault && (session.isActive() || session.needsRollback));
     session.followsLongSleep = false;
     session.mayBeStale |= session.disruptionCount < disruptionCount;
     session.disruptionCount = disruptionCount;

@@ -38,7 +38,10 @@ final class SleepBudget {
     }
   }
 
-  /** Returns how much of {@code millis} a run with {@code runEventCount} events so far may sleep. The next sleep is charged. */
+  /**
+   * Returns how much of {@code millis} a run with {@code runEventCount} events so far may sleep.
+   * The next sleep is charged.
+   */
   int reserveMillis(int millis, long runEventCount) {
     double availableCount =
         Math.min(

@@ -1,7 +1,5 @@
 package isofarm.search;
 
-import isofarm.history.step.Action;
-import isofarm.history.run.RunMode;
 import isofarm.base.EnumNames;
 import isofarm.config.Campaign;
 import isofarm.config.ExtraSessions;
@@ -13,8 +11,10 @@ import isofarm.execution.StatementSource;
 import isofarm.history.run.RaceMode;
 import isofarm.history.run.RunEvidence;
 import isofarm.history.run.RunFeedback;
+import isofarm.history.run.RunMode;
 import isofarm.history.run.RunParameters;
 import isofarm.history.run.RunStatistics;
+import isofarm.history.step.Action;
 import isofarm.history.step.Step;
 import isofarm.search.audit.WriteAudit;
 import isofarm.search.dispatch.DispatchLimits;
@@ -106,9 +106,13 @@ final class RunGenerator implements PlanListener {
                     parameters.operationCount(),
                     ExtraSessions.countSessions(campaign),
                     parameters.sleepMillis(),
- parameters.mode() == RunMode.SANDBOX && !preempts
-   ? new PlanLimits.VirtualSleeps(campaign.target().faults().isEmpty() ? FIRST_SLEEP_STEP : FIRST_SLEEP_STEP_WITH_FAULTS, this::reserveSleepMillis)
-   : null),
+                    parameters.mode() == RunMode.SANDBOX && !preempts
+                        ? new PlanLimits.VirtualSleeps(
+                            campaign.target().faults().isEmpty()
+                                ? FIRST_SLEEP_STEP
+                                : FIRST_SLEEP_STEP_WITH_FAULTS,
+                            this::reserveSleepMillis)
+                        : null),
                 this)
             : new ContinuousPlan(workload, sampler, strategy, limits);
     dispatcher = new Dispatcher(plan, limits, random);

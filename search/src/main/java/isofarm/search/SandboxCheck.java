@@ -1,6 +1,5 @@
 package isofarm.search;
 
-import isofarm.target.StartSeed;
 import isofarm.base.Durations;
 import isofarm.base.TimeSource;
 import isofarm.config.Campaign;
@@ -8,11 +7,11 @@ import isofarm.config.ExecutionRules;
 import isofarm.target.DaemonThreadFactory;
 import isofarm.target.Instance;
 import isofarm.target.InstancePool;
+import isofarm.target.StartSeed;
 import isofarm.target.Target;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.OptionalInt;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,5 @@
 package isofarm.search;
 
-import isofarm.history.step.Action;
 import isofarm.base.InconclusiveException;
 import isofarm.base.TimeSource;
 import isofarm.config.Campaign;
@@ -8,6 +7,7 @@ import isofarm.config.TargetSpec;
 import isofarm.execution.Executor;
 import isofarm.history.run.RaceMode;
 import isofarm.history.run.RunParameters;
+import isofarm.history.step.Action;
 import isofarm.search.strategy.StrategyName;
 import isofarm.target.Instance;
 import java.time.Duration;

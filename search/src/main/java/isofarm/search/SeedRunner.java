@@ -35,7 +35,6 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongConsumer;
@@ -101,8 +100,7 @@ public final class SeedRunner {
     this.instance = instance;
     segments = new ClearedSegments(model);
     Action.Seed seed = instance.createSeedAction();
-    ExactSource exactSource =
-        seed == null ? null : generator.createExactSource(seed);
+    ExactSource exactSource = seed == null ? null : generator.createExactSource(seed);
     executor = new Executor(instance, exactSource != null ? exactSource : generator.getSource());
     LongConsumer sleeper =
         exactSource != null

@@ -1,24 +1,22 @@
 package isofarm.cli;
 
-import isofarm.history.format.ScheduleFormat;
-import isofarm.history.format.CaseFormat;
-import isofarm.history.finding.Label;
-import isofarm.history.finding.Case;
-import isofarm.history.step.Action;
-import isofarm.history.step.Step;
-import java.util.List;
-import java.nio.file.DirectoryStream;
-import java.nio.file.Files;
 import static isofarm.cli.IsofarmProcess.runIsofarm;
-import static isofarm.cli.IsofarmProcess.writeStandinCampaign;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assumptions.assumeThat;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import isofarm.base.Json;
 import isofarm.cli.IsofarmProcess.Result;
+import isofarm.history.finding.Case;
+import isofarm.history.finding.Label;
+import isofarm.history.format.CaseFormat;
+import isofarm.history.format.ScheduleFormat;
+import isofarm.history.step.Action;
+import isofarm.history.step.Step;
 import isofarm.sandbox.Sandbox;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -40,11 +38,14 @@ class SandboxTimerIT {
     Files.writeString(
         directory.resolve("campaign.yaml"),
         "isolation: serializable\nexecution: sandbox\ntarget:\n  command: "
-            + Json.MAPPER.writeValueAsString(List.of("python3", SERVER.toString(), "{port}", option)));
+            + Json.MAPPER.writeValueAsString(
+                List.of("python3", SERVER.toString(), "{port}", option)));
     for (int seed = 1; seed <= 10; seed++) {
       Result result =
-          runIsofarm(directory, "fuzz", "campaign.yaml", "--seed", seed, "--operations=3000", "--out=run");
-      if (findLongestSleep(ScheduleFormat.readHistory(directory.resolve("run/history.jsonl"))) > HALF_HOUR_MILLIS) {
+          runIsofarm(
+              directory, "fuzz", "campaign.yaml", "--seed", seed, "--operations=3000", "--out=run");
+      if (findLongestSleep(ScheduleFormat.readHistory(directory.resolve("run/history.jsonl")))
+          > HALF_HOUR_MILLIS) {
         return result;
       }
       assertThat(result.exitCode()).as(result.toString()).isZero();
@@ -64,7 +65,9 @@ class SandboxTimerIT {
     Result result = fuzzUntilLongSleep("timeouts");
 
     assertThat(result.exitCode()).as(result.toString()).isZero();
-    assertThat(directory.resolve("run/history.jsonl")).content().contains("-ERR no such", "-CLOSED");
+    assertThat(directory.resolve("run/history.jsonl"))
+        .content()
+        .contains("-ERR no such", "-CLOSED");
   }
 
   @Test
@@ -72,17 +75,24 @@ class SandboxTimerIT {
     assertThat(fuzzUntilLongSleep("purge").exitCode()).isEqualTo(1);
 
     Result result =
-        runIsofarm(directory, "shrink", findFile("run", "1-*.finding"), "--campaign=campaign.yaml", "--out=shrunk");
+        runIsofarm(
+            directory,
+            "shrink",
+            findFile("run", "1-*.finding"),
+            "--campaign=campaign.yaml",
+            "--out=shrunk");
 
     assertThat(result.stdout()).contains("needs elapsed time");
     Case shrunk = CaseFormat.readCase(findFile("shrunk/cases", "*.json"));
     assertThat(shrunk.label()).isNotEqualTo(Label.FLAKY);
     assertThat(shrunk.counterexample().steps().get(0).action()).isInstanceOf(Action.Seed.class);
-    assertThat(findLongestSleep(shrunk.counterexample().steps())).isBetween(HALF_HOUR_MILLIS, 7 * HALF_HOUR_MILLIS);
+    assertThat(findLongestSleep(shrunk.counterexample().steps()))
+        .isBetween(HALF_HOUR_MILLIS, 7 * HALF_HOUR_MILLIS);
   }
 
   private Path findFile(String subdirectory, String glob) throws Exception {
-    try (DirectoryStream<Path> files = Files.newDirectoryStream(directory.resolve(subdirectory), glob)) {
+    try (DirectoryStream<Path> files =
+        Files.newDirectoryStream(directory.resolve(subdirectory), glob)) {
       return files.iterator().next();
     }
   }

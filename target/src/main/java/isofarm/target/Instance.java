@@ -1,12 +1,12 @@
 package isofarm.target;
 
-import isofarm.history.step.Action;
 import static java.util.Objects.requireNonNull;
 
 import isofarm.base.InconclusiveException;
 import isofarm.base.InvalidInputException;
 import isofarm.config.Limit;
 import isofarm.history.proof.TargetFailure;
+import isofarm.history.step.Action;
 import isofarm.target.routing.RoutingDriver;
 import isofarm.target.thread.NativeThreadScheduler;
 import java.nio.file.Path;

@@ -4,7 +4,6 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
-import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -245,7 +244,8 @@ public final class InstancePool implements AutoCloseable {
   }
 
   /** Starts an instance with a permit that the caller holds, and releases the permit on failure. */
-  private Instance startInstance(Target started, @Nullable StartSeed seed) throws InterruptedException {
+  private Instance startInstance(Target started, @Nullable StartSeed seed)
+      throws InterruptedException {
     try {
       Instance instance = StartRetries.startInstance(started, seed);
       limit.recordInstanceSize(instance::measureMemoryBytes);

@@ -1,8 +1,7 @@
 package isofarm.target;
 
-import org.jspecify.annotations.Nullable;
 import isofarm.base.InconclusiveException;
-import java.util.OptionalInt;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,7 +21,8 @@ final class StartRetries {
   private StartRetries() {}
 
   /** Throws the exception of the last attempt if no attempt succeeds. */
-  static Instance startInstance(Target target, @Nullable StartSeed seed) throws InterruptedException {
+  static Instance startInstance(Target target, @Nullable StartSeed seed)
+      throws InterruptedException {
     if (seed != null) {
       // A sandbox would repeat the same execution.
       return target.startInstance(seed);

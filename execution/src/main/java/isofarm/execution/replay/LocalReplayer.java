@@ -1,7 +1,5 @@
 package isofarm.execution.replay;
 
-import java.util.concurrent.atomic.AtomicReference;
-import isofarm.target.StartSeed;
 import isofarm.base.TimeSource;
 import isofarm.execution.AdaptiveTimeout;
 import isofarm.history.run.ReplayMode;
@@ -14,15 +12,16 @@ import isofarm.history.step.Step;
 import isofarm.target.DaemonThreadFactory;
 import isofarm.target.Instance;
 import isofarm.target.InstancePool;
+import isofarm.target.StartSeed;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
-import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /** Replays schedules on the instances of a pool, in the order in which they were queued. */
@@ -132,8 +131,8 @@ public final class LocalReplayer implements Replayer, AutoCloseable {
   }
 
   /**
-   * Repeats a replay in which a thread spun, because the sandbox then interrupted it at a real time.
-   * The seed step of the result has the yield points that its execution needs.
+   * Repeats a replay in which a thread spun, because the sandbox then interrupted it at a real
+   * time. The seed step of the result has the yield points that its execution needs.
    */
   private Replay replayExactly(Relocation.PreparedReplay prepared, int attemptCount)
       throws InterruptedException {
@@ -143,13 +142,19 @@ public final class LocalReplayer implements Replayer, AutoCloseable {
     AtomicReference<Action.@Nullable Seed> latest = new AtomicReference<>();
     Replay replay =
         Objects.requireNonNull(
-            replayOnInstance(instance, steps, ReplayMode.FRESH, false, () -> latest.set(instance.createSeedAction())));
+            replayOnInstance(
+                instance,
+                steps,
+                ReplayMode.FRESH,
+                false,
+                () -> latest.set(instance.createSeedAction())));
     Action.Seed learned = Objects.requireNonNull(latest.get());
     if (learned.equals(initial) || attemptCount == 1 || SandboxSteps.findSeed(steps).isEmpty()) {
       return replay;
     }
     return replayExactly(
-        Objects.requireNonNull(relocation.startRequiredSandbox(SandboxSteps.replaceSeed(steps, learned))),
+        Objects.requireNonNull(
+            relocation.startRequiredSandbox(SandboxSteps.replaceSeed(steps, learned))),
         attemptCount - 1);
   }
 
@@ -175,7 +180,11 @@ public final class LocalReplayer implements Replayer, AutoCloseable {
 
   /** {@code onReplayed} runs before another thread can get {@code instance}. */
   private @Nullable Replay replayOnInstance(
-      Instance instance, List<Step> schedule, ReplayMode mode, boolean sendsBatches, Runnable onReplayed)
+      Instance instance,
+      List<Step> schedule,
+      ReplayMode mode,
+      boolean sendsBatches,
+      Runnable onReplayed)
       throws InterruptedException {
     boolean isReusable = false;
     try {

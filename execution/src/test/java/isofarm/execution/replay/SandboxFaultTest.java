@@ -1,20 +1,18 @@
 package isofarm.execution.replay;
 
-import isofarm.history.run.ReplayMode;
-import isofarm.target.InstancePool;
-import isofarm.history.step.SandboxSteps;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assumptions.assumeThat;
 
 import isofarm.config.ExecutionMode;
 import isofarm.execution.TestTargets;
 import isofarm.history.proof.TargetFailure;
+import isofarm.history.run.ReplayMode;
 import isofarm.history.step.Action;
+import isofarm.history.step.SandboxSteps;
 import isofarm.history.step.Step;
 import isofarm.sandbox.Sandbox;
 import isofarm.target.Instance;
+import isofarm.target.InstancePool;
 import isofarm.target.Target;
 import isofarm.target.Targets;
 import java.nio.file.Path;
@@ -22,6 +20,8 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The steps that only the sandbox can execute, and the exactness of new recordings. */
 class SandboxFaultTest {
@@ -92,17 +92,21 @@ class SandboxFaultTest {
     List<String> points = SandboxSteps.findSeedAction(first.steps()).orElseThrow().yieldPoints();
     String foreignPoint = points.get(0).replaceFirst("#.*", "#1");
     Replay onOtherBuild =
-        replayOnNewLauncher(SandboxSteps.replaceSeed(schedule, new Action.Seed(1, List.of(foreignPoint))));
+        replayOnNewLauncher(
+            SandboxSteps.replaceSeed(schedule, new Action.Seed(1, List.of(foreignPoint))));
 
     assertThat(points).singleElement().asString().startsWith("libc.so");
-    assertThat(first.traceHash()).isNotNull().isEqualTo(replayOnNewLauncher(first.steps()).traceHash());
+    assertThat(first.traceHash())
+        .isNotNull()
+        .isEqualTo(replayOnNewLauncher(first.steps()).traceHash());
     assertThat(SandboxSteps.findSeedAction(onOtherBuild.steps()).orElseThrow().yieldPoints())
         .containsExactlyInAnyOrder(foreignPoint, points.get(0));
   }
 
   private Replay replayOnNewLauncher(List<Step> steps) throws Exception {
     try (Target target =
-            Targets.openTarget(TestTargets.createMirrorSpec(1, TestTargets.LONG_TIMEOUT, "spin"), directory);
+            Targets.openTarget(
+                TestTargets.createMirrorSpec(1, TestTargets.LONG_TIMEOUT, "spin"), directory);
         InstancePool pool = new InstancePool(target, 0);
         LocalReplayer replayer = new LocalReplayer(pool, 1)) {
       return replayer.runReplay(steps, ReplayMode.FRESH);

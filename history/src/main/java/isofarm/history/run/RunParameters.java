@@ -114,7 +114,7 @@ public record RunParameters(
         races.needsSandbox() ? RaceMode.STATEMENTS : races,
         spanLimit,
         weights,
-sleepMillis,
+        sleepMillis,
         timeouts,
         RunMode.NATIVE);
   }

@@ -19,6 +19,7 @@ final class TransactionSplitter {
   private final int[] transactionIndexOfStep;
   private final int[] statementStartOfStep;
   private final List<Builder> builders = new ArrayList<>();
+  private final DeferredKills deferredKills = new DeferredKills();
   private final FaultLog faults = new FaultLog();
   private final Int2ObjectOpenHashMap<Session> sessions = new Int2ObjectOpenHashMap<>();
 
@@ -136,9 +137,10 @@ final class TransactionSplitter {
       getSession(step).node = connect.node();
     } else if (step.action() instanceof Action.Disconnect) {
       disconnectSession(getSession(step));
-    } else if (step.action() instanceof Action.Kill kill) {
+    } else if (step.action() instanceof Action.NodeAction action
+        && deferredKills.recordAction(action)) {
       sessions.values().stream()
-          .filter(session -> session.node == kill.node())
+          .filter(session -> session.node == action.node())
           .forEach(this::disconnectSession);
     }
   }

@@ -28,6 +28,18 @@ class TransactionsTest {
     assertThat(findOutcome(otherKill, UNANSWERED_COMMIT)).isEqualTo(Outcome.UNKNOWN);
   }
 
+  @Test
+  void deferredKillEndsConnectionsOnlyAtTheStart() {
+    Step kill = new Step(0, new Action.Kill(2, false, 3), Reply.OK, 0);
+    Step start = new Step(0, new Action.Start(2), Reply.OK, 0);
+    Step pausedCommit = new Step(1, Request.COMMIT, new Reply.Status("YIELD point"), 0);
+
+    assertThat(findOutcome(kill, UNANSWERED_COMMIT)).isEqualTo(Outcome.UNKNOWN);
+    assertThat(findOutcome(pausedCommit, kill, new Step(1, Request.RESUME, Reply.OK, 0)))
+        .isEqualTo(Outcome.COMMITTED);
+    assertThat(findOutcome(kill, start, UNANSWERED_COMMIT)).isEqualTo(Outcome.ABORTED);
+  }
+
   private static Outcome findOutcome(Step... lastSteps) {
     List<Step> steps = new ArrayList<>();
     steps.add(new Step(1, new Action.Connect(2), Reply.OK, 0));

@@ -1,10 +1,5 @@
 package isofarm.sandbox.spin;
 
-import java.util.zip.CRC32C;
-import java.io.IOException;
-import java.nio.file.Path;
-import java.nio.channels.FileChannel;
-import java.nio.ByteBuffer;
 import static isofarm.sandbox.linux.Registers.RIP;
 
 import isofarm.sandbox.error.UnsupportedTargetException;
@@ -13,10 +8,15 @@ import isofarm.sandbox.guest.GuestThread;
 import isofarm.sandbox.guest.ProcessTable;
 import isofarm.sandbox.linux.ProcFiles;
 import isofarm.sandbox.linux.Tracee;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.zip.CRC32C;
 
 /**
  * Keeps a breakpoint at each yield point in every process. Code from a file gets an int3. Generated
@@ -159,9 +159,7 @@ public final class Breakpoints {
     YieldPoint point =
         ProcFiles.readMappings(thread.tracee.hostTid).stream()
             .filter(mapping -> mapping.containsAddress(address) && mapping.isFileCode())
-            .map(
-                mapping ->
-                    createPoint(thread.tracee, mapping, address))
+            .map(mapping -> createPoint(thread.tracee, mapping, address))
             .findFirst()
             .orElseGet(() -> new YieldPoint(getGeneratedModule(thread.tracee), address, 0));
     points.add(point);

@@ -13,17 +13,23 @@ import java.util.regex.Pattern;
  * @param checksum of the file's bytes at {@code offset}, without which a breakpoint could corrupt
  *     the instruction of another build; 0 for generated code
  */
-public record YieldPoint(String module, long offset, int checksum) implements Comparable<YieldPoint> {
+public record YieldPoint(String module, long offset, int checksum)
+    implements Comparable<YieldPoint> {
   static final String GENERATED_SUFFIX = "[generated]";
-  private static final Pattern SYNTAX = Pattern.compile("(.+)\\+0x([0-9a-f]{1,15})#([0-9a-f]{1,8})");
+  private static final Pattern SYNTAX =
+      Pattern.compile("(.+)\\+0x([0-9a-f]{1,15})#([0-9a-f]{1,8})");
 
   /** Parses the result of {@link #toString}. */
   public static YieldPoint parse(String text) {
     Matcher matcher = SYNTAX.matcher(text);
     if (!matcher.matches()) {
-      throw new IllegalArgumentException("expected a yield point MODULE+0xOFFSET#CHECKSUM, but got " + text);
+      throw new IllegalArgumentException(
+          "expected a yield point MODULE+0xOFFSET#CHECKSUM, but got " + text);
     }
-    return new YieldPoint(matcher.group(1), Long.parseLong(matcher.group(2), 16), Integer.parseUnsignedInt(matcher.group(3), 16));
+    return new YieldPoint(
+        matcher.group(1),
+        Long.parseLong(matcher.group(2), 16),
+        Integer.parseUnsignedInt(matcher.group(3), 16));
   }
 
   public boolean isGenerated() {
@@ -33,7 +39,8 @@ public record YieldPoint(String module, long offset, int checksum) implements Co
   @Override
   public int compareTo(YieldPoint other) {
     return Comparator.comparing(YieldPoint::module)
-        .thenComparingLong(YieldPoint::offset).thenComparingInt(YieldPoint::checksum)
+        .thenComparingLong(YieldPoint::offset)
+        .thenComparingInt(YieldPoint::checksum)
         .compare(this, other);
   }
 

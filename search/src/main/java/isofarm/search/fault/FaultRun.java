@@ -23,7 +23,9 @@ final class FaultRun {
   /** The other outages overlap disk faults with open transactions and with other faults. */
   private static final int DISK_OUTAGE_PERCENT = 75;
 
-  /** The other sandboxed runs keep long intervals, for bugs that need much data or an old process. */
+  /**
+   * The other sandboxed runs keep long intervals, for bugs that need much data or an old process.
+   */
   private static final int DENSE_RUN_PERCENT = 80;
 
   /**

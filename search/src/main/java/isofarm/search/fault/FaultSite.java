@@ -21,4 +21,4 @@ record FaultSite(
     boolean precedesCommits,
     Map<List<Integer>, Integer> commitMessageCounts,
     boolean needsAllPeers,
- boolean isSandboxed) {}
+    boolean isSandboxed) {}

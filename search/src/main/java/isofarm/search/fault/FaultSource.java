@@ -105,7 +105,10 @@ public final class FaultSource implements StatementSource {
     Settings settings = sideRounds.drawSettings();
     Probes probes = new Probes(load, campaign.isolation(), settings, sideRounds::createKey, random);
     load.addMainSettling();
-    if (load.nodes.size() > 1 && (!faultRun.isDense || faultRun.kinds.isEmpty() || random.drawChance(DENSE_PROBE_PERCENT))) {
+    if (load.nodes.size() > 1
+        && (!faultRun.isDense
+            || faultRun.kinds.isEmpty()
+            || random.drawChance(DENSE_PROBE_PERCENT))) {
       probes.addVisibilityProbe(
           faultRun.kinds.isEmpty() ? load.nodes : List.of(random.drawElement(load.nodes)));
       load.nodes.forEach(probes::addSnapshotProbe);
@@ -136,7 +139,9 @@ public final class FaultSource implements StatementSource {
     load.addCompletion();
     script.addInstruction(() -> addAudit(writtenKeys.get()));
     if (faultRun.isDense) {
-      script.addLoop(random.drawPareto(MIN_DENSE_INTERVAL_STEP_COUNT, FAULTLESS_STEP_COUNT), load::advanceMain);
+      script.addLoop(
+          random.drawPareto(MIN_DENSE_INTERVAL_STEP_COUNT, FAULTLESS_STEP_COUNT),
+          load::advanceMain);
     } else if (isDiskOutage) {
       // Its virtual sleeps cost nothing, so they must not lengthen the interval.
       script.addLoop(

@@ -121,7 +121,9 @@ final class Outage {
   void addInstructions() {
     // A restart alone is short, and mostly tests the last commit.
     int roundCount =
-        load.nodes.size() == 1 || run.isDense ? random.drawLogUniform(1, HELD_ROUND_COUNT) : HELD_ROUND_COUNT;
+        load.nodes.size() == 1 || run.isDense
+            ? random.drawLogUniform(1, HELD_ROUND_COUNT)
+            : HELD_ROUND_COUNT;
     for (int count = 0; count < roundCount; count++) {
       script.addInstruction(
           () ->
@@ -321,7 +323,8 @@ final class Outage {
   }
 
   private Action drawDeferredKill(int node) {
-    return new Action.Kill(node, /* losesPower= */ false, faultRandom.drawLogUniform(1, MAX_OUTPUT_COUNT));
+    return new Action.Kill(
+        node, /* losesPower= */ false, faultRandom.drawLogUniform(1, MAX_OUTPUT_COUNT));
   }
 
   /** Prefers an isolated node, since its own statements then wait for their timeout. */
@@ -358,7 +361,7 @@ final class Outage {
             startedCount == 0 && !heldRounds.isEmpty() && !needsMeasurement,
             commitMessageCounts,
             run.restartsSplitNodes,
- timer.isSandboxed()),
+            timer.isSandboxed()),
         faultRandom);
   }
 
@@ -475,7 +478,9 @@ final class Outage {
     Fault fault =
         load.activeFaults.get(random.drawChance(70) ? count - 1 : random.drawIndex(count));
     probesByFault.getOrDefault(fault, () -> {}).run();
-    if (timer.isSandboxed() && fault.effect().compareTo(Fault.Effect.SUSPENDED) >= 0 && random.drawChance(ISOLATED_RETURN_PERCENT)) {
+    if (timer.isSandboxed()
+        && fault.effect().compareTo(Fault.Effect.SUSPENDED) >= 0
+        && random.drawChance(ISOLATED_RETURN_PERCENT)) {
       addPartition(fault.node());
     }
     script.addInstruction(() -> load.activeFaults.remove(fault));
@@ -495,7 +500,14 @@ final class Outage {
       if (kind instanceof PartitionFault) {
         List<Fault> faults =
             kind.drawFaults(
-                new FaultSite(node, peers, List.of(), /* precedesCommits= */ false, Map.of(), /* needsAllPeers= */ true, /* isSandboxed= */ true),
+                new FaultSite(
+                    node,
+                    peers,
+                    List.of(),
+                    /* precedesCommits= */ false,
+                    Map.of(),
+                    /* needsAllPeers= */ true,
+                    /* isSandboxed= */ true),
                 random);
         if (Collections.disjoint(listSubjects(load.activeFaults), listSubjects(faults))) {
           addFaultStarts(faults);

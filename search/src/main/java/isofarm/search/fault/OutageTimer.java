@@ -1,10 +1,10 @@
 package isofarm.search.fault;
 
-import isofarm.search.swarm.SeededRandom;
 import isofarm.execution.FaultState;
 import isofarm.execution.Release;
 import isofarm.history.run.TargetTimeouts;
 import isofarm.history.step.Action;
+import isofarm.search.swarm.SeededRandom;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
@@ -159,9 +159,12 @@ final class OutageTimer {
   void addTimeoutWait(SeededRandom random) {
     int millis = getTimeouts().longestMillis() * 5 / 4;
     addSleepUntil(millis);
-    if (state.isSandboxed() && millis < MAX_LONG_WAIT_MILLIS && random.drawChance(LONG_WAIT_PERCENT)) {
+    if (state.isSandboxed()
+        && millis < MAX_LONG_WAIT_MILLIS
+        && random.drawChance(LONG_WAIT_PERCENT)) {
       int drawnMillis = random.drawLogUniform(millis, MAX_LONG_WAIT_MILLIS);
-      script.addInstruction(() -> addSleepUntil(getFaultMillis() + state.reserveSleepMillis(drawnMillis)));
+      script.addInstruction(
+          () -> addSleepUntil(getFaultMillis() + state.reserveSleepMillis(drawnMillis)));
     }
   }
 

@@ -1,9 +1,9 @@
 package isofarm.search.plan;
 
-import isofarm.search.swarm.SeededRandom;
 import isofarm.config.BuildUpLimits;
 import isofarm.search.dispatch.Progress;
 import isofarm.search.swarm.Parameter;
+import isofarm.search.swarm.SeededRandom;
 import isofarm.search.swarm.Settings;
 import isofarm.search.workload.Workload;
 import org.jspecify.annotations.Nullable;
@@ -38,7 +38,8 @@ final class BuildUpPolicy {
   BuildUpPolicy(Workload workload, PlanLimits limits) {
     this.workload = workload;
     this.limits = limits;
-    nextSleepStep = limits.virtualSleeps() == null ? Integer.MAX_VALUE : limits.virtualSleeps().firstStep();
+    nextSleepStep =
+        limits.virtualSleeps() == null ? Integer.MAX_VALUE : limits.virtualSleeps().firstStep();
   }
 
   /** Returns the build-up that {@code drawn} asks for, or null if the budget allows none. */
@@ -48,7 +49,9 @@ final class BuildUpPolicy {
       return null;
     }
     BuildUp.Kind kind =
-        isSleepDue ? BuildUp.Kind.SLEEP : BuildUp.Kind.values()[drawn.getValue(Parameter.BUILD_UP) - 1];
+        isSleepDue
+            ? BuildUp.Kind.SLEEP
+            : BuildUp.Kind.values()[drawn.getValue(Parameter.BUILD_UP) - 1];
     int size = kind == BuildUp.Kind.SLEEP ? takeSleep(progress) : drawSize(kind, progress);
     return size == 0 ? null : new BuildUp(kind, size, workload, limits.extraSessionCount());
   }
@@ -56,7 +59,9 @@ final class BuildUpPolicy {
   /** One long sleep fires every timer that several short ones would. */
   private int takeSleep(Progress progress) {
     if (limits.virtualSleeps() != null) {
-      return progress.stepIndex() >= nextSleepStep ? takeVirtualSleep(limits.virtualSleeps(), progress) : 0;
+      return progress.stepIndex() >= nextSleepStep
+          ? takeVirtualSleep(limits.virtualSleeps(), progress)
+          : 0;
     } else if (hasSlept || progress.stepIndex() < FIRST_STEP) {
       return 0;
     }
@@ -76,7 +81,8 @@ final class BuildUpPolicy {
         .applyAsInt(
             random.drawChance(50)
                 ? MAXIMUM_VIRTUAL_SLEEP_MILLIS
-                : random.drawLogUniform(MINIMUM_VIRTUAL_SLEEP_MILLIS, MAXIMUM_VIRTUAL_SLEEP_MILLIS));
+                : random.drawLogUniform(
+                    MINIMUM_VIRTUAL_SLEEP_MILLIS, MAXIMUM_VIRTUAL_SLEEP_MILLIS));
   }
 
   private int drawSize(BuildUp.Kind kind, Progress progress) {

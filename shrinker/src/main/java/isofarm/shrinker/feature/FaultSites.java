@@ -1,7 +1,7 @@
 package isofarm.shrinker.feature;
 
-import isofarm.history.step.SandboxSteps;
 import isofarm.history.step.Action;
+import isofarm.history.step.SandboxSteps;
 import isofarm.history.step.Verb;
 import isofarm.shrinker.phenomenon.Trace;
 import isofarm.shrinker.schedule.ScheduleEditor;

@@ -101,7 +101,11 @@ public enum WorkloadFeature {
       OperationEdits::isTask,
       OperationEdits::removeStatement,
       site -> site.getStep().request().first()),
-  SLEEP(Rank.EVENT, "elapsed time", hasAction(Action.Sleep.class).and(Predicate.not(FaultSites::isOutageWait)), OperationEdits::removeStatement),
+  SLEEP(
+      Rank.EVENT,
+      "elapsed time",
+      hasAction(Action.Sleep.class).and(Predicate.not(FaultSites::isOutageWait)),
+      OperationEdits::removeStatement),
   DISCONNECT(
       Rank.EVENT,
       "a disconnect",

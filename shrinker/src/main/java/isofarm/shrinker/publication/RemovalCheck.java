@@ -1,6 +1,5 @@
 package isofarm.shrinker.publication;
 
-import isofarm.shrinker.trial.Neighborhood;
 import isofarm.history.finding.Minimality;
 import isofarm.history.proof.Anomaly;
 import isofarm.history.run.ReplayMode;
@@ -20,6 +19,7 @@ import isofarm.shrinker.statistics.SequentialTest;
 import isofarm.shrinker.trial.FailureMatcher;
 import isofarm.shrinker.trial.FailureMatcher.Criterion;
 import isofarm.shrinker.trial.HarmlessErrors;
+import isofarm.shrinker.trial.Neighborhood;
 import isofarm.shrinker.trial.ReplayEvaluator;
 import isofarm.shrinker.trial.Trial;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -75,7 +75,8 @@ final class RemovalCheck {
   private static final int FRESH_SAMPLE_SIZE = 32;
 
   /** Three replays on a reused sandbox. */
-  private static final SequentialTest OTHER_SEEDS_TEST = SequentialTest.forAbsence(0.9, ERROR_PROBABILITY);
+  private static final SequentialTest OTHER_SEEDS_TEST =
+      SequentialTest.forAbsence(0.9, ERROR_PROBABILITY);
 
   /** Seven seeds for a removal that has failed on a reused sandbox. */
   private static final SequentialTest FAILING_SEED_TEST = SequentialTest.forAbsence(0.3, 0.1);
@@ -242,7 +243,9 @@ final class RemovalCheck {
     while (screening.hasNext()) {
       Trial removal = screening.next();
       if (evaluator.runTrial(removal, ReplayMode.ACCELERATED).isPresent()) {
-        Trial fresh = new Trial(removal.getSchedule(), removal.getOracle(), FAILING_SEED_TEST, UNCOUNTED_RUN_LIMIT);
+        Trial fresh =
+            new Trial(
+                removal.getSchedule(), removal.getOracle(), FAILING_SEED_TEST, UNCOUNTED_RUN_LIMIT);
         if (evaluator.runTrial(fresh, ReplayMode.FRESH).isPresent()) {
           return Optional.of(fresh);
         }

@@ -247,7 +247,8 @@ public final class Retest {
           return Optional.of(variant);
         }
       }
-      for (Variant variant : search.replayInAdvance(search.listRelatedVariants(original, includesNeighbors))) {
+      for (Variant variant :
+          search.replayInAdvance(search.listRelatedVariants(original, includesNeighbors))) {
         if (showsOwnBug(search, variant, /* isRelated= */ true)) {
           return Optional.of(variant);
         }

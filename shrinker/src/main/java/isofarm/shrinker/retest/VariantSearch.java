@@ -1,12 +1,9 @@
 package isofarm.shrinker.retest;
 
-import isofarm.base.InconclusiveException;
-import java.util.IdentityHashMap;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import static isofarm.history.step.NodePermutation.createRotation;
 import static isofarm.history.step.NodePermutation.renumberNodes;
 
+import isofarm.base.InconclusiveException;
 import isofarm.base.InvalidInputException;
 import isofarm.execution.replay.Replayer;
 import isofarm.history.finding.Case;
@@ -28,7 +25,10 @@ import isofarm.shrinker.trial.Oracle;
 import isofarm.shrinker.trial.ReplayEvaluator;
 import isofarm.shrinker.trial.Trial;
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -223,9 +223,7 @@ final class VariantSearch {
           wasRefused &= trace.steps().stream().anyMatch(VariantSearch::isRefusal);
           return variant.oracle().matchTrace(schedule, trace);
         };
-    return evaluator
-        .runTrial(createTrial(variant, oracle), mode)
-        .map(Recording::toCounterexample);
+    return evaluator.runTrial(createTrial(variant, oracle), mode).map(Recording::toCounterexample);
   }
 
   /** Returns whether a scan or an append failed in each replay of the last variant. */

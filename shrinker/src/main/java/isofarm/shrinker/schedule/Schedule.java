@@ -1,6 +1,5 @@
 package isofarm.shrinker.schedule;
 
-import java.util.function.IntPredicate;
 import isofarm.execution.replay.Replay;
 import isofarm.execution.replay.Traces;
 import isofarm.history.step.Action;
@@ -18,6 +17,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -280,7 +280,9 @@ public final class Schedule {
   public Schedule selectSteps(int[] order) {
     IntPredicate isSeed = index -> steps.get(index).action() instanceof Action.Seed;
     int[] indexes =
-        IntStream.concat(Arrays.stream(order).filter(isSeed), Arrays.stream(order).filter(isSeed.negate())).toArray();
+        IntStream.concat(
+                Arrays.stream(order).filter(isSeed), Arrays.stream(order).filter(isSeed.negate()))
+            .toArray();
     return new Schedule(
         Arrays.stream(indexes).mapToObj(steps::get).toList(),
         Arrays.stream(indexes).map(index -> ids[index]).toArray(),

@@ -1,7 +1,5 @@
 package isofarm.shrinker.slice;
 
-import isofarm.shrinker.trial.Neighborhood;
-import java.util.Comparator;
 import isofarm.history.proof.Anomaly;
 import isofarm.history.proof.Observation;
 import isofarm.history.proof.Proof;
@@ -18,6 +16,7 @@ import isofarm.shrinker.schedule.Rewrites;
 import isofarm.shrinker.schedule.Schedule;
 import isofarm.shrinker.schedule.Unit;
 import isofarm.shrinker.schedule.UnitTree;
+import isofarm.shrinker.trial.Neighborhood;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -25,6 +24,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -146,7 +146,8 @@ public final class HistorySlices {
   List<Supplier<Schedule>> listTimerSlices() {
     return otherUnits.stream()
         .filter(unit -> unit.getFirstIndex() <= windowEnd)
-        .filter(unit -> getSleepMillis(unit) >= MIN_TIMER_MILLIS && Neighborhood.hasMembers(history))
+        .filter(
+            unit -> getSleepMillis(unit) >= MIN_TIMER_MILLIS && Neighborhood.hasMembers(history))
         .max(Comparator.comparingInt(this::getSleepMillis))
         .<Supplier<Schedule>>map(
             sleep ->

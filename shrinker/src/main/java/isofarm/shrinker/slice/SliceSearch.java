@@ -272,7 +272,7 @@ public final class SliceSearch {
     return Stream.of(
             slices.listPreemptionSlices(),
             addBatchedSlices(slices.listSparseSlices(), mode),
- slices.listTimerSlices(),
+            slices.listTimerSlices(),
             slices.editShortSlice(Stabilizer.listRotationEdits(finding.schedule())),
             slices.listFillerSlices(fillerLimit),
             slices.editShortSlice(Stabilizer.listMaintenanceEdits(context.target())),

@@ -148,7 +148,8 @@ public final class Trial {
     Map<Integer, String> errors =
         replay.repetitions() == null ? collectNewErrors(schedule, replay) : new HashMap<>();
     harmlessErrors.removeHarmless(errors);
-    if ((replay.isComplete() && (errors.isEmpty() || (trustsExactMisses && replay.traceHash() != null)))
+    if ((replay.isComplete()
+            && (errors.isEmpty() || (trustsExactMisses && replay.traceHash() != null)))
         || (usualErrors != null && usualErrors.contains(errors))) {
       undisturbedMissCount++;
     } else if (disturbanceCounts.merge(errors, 1, Integer::sum) > 1 && usualErrors != null) {

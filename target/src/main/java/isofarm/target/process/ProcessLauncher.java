@@ -1,6 +1,5 @@
 package isofarm.target.process;
 
-import isofarm.target.StartSeed;
 import isofarm.base.InconclusiveException;
 import isofarm.base.InvalidInputException;
 import isofarm.config.FaultType;
@@ -8,6 +7,7 @@ import isofarm.config.Secrets;
 import isofarm.config.TargetSpec;
 import isofarm.target.DeploymentConnector;
 import isofarm.target.Launcher;
+import isofarm.target.StartSeed;
 import isofarm.target.bundle.BundleUnpacker;
 import isofarm.target.syscall.CallHandler;
 import java.io.IOException;

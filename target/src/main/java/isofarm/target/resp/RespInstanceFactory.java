@@ -1,6 +1,5 @@
 package isofarm.target.resp;
 
-import isofarm.target.StartSeed;
 import isofarm.base.InconclusiveException;
 import isofarm.config.TargetSpec;
 import isofarm.target.Driver;
@@ -9,6 +8,7 @@ import isofarm.target.InstanceFactory;
 import isofarm.target.Launcher;
 import isofarm.target.ReplyMask;
 import isofarm.target.Server;
+import isofarm.target.StartSeed;
 import isofarm.target.host.NativeTransport;
 import isofarm.target.jdbc.JdbcCommand;
 import java.io.IOException;

@@ -1,6 +1,5 @@
 package isofarm.target.sandbox;
 
-import isofarm.target.TargetFailureException;
 import isofarm.base.Durations;
 import isofarm.base.InconclusiveException;
 import isofarm.base.InvalidInputException;
@@ -15,6 +14,7 @@ import isofarm.target.NodeState;
 import isofarm.target.Preemptor;
 import isofarm.target.ServerConnector;
 import isofarm.target.TargetClock;
+import isofarm.target.TargetFailureException;
 import isofarm.target.crash.CrashScanner;
 import isofarm.target.process.ProcessLauncher;
 import isofarm.target.process.TemporaryDirectory;
@@ -229,7 +229,9 @@ final class SandboxDeployment implements Deployment {
       }
       long delayNanos =
           Math.min(Math.max(node.getUptime().toNanos() / 16, MIN_RETRY_NANOS), MAX_RETRY_NANOS);
-      if (clock.getNanos() >= deadlineNanos || node.getNode().hasReachedKill() || clock.runUntil(this::hasExitedNode, delayNanos)) {
+      if (clock.getNanos() >= deadlineNanos
+          || node.getNode().hasReachedKill()
+          || clock.runUntil(this::hasExitedNode, delayNanos)) {
         return null;
       }
     }

@@ -1,10 +1,8 @@
 package isofarm.target.sandbox;
 
-import isofarm.base.InvalidInputException;
-import java.util.HashSet;
-import isofarm.target.StartSeed;
 import isofarm.base.Durations;
 import isofarm.base.InconclusiveException;
+import isofarm.base.InvalidInputException;
 import isofarm.config.TargetSpec;
 import isofarm.sandbox.Sandbox;
 import isofarm.sandbox.SandboxOptions;
@@ -12,10 +10,12 @@ import isofarm.sandbox.error.SandboxException;
 import isofarm.sandbox.spin.YieldPoint;
 import isofarm.target.DeploymentConnector;
 import isofarm.target.Launcher;
+import isofarm.target.StartSeed;
 import isofarm.target.process.ProcessLauncher;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -66,7 +66,8 @@ public final class SandboxLauncher implements Launcher, AutoCloseable {
   }
 
   /** Repeats a start in which a thread spun, because only a known yield point is reproducible. */
-  public <T> T startDeployment(SandboxCommand command, StartSeed seed, DeploymentConnector<T> connector)
+  public <T> T startDeployment(
+      SandboxCommand command, StartSeed seed, DeploymentConnector<T> connector)
       throws InterruptedException {
     Set<YieldPoint> points = new HashSet<>(yieldPoints);
     if (seed.yieldPoints() != null) {
@@ -146,12 +147,7 @@ public final class SandboxLauncher implements Launcher, AutoCloseable {
       throws InterruptedException {
     SandboxHost host = null;
     try {
-      host =
-          new SandboxHost(
-              this,
-              Sandbox.create(
-                  paths.addMounts(
-                      options, words)));
+      host = new SandboxHost(this, Sandbox.create(paths.addMounts(options, words)));
       hosts.add(host);
       if (isClosed) {
         throw new InterruptedException("the target is being stopped");

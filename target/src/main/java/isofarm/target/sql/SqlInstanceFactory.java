@@ -1,6 +1,5 @@
 package isofarm.target.sql;
 
-import isofarm.target.StartSeed;
 import isofarm.base.InvalidInputException;
 import isofarm.config.Protocol;
 import isofarm.config.TargetSpec;
@@ -10,6 +9,7 @@ import isofarm.target.InstanceFactory;
 import isofarm.target.ReplyMask;
 import isofarm.target.Server;
 import isofarm.target.ServerConnector;
+import isofarm.target.StartSeed;
 import isofarm.target.process.ProcessLauncher;
 import isofarm.target.sandbox.SandboxLauncher;
 import isofarm.target.sql.dialect.InnodbDialect;
@@ -88,7 +88,8 @@ public final class SqlInstanceFactory implements InstanceFactory {
    * Starts a MySQL or MariaDB server, asks whether the variable {@code name} is ON, and stops it.
    */
   public boolean querySetting(String name) throws InterruptedException {
-    return servers.startServer(new StartSeed(0),
+    return servers.startServer(
+        new StartSeed(0),
         deployment -> {
           try (deployment) {
             return deployment.connectNode(1, adaptConnector(server -> querySetting(server, name)));

@@ -1,9 +1,9 @@
 package isofarm.worker.build;
 
-import isofarm.config.ExecutionMode;
 import isofarm.api.campaign.CampaignDefinition;
 import isofarm.base.TimeSource;
 import isofarm.config.Campaign;
+import isofarm.config.ExecutionMode;
 import isofarm.config.TargetSpec;
 import isofarm.execution.doctor.Preflight;
 import isofarm.search.ModeSelector;
@@ -91,7 +91,9 @@ public final class Build {
         new Triage(
             definition.campaign().target().faults().isEmpty()
                 ? Integer.MAX_VALUE
-                : definition.campaign().target().execution() == ExecutionMode.NATIVE ? Math.max(1, CORE_COUNT / 2) : CORE_COUNT);
+                : definition.campaign().target().execution() == ExecutionMode.NATIVE
+                    ? Math.max(1, CORE_COUNT / 2)
+                    : CORE_COUNT);
   }
 
   CampaignDefinition getDefinition() {

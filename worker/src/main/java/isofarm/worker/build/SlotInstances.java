@@ -1,6 +1,5 @@
 package isofarm.worker.build;
 
-import isofarm.target.StartSeed;
 import static java.util.Objects.requireNonNull;
 
 import isofarm.base.InconclusiveException;
@@ -21,6 +20,7 @@ import isofarm.history.step.Step;
 import isofarm.target.Instance;
 import isofarm.target.InstancePool;
 import isofarm.target.SandboxErrors;
+import isofarm.target.StartSeed;
 import isofarm.target.Target;
 import isofarm.target.TargetInfo;
 import isofarm.worker.load.SlotCores;
@@ -29,7 +29,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalInt;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;

@@ -154,7 +154,10 @@ final class FuzzRun implements RunListener {
     isFlooded |=
         target.usesSandbox()
             && !target.faults().isEmpty()
-            && triage.needsSlot(task.seed(), Duration.ofNanos(runner.clock().getNanos() - startNanos), getAttempt().startTime);
+            && triage.needsSlot(
+                task.seed(),
+                Duration.ofNanos(runner.clock().getNanos() - startNanos),
+                getAttempt().startTime);
     return !held.isEnding()
         && !isFlooded
         && !runner.clock().hasElapsed(startNanos, task.timeLimit());

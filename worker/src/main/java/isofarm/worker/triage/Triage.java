@@ -146,10 +146,13 @@ public final class Triage {
    */
   public synchronized boolean needsSlot(long seed, Duration age, Duration startTime) {
     int waitingCount =
-        getQueue(Stage.SLICING).size() + getQueue(Stage.CONTROL).size() + getQueue(Stage.UNEXPLAINED).size();
+        getQueue(Stage.SLICING).size()
+            + getQueue(Stage.CONTROL).size()
+            + getQueue(Stage.UNEXPLAINED).size();
     return waitingCount >= MIN_BACKLOG_SIZE
         && isProductive()
-        && age.compareTo(startTime.multipliedBy(MIN_RUN_TO_START_RATIO * drawLengthFactor(seed))) >= 0;
+        && age.compareTo(startTime.multipliedBy(MIN_RUN_TO_START_RATIO * drawLengthFactor(seed)))
+            >= 0;
   }
 
   private boolean isProductive() {

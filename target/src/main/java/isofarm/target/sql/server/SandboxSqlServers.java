@@ -1,12 +1,12 @@
 package isofarm.target.sql.server;
 
-import isofarm.target.StartSeed;
 import isofarm.base.InvalidInputException;
 import isofarm.config.ExecutionRules;
 import isofarm.config.Protocol;
 import isofarm.config.TargetSpec;
 import isofarm.target.DeploymentConnector;
 import isofarm.target.Server;
+import isofarm.target.StartSeed;
 import isofarm.target.sandbox.SandboxCommand;
 import isofarm.target.sandbox.SandboxLauncher;
 import isofarm.target.sql.dialect.Endpoint;
@@ -50,7 +50,8 @@ public final class SandboxSqlServers implements SqlServers {
   }
 
   @Override
-  public <T> T startServer(StartSeed seed, DeploymentConnector<T> connector) throws InterruptedException {
+  public <T> T startServer(StartSeed seed, DeploymentConnector<T> connector)
+      throws InterruptedException {
     return launcher.startDeployment(getCommand(), seed, connector);
   }
 

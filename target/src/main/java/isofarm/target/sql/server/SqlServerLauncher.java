@@ -1,6 +1,5 @@
 package isofarm.target.sql.server;
 
-import isofarm.target.StartSeed;
 import static java.nio.file.attribute.PosixFilePermissions.asFileAttribute;
 import static java.nio.file.attribute.PosixFilePermissions.fromString;
 
@@ -9,6 +8,7 @@ import isofarm.base.InconclusiveException;
 import isofarm.config.TargetSpec;
 import isofarm.target.DeploymentConnector;
 import isofarm.target.Server;
+import isofarm.target.StartSeed;
 import isofarm.target.process.DirectoryCopy;
 import isofarm.target.process.DirectoryInitializer;
 import isofarm.target.process.ProcessLauncher;
@@ -54,7 +54,8 @@ public final class SqlServerLauncher implements SqlServers {
   }
 
   @Override
-  public <T> T startServer(StartSeed seed, DeploymentConnector<T> connector) throws InterruptedException {
+  public <T> T startServer(StartSeed seed, DeploymentConnector<T> connector)
+      throws InterruptedException {
     return startServer(connector);
   }
 

@@ -1,8 +1,8 @@
 package isofarm.target.sql.server;
 
-import isofarm.target.StartSeed;
 import isofarm.target.DeploymentConnector;
 import isofarm.target.Server;
+import isofarm.target.StartSeed;
 import isofarm.target.sql.dialect.Endpoint;
 
 /** Starts the servers of one SQL target, natively or in sandboxes. Thread-safe. */
