@@ -19,7 +19,8 @@ public record Reducer(List<ReductionPass> passes) {
           List.of(
               PreemptionPasses::isolatePreemption,
               PreemptionPasses::removeMissedPreemptions,
-              SleepPasses::shortenSleeps, UnitRemoval::removeUnits,
+              SleepPasses::shortenSleeps,
+              UnitRemoval::removeUnits,
               DiskFaultPasses::simplifyFaults,
               Reducer::redirectReads,
               RacePasses::narrowRace,

@@ -56,7 +56,7 @@ final class VariantSearch {
   private final Recording stored;
   private final ReplayEvaluator evaluator;
   private final SequentialTest test;
-  private final Map<Variant, Trial> decidedTrials = new IdentityHashMap<>();
+  private final IdentityHashMap<Variant, Trial> decidedTrials = new IdentityHashMap<>();
   private int hitCount;
   private boolean wasRefused;
   private int timeBoundFactor = Integer.MAX_VALUE;
