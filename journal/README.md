@@ -64,6 +64,8 @@ of its writing; [the manual](../README.md#manual) describes the product as it is
 - [run-start-time](run-start-time.md): The fixed cost of `run`
 - [sample-admission](sample-admission.md): Which sightings of a flood are stored
 - [sandbox-adapter](sandbox-adapter.md): Running campaigns in the sandbox
+- [sandbox-cases](sandbox-cases.md): Exact cases, and their neighborhood on other builds
+- [sandbox-faults](sandbox-faults.md): Deferred kills, delayed messages, dense outages and long timers
 - [sandbox-instructions](sandbox-instructions.md): Patching rdtsc, cpuid and rdrand instead of trapping them
 - [sandbox-socket-buffer](sandbox-socket-buffer.md): Socket calls without a stop
 - [sandbox-spin-loops](sandbox-spin-loops.md): Learning yield points

@@ -83,11 +83,9 @@ for absolute timers. `execution: auto` chooses the sandbox for `clock` and for n
 
 ## What remains
 
+[sandbox-cases.md](sandbox-cases.md) has since replaced the removable `seed` step and the rules for other builds.
+
 - `auto` does not choose the sandbox otherwise. First the set-up check must compare two trace hashes, and a mixed campaign needs a mode for each run.
-- A case that keeps its seed is classified, and shown 1-minimal, under that seed alone. Removals and ablations should try several seeds. Its 20 label replays are one execution.
-- Choices are keyed by thread and link but not by step, so a removal disturbs all later ones.
-- A yield point that is learned after the start is not stored. That run has no trace hash, and its replay is not exact.
-- A fix of a seedless fault case took 2 minutes to show absent on three JVMs, because each of its 20 replays starts them.
 - Every seeded replay starts new processes, which dominates a shrink. Snapshots would remove that.
 - Disk faults, preemptions and single delayed messages are no steps yet. `NodeDisk` and `ThreadScheduler` are their interfaces.
 - The memory of a sandboxed instance is not measured, so `max_instances` is not lowered for a large target.

@@ -7,6 +7,7 @@ import isofarm.execution.Release;
 import isofarm.execution.StatementSource;
 import isofarm.execution.ThreadControl;
 import isofarm.history.step.Action;
+import isofarm.history.step.DeferredKills;
 import isofarm.history.step.PreemptionSteps;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
@@ -67,7 +68,7 @@ final class ScheduleSource implements StatementSource {
   /** The sleep that records that wait, until it is released. */
   private @Nullable Release elapsedWait;
 
-  private final BitSet nodesWithDeferredKill = new BitSet();
+  private final DeferredKills deferredKills = new DeferredKills();
   private boolean isRacing;
   private @Nullable ThreadControl threads;
   private final BitSet armedIndexes = new BitSet();
@@ -250,8 +251,8 @@ final class ScheduleSource implements StatementSource {
     Release release = new Release(script.getSession(), markMiss(action, scheduleIndex), isRacing);
     if (action instanceof Action.Connect connect) {
       script.acceptConnect(connect.node());
-    } else if (action instanceof Action.NodeAction nodeAction) {
-      recordNodeAction(nodeAction);
+    } else if (action instanceof Action.NodeAction fault && deferredKills.recordAction(fault)) {
+      scripts.values().forEach(each -> each.acceptKill(fault.node()));
     }
     if (action instanceof Request request) {
       script.acceptRelease(request);
@@ -265,17 +266,6 @@ final class ScheduleSource implements StatementSource {
     sourceIndexes.add(scheduleIndex);
     observer.observeRelease(scheduleIndex, release);
     return release;
-  }
-
-  /** The connections of a node with a deferred kill may work until its start. */
-  private void recordNodeAction(Action.NodeAction action) {
-    if (action instanceof Action.Kill kill && kill.afterOutputCount() > 0) {
-      nodesWithDeferredKill.set(kill.node());
-    } else if (action instanceof Action.Kill
-        || (action instanceof Action.Start && nodesWithDeferredKill.get(action.node()))) {
-      nodesWithDeferredKill.clear(action.node());
-      scripts.values().forEach(each -> each.acceptKill(action.node()));
-    }
   }
 
   private Action markMiss(Action action, int scheduleIndex) {
