@@ -98,4 +98,5 @@ It also found two false passes in the gate alone:
 
 - A case that went from 50% to 100% passed half the time, because the estimate of that ratio is below 2 as often as above. The factor is now 1.5, so that the documented factor of two holds.
 - A finding without counted replays counted as intermittent, so an added bug that never replays could hide behind the duplicate of a reliable one. The oracle had excused every shared
-  fingerprint. Such a finding now takes the counts of its successor or of its cause, and the oracle excuses only intermittent bugs.
+  fingerprint. Such a finding now takes the counts of its successor or of its cause, and the oracle excuses only intermittent bugs. On real nights, a flood also leaves findings that
+  were never replayed. They explain a reduced failure only if the waived build has no reduced finding with that fingerprint.

@@ -35,7 +35,7 @@ final class WaiverRule {
   private final Set<String> listedFingerprints = new HashSet<>();
   private final Set<String> listedAnomalies = new HashSet<>();
   private final Map<List<String>, BitSet> passingPositionsByKey = new HashMap<>();
-  private final Map<String, Boolean> hasUnreliableSighting = new HashMap<>();
+  private final Map<List<Object>, Boolean> hasUnreliableSighting = new HashMap<>();
 
   WaiverRule(
       Waiver waiver,
@@ -235,12 +235,29 @@ final class WaiverRule {
             .anyMatch(campaign -> campaign.sightingRunCounts().containsKey(fingerprint))) {
       return true;
     }
+    boolean isReduced = history.finding.cause() != null;
     return hasUnreliableSighting.computeIfAbsent(
-        fingerprint,
-        unused ->
-            findings.listByFingerprint(fingerprint).stream()
-                .anyMatch(
-                    each -> each.origin.build().equals(waiver.build()) && !hasReliableBug(each)));
+        List.of(fingerprint, isReduced), unused -> hasUnreliableFinding(fingerprint, isReduced));
+  }
+
+  /**
+   * A flood of a reliable bug leaves unreduced findings that were never replayed. With {@code
+   * prefersReduced}, they count only if the waived build has no reduced one.
+   */
+  private boolean hasUnreliableFinding(String fingerprint, boolean prefersReduced) {
+    List<FindingHistory> sighted =
+        findings.listByFingerprint(fingerprint).stream()
+            .filter(each -> each.origin.build().equals(waiver.build()))
+            .toList();
+    boolean needsCause =
+        prefersReduced && sighted.stream().anyMatch(each -> each.finding.cause() != null);
+    return sighted.stream()
+        .filter(
+            each ->
+                !needsCause
+                    || each.finding.cause() != null
+                    || each.getEvidence(waiver.build()).runCount() > 0)
+        .anyMatch(each -> !hasReliableBug(each));
   }
 
   /** A duplicate has no counted replays, so those of its successor or of its cause decide. */
