@@ -50,7 +50,9 @@ class RecoveryTitleTest {
       } else if (step.hasVerb(Verb.COMMIT)) {
         (wasKilled && hidesLaterWrites ? hiddenValues : values).putAll(writes);
       } else if (step.action() instanceof Request request && request.verb().isWrite()) {
-        writes.put(request.first(), request.second());
+        String previous = writes.getOrDefault(request.first(), values.get(request.first()));
+        boolean keepsPrevious = request.verb() == Verb.APPEND && previous != null;
+        writes.put(request.first(), (keepsPrevious ? previous : "") + request.second());
       } else if (step.action() instanceof Request request && request.verb().isRead()) {
         String value = writes.getOrDefault(request.first(), values.get(request.first()));
         reply = value == null ? Reply.NIL : new Reply.Value(value);
@@ -102,6 +104,19 @@ class RecoveryTitleTest {
             RecoveryTitleTest::replayOnCorruptingStore);
 
     assertThat(cause.title()).isEqualTo("corrupt read; needs a kill");
+  }
+
+  @Test
+  void appendThatOnlyReadsTheLossIsNoCondition() throws Exception {
+    Cause cause =
+        classifySchedule(
+            surroundKill(
+                "1 APPEND x 1,; 1 COMMIT; 2 GET x; 2 COMMIT",
+                "3 APPEND x 2,; 3 COMMIT; 4 GET x; 4 COMMIT"),
+            ConsistencyModel.SERIALIZABLE,
+            steps -> replayOnStore(steps, Integer.MAX_VALUE, false));
+
+    assertThat(cause.key()).isEqualTo("wrong-version+fault:kill");
   }
 
   /** Under a real-time model, a lost commit and a late one both give a stale read. */

@@ -61,6 +61,28 @@ record ScheduleRewrites(Trace trace, Access write, Access peer) {
   }
 
   /**
+   * Returns each prefix that ends with an APPEND after a fault, with a GET in place of that APPEND,
+   * which may only have read what the fault had lost. Other prefixes are not observed, because each
+   * replay takes a restart.
+   */
+  static List<Schedule> listAppendsAsReads(Trace trace) {
+    return IntStream.range(0, trace.countSteps())
+        .dropWhile(index -> !trace.getStep(index).action().startsFault())
+        .filter(index -> trace.getStep(index).hasVerb(Verb.APPEND))
+        .mapToObj(
+            index -> {
+              Step append = trace.getStep(index);
+              ScheduleEditor editor = trace.createEditor();
+              IntStream.range(index + 1, trace.countSteps()).forEach(editor::removeStep);
+              return editor
+                  .replaceRequest(index, new Request(Verb.GET, append.request().first(), ""))
+                  .insertAfter(index, ScheduleEditor.createStep(append.session(), Request.COMMIT))
+                  .buildSchedule();
+            })
+        .toList();
+  }
+
+  /**
    * Replaces a ROLLBACK by a COMMIT and deletes, if its transaction overlaps none of the core and
    * so acts only through the stored data.
    */

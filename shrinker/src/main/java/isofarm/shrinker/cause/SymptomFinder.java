@@ -158,12 +158,14 @@ record SymptomFinder(SearchContext context, BuildProbes probes) {
    */
   Optional<Symptom> findFirstIncorrectRead(Symptom minimal) throws InterruptedException {
     Schedule schedule = minimal.recording().schedule();
-    if (schedule.countSteps() > MAX_OBSERVED_STEP_COUNT || schedule.hasFault()) {
+    if (schedule.countSteps() > MAX_OBSERVED_STEP_COUNT) {
       return Optional.empty();
     }
     PhenomenonDetector detector = createDetector();
     return findHit(
-            ScheduleRewrites.listObservedPrefixes(minimal.locateCore(), context.begin()),
+            schedule.hasFault()
+                ? ScheduleRewrites.listAppendsAsReads(minimal.locateCore().trace())
+                : ScheduleRewrites.listObservedPrefixes(minimal.locateCore(), context.begin()),
             (prefix, replay) ->
                 findIncorrectRead(detector, prefix.mapReplay(replay)).map(Symptom::recording))
         .flatMap(hit -> findIncorrectRead(detector, hit.schedule()));
