@@ -21,20 +21,16 @@ class LostWorkersTest {
   private static final String ANNOUNCED = "announced a sighting";
 
   private final FarmDriver farm = new FarmDriver();
+  private final Map<String, Task> runsByWorker = new TreeMap<>();
 
   @ParameterizedTest
   @CsvSource({"true, true", "false, false"})
   void deadlineFailsACampaignWhoseWorkersAreDisconnected(boolean isDisconnected, boolean expected) {
     String id = startCampaignWithDeadlineIn200Seconds();
-    assertThat(farm.leaseTask("b")).isInstanceOf(Task.Fuzz.class);
-    for (int second = 0; second < 175; second++) {
-      farm.advanceSeconds(1, "a", "b");
-    }
+    runWorkers(175, "a", "b");
 
     // Worker b is silent in both cases.
-    for (int second = 0; second < 30; second++) {
-      farm.advanceSeconds(1, isDisconnected ? new String[0] : new String[] {"a"});
-    }
+    runWorkers(30, isDisconnected ? new String[0] : new String[] {"a"});
 
     assertShortfall(id, DISCONNECTED, expected);
   }
@@ -55,7 +51,7 @@ class LostWorkersTest {
             List.of(id),
             null));
 
-    farm.advanceSeconds(205, "a");
+    runWorkers(205, "a");
 
     assertShortfall(id, ANNOUNCED, true);
   }
@@ -78,7 +74,7 @@ class LostWorkersTest {
             hasSighting ? unsentIds : List.of("c0"),
             null));
 
-    farm.advanceSeconds(205, "a");
+    runWorkers(205, "a");
 
     assertShortfall(id, ANNOUNCED, expected);
   }
@@ -104,16 +100,9 @@ class LostWorkersTest {
     String id =
         farm.submitCampaign(
             Samples.createCampaign(Duration.ofSeconds(seconds)).withFloor(null, null), null, false);
-    Map<String, Task> tasks = new TreeMap<>();
-    List.of("a", "b", "c").forEach(workerId -> tasks.put(workerId, farm.leaseTask(workerId)));
-    farm.advanceSeconds(2, "a", "b", "c");
-    List.of("a", "b")
-        .forEach(
-            workerId -> farm.reportOutcome(workerId, tasks.get(workerId), FarmDriver.SEED_OUTCOME));
-    farm.advanceSeconds(100, connectedIds.split(" "));
-    farm.reportOutcome("a", farm.leaseTask("a"), FarmDriver.SEED_OUTCOME);
+    runWorkers(2, "a", "b", "c");
 
-    farm.advanceSeconds(seconds + 2000, connectedIds.split(" "));
+    runWorkers(seconds + 1100, connectedIds.split(" "));
 
     assertShortfall(id, DISCONNECTED, expected);
   }
@@ -123,10 +112,10 @@ class LostWorkersTest {
     NightDriver nights = new NightDriver(farm);
     nights.campaign = Samples.createCampaign(Duration.ofSeconds(100)).withFloor(null, null);
     nights.startBuild("first", false);
-    farm.advanceSeconds(2, "killed");
+    runWorkers(2, "killed");
 
     farm.slotCount = 1;
-    farm.advanceSeconds(170, "restarted");
+    runWorkers(110, "restarted");
 
     assertShortfall("c1", DISCONNECTED, false);
   }
@@ -134,11 +123,11 @@ class LostWorkersTest {
   @Test
   void restartedSurvivorDoesNotReplaceALostWorker() {
     String id = startCleanCampaignWithDeadlineIn200Seconds();
-    farm.advanceSeconds(10, "a", "b", "c");
-    farm.advanceSeconds(100, "a");
+    runWorkers(10, "a", "b", "c");
+    runWorkers(100, "a");
     farm.coordinator.deregisterWorker("a");
 
-    farm.advanceSeconds(100, "restarted-a");
+    runWorkers(100, "restarted-a");
 
     assertShortfall(id, DISCONNECTED, true);
   }
@@ -146,11 +135,11 @@ class LostWorkersTest {
   @Test
   void workersThatDeregisterAfterALossDoNotMakeItAMajority() {
     String id = startCleanCampaignWithDeadlineIn200Seconds();
-    farm.advanceSeconds(10, "a", "b", "c", "d", "e");
-    farm.advanceSeconds(100, "a", "b", "c");
+    runWorkers(10, "a", "b", "c", "d", "e");
+    runWorkers(100, "a", "b", "c");
     List.of("b", "c").forEach(farm.coordinator::deregisterWorker);
 
-    farm.advanceSeconds(100, "a");
+    runWorkers(100, "a");
 
     assertShortfall(id, DISCONNECTED, false);
   }
@@ -158,8 +147,7 @@ class LostWorkersTest {
   @Test
   void workerThatDeregistersIsNotDisconnected() {
     String id = startCampaignWithDeadlineIn200Seconds();
-    assertThat(farm.leaseTask("b")).isInstanceOf(Task.Fuzz.class);
-    farm.advanceSeconds(175, "a", "b");
+    runWorkers(175, "a", "b");
     farm.coordinator.deregisterWorker("a");
     farm.coordinator.deregisterWorker("b");
 
@@ -262,7 +250,7 @@ class LostWorkersTest {
     farm.advanceSeconds(2, "a");
 
     sendHeartbeat("c", List.of(), isRestarted ? "b" : null);
-    farm.advanceSeconds(205, "a", "c");
+    runWorkers(205, "a", "c");
 
     assertShortfall(id, ANNOUNCED, expected);
   }
@@ -283,10 +271,32 @@ class LostWorkersTest {
     farm.advanceSeconds(1);
   }
 
+  /**
+   * Each of {@code workerIds} sends heartbeats, and completes a seed each second if it gets one.
+   */
+  private void runWorkers(int seconds, String... workerIds) {
+    for (int second = 0; second < seconds; second++) {
+      for (String workerId : workerIds) {
+        Task run = runsByWorker.remove(workerId);
+        if (run != null) {
+          farm.reportOutcome(workerId, run, FarmDriver.SEED_OUTCOME);
+        }
+        if (farm.leaseTask(workerId) instanceof Task.Fuzz next) {
+          runsByWorker.put(workerId, next);
+        }
+      }
+      farm.advanceSeconds(1, workerIds);
+    }
+  }
+
+  /** Unless {@code expected}, the campaign must have no shortfall of any kind. */
   private void assertShortfall(String id, String text, boolean expected) {
     assertThat(farm.getSummary(id).state()).isEqualTo(CampaignState.FINISHED);
-    String shortfall = String.valueOf(farm.getSummary(id).shortfall());
-    assertThat(shortfall.contains(text)).as(shortfall).isEqualTo(expected);
+    if (expected) {
+      assertThat(farm.getSummary(id).shortfall()).contains(text);
+    } else {
+      assertThat(farm.getSummary(id).shortfall()).isNull();
+    }
   }
 
   /** The campaign has a job that never ends, so only its deadline ends its drain. */
@@ -299,7 +309,7 @@ class LostWorkersTest {
 
   private String startCleanCampaignWithDeadlineIn200Seconds() {
     String id = submitCampaignWithDeadlineIn200Seconds();
-    farm.leaseTask("a");
+    runWorkers(1, "a");
     return id;
   }
 

@@ -20,6 +20,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
@@ -36,13 +37,17 @@ class MutingScopeTest {
   private final NightDriver nights = new NightDriver();
   private final FarmDriver farm = nights.farm;
 
-  @Test
-  void mutingEndsWhenTheBugReturnsUntilItIsRenewed() {
+  /** If the retest on the fix decided nothing, a later night repeats it on that build. */
+  @ParameterizedTest
+  @EnumSource(names = {"ABSENT", "UNUSABLE"})
+  void mutingEndsWhenTheBugReturnsUntilItIsRenewed(Verdict verdictOnFix) {
     muteFirstCase();
-    startChangedBuild(Verdict.ABSENT);
+    startChangedBuild(verdictOnFix);
     for (int night = 0; night < 5; night++) {
       startChangedBuild(Verdict.REPRODUCED);
-      assertThat(compareAndJudge(Verdict.REPRODUCED, FailOn.ANY)).isOne();
+      nights.reportAllComparisons(
+          task -> task.definitionId().equals("c2") ? Verdict.ABSENT : Verdict.REPRODUCED);
+      assertThat(nights.computeExitCode(FailOn.ANY)).isOne();
     }
     nights.editGroup("g1", new GroupEdit.Mute(true));
     startChangedBuild(Verdict.REPRODUCED);
@@ -95,6 +100,24 @@ class MutingScopeTest {
   void deletionOfTheRetestedCaseKeepsTheFix() {
     nights.startBuild("first", true);
     String caseId = farm.publishCase("c1", "x", "key");
+    nights.startBuild("second", true);
+    nights.reportAllRetests(Verdict.REPRODUCED);
+    farm.publishCase("c2", "x", "key");
+    nights.reportAllComparisons(Verdict.REPRODUCED);
+    startChangedBuild(Verdict.ABSENT);
+    nights.finishNight();
+    farm.deleteFinding(caseId);
+    assertThat(nights.listStatuses()).containsExactly("g1 fixed");
+
+    startChangedBuild(Verdict.REPRODUCED);
+    nights.reportAllComparisons(Verdict.REPRODUCED);
+    assertThat(nights.listStatuses()).containsExactly("g1 regressed");
+  }
+
+  @Test
+  void deletionOfTheOnlyCaseKeepsTheFix() {
+    nights.startBuild("first", true);
+    String caseId = farm.publishCase("c1", "x", "key");
     startChangedBuild(Verdict.ABSENT);
     farm.deleteFinding(caseId);
     nights.startBuild("returned", true);
@@ -102,6 +125,68 @@ class MutingScopeTest {
     nights.reportAllComparisons(
         task -> task.definitionId().equals("c1") ? Verdict.REPRODUCED : Verdict.ABSENT);
     assertThat(nights.listStatuses()).containsExactly("g1 regressed");
+  }
+
+  /** A lapse ends a muting only after far more fuzzing than the report needs. */
+  @ParameterizedTest
+  @CsvSource({"true,34,1", "true,4,0", "false,34,0"})
+  void mutingEndsAtAReturnAfterALapseUnlessTheBuildIsUnchanged(
+      boolean isChanged, int seedCount, int expected) {
+    String mutedHash = farm.createHash();
+    nights.startNight(mutedHash);
+    farm.publishCase("c1", "get", "key");
+    for (int index = 1; index <= 20; index++) {
+      nights.recordSeed(index, Map.of("get", 1));
+    }
+    nights.editGroup("g1", new GroupEdit.Mute(true));
+    nights.startNight(isChanged ? farm.createHash() : mutedHash);
+    nights.reportAllRetests(Verdict.UNDECIDABLE);
+    for (int index = 1; index <= seedCount; index++) {
+      nights.recordSeed(index, Map.of());
+    }
+    assertThat(nights.listStatuses()).containsExactly(isChanged ? "g1 lapsed" : "g1 still-failing");
+
+    startChangedBuild(Verdict.REPRODUCED);
+    assertThat(compareAndJudge(Verdict.REPRODUCED, FailOn.ANY)).isEqualTo(expected);
+  }
+
+  @Test
+  void comparingTheMutedBuildWithAnOlderReleaseKeepsItsMuting() {
+    String bundleHash = farm.createHash();
+    nights.startNight(bundleHash);
+    farm.publishCase("c1", "get", "key");
+    nights.editGroup("g1", new GroupEdit.Mute(true));
+    setNamedBaseline("older-release");
+    nights.startNight(bundleHash);
+    nights.reportAllRetests(Verdict.REPRODUCED);
+    assertThat(compareAndJudge(Verdict.ABSENT, FailOn.ANY)).isZero();
+  }
+
+  @Test
+  void changedAlternativeIsAChangedBuild(@TempDir Path directory) throws IOException {
+    String bundleHash = farm.createHash();
+    nights.setAlternatives(directory, "[1MB, 2MB]");
+    nights.startNight(bundleHash);
+    farm.publishCase("c1", "get", "key");
+    nights.editGroup("g1", new GroupEdit.Mute(true));
+    nights.setAlternatives(directory, "[1MB, 3MB]");
+    nights.startNight(bundleHash);
+    nights.reportAllRetests(Verdict.REPRODUCED);
+    farm.publishCase("c2", "scan", "key");
+    assertThat(compareAndJudge(Verdict.ABSENT, FailOn.ANY)).isOne();
+  }
+
+  @Test
+  void variantOfACancelledCampaignIsStillNew() {
+    nights.startBuild("first", true);
+    farm.publishCase("c1", "get", "key");
+    String bundleHash = farm.createHash();
+    nights.startNight(bundleHash);
+    farm.publishCase("c2", "scan", "key");
+    farm.cancelCampaign("c2");
+    nights.startCampaign(bundleHash);
+    nights.reportAllRetests(Verdict.REPRODUCED);
+    assertThat(compareAndJudge(Verdict.ABSENT, FailOn.NEW)).isOne();
   }
 
   @Test
@@ -223,23 +308,27 @@ class MutingScopeTest {
     nights.startBuild("first", true);
     String mutedId = farm.addFinding("c1", "fingerprint");
     nights.editGroup(nights.getFirstGroup().id(), new GroupEdit.Mute(true));
+    nights.editGroup(nights.getFirstGroup().id(), new GroupEdit.Annotate("ticket 42"));
     reproduceAsCase(mutedId);
     assertThat(compareAndJudge(Verdict.REPRODUCED, FailOn.ANY)).isZero();
     farm.deleteFinding(mutedId);
     startChangedBuild(Verdict.REPRODUCED);
     farm.publishCase("c3", "scan", "key");
     assertThat(compareAndJudge(verdict, FailOn.ANY)).isEqualTo(expected);
+    assertThat(getGroup("g1").note()).isEqualTo("ticket 42");
   }
 
-  @Test
-  void mergeOfAProvisionalGroupMovesOnlyItsPresentFindings() {
+  /** A finding that the muted build also fails may still get the muted cause. */
+  @ParameterizedTest
+  @CsvSource({"ABSENT,1", "REPRODUCED,3"})
+  void mergeOfAProvisionalGroupMovesOnlyItsPresentFindings(Verdict verdict, int expected) {
     muteFirstCase();
     farm.addFinding("c1", "first bug");
     nights.editGroup(nights.getReport().groups().get(1).id(), new GroupEdit.Merge("g1"));
     assertThat(nights.computeExitCode(FailOn.ANY)).isZero();
     startChangedBuild(Verdict.REPRODUCED);
     farm.addFinding("c2", "second bug");
-    assertThat(compareAndJudge(Verdict.REPRODUCED, FailOn.ANY)).isNotZero();
+    assertThat(compareAndJudge(verdict, FailOn.ANY)).isEqualTo(expected);
   }
 
   @Test
