@@ -92,7 +92,7 @@ final class LeaseCheck {
     boolean isOmitted =
         lease.grant().repliedMicros() - lease.grant().sentMicros()
             > Math.min(OMISSION_MICROS, timeoutMicros) - EARLY_MICROS;
-    if (isReturned || isOmitted || isDeregistered(lease) || isRestarted(lease, nextGrant)) {
+    if (isReturned || isOmitted || isDeregistered(lease)) {
       return;
     }
     long heardMicros = lease.grant().sentMicros();
@@ -109,7 +109,7 @@ final class LeaseCheck {
     if (isSeed) {
       verdict.checkRule(
           "P4 a seed is reassigned only after the lease timeout",
-          longestSilence >= timeoutMicros - EARLY_MICROS,
+          longestSilence >= timeoutMicros - EARLY_MICROS || isRestarted(lease, nextGrant),
           lease.getTask(),
           longestSilence,
           nextGrant);
