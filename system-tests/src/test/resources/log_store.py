@@ -66,6 +66,7 @@ class Store:
     def __init__(self):
         self.values, self.versions, self.commit_count = {}, {}, 0
         self.segment, self.record_count, self.descriptor, self.skips_next_sync = 0, 0, None, False
+        self.activity_descriptor = os.open(get_path('activity'), os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o600)
         if os.path.exists(get_path('checkpoint')):
             for self.segment, self.values in read_records(get_path('checkpoint'))[0]:
                 pass
@@ -92,6 +93,8 @@ class Store:
             self.open_segment(self.segment + 1)
         record = encode_record(writes)
         try:
+            # No recovery reads this file, so no case needs the loss of its unsynced content.
+            os.write(self.activity_descriptor, b'commit\n')
             if defect == 'unsynced-rename':
                 self.replace_checkpoint(self.values | writes)
             else:
