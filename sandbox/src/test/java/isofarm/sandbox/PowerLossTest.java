@@ -160,6 +160,19 @@ class PowerLossTest {
     assertThat(script.losePower(LossPattern.ALL)).isEqualTo("a=a b=b");
   }
 
+  /** MariaDB takes a log on the device of /dev/shm for persistent memory, and never syncs it. */
+  @Test
+  void dataIsNotOnTheDeviceOfSharedMemory() throws Exception {
+    String script =
+        "touch /dev/shm/file file; stat -c %d /dev/shm /dev/shm/file - . file </dev/shm/file";
+
+    List<String> devices =
+        Programs.runCommand(sandbox, "sh", "-c", script).output().lines().toList();
+
+    assertThat(devices.subList(0, 3)).containsOnly(devices.get(0));
+    assertThat(devices.subList(3, 5)).containsOnly(devices.get(3)).doesNotContain(devices.get(0));
+  }
+
   @Test
   void guestDoesNotSeeTheLinkThatRetainsADeletedFile() throws Exception {
     DiskScript script =

@@ -14,6 +14,7 @@ import isofarm.execution.replay.ReplayObserver;
 import isofarm.execution.replay.ScheduleReplay;
 import isofarm.history.step.Action;
 import isofarm.history.step.Action.DiskError;
+import isofarm.history.step.DiskLoss;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
 import isofarm.history.step.Step;
@@ -70,8 +71,10 @@ class DiskFaultIT {
     Path campaign = writeCampaign(defect, "power-loss, disk-error, slow-disk");
     List<Step> steps =
         Stream.concat(
-                Stream.of(actions).map(each -> new Step(each.hasSession() ? 1 : 0, each, Reply.OK, 0)),
-                Stream.of(new Action.AwaitRecovery(1, 60_000), BEGIN, new Request(Verb.GET, "x", ""))
+                Stream.of(actions)
+                    .map(each -> new Step(each.hasSession() ? 1 : 0, each, Reply.OK, 0)),
+                Stream.of(
+                        new Action.AwaitRecovery(1, 60_000), BEGIN, new Request(Verb.GET, "x", ""))
                     .map(each -> new Step(each.hasSession() ? 2 : 0, each, Reply.OK, 0)))
             .toList();
     try (Target target =
@@ -98,25 +101,30 @@ class DiskFaultIT {
             BEGIN,
             WRITE,
             Request.COMMIT,
-            POWER_LOSS.withOutputCount(Action.Kill.Output.DELETION, 1),
+            POWER_LOSS
+                .withOutputCount(Action.Kill.Output.DELETION, 1)
+                // The latest change is the deletion, which survives.
+                .withLoss(new DiskLoss(0, List.of(2, 3))),
             CHECKPOINT,
             new Action.Start(1));
 
     assertThat(hasWrite(replay)).isEqualTo(survives);
     assertThat(replay.steps().get(3).effects())
         .startsWith("occurred after the deletion of log-0")
-        .contains("lost the deletion of log-0");
+        .doesNotContain("lost the deletion of log-0");
   }
 
   @Test
   void syncOfANewFileAlsoPersistsItsDirectoryEntry() throws Exception {
     Stream<Action> fullSegment =
-        Stream.generate(() -> List.<Action>of(BEGIN, new Request(Verb.PUT, "y", "2"), Request.COMMIT))
+        Stream.generate(
+                () -> List.<Action>of(BEGIN, new Request(Verb.PUT, "y", "2"), Request.COMMIT))
             .limit(8)
             .flatMap(List::stream);
     Action[] actions =
         Stream.concat(
-                fullSegment, Stream.of(BEGIN, WRITE, Request.COMMIT, POWER_LOSS, new Action.Start(1)))
+                fullSegment,
+                Stream.of(BEGIN, WRITE, Request.COMMIT, POWER_LOSS, new Action.Start(1)))
             .toArray(Action[]::new);
 
     assertThat(hasWrite(replayAndRead("unsynced-directory", actions))).isTrue();
@@ -167,12 +175,24 @@ class DiskFaultIT {
     int seed = 0;
     do {
       seed++;
-      fuzz = runIsofarm(directory, "fuzz", campaign, "--seed=" + seed, "--operations=300", "--out=run" + seed);
+      fuzz =
+          runIsofarm(
+              directory,
+              "fuzz",
+              campaign,
+              "--seed=" + seed,
+              "--operations=300",
+              "--out=run" + seed);
     } while (fuzz.exitCode() == 0 && seed < 30);
     assertThat(fuzz.exitCode()).as(fuzz.toString()).isEqualTo(1);
     Path finding;
     try (Stream<Path> files = Files.walk(directory.resolve("run" + seed))) {
-      finding = files.filter(file -> file.toString().endsWith(".finding")).sorted().findFirst().orElseThrow();
+      finding =
+          files
+              .filter(file -> file.toString().endsWith(".finding"))
+              .sorted()
+              .findFirst()
+              .orElseThrow();
     }
 
     Result shrink = runIsofarm(directory, "shrink", finding, "--campaign", campaign, "--out=out");
@@ -187,7 +207,8 @@ class DiskFaultIT {
   void correctStoreSurvivesEveryDiskFault() throws Exception {
     Path campaign = writeCampaign(null, "kill, power-loss, disk-error, slow-disk");
 
-    Result result = runIsofarm(directory, "fuzz", campaign, "--seed=1", "--operations=3000", "--out=out");
+    Result result =
+        runIsofarm(directory, "fuzz", campaign, "--seed=1", "--operations=3000", "--out=out");
 
     assertThat(result.exitCode()).as(result.toString()).isZero();
     assertThat(directory.resolve("out/history.jsonl")).content().contains("\"effects\"");

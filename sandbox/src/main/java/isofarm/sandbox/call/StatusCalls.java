@@ -152,10 +152,15 @@ final class StatusCalls {
     putTime(status, MODIFICATION_TIME_OFFSET, time);
     putTime(status, CHANGE_TIME_OFFSET, time);
     putTime(status, ACCESS_TIME_OFFSET, FileTimes.DEFAULT_TIME);
+    // A database may skip the syncs of a file that shares its device with /dev/shm.
+    boolean isSharedMemory =
+        status.getLong(DEVICE_OFFSET) == times.privateDevice
+            && file.findGuestPath(thread).filter(path -> path.startsWith("/dev/shm")).isPresent();
     status.putLong(
         DEVICE_OFFSET,
         deviceNumbers.computeIfAbsent(
-            status.getLong(DEVICE_OFFSET), unused -> deviceNumbers.size() + 1));
+            isSharedMemory ? -1 : status.getLong(DEVICE_OFFSET),
+            unused -> deviceNumbers.size() + 1));
     if (type == TYPE_DIRECTORY) {
       status
           .putLong(LINK_COUNT_OFFSET, 1)
