@@ -26,6 +26,7 @@ record Survey(List<Point> points) {
           case NONE, SIMILAR -> findSimilarPoint(preempt);
           case BEFORE_CALL -> findPointOutsideCall(preempt, -1);
           case AFTER_CALL -> findPointOutsideCall(preempt, 1);
+ case BLOCKING -> findBlockingPoint(preempt);
         };
     return point.orElseGet(preempt::asMissed);
   }
@@ -101,6 +102,24 @@ record Survey(List<Point> points) {
       }
     }
     return Optional.empty();
+  }
+
+  /** Only the first point of an acquisition is also reached if the lock is free. */
+  private Optional<Preempt> findBlockingPoint(Preempt preempt) {
+    List<Preempt> own =
+        points.stream()
+            .filter(point -> point.hit.isClientThread() && point.hit.kind() != SiteKind.SHARED_ACCESS)
+            .map(point -> point.toPreempt(preempt.id(), 0))
+            .toList();
+    int index = own.size() - 1;
+    while (index > 0 && listOwnFrames(own.get(index - 1)).equals(listOwnFrames(own.get(index)))) {
+      index--;
+    }
+    return index < 0 ? Optional.empty() : Optional.of(own.get(index));
+  }
+
+  private static List<SourceFrame> listOwnFrames(Preempt preempt) {
+    return preempt.stack().subList(PreemptionSteps.findOwnFrameIndex(preempt), preempt.stack().size());
   }
 
   /** Returns how many of the outermost frames belong to the same calls in both stacks. */

@@ -1,0 +1,114 @@
+package isofarm.cli;
+
+import static isofarm.cli.IsofarmProcess.ROOT;
+import static isofarm.cli.IsofarmProcess.runIsofarm;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assumptions.assumeThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import isofarm.base.Json;
+import isofarm.cli.IsofarmProcess.Result;
+import isofarm.sandbox.Sandbox;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Races between the threads of a C++ server without pause points, from the search to the fix. */
+class PreemptionIT {
+  private static final Path SOURCE = ROOT.resolve("system-tests/src/test/resources/race_server.cc");
+
+  @TempDir Path directory;
+
+  @BeforeAll
+  static void requireSandbox() {
+    assumeThat(Sandbox.findUnavailabilityCause()).isEmpty();
+  }
+
+  @Test
+  void defaultCampaignPublishesAnExactCaseThatOtherBuildsRetest() throws Exception {
+    Path broken = buildServer("broken", "operations: 1500\nseeds: 2", "EARLY_VALIDATION");
+    Path revised = buildServer("revised", "", "EARLY_VALIDATION", "REVISION");
+    Path fixed = buildServer("fixed", "");
+
+    Result run = assertExitCode(1, "run", broken, "--seed=0", "--slots=2", "--out=out");
+
+    JsonNode report = Json.MAPPER.readTree(directory.resolve("out/report.json").toFile());
+    assertThat(report.get("groups")).hasSize(1);
+    assertThat(report.at("/groups/0/title").asText())
+        .endsWith("needs a thread suspended in commit_transaction");
+    JsonNode published = report.at("/cases/0");
+    assertThat(published.get("label").asText()).isNotEqualTo("flaky");
+    assertThat(published.get("preemptions")).hasSize(1);
+    assertThat(published.at("/preemptions/0/stack").findValuesAsText("function"))
+        .contains("commit_transaction", "serve_connection");
+    assertThat(run.toString())
+        .containsPattern(
+            "the thread of session . is suspended in commit_transaction"
+                + " \\(race_server.cc:\\d+\\) while session . commits");
+    Path caseFile = directory.resolve("out").resolve(published.get("file").asText());
+    assertThat(Json.MAPPER.readTree(caseFile.toFile()).get("steps")).hasSizeLessThan(20);
+    assertExitCode(1, "replay", caseFile, "--campaign", revised);
+    assertExitCode(0, "replay", caseFile, "--campaign", fixed);
+  }
+
+  @Test
+  void backgroundThreadIsSuspendedWhileAClientCommits() throws Exception {
+    assertThat(shrinkFirstFinding("UNLOCKED_COMPACTION", 3_000))
+        .contains("a background thread is suspended in collect_garbage");
+  }
+
+  @Test
+  void timerFiresWhileAClientsThreadIsSuspended() throws Exception {
+    assertThat(shrinkFirstFinding("LATE_REGISTRATION", 12_000)).contains("is suspended in begin_transaction");
+  }
+
+  @Test
+  void lockTimeoutBehindASuspendedThreadIsNoFailure() throws Exception {
+    Path campaign = buildServer("correct", "execution: sandbox\nrace_share: 1");
+
+    assertExitCode(0, "fuzz", campaign, "--seed=1", "--operations=4000", "--out=run");
+
+    assertThat(directory.resolve("run/history.jsonl"))
+        .content()
+        .contains("\"preempt\"", "the commit queue does not advance");
+  }
+
+  private String shrinkFirstFinding(String bug, int operationCount) throws Exception {
+    Path campaign = buildServer("broken", "execution: sandbox\nrace_share: 1", bug);
+    assertExitCode(1, "fuzz", campaign, "--seed=1", "--operations=" + operationCount, "--out=run");
+    try (Stream<Path> files = Files.list(directory.resolve("run"))) {
+      Path finding =
+          files.filter(file -> file.getFileName().toString().startsWith("1-")).findFirst().orElseThrow();
+      return assertExitCode(1, "shrink", finding, "--campaign", campaign, "--out=out").toString();
+    }
+  }
+
+  /** Returns the campaign file of a new build with {@code macros}. */
+  private Path buildServer(String name, String campaignLines, String... macros) throws Exception {
+    Path bundle = Files.createDirectory(directory.resolve(name));
+    List<String> command = new ArrayList<>(List.of("g++", "-g", "-O1", "-std=c++17", "-pthread"));
+    Stream.of(macros).forEach(macro -> command.add("-D" + macro));
+    command.addAll(List.of(SOURCE.toString(), "-o", bundle.resolve("server").toString()));
+    assertThat(new ProcessBuilder(command).inheritIO().start().waitFor()).isZero();
+    return Files.writeString(
+        directory.resolve(name + ".yaml"),
+        """
+        target: {bundle: %s, command: [./server, "{port}"]}
+        isolation: serializable
+        model: strict-serializable
+        %s
+        """
+            .formatted(name, campaignLines));
+  }
+
+  private Result assertExitCode(int expectedCode, Object... arguments) throws Exception {
+    Result result = runIsofarm(directory, arguments);
+    assertThat(result.exitCode()).as(result.toString()).isEqualTo(expectedCode);
+    return result;
+  }
+}
