@@ -57,7 +57,7 @@ record Survey(List<Point> points) {
       return Optional.empty();
     }
     Point point = ranked.get(index % ranked.size()).point;
-    List<String> functions = point.stack.stream().map(SourceFrame::function).toList();
+    List<String> functions = point.stack.stream().map(PreemptionSteps::nameFrame).toList();
     int frameIndex =
         preempt.frameIndex() == 0 ? 0 : functions.indexOf(PreemptionSteps.nameFunction(preempt));
     return Optional.of(point.toPreempt(preempt.id(), Math.max(0, frameIndex)));

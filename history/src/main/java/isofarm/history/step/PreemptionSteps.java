@@ -16,7 +16,9 @@ public final class PreemptionSteps {
           "(?i)mutex|spin_?lock|rw_?lock|lwlock|atomic|lock_?guard|semaphore|condvar"
               + "|(^|::|\\.)(try_?|r|w)?(un)?lock(_shared)?$|(^|::|\\.)([mp]alloc|operator\\(\\))$");
 
-  private PreemptionSteps() {}
+  private static final Pattern PACKAGE_PATH = Pattern.compile("^[\\w.~/-]+/");
+
+private PreemptionSteps() {}
 
   public static boolean hasPreemption(List<Step> steps) {
     return steps.stream().anyMatch(step -> step.action() instanceof Action.Preempt);
@@ -42,7 +44,12 @@ public final class PreemptionSteps {
 
   /** Returns the name under which the races at the location of {@code preempt} are grouped. */
   public static String nameFunction(Action.Preempt preempt) {
-    return findOwnFrame(preempt).map(SourceFrame::function).orElse(preempt.location());
+    return findOwnFrame(preempt).map(PreemptionSteps::nameFrame).orElse(preempt.location());
+}
+
+/** Omits the directories of a Go package. */
+public static String nameFrame(SourceFrame frame) {
+ return PACKAGE_PATH.matcher(frame.function()).replaceFirst("");
   }
 
   private static Optional<SourceFrame> findOwnFrame(Action.Preempt preempt) {
@@ -72,7 +79,6 @@ public final class PreemptionSteps {
 
   public static String describeFrame(SourceFrame frame) {
     String fileName = frame.file().substring(frame.file().lastIndexOf('/') + 1);
-    return frame.function()
-        + (fileName.isEmpty() ? "" : " (" + fileName + ":" + frame.line() + ")");
+    return nameFrame(frame) + (fileName.isEmpty() ? "" : " (" + fileName + ":" + frame.line() + ")");
   }
 }

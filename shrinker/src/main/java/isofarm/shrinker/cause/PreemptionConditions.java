@@ -2,7 +2,7 @@ package isofarm.shrinker.cause;
 
 import isofarm.history.step.Action;
 import isofarm.history.step.PreemptionSteps;
-import isofarm.history.step.SourceFrame;
+
 import isofarm.history.step.Suspension;
 import isofarm.shrinker.feature.TriggerCondition;
 import isofarm.shrinker.feature.WorkloadFeature;
@@ -32,7 +32,7 @@ final class PreemptionConditions {
     return preempt.stack().stream()
         .skip(PreemptionSteps.findOwnFrameIndex(preempt))
         .filter(frame -> !frame.isLibrary())
-        .map(SourceFrame::function)
+        .map(PreemptionSteps::nameFrame)
         .distinct()
         .limit(MAX_CALL_DEPTH)
         .map(function -> new TriggerCondition(WorkloadFeature.PREEMPTION, function).formatName());

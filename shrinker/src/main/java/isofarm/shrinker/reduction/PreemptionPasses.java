@@ -1,5 +1,9 @@
 package isofarm.shrinker.reduction;
 
+import isofarm.shrinker.trial.FailureMatcher.Criterion;
+import isofarm.shrinker.trial.FailureMatcher;
+import isofarm.history.run.ReplayMode;
+import isofarm.history.proof.Anomaly;
 import isofarm.shrinker.schedule.UnitTree;
 import isofarm.shrinker.schedule.ScheduleEditor;
 import isofarm.history.step.Step;
@@ -123,6 +127,30 @@ public final class PreemptionPasses {
             UnitTree.listRoots(both.get()).stream()
                 .filter(root -> !root.isCited() && (root.stepIndexes().contains(preemptIndex) || root.stepIndexes().contains(originIndex)))
                 .toList()));
+  }
+
+  /**
+   * Replaces the scans by point reads if the race then still shows, and only with its preemptions.
+   * On a target that permits phantoms, those would mask the race's case.
+   */
+  public static void replaceScans(Reduction reduction) throws InterruptedException {
+    Recording current = reduction.getCurrent();
+    Optional<Schedule> edited =
+        current.schedule().hasPreemption() && current.schedule().isShort() && current.failure() instanceof Anomaly
+            ? new EditPass(WorkloadFeature.SCAN).editAllSites(reduction, current)
+            : Optional.empty();
+    Optional<Recording> hit = edited.isEmpty() ? Optional.empty() : replayOnce(reduction, edited.get(), Criterion.SAME_KEY);
+    if (hit.isPresent()
+        && replayOnce(reduction, hit.get().schedule().removeSteps(step -> step.action() instanceof Preempt || step.action() instanceof Action.ResumeThread), Criterion.ANY).isEmpty()
+        && reduction.getContext().passesOnBaseline(hit.get())) {
+      reduction.setCurrent(hit.get());
+    }
+  }
+
+  private static Optional<Recording> replayOnce(Reduction reduction, Schedule schedule, Criterion criterion) throws InterruptedException {
+    SearchContext context = reduction.getContext();
+    return new FailureMatcher(context.model(), reduction.getCurrent(), criterion)
+        .matchReplay(schedule, context.evaluator().runReplay(schedule, ReplayMode.FRESH));
   }
 
   /**
