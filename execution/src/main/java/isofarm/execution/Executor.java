@@ -37,6 +37,9 @@ public final class Executor {
    */
   private static final long TASK_START_NANOS = 500_000;
 
+  /** Without any reply for this long, free-running sessions may all be waiting for locks. */
+  private static final long FREE_RUNNING_TIMEOUT_NANOS = 5_000_000;
+
   private static final Duration UNLIMITED = Duration.ofNanos(Long.MAX_VALUE);
 
   /** How many stalls without a reply in between are resolved before they count as a hang. */
@@ -229,7 +232,7 @@ public final class Executor {
     boolean wasFinished = isFinished;
     try {
       while (!isFinished
-          && (racing != null
+          && ((racing != null && !source.isFreeRunning())
               || (steps.getSize() < totalStepCount
                   && TimeSource.SYSTEM.getNanos() - startNanos < limitNanos))) {
         if (Thread.interrupted()) {
@@ -384,6 +387,15 @@ public final class Executor {
       executeAction(release);
     } else if (release != null) {
       executeRequest(release);
+    } else if (racing != null
+        && source.isFreeRunning()
+        && sessions.pollReplies(FREE_RUNNING_TIMEOUT_NANOS)) {
+      Session latest = racing;
+      recordReplies();
+      racing =
+          latest.isOutstanding
+              ? latest
+              : sessions.getOutstanding().stream().findFirst().orElse(null);
     } else if (racing != null) {
       // No step followed, so this one did not race after all.
       racing.isRaced = false;

@@ -37,6 +37,11 @@ public interface StatementSource {
     return false;
   }
 
+  /** Returns whether each raced statement is followed as soon as any session has its reply. */
+  default boolean isFreeRunning() {
+    return false;
+  }
+
   /** Returns whether this source may suspend threads, which changes how each step is awaited. */
   default boolean hasPreemptions() {
     return false;

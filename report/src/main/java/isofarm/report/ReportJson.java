@@ -9,6 +9,7 @@ import isofarm.api.report.CaseSummary;
 import isofarm.api.report.FindingSummary;
 import isofarm.api.report.RetestSummary;
 import isofarm.base.Json;
+import isofarm.config.ExecutionMode;
 import isofarm.history.step.Action;
 import isofarm.history.step.PreemptionSteps;
 import isofarm.history.step.Step;
@@ -43,11 +44,11 @@ final class ReportJson {
     root.set("totals", convertTotals(report));
     ArrayNode cases = root.putArray("cases");
     for (CaseSummary each : report.cases()) {
-      cases.add(convertCase(each).set("preemptions", convertPreemptions(each)));
+      cases.add(convertPublishedCase(each));
     }
     ArrayNode maskedCases = root.putArray("masked_cases");
     for (CaseSummary each : report.maskedCases()) {
-      maskedCases.add(convertCase(each).set("preemptions", convertPreemptions(each)));
+      maskedCases.add(convertPublishedCase(each));
     }
     ArrayNode groups = root.putArray("groups");
     GroupRow.listGroups(report).forEach(row -> groups.add(convertGroup(row)));
@@ -82,6 +83,14 @@ final class ReportJson {
       node.put("history_file", ReportPaths.getHistoryFile(summary.id()));
     }
     return node;
+  }
+
+  private ObjectNode convertPublishedCase(CaseSummary summary)
+      throws IOException, InterruptedException {
+    ArrayNode preemptions = convertPreemptions(summary);
+    ObjectNode node = convertCase(summary).set("preemptions", preemptions);
+    // A race of a native run can have been converted.
+    return preemptions.isEmpty() ? node : node.putPOJO("execution", ExecutionMode.SANDBOX);
   }
 
   private ArrayNode convertPreemptions(CaseSummary summary)

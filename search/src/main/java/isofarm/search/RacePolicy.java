@@ -28,6 +28,11 @@ final class RacePolicy {
   /** One core finds most races several times faster, so only one race run in this many has more. */
   private static final int MULTICORE_PERIOD = 4;
 
+  /** Without the sandbox, one further run in this many is a stress run. */
+  private static final int STRESS_PERIOD = 40;
+
+  private static final int STRESS_PHASE = 6;
+
   /** Makes the fourth run the first that races, so that four slots start one at once. */
   private static final double PHASE = 0.45;
 
@@ -62,13 +67,21 @@ final class RacePolicy {
         isTargetSerial ? SERIAL_TARGET_SHARE : canPreempt ? SANDBOX_SHARE : DEFAULT_SHARE;
     double share = Objects.requireNonNullElse(requestedShare, hasDefaultShare ? defaultShare : 0);
     if (isSelected(index, share) && canPreempt) {
-      return !isAlwaysSandboxed && countSelected(index, share) % NATIVE_PERIOD == 3
-          ? RaceMode.MULTICORE
-          : RaceMode.PREEMPTIONS;
+      long count = countSelected(index, share);
+      if (isAlwaysSandboxed || count % NATIVE_PERIOD != 3) {
+        return RaceMode.PREEMPTIONS;
+      }
+      return count / NATIVE_PERIOD % 2 == 0 ? RaceMode.STRESS : RaceMode.MULTICORE;
     } else if (isSelected(index, share)) {
       return isSerialOnOneCore || countSelected(index, share) % MULTICORE_PERIOD == 3
           ? RaceMode.MULTICORE
           : RaceMode.STATEMENTS;
+    }
+    if (hasDefaultShare
+        && requestedShare == null
+        && !canPreempt
+        && index % STRESS_PERIOD == STRESS_PHASE) {
+      return RaceMode.STRESS;
     }
     return share > 0 && isSelected(index + 1, DISCONNECT_SHARE)
         ? RaceMode.DISCONNECTS

@@ -29,6 +29,7 @@ import isofarm.search.plan.PlanLimits;
 import isofarm.search.plan.PlanListener;
 import isofarm.search.plan.RoundPlan;
 import isofarm.search.preempt.PreemptionSource;
+import isofarm.search.preempt.TriedLocations;
 import isofarm.search.proxy.ProxySource;
 import isofarm.search.strategy.StrategyName;
 import isofarm.search.swarm.Parameter;
@@ -58,6 +59,9 @@ final class RunGenerator implements PlanListener {
 
   private static final int POSTGRESQL_DISCONNECT_RUN_PERCENT = 20;
 
+  /** With more sessions on a few keys, nearly all transactions abort. */
+  private static final int STRESS_SESSION_COUNT = 6;
+
   private static final int FIRST_SLEEP_STEP = 300;
 
   /** The outages come first, and have long sleeps of their own. */
@@ -76,7 +80,10 @@ final class RunGenerator implements PlanListener {
   private @Nullable ExactSource exactSource;
 
   RunGenerator(Campaign campaign, TargetInfo info, long seed, RunParameters parameters) {
-    StrategyName strategy = StrategyName.parseName(parameters.strategy());
+    StrategyName strategy =
+        parameters.races() == RaceMode.STRESS
+            ? StrategyName.FREE
+            : StrategyName.parseName(parameters.strategy());
     TargetInfo target = selectUsableFeatures(campaign, info, strategy, seed);
     SeededRandom random = new SeededRandom(seed);
     boolean preempts = parameters.races() == RaceMode.PREEMPTIONS;
@@ -90,7 +97,11 @@ final class RunGenerator implements PlanListener {
     DispatchLimits limits =
         new DispatchLimits(
             // The set-up check may have lowered the campaign's sessions.
-            Math.min(parameters.sessionCount(), campaign.search().sessions().maximum()),
+            Math.min(
+                parameters.races() == RaceMode.STRESS
+                    ? Math.min(STRESS_SESSION_COUNT, parameters.sessionCount())
+                    : parameters.sessionCount(),
+                campaign.search().sessions().maximum()),
             parameters.operationCount(),
             !strategy.isScheduled()
                 ? RaceMode.STATEMENTS
@@ -142,7 +153,17 @@ final class RunGenerator implements PlanListener {
             : null;
     tally =
         new RunTally(lookahead != null ? lookahead : faults != null ? faults : source, coverage);
-    preemptions = preempts ? new PreemptionSource(tally, dispatcher, seed) : null;
+    if (parameters.races() == RaceMode.STRESS) {
+      tally.setFreeRunning();
+    }
+    preemptions =
+        preempts
+            ? new PreemptionSource(
+                tally,
+                dispatcher,
+                seed,
+                parameters.weights().getOrDefault(TriedLocations.WEIGHTS_KEY, List.of()))
+            : null;
   }
 
   /** Creates a run whose statements come from external clients. */
@@ -252,7 +273,8 @@ final class RunGenerator implements PlanListener {
         dispatcher == null ? 0 : dispatcher.getSpanLimit(),
         coverage.encodePatterns(),
         preemptions != null && preemptions.isTargetSerial(),
-        faults == null ? null : faults.getTimeouts());
+        faults == null ? null : faults.getTimeouts(),
+        preemptions == null ? List.of() : preemptions.encodeCounts());
   }
 
   /** A PostgreSQL connection is a process, which costs as much as 150 statements. */
@@ -264,7 +286,13 @@ final class RunGenerator implements PlanListener {
       weights.put(Parameter.DISCONNECT.toString(), List.of(1, 0));
       weights.put(Parameter.WAITER_DISCONNECT.toString(), List.of(1, 0));
     }
-    if (parameters.races() == RaceMode.PREEMPTIONS) {
+    if (parameters.races() == RaceMode.STRESS) {
+      // Short transactions that read and then write one or two keys.
+      weights.put(Parameter.KEYS.toString(), List.of(2, 1, 0, 0, 0, 0));
+      weights.put(Parameter.LENGTH.toString(), List.of(1, 0, 0, 0));
+      weights.put(Parameter.VALUE_SIZE.toString(), List.of(1, 0, 0, 0, 0, 0, 0));
+      weights.put(Parameter.BLIND_WRITES.toString(), List.of(3, 1, 0));
+    } else if (parameters.races() == RaceMode.PREEMPTIONS) {
       // A preemption replaces a pause point, and would pass for a lock wait that can be cancelled.
       weights.put(Parameter.YIELDS.toString(), List.of(1, 0, 0));
       weights.put(Parameter.WAITER_DISCONNECT.toString(), List.of(1, 0));

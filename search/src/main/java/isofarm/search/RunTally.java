@@ -51,6 +51,7 @@ final class RunTally implements StatementSource {
   private final long[] verbCounts = new long[Verb.values().length];
   private final Map<String, Long> faultCounts = new TreeMap<>();
 
+  private boolean isFreeRunning;
   private int statementCount;
   private long operationCount;
   private long committedCount;
@@ -70,6 +71,7 @@ final class RunTally implements StatementSource {
   /** Continues the run with the statements of {@code newSource}. */
   void replaceSource(StatementSource newSource) {
     source = newSource;
+    isFreeRunning = false;
   }
 
   @Override
@@ -148,6 +150,16 @@ final class RunTally implements StatementSource {
   public void acceptFaultState(FaultState state) {
 
     source.acceptFaultState(state);
+  }
+
+  /** Makes the run free-running until {@link #replaceSource}. */
+  void setFreeRunning() {
+    isFreeRunning = true;
+  }
+
+  @Override
+  public boolean isFreeRunning() {
+    return isFreeRunning;
   }
 
   @Override

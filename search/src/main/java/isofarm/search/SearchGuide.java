@@ -11,6 +11,7 @@ import isofarm.history.run.RunParameters;
 import isofarm.history.run.TargetTimeouts;
 import isofarm.search.RunLengthPolicy.RunLength;
 import isofarm.search.feedback.BugAvoidance;
+import isofarm.search.preempt.TriedLocations;
 import isofarm.search.strategy.StrategyName;
 import isofarm.search.swarm.SeededRandom;
 import java.time.Duration;
@@ -22,6 +23,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 
 /**
  * Chooses the parameters of a campaign's runs from the feedback of earlier ones. Losing its state
@@ -30,6 +32,9 @@ import java.util.Objects;
 public final class SearchGuide {
   /** The other runs keep the default weights, so that no setting is ever excluded. */
   private static final int AVOIDING_PERCENT = 80;
+
+  private static final int STRESS_OPERATION_COUNT = 40_000;
+  private static final Duration STRESS_TIME_LIMIT = Duration.ofSeconds(5);
 
   private final SearchSettings settings;
   private final Duration duration;
@@ -40,6 +45,7 @@ public final class SearchGuide {
   private final RunLengthPolicy preemptionLengthPolicy;
   private final ModePolicy modePolicy;
   private final RacePolicy racePolicy;
+  private final TriedLocations triedLocations = new TriedLocations();
 
   private final BitSet patterns = new BitSet();
   private int spanLimit;
@@ -99,8 +105,19 @@ public final class SearchGuide {
     RunLength ordinary = lengthPolicy.chooseLength(random);
     RunLength length =
         races.racesStatements() ? lengthPolicy.chooseRaceLength(ordinary, races) : ordinary;
+    if (races == RaceMode.STRESS) {
+      // What needs longer is left to the preemptions, and the history stays cheap to slice.
+      length =
+          new RunLength(
+              Math.min(
+                  STRESS_OPERATION_COUNT,
+                  settings.operations() == null
+                      ? STRESS_OPERATION_COUNT
+                      : ordinary.operationCount()),
+              STRESS_TIME_LIMIT);
+    }
     int sleepMillis =
-        races.racesStatements() || races == RaceMode.PREEMPTIONS
+        races.racesStatements() || races == RaceMode.PREEMPTIONS || races == RaceMode.STRESS
             ? 0
             : SleepPolicy.drawSleepMillis(lengthPolicy.estimateTime(length), duration, random);
     return new RunParameters(
@@ -111,10 +128,25 @@ public final class SearchGuide {
         length.timeLimit().plusMillis(sleepMillis),
         races,
         spanLimit,
-        avoidsKnownBugs ? BugAvoidance.chooseWeights(knownGroups, random) : Map.of(),
+        addRaceWeights(
+            avoidsKnownBugs ? BugAvoidance.chooseWeights(knownGroups, random) : Map.of(),
+            races,
+            seed),
         sleepMillis,
         measuredTimeouts.isEmpty() ? null : measuredTimeouts.get(measuredTimeouts.size() / 2),
         mode);
+  }
+
+  private Map<String, List<Integer>> addRaceWeights(
+      Map<String, List<Integer>> weights, RaceMode races, long seed) {
+    List<Integer> filter =
+        races == RaceMode.PREEMPTIONS ? triedLocations.createFilter(seed) : List.of();
+    if (filter.isEmpty()) {
+      return weights;
+    }
+    Map<String, List<Integer>> extended = new TreeMap<>(weights);
+    extended.put(TriedLocations.WEIGHTS_KEY, filter);
+    return extended;
   }
 
   private RunLengthPolicy getLengthPolicy(RaceMode races, RunMode mode) {
@@ -127,10 +159,13 @@ public final class SearchGuide {
     if (parameters.races().racesStatements()) {
       racePolicy.acceptFeedback(parameters.races(), feedback);
       return;
+    } else if (parameters.races() == RaceMode.STRESS) {
+      return; // Its speed says nothing about other runs.
     }
     getLengthPolicy(parameters.races(), parameters.mode()).acceptFeedback(feedback);
     if (parameters.races() == RaceMode.PREEMPTIONS) {
       racePolicy.acceptFeedback(parameters.races(), feedback);
+      triedLocations.addCounts(feedback.preemptionCounts());
     }
     if (parameters.timeouts() == null && feedback.timeouts() != null) {
       measuredTimeouts.add(feedback.timeouts());

@@ -22,7 +22,12 @@ class RacePolicyTest {
   @Test
   void farmRacesAShareOfItsRunsAndSomeOnSeveralCores() {
     assertThat(listModes(SearchGuide.forFarm(DEFAULTS)))
-        .containsOnly(RaceMode.NONE, RaceMode.DISCONNECTS, RaceMode.STATEMENTS, RaceMode.MULTICORE)
+        .containsOnly(
+            RaceMode.NONE,
+            RaceMode.DISCONNECTS,
+            RaceMode.STATEMENTS,
+            RaceMode.MULTICORE,
+            RaceMode.STRESS)
         .filteredOn(RaceMode::racesStatements)
         .hasSize(150);
   }
@@ -38,7 +43,8 @@ class RacePolicyTest {
     assertThat(modes.get(1)).isEqualTo(RaceMode.PREEMPTIONS);
     assertThat(modes).doesNotContain(RaceMode.STATEMENTS);
     assertThat(modes).filteredOn(RaceMode.PREEMPTIONS::equals).hasSize(300);
-    assertThat(modes).filteredOn(RaceMode.MULTICORE::equals).hasSize(60);
+    assertThat(modes).filteredOn(RaceMode.MULTICORE::equals).hasSize(30);
+    assertThat(modes).filteredOn(RaceMode.STRESS::equals).hasSize(30);
   }
 
   @Test

@@ -91,6 +91,11 @@ public final class Shrinker {
     flakyCaseCount = count;
   }
 
+  /** Lets a native race become a preemption if {@code check} permits the sandbox. */
+  public void setSandboxCheck(ReplayEvaluator.SandboxCheck check) {
+    evaluator.setSandboxCheck(check);
+  }
+
   /** Returns the cost of the replays on the tested build so far. */
   public ReplayCost getCost() {
     return evaluator.getCost();
@@ -409,6 +414,7 @@ public final class Shrinker {
           reduction, Precision.REDUCTION, result -> Stabilizer.listVariants(result, target, 0))) {
         return Optional.empty();
       }
+      PreemptionPasses.replaceScans(reduction);
       PreemptionPasses.findEnclosingCalls(reduction);
     } catch (BudgetExceededException e) {
       // A finding that replays must not end as not reproduced. Its publication reduces it further.

@@ -64,7 +64,8 @@ class PreemptionIT {
 
   @Test
   void timerFiresWhileAClientsThreadIsSuspended() throws Exception {
-    assertThat(shrinkFirstFinding("LATE_REGISTRATION", 12_000)).contains("is suspended in begin_transaction");
+    assertThat(shrinkFirstFinding("LATE_REGISTRATION", 12_000))
+        .contains("is suspended in begin_transaction");
   }
 
   @Test
@@ -83,7 +84,10 @@ class PreemptionIT {
     assertExitCode(1, "fuzz", campaign, "--seed=1", "--operations=" + operationCount, "--out=run");
     try (Stream<Path> files = Files.list(directory.resolve("run"))) {
       Path finding =
-          files.filter(file -> file.getFileName().toString().startsWith("1-")).findFirst().orElseThrow();
+          files
+              .filter(file -> file.getFileName().toString().startsWith("1-"))
+              .findFirst()
+              .orElseThrow();
       return assertExitCode(1, "shrink", finding, "--campaign", campaign, "--out=out").toString();
     }
   }

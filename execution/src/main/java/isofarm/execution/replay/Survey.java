@@ -26,7 +26,7 @@ record Survey(List<Point> points) {
           case NONE, SIMILAR -> findSimilarPoint(preempt);
           case BEFORE_CALL -> findPointOutsideCall(preempt, -1);
           case AFTER_CALL -> findPointOutsideCall(preempt, 1);
- case BLOCKING -> findBlockingPoint(preempt);
+          case BLOCKING -> findBlockingPoint(preempt);
         };
     return point.orElseGet(preempt::asMissed);
   }
@@ -108,7 +108,8 @@ record Survey(List<Point> points) {
   private Optional<Preempt> findBlockingPoint(Preempt preempt) {
     List<Preempt> own =
         points.stream()
-            .filter(point -> point.hit.isClientThread() && point.hit.kind() != SiteKind.SHARED_ACCESS)
+            .filter(
+                point -> point.hit.isClientThread() && point.hit.kind() != SiteKind.SHARED_ACCESS)
             .map(point -> point.toPreempt(preempt.id(), 0))
             .toList();
     int index = own.size() - 1;
@@ -119,7 +120,9 @@ record Survey(List<Point> points) {
   }
 
   private static List<SourceFrame> listOwnFrames(Preempt preempt) {
-    return preempt.stack().subList(PreemptionSteps.findOwnFrameIndex(preempt), preempt.stack().size());
+    return preempt
+        .stack()
+        .subList(PreemptionSteps.findOwnFrameIndex(preempt), preempt.stack().size());
   }
 
   /** Returns how many of the outermost frames belong to the same calls in both stacks. */

@@ -14,6 +14,9 @@ public enum RaceMode {
   /** The same on several cores, for races that need threads that run at once. */
   MULTICORE,
 
+  /** Unscheduled load on a few keys and on several cores, as in a plain stress test. */
+  STRESS,
+
   /** An otherwise ordinary run in the sandbox, whose threads are suspended at chosen locations. */
   PREEMPTIONS;
 
@@ -30,7 +33,7 @@ public enum RaceMode {
 
   /** Returns the number of cores that a run in this mode occupies. */
   public int countCores(TargetSpec target) {
-    return this == MULTICORE && target.cores() == null
+    return (this == MULTICORE || this == STRESS) && target.cores() == null
         ? MULTICORE_CORE_COUNT
         : target.getCoreCount();
   }

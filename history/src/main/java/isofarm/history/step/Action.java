@@ -212,10 +212,10 @@ public sealed interface Action
 
       /** The last one before the call that names this one. */
       BEFORE_CALL,
- AFTER_CALL,
+      AFTER_CALL,
 
- /** The start of the lock acquisition in which the step blocks. */
- BLOCKING
+      /** The start of the lock acquisition in which the step blocks. */
+      BLOCKING
     }
 
     public Preempt(

@@ -18,7 +18,7 @@ public final class PreemptionSteps {
 
   private static final Pattern PACKAGE_PATH = Pattern.compile("^[\\w.~/-]+/");
 
-private PreemptionSteps() {}
+  private PreemptionSteps() {}
 
   public static boolean hasPreemption(List<Step> steps) {
     return steps.stream().anyMatch(step -> step.action() instanceof Action.Preempt);
@@ -45,11 +45,11 @@ private PreemptionSteps() {}
   /** Returns the name under which the races at the location of {@code preempt} are grouped. */
   public static String nameFunction(Action.Preempt preempt) {
     return findOwnFrame(preempt).map(PreemptionSteps::nameFrame).orElse(preempt.location());
-}
+  }
 
-/** Omits the directories of a Go package. */
-public static String nameFrame(SourceFrame frame) {
- return PACKAGE_PATH.matcher(frame.function()).replaceFirst("");
+  /** Omits the directories of a Go package. */
+  public static String nameFrame(SourceFrame frame) {
+    return PACKAGE_PATH.matcher(frame.function()).replaceFirst("");
   }
 
   private static Optional<SourceFrame> findOwnFrame(Action.Preempt preempt) {
@@ -79,6 +79,7 @@ public static String nameFrame(SourceFrame frame) {
 
   public static String describeFrame(SourceFrame frame) {
     String fileName = frame.file().substring(frame.file().lastIndexOf('/') + 1);
-    return nameFrame(frame) + (fileName.isEmpty() ? "" : " (" + fileName + ":" + frame.line() + ")");
+    return nameFrame(frame)
+        + (fileName.isEmpty() ? "" : " (" + fileName + ":" + frame.line() + ")");
   }
 }

@@ -6,6 +6,8 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /**
  * Chooses the hits at which threads are suspended, without a profiling pass. The probability falls
@@ -36,6 +38,9 @@ final class LocationSelector {
   /** The later hits of one location in a step, as in a loop, share their count. */
   private static final int HIT_CLASS_COUNT = 3;
 
+  /** The preemptions with which a location that earlier runs have tried most starts. */
+  private static final int TRIED_COUNT = 6;
+
   private static final int SKIPPED_MILLIS = 3_000;
   private static final double SCALE_STEP = 0.15;
   private static final double MIN_SCALE = 0.01;
@@ -49,6 +54,7 @@ final class LocationSelector {
 
   private final SeededRandom random;
   private final LongSupplier clock;
+  private final Predicate<String> isTried;
   private final Map<String, int[]> countsByLocation = new HashMap<>();
   private final Map<Integer, Long> firstThreadsByNode = new HashMap<>();
   private final double[] scalesByKind = new double[StepKind.values().length];
@@ -58,8 +64,12 @@ final class LocationSelector {
   private StepKind stepKind = StepKind.STATEMENT;
   private int stepHitCount;
 
-  /** {@code clock} reads the target time in milliseconds. */
-  LocationSelector(SeededRandom random, LongSupplier clock) {
+  /**
+   * {@code clock} reads the target time in milliseconds, and {@code isTried} names the locations
+   * that earlier runs have tried most.
+   */
+  LocationSelector(SeededRandom random, LongSupplier clock, Predicate<String> isTried) {
+    this.isTried = isTried;
     this.clock = clock;
     this.random = random;
     Arrays.fill(scalesByKind, 1);
@@ -88,7 +98,10 @@ final class LocationSelector {
       return false;
     }
     int[] counts = countsByLocation.get(hit.location());
-    double attempt = 1 + (counts == null ? 0 : counts[findHitClass(hit)]);
+    double attempt =
+        1
+            + (counts == null ? 0 : counts[findHitClass(hit)])
+            + (isTried.test(hit.location()) ? TRIED_COUNT : 0);
     double weight =
         attempt
             * (hit.lockCount() > 0 ? LOCKED_COST : 1)
@@ -105,6 +118,11 @@ final class LocationSelector {
 
   private static int findHitClass(Hit hit) {
     return Math.min(hit.hitCount(), HIT_CLASS_COUNT) - 1;
+  }
+
+  Map<String, Integer> countPreemptions() {
+    return countsByLocation.entrySet().stream()
+        .collect(Collectors.toMap(Map.Entry::getKey, each -> Arrays.stream(each.getValue()).sum()));
   }
 
   int getStepHitCount() {

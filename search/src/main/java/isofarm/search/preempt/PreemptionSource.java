@@ -111,11 +111,16 @@ public final class PreemptionSource implements StatementSource {
   private int addedCount;
 
   /** {@code dispatcher} generates the rounds of {@code source}, and takes the conflicts. */
-  public PreemptionSource(StatementSource source, Dispatcher dispatcher, long seed) {
+  public PreemptionSource(
+      StatementSource source, Dispatcher dispatcher, long seed, List<Integer> triedFilter) {
     this.source = source;
     this.dispatcher = dispatcher;
     random = new SeededRandom(Long.reverseBytes(seed));
-    selector = new LocationSelector(random, () -> clock.getAsLong());
+    selector =
+        new LocationSelector(
+            random,
+            () -> clock.getAsLong(),
+            location -> TriedLocations.containsLocation(triedFilter, location, seed));
     sleeps = new SleepBudget(random);
     kinds =
         random.drawChance(PLAIN_ACCESS_PERCENT)
@@ -126,6 +131,11 @@ public final class PreemptionSource implements StatementSource {
     conflictSalt = random.drawIndex(Integer.MAX_VALUE);
     stepsPerFiller = random.drawLogUniform(MIN_STEPS_PER_FILLER, MAX_STEPS_PER_FILLER);
     nextFillerStep = stepsPerFiller;
+  }
+
+  /** Returns the feedback for {@link TriedLocations#addCounts}. */
+  public List<Integer> encodeCounts() {
+    return TriedLocations.encodeCounts(selector.countPreemptions());
   }
 
   public int getAddedCount() {

@@ -2,7 +2,6 @@ package isofarm.shrinker.cause;
 
 import isofarm.history.step.Action;
 import isofarm.history.step.PreemptionSteps;
-
 import isofarm.history.step.Suspension;
 import isofarm.shrinker.feature.TriggerCondition;
 import isofarm.shrinker.feature.WorkloadFeature;

@@ -1,21 +1,21 @@
 package isofarm.shrinker.reduction;
 
-import isofarm.shrinker.trial.FailureMatcher.Criterion;
-import isofarm.shrinker.trial.FailureMatcher;
-import isofarm.history.run.ReplayMode;
 import isofarm.history.proof.Anomaly;
-import isofarm.shrinker.schedule.UnitTree;
-import isofarm.shrinker.schedule.ScheduleEditor;
-import isofarm.history.step.Step;
+import isofarm.history.run.ReplayMode;
 import isofarm.history.step.Action;
 import isofarm.history.step.Action.Preempt;
 import isofarm.history.step.PreemptionSteps;
+import isofarm.history.step.Step;
 import isofarm.history.step.Suspension;
 import isofarm.shrinker.feature.WorkloadFeature;
 import isofarm.shrinker.schedule.Recording;
 import isofarm.shrinker.schedule.Schedule;
+import isofarm.shrinker.schedule.ScheduleEditor;
 import isofarm.shrinker.schedule.SingleSuspension;
 import isofarm.shrinker.schedule.Unit;
+import isofarm.shrinker.schedule.UnitTree;
+import isofarm.shrinker.trial.FailureMatcher;
+import isofarm.shrinker.trial.FailureMatcher.Criterion;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -91,7 +91,10 @@ public final class PreemptionPasses {
    */
   static void transferPreemptions(Reduction reduction) throws InterruptedException {
     Schedule schedule = reduction.getSchedule();
-    List<Suspension> suspensions = schedule.isShort() && schedule.hasPreemption() ? listSuspensions(reduction) : List.<Suspension>of();
+    List<Suspension> suspensions =
+        schedule.isShort() && schedule.hasPreemption()
+            ? listSuspensions(reduction)
+            : List.<Suspension>of();
     for (Suspension holder : suspensions.size() <= 2 ? suspensions : List.<Suspension>of()) {
       for (int index = holder.index() + 1; index < holder.endIndex(); index++) {
         Step step = schedule.getStep(index);
@@ -108,13 +111,19 @@ public final class PreemptionPasses {
   private static boolean transferPreemption(Reduction reduction, Suspension holder, int waiterIndex)
       throws InterruptedException {
     Schedule schedule = reduction.getSchedule();
-    int id = 1 + listSuspensions(reduction).stream().mapToInt(each -> each.preempt().id()).max().orElse(0);
+    int id =
+        1
+            + listSuspensions(reduction).stream()
+                .mapToInt(each -> each.preempt().id())
+                .max()
+                .orElse(0);
     Preempt added = new Preempt(id, "", 1, false, List.of()).withMove(Preempt.Move.BLOCKING, 0);
     Optional<Recording> both =
         reduction.findHit(
             new ScheduleEditor(schedule)
                 .insertAfter(waiterIndex, ScheduleEditor.createStep(0, added))
-                .insertAfter(holder.endIndex(), ScheduleEditor.createStep(0, new Action.ResumeThread(id)))
+                .insertAfter(
+                    holder.endIndex(), ScheduleEditor.createStep(0, new Action.ResumeThread(id)))
                 .buildSchedule());
     if (both.isEmpty() || holder.originIndex() < 0) {
       return false;
@@ -125,7 +134,11 @@ public final class PreemptionPasses {
     return reduction.adoptCandidate(
         recorded.removeUnits(
             UnitTree.listRoots(both.get()).stream()
-                .filter(root -> !root.isCited() && (root.stepIndexes().contains(preemptIndex) || root.stepIndexes().contains(originIndex)))
+                .filter(
+                    root ->
+                        !root.isCited()
+                            && (root.stepIndexes().contains(preemptIndex)
+                                || root.stepIndexes().contains(originIndex)))
                 .toList()));
   }
 
@@ -136,18 +149,33 @@ public final class PreemptionPasses {
   public static void replaceScans(Reduction reduction) throws InterruptedException {
     Recording current = reduction.getCurrent();
     Optional<Schedule> edited =
-        current.schedule().hasPreemption() && current.schedule().isShort() && current.failure() instanceof Anomaly
+        current.schedule().hasPreemption()
+                && current.schedule().isShort()
+                && current.failure() instanceof Anomaly
             ? new EditPass(WorkloadFeature.SCAN).editAllSites(reduction, current)
             : Optional.empty();
-    Optional<Recording> hit = edited.isEmpty() ? Optional.empty() : replayOnce(reduction, edited.get(), Criterion.SAME_KEY);
+    Optional<Recording> hit =
+        edited.isEmpty()
+            ? Optional.empty()
+            : replayOnce(reduction, edited.get(), Criterion.SAME_KEY);
     if (hit.isPresent()
-        && replayOnce(reduction, hit.get().schedule().removeSteps(step -> step.action() instanceof Preempt || step.action() instanceof Action.ResumeThread), Criterion.ANY).isEmpty()
+        && replayOnce(
+                reduction,
+                hit.get()
+                    .schedule()
+                    .removeSteps(
+                        step ->
+                            step.action() instanceof Preempt
+                                || step.action() instanceof Action.ResumeThread),
+                Criterion.ANY)
+            .isEmpty()
         && reduction.getContext().passesOnBaseline(hit.get())) {
       reduction.setCurrent(hit.get());
     }
   }
 
-  private static Optional<Recording> replayOnce(Reduction reduction, Schedule schedule, Criterion criterion) throws InterruptedException {
+  private static Optional<Recording> replayOnce(
+      Reduction reduction, Schedule schedule, Criterion criterion) throws InterruptedException {
     SearchContext context = reduction.getContext();
     return new FailureMatcher(context.model(), reduction.getCurrent(), criterion)
         .matchReplay(schedule, context.evaluator().runReplay(schedule, ReplayMode.FRESH));

@@ -24,7 +24,8 @@ public record Reducer(List<ReductionPass> passes) {
               DiskFaultPasses::simplifyFaults,
               Reducer::redirectReads,
               RacePasses::narrowRace,
-              PreemptionPasses::replacePreemptions));
+              PreemptionPasses::replacePreemptions,
+              PreemptionPasses::transferPreemptions));
 
   /** Also tries each unit of a long schedule, at a cost that is quadratic in its length. */
   public static final Reducer CASES =

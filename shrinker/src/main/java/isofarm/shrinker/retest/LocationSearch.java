@@ -34,20 +34,26 @@ final class LocationSearch {
     for (Suspension suspension : Suspension.listSuspensions(stored.getSteps())) {
       long deadlineNanos = build.getNanos() + TIME_LIMIT.toNanos();
       hasMissed = false;
-      for (int rank = 1; !hasMissed && (rank <= MIN_RANK || build.getNanos() < deadlineNanos); rank++) {
+      for (int rank = 1;
+          !hasMissed && (rank <= MIN_RANK || build.getNanos() < deadlineNanos);
+          rank++) {
         Preempt moved = suspension.preempt().withMove(Preempt.Move.SIMILAR, rank);
         Variant plain =
             search.createVariant(
                 "the schedule with a preemption at another location",
                 stored.withSteps(
-                    PreemptionSteps.replacePreemption(stored.getSteps(), suspension.index(), moved)));
+                    PreemptionSteps.replacePreemption(
+                        stored.getSteps(), suspension.index(), moved)));
         // A rank beyond the last location is missed, as is one of a thread that did not run.
         hasMissed = true;
         Oracle oracle =
             (schedule, trace) -> {
               hasMissed &=
                   Suspension.listSuspensions(trace.steps()).stream()
-                      .noneMatch(each -> trace.sourceIndexes()[each.index()] == suspension.index() && !each.preempt().isMissed());
+                      .noneMatch(
+                          each ->
+                              trace.sourceIndexes()[each.index()] == suspension.index()
+                                  && !each.preempt().isMissed());
               return plain.oracle().matchTrace(schedule, trace);
             };
         Variant variant = new Variant(plain.name(), plain.schedule(), plain.matcher(), oracle);

@@ -257,6 +257,18 @@ public final class Retest {
         reproduction = search.findAnyFailure(original).orElse(null);
       }
       Recording stored = Recording.fromCounterexample(storedCase.counterexample());
+      Optional<Variant> relocated =
+          stored.schedule().isShort() && mayBeAbsent
+              ? new LocationSearch()
+                  .findFailingVariant(
+                      stored.schedule(),
+                      search,
+                      build,
+                      variant -> showsOwnBug(search, variant, /* isRelated= */ true))
+              : Optional.empty();
+      if (relocated.isPresent()) {
+        return relocated;
+      }
       // Only a published case needs all of its units.
       if (mayBeAbsent && storedCase.replays().runs() > 0 && !stored.isRepeated()) {
         return new ThresholdSearch(

@@ -128,14 +128,35 @@ public final class HistorySlices {
         () -> volume.get().sliceWithSleep(sleepMillis));
   }
 
+  private Schedule sliceWithStimuli(Predicate<Transaction> isKept, int extension) {
+    BitSet indexes = collectSteps(isKept);
+    preemptions.addStimuli(indexes, Math.max(0, windowStart - extension), windowEnd);
+    return extendSleeps(indexes);
+  }
+
+  private Schedule extendSleeps(BitSet indexes) {
+    return PreemptionClosure.extendSleeps(history.selectWithSetUp(indexes));
+  }
+
+  /** Returns the anchors and the writers of their keys. */
+  Schedule sliceWithWriters() {
+    return history.selectWithSetUp(collectOwnSteps(writesInWindow()));
+  }
+
   /** Returns the slices that precede the sparse ones if the history has preemptions. */
   List<Supplier<Schedule>> listPreemptionSlices() {
     Supplier<BitSet> narrow = () -> collectOwnSteps(writesInWindow());
     return history.hasPreemption()
         ? List.of(
             // A bug that needs no preemption has sightings among them too.
-            () -> history.selectWithSetUp(narrow.get()),
-            () -> history.selectWithSetUp(preemptions.addPreemptions(narrow.get(), false)))
+            this::sliceWithWriters,
+            () -> extendSleeps(preemptions.addPreemptions(narrow.get(), false)),
+            () -> extendSleeps(collectSteps(writesInWindow())),
+            () -> sliceWithStimuli(writesInWindow(), 60),
+            () -> extendSleeps(collectSteps(isInKeyHistory())),
+            () -> sliceWithStimuli(isInKeyHistory(), 60),
+            () -> sliceWithStimuli(isInKeyHistory(), 400),
+            () -> sliceWithStimuli(isInKeyHistory(), 2500))
         : List.of();
   }
 

@@ -6,7 +6,10 @@ import isofarm.history.step.Suspension;
 import isofarm.history.step.Transaction;
 import isofarm.history.step.Transactions;
 import isofarm.history.step.Verb;
+import isofarm.history.step.VolumeFiller;
 import isofarm.shrinker.schedule.Schedule;
+import isofarm.shrinker.schedule.ScheduleEditor;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 
@@ -14,6 +17,9 @@ import java.util.List;
 final class PreemptionClosure {
   /** A background thread can stay suspended for many rounds, most of which are unrelated. */
   private static final int MAX_INNER_STEP_COUNT = 80;
+
+  private static final int SHORT_SLEEP_MILLIS = 5_000;
+  private static final int LONG_SLEEP_MILLIS = 310_000;
 
   private final List<Step> steps;
   private final Transactions transactions;
@@ -54,6 +60,36 @@ final class PreemptionClosure {
       }
     }
     return result;
+  }
+
+  /** Adds the steps in the given range that start background work: tasks, sleeps and fillers. */
+  void addStimuli(BitSet indexes, int firstIndex, int lastIndex) {
+    for (int index = firstIndex; index <= Math.min(lastIndex, steps.size() - 1); index++) {
+      Step step = steps.get(index);
+      if (step.hasVerb(Verb.MAINTAIN)
+          || step.action() instanceof Action.Sleep
+          || (step.isRequest() && VolumeFiller.isFiller(step.request()))) {
+        addUnit(indexes, index);
+      }
+    }
+  }
+
+  /**
+   * Lengthens the sleeps that end at a preemption. The omitted steps took time, so the timer of its
+   * thread can be due later now.
+   */
+  static Schedule extendSleeps(Schedule slice) {
+    List<Step> steps = new ArrayList<>(slice.getSteps());
+    for (Suspension suspension : Suspension.listSuspensions(steps)) {
+      int index = suspension.anchorIndex();
+      if (index >= 0 && steps.get(index).action() instanceof Action.Sleep sleep) {
+        int millis = sleep.millis() <= SHORT_SLEEP_MILLIS ? SHORT_SLEEP_MILLIS : LONG_SLEEP_MILLIS;
+        steps.set(
+            index,
+            ScheduleEditor.createStep(0, new Action.Sleep(Math.max(millis, sleep.millis()))));
+      }
+    }
+    return slice.withSteps(steps);
   }
 
   private void addSuspension(BitSet indexes, Suspension suspension, boolean addsTransactions) {

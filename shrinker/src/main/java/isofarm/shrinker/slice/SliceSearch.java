@@ -104,6 +104,14 @@ public final class SliceSearch {
     }
     Optional<Recording> block = repeatUnknownOutcome();
     Optional<Recording> result = block.isEmpty() ? block : searchBlock(block.get());
+    if (result.isEmpty() && isFreeRunning()) {
+      // A bug that needs no race shows in a narrow slice at once.
+      result =
+          runStages(
+              List.of(
+                  new Stage(modes.get(0), false, new HistorySlices(finding).listSparseSlices())));
+      result = result.isPresent() ? result : convertRace(finding);
+    }
     result = result.isPresent() ? result : searchOwnProof(modes);
     if (result.isEmpty() && context.effort() > 0) {
       result =
@@ -149,6 +157,22 @@ public final class SliceSearch {
   private static SequentialTest createPresenceTest(double attemptCount) {
     return SequentialTest.forAbsence(
         1 - Math.pow(MISS_PROBABILITY, 1 / attemptCount), MISS_PROBABILITY);
+  }
+
+  private boolean isFreeRunning() throws InterruptedException {
+    Schedule history = finding.schedule();
+    return !history.hasFault()
+        && 2 * history.getSteps().stream().filter(Step::raced).count() > history.countSteps()
+        && context.evaluator().canPreempt();
+  }
+
+  /** Later attempts take the statistical path at once. */
+  private Optional<Recording> convertRace(Recording raced) throws InterruptedException {
+    Optional<Recording> converted =
+        context.effort() <= 1 ? RaceConversion.convertRace(context, raced) : Optional.empty();
+    return converted.isEmpty() || !context.passesOnBaseline(converted.get())
+        ? Optional.empty()
+        : resumeFrom(new FailingSlice(converted.get(), ReplayMode.ACCELERATED));
   }
 
   private Optional<Recording> searchOwnProof(List<ReplayMode> modes) throws InterruptedException {
@@ -201,6 +225,10 @@ public final class SliceSearch {
         plain.isEmpty() ? plain : resumeFrom(new FailingSlice(plain.get(), ReplayMode.ACCELERATED));
     if (reducedPlain.isPresent()) {
       return reducedPlain;
+    }
+    Optional<Recording> converted = convertRace(start);
+    if (converted.isPresent()) {
+      return converted;
     }
     Optional<Recording> block = RepeatCounts.sizeForReduction(context, start);
     if (block.isEmpty() || !context.passesOnBaseline(block.get())) {
@@ -269,8 +297,13 @@ public final class SliceSearch {
   /** Inserted background steps can trigger another bug, so they follow slices of similar cost. */
   private List<Supplier<Schedule>> listSparseSlices(HistorySlices slices, ReplayMode mode) {
     int fillerLimit = (int) scaleByEffort(FIRST_FILLER_LIMIT);
+    if (finding.schedule().hasPreemption()) {
+      // Each slice costs a start, and the edits below replace no preemption.
+      return Stream.of(slices.listPreemptionSlices(), slices.listSparseSlices())
+          .flatMap(List::stream)
+          .toList();
+    }
     return Stream.of(
-            slices.listPreemptionSlices(),
             addBatchedSlices(slices.listSparseSlices(), mode),
             slices.listTimerSlices(),
             slices.editShortSlice(Stabilizer.listRotationEdits(finding.schedule())),

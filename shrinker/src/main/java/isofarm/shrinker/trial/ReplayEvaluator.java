@@ -56,6 +56,7 @@ public final class ReplayEvaluator {
   private final Consumer<ReplayCost> costListener;
   private BiConsumer<Schedule, Replay> freshReplayListener = (schedule, replay) -> {};
   private Consumer<Replay> replayListener = replay -> {};
+  private SandboxCheck sandboxCheck = () -> false;
   private ReplayCost cost = ReplayCost.ZERO;
   private @Nullable Schedule latestSingleSchedule;
   private boolean skipsQuietPeriods;
@@ -106,6 +107,19 @@ public final class ReplayEvaluator {
 
   boolean skipsQuietPeriods() {
     return skipsQuietPeriods;
+  }
+
+  /** Decides whether the schedules of a native finding may use the sandbox. */
+  public interface SandboxCheck {
+    boolean permitsSandbox() throws InterruptedException;
+  }
+
+  public void setSandboxCheck(SandboxCheck check) {
+    sandboxCheck = check;
+  }
+
+  public boolean canPreempt() throws InterruptedException {
+    return sandboxCheck.permitsSandbox();
   }
 
   public ReplayCost getCost() {

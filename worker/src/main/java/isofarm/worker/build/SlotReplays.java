@@ -95,8 +95,15 @@ public final class SlotReplays {
   public Shrinker createShrinker(ShrinkListener listener, Replayer replayer)
       throws InterruptedException {
     Build.Profile profile = instances.fetchProfile();
-    return new Shrinker(
-        instances.getCampaign().model(), profile.info(), profile.classifier(), replayer, listener);
+    Shrinker shrinker =
+        new Shrinker(
+            instances.getCampaign().model(),
+            profile.info(),
+            profile.classifier(),
+            replayer,
+            listener);
+    shrinker.setSandboxCheck(instances.getBuild().getModes()::awaitSandbox);
+    return shrinker;
   }
 
   public boolean hasWaivedBuild() {
