@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import isofarm.base.Json;
 import isofarm.cli.IsofarmProcess;
 import isofarm.config.CampaignFile;
+import isofarm.config.ExecutionMode;
 import isofarm.config.FaultTolerance;
 import isofarm.config.FaultType;
 import isofarm.config.TargetSpec;
@@ -131,6 +132,31 @@ class SqlKillIT {
     TargetSpec spec =
         CampaignFile.readCampaign(file).target().withNodesAndFaults(1, List.of(FaultType.KILL));
     assertCommitSurvives(spec, "serializable", new Action.Kill(1), new Action.Start(1));
+  }
+
+  /** One of these kills leaves an empty lock file, which only an operator may remove. */
+  @Test
+  void postgresqlRestartsAfterAKillAtEachEarlyOutputOfItsStart() throws Exception {
+    assumeThat(Sandbox.findUnavailabilityCause()).isEmpty();
+    TargetSpec spec =
+        SqlExample.POSTGRESQL
+            .requireCampaign()
+            .target()
+            .withNodesAndFaults(1, List.of(FaultType.KILL))
+            .withExecution(ExecutionMode.SANDBOX);
+    List<Action> faults = new ArrayList<>();
+    for (int outputCount = 1; outputCount <= 4; outputCount++) {
+      faults.addAll(
+          List.of(
+              new Action.Kill(1),
+              new Action.Start(1),
+              new Action.Kill(1, false, outputCount),
+              new Action.AwaitRecovery(1, 1_000),
+              new Action.Start(1),
+              new Action.AwaitRecovery(1, 60_000)));
+    }
+
+    assertCommitSurvives(spec, "read-committed", faults.toArray(Action[]::new));
   }
 
   @Test

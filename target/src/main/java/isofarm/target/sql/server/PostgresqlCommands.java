@@ -6,9 +6,12 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** Initializes and starts PostgreSQL. */
 public final class PostgresqlCommands implements ServerCommands {
+  private static final String LOCK_FILE_NAME = "postmaster.pid";
+
   /** The template databases are two thirds of the files that each start would copy. */
   private static final String DROP_TEMPLATES =
       """
@@ -63,13 +66,19 @@ public final class PostgresqlCommands implements ServerCommands {
     return Map.of("fsync", "on");
   }
 
+  /** A kill during the start can leave this file empty, and the server then refuses to start. */
+  @Override
+  public Optional<String> findLockFileName() {
+    return Optional.of(LOCK_FILE_NAME);
+  }
+
   /**
    * Removes the System V segment that the lock file names, and the lock file, whose process
    * identifier may be reused or remain as a zombie.
    */
   @Override
   public void cleanAfterKill(Path dataDirectory) throws IOException, InterruptedException {
-    Path lockFile = dataDirectory.resolve("postmaster.pid");
+    Path lockFile = dataDirectory.resolve(LOCK_FILE_NAME);
     List<String> lines = Files.exists(lockFile) ? Files.readAllLines(lockFile) : List.of();
     if (lines.size() > SEGMENT_LINE_INDEX) {
       String keyAndId = lines.get(SEGMENT_LINE_INDEX).strip();

@@ -11,8 +11,10 @@ import isofarm.target.sandbox.SandboxCommand;
 import isofarm.target.sandbox.SandboxLauncher;
 import isofarm.target.sql.dialect.Endpoint;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Starts servers in sandboxes, on copies of a template that a sandbox has initialized too. */
@@ -55,6 +57,16 @@ public final class SandboxSqlServers implements SqlServers {
     return launcher.startDeployment(getCommand(), seed, connector);
   }
 
+  /** The counterpart of {@link ServerCommands#cleanAfterKill}, which cannot run on the host. */
+  private List<String> prependLockRemoval(List<String> words) {
+    List<String> prefix =
+        commands
+            .findLockFileName()
+            .map(name -> List.of("sh", "-c", "[ ! -e \"$0\" ] || rm \"$0\"; exec \"$@\"", name))
+            .orElse(List.of());
+    return Stream.concat(prefix.stream(), words.stream()).toList();
+  }
+
   private SandboxCommand getCommand() throws InterruptedException {
     commandLock.lockInterruptibly();
     try {
@@ -68,7 +80,9 @@ public final class SandboxSqlServers implements SqlServers {
         command =
             new SandboxCommand(
                 SqlServerLauncher.prependDirectoryChange(
-                    "{data_dir}", commands.buildServerCommand(programs, ACCOUNT_FILE, settings)),
+                    "{data_dir}",
+                    prependLockRemoval(
+                        commands.buildServerCommand(programs, ACCOUNT_FILE, settings))),
                 Map.of(),
                 template,
                 files);

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 
 /** The command lines of one SQL database. Each runs in the directory that holds the data. */
@@ -49,6 +50,11 @@ public interface ServerCommands {
     }
     settings.putAll(new TreeMap<>(spec.settings()));
     return settings;
+  }
+
+  /** Returns the name of a file in the data directory that must not outlast a kill, if any. */
+  default Optional<String> findLockFileName() {
+    return Optional.empty();
   }
 
   /** Releases what a killed server held outside its memory, as a reboot would. */
