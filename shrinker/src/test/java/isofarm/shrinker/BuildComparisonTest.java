@@ -15,9 +15,20 @@ import isofarm.history.step.Verb;
 import isofarm.shrinker.retest.BuildComparator;
 import isofarm.shrinker.retest.BuildComparison;
 import isofarm.standin.engine.Bug;
+import isofarm.verdict.BuildId;
+import isofarm.verdict.CampaignFacts;
+import isofarm.verdict.ExitStatus;
+import isofarm.verdict.FailOn;
+import isofarm.verdict.FindingFacts;
+import isofarm.verdict.Gate;
+import isofarm.verdict.GateInput;
+import isofarm.verdict.Guarantee;
 import isofarm.verdict.ReplayOutcome;
+import isofarm.verdict.Waiver;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -113,20 +124,15 @@ class BuildComparisonTest {
 
   @ParameterizedTest
   @CsvSource({"1, 0.2, CONFIRMED", "1, 0.5, CONFIRMED", "0.7, 0.1, FLAKY"})
-  void muchHigherRateIsMeasuredWithEnoughReplaysForTheGate(
-      double testedRate, double olderRate, Label label) throws Exception {
+  void muchHigherRateIsIntroduced(double testedRate, double olderRate, Label label)
+      throws Exception {
     Replayer tested = createFlakyBuild(testedRate);
     Replayer older = createFlakyBuild(olderRate);
     for (int index = 0; index < 20; index++) {
       BuildComparison result =
           BuildComparator.compareBuilds(createCase(label, (int) (20 * testedRate)), tested, older);
 
-      double testedHitCount = result.testedCounts().hits();
-      double hitCount = testedHitCount + result.olderCounts().hits();
-      int runCount = result.olderCounts().runs();
-      double score =
-          (2 * testedHitCount - hitCount) / Math.sqrt(hitCount * (1 - hitCount / (2 * runCount)));
-      assertThat(result.outcome() == ReplayOutcome.ABSENT || score >= 5).isTrue();
+      assertThat(decideIntroducedExit(result)).isEqualTo(ExitStatus.FAILED);
       assertThat(result.firstDifference().actual().reply()).isInstanceOf(Reply.Failure.class);
     }
   }
@@ -136,12 +142,36 @@ class BuildComparisonTest {
   void caseIsReproducedOnAnEqualBuild(double failureRate) throws Exception {
     Replayer build = createFlakyBuild(failureRate);
     for (int index = 0; index < 50; index++) {
-      assertThat(
-              BuildComparator.compareBuilds(
-                      createCase(Label.FLAKY, (int) (20 * failureRate)), build, build)
-                  .outcome())
-          .isEqualTo(ReplayOutcome.REPRODUCED);
+      BuildComparison result =
+          BuildComparator.compareBuilds(
+              createCase(Label.FLAKY, (int) (20 * failureRate)), build, build);
+
+      assertThat(result.outcome()).isEqualTo(ReplayOutcome.REPRODUCED);
+      assertThat(decideIntroducedExit(result)).isEqualTo(ExitStatus.PASSED);
     }
+  }
+
+  /** Returns the gate's answer for a case whose only replays are those of {@code result}. */
+  private static ExitStatus decideIntroducedExit(BuildComparison result) {
+    Guarantee guarantee = new Guarantee("snapshot-isolation", "snapshot-isolation");
+    BuildId tested = new BuildId("tested");
+    BuildId older = new BuildId("older");
+    ReplayCounts testedCounts = result.testedCounts();
+    ReplayCounts olderCounts = result.olderCounts();
+    GateInput input =
+        new GateInput(
+            List.of(
+                new CampaignFacts(
+                    0, tested, guarantee, 1, 1, true, Map.of(), Map.of(), true, null, Set.of())),
+            List.of(new FindingFacts("f", "s", 0, "a", "print", "cause", "", false, null, false)),
+            List.of(
+                new isofarm.verdict.Replay(
+                    "s", tested, guarantee, 0, ReplayOutcome.REPRODUCED, testedCounts.runs(), testedCounts.hits(), false),
+                new isofarm.verdict.Replay(
+                    "s", older, guarantee, 0, result.outcome(), olderCounts.runs(), olderCounts.hits(), false)),
+            List.of(new Waiver(Waiver.Kind.ACCEPTED, older, 0, List.of())),
+            null);
+    return Gate.evaluateCampaign(input, 0).decideExit(List.of(FailOn.INTRODUCED));
   }
 
   @Test
