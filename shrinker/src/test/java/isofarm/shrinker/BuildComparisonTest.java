@@ -166,9 +166,23 @@ class BuildComparisonTest {
             List.of(new FindingFacts("f", "s", 0, "a", "print", "cause", "", false, null, false)),
             List.of(
                 new isofarm.verdict.Replay(
-                    "s", tested, guarantee, 0, ReplayOutcome.REPRODUCED, testedCounts.runs(), testedCounts.hits(), false),
+                    "s",
+                    tested,
+                    guarantee,
+                    0,
+                    ReplayOutcome.REPRODUCED,
+                    testedCounts.runs(),
+                    testedCounts.hits(),
+                    false),
                 new isofarm.verdict.Replay(
-                    "s", older, guarantee, 0, result.outcome(), olderCounts.runs(), olderCounts.hits(), false)),
+                    "s",
+                    older,
+                    guarantee,
+                    0,
+                    result.outcome(),
+                    olderCounts.runs(),
+                    olderCounts.hits(),
+                    false)),
             List.of(new Waiver(Waiver.Kind.ACCEPTED, older, 0, List.of())),
             null);
     return Gate.evaluateCampaign(input, 0).decideExit(List.of(FailOn.INTRODUCED));

@@ -27,7 +27,6 @@ import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.apache.commons.io.FilenameUtils;
 
 /** Selects the files of a build from a recorded start. All its paths are real. */
@@ -120,7 +119,7 @@ final class BuildFiles {
     return FileReferences.findNamedFiles(candidates, words, ownFiles);
   }
 
-  private void listData(Path directory, boolean isRecursive, Set<Path> data) throws IOException {
+  private void listData(Path directory, boolean isRecursive, Set<Path> data) {
     for (File child : requireNonNullElse(directory.toFile().listFiles(), new File[0])) {
       Path path = child.toPath();
       if (Files.isRegularFile(path, LinkOption.NOFOLLOW_LINKS)) {
@@ -210,8 +209,8 @@ final class BuildFiles {
   }
 
   /** A file that was renamed into its place has only its modification time to show for it. */
-  private boolean isOutput(Path file) throws IOException {
-    Instant modified = Files.getLastModifiedTime(file).toInstant();
+  private boolean isOutput(Path file) {
+    Instant modified = Instant.ofEpochMilli(file.toFile().lastModified());
     return outputFiles.contains(file)
         || (modified.isAfter(start.time()) && modified.isBefore(Instant.now()));
   }
@@ -316,23 +315,19 @@ final class BuildFiles {
   /** Appends to {@code code}, and descends into the directories that {@code isPackage} accepts. */
   private void listCode(Path directory, Predicate<Path> isPackage, List<Path> code)
       throws IOException {
-    if (!Files.isReadable(directory)) {
-      return;
-    }
-    try (Stream<Path> children = Files.list(directory)) {
-      for (Path child : children.toList()) {
-        if (++entryCount > MAX_ENTRY_COUNT) {
-          throw new InconclusiveException(
-              "the directories of its code have more than " + MAX_ENTRY_COUNT + " entries");
-        }
-        if (Files.isHidden(child)) {
-          continue;
-        }
-        if (Files.isRegularFile(child) && FileKinds.isCode(child)) {
-          code.add(child);
-        } else if (isSearchedDirectory(child) && isPackage.test(child)) {
-          listCode(child, isPackage, code);
-        }
+    for (File entry : requireNonNullElse(directory.toFile().listFiles(), new File[0])) {
+      Path child = entry.toPath();
+      if (++entryCount > MAX_ENTRY_COUNT) {
+        throw new InconclusiveException(
+            "the directories of its code have more than " + MAX_ENTRY_COUNT + " entries");
+      }
+      if (Files.isHidden(child)) {
+        continue;
+      }
+      if (Files.isRegularFile(child) && FileKinds.isCode(child)) {
+        code.add(child);
+      } else if (isSearchedDirectory(child) && isPackage.test(child)) {
+        listCode(child, isPackage, code);
       }
     }
   }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -47,8 +48,12 @@ final class FileReferences {
     references.unscannedFiles.addAll(usedFiles);
     while (!references.unscannedFiles.isEmpty() && !references.candidatesByName.isEmpty()) {
       Path file = references.unscannedFiles.remove();
-      if (Files.size(file) <= MAX_SCANNED_BYTES) {
-        references.scanText(new String(Files.readAllBytes(file), ISO_8859_1));
+      try {
+        if (Files.size(file) <= MAX_SCANNED_BYTES) {
+          references.scanText(new String(Files.readAllBytes(file), ISO_8859_1));
+        }
+      } catch (NoSuchFileException e) {
+        references.namedFiles.remove(file);
       }
     }
     return references.namedFiles;

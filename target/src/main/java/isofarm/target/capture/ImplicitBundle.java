@@ -10,6 +10,7 @@ import isofarm.target.InstanceLimit;
 import isofarm.target.capture.BuildManifest.Entry;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -139,20 +140,27 @@ public final class ImplicitBundle {
           FileKinds.isCode(path)
               ? isUsed || namedFiles.contains(path) || FileKinds.isCompiled(path)
               : isUsed && !(hasSharedFile && FileKinds.isPrivate(path));
-      byteCount += isNeeded ? Files.size(path) : 0;
-      boolean isCopied =
-          isNeeded
-              && byteCount <= MAX_COPIED_BYTES
-              && !FileKinds.mayHoldSecret(path, directory.toRealPath(), secrets);
-      String hash = isCopied ? copyFile(path) : BuildManifest.hashFile(path);
-      files.add(
-          new Entry(
-              formatPath(path),
-              hash,
-              Files.isExecutable(path),
-              isCopied,
-              isUsed && !isCopied,
-              isUsed));
+      try {
+        byteCount += isNeeded ? Files.size(path) : 0;
+        boolean isCopied =
+            isNeeded
+                && byteCount <= MAX_COPIED_BYTES
+                && !FileKinds.mayHoldSecret(path, directory.toRealPath(), secrets);
+        String hash = isCopied ? copyFile(path) : BuildManifest.hashFile(path);
+        files.add(
+            new Entry(
+                formatPath(path),
+                hash,
+                Files.isExecutable(path),
+                isCopied,
+                isUsed && !isCopied,
+                isUsed));
+      } catch (NoSuchFileException e) {
+        // Other programs create and delete files beside the build.
+        if (isUsed) {
+          throw e;
+        }
+      }
     }
     return files;
   }

@@ -98,6 +98,28 @@ class ImplicitBundleTest {
     assertThat(!hashContent(storeBuild("sh", "start.sh")).equals(first)).isEqualTo(expectsChange);
   }
 
+  /** The server's source has the word "line". The search lists {@code work} after {@code lib}. */
+  @ParameterizedTest
+  @ValueSource(strings = {"lib/line", "lib/line.py", "lib/unnamed.py"})
+  void unopenedFileThatIsDeletedDuringTheRecordingIsLeftOut(String fileName) throws Exception {
+    writeFile("work/notes.txt", "");
+    String expected = hashContent(storeBuild("sh", "start.sh"));
+    writeFile(fileName, "");
+    Path content = Files.createTempDirectory(root, "content");
+
+    ImplicitBundle.writeContent(
+        createSpec("sh", "start.sh"),
+        content,
+        path -> {
+          if (path.endsWith("work/notes.txt")) {
+            FileUtils.deleteQuietly(project.resolve(fileName).toFile());
+          }
+          return false;
+        });
+
+    assertThat(hashContent(content)).isEqualTo(expected);
+  }
+
   @Test
   void hashIsEqualInAnotherCheckout() throws Exception {
     String first = hashContent(storeBuild("sh", "start.sh"));
