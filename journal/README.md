@@ -38,6 +38,7 @@ of its writing; [the manual](../README.md#manual) describes the product as it is
 - [final-check](final-check.md): Repeating the check of the guarantees
 - [format-5](format-5.md): Converting stored data to format 5
 - [format-migration](format-migration.md): Migrating format 1
+- [gate-figure](gate-figure.md): How often an added bug fails the gate
 - [gate-rules](gate-rules.md): The rules of the nightly gate
 - [hunt](hunt.md): Campaigns on current releases
 - [implicit-bundle](implicit-bundle.md): Storing a build that has no `bundle`
