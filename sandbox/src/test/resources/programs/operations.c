@@ -49,6 +49,7 @@ static long execute_operation(const char *text) {
     if (count >= 0 && count < first) printf("%s: %ld\n", text, count);
     return count;
   }
+  if (IS("put")) return write(find_file(name), memset(buffer, word[0], first), first);
   if (IS("copy")) return copy_file_range(find_file(name), &(off_t){0}, find_file(word), &second, first, 0);
   if (IS("truncate")) return ftruncate(find_file(name), atol(word));
   if (IS("truncate-path")) return truncate(name, atol(word));

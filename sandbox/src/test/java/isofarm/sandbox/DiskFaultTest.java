@@ -59,6 +59,7 @@ class DiskFaultTest {
           NO_SPACE        | fallocate a 0 5000 0                    | fallocate a 0 5000 0: ENOSPC | a=a
           SYNC_ERROR      | write a x 4 0; fsync a; fsync a         | fsync a: EIO                | a=x4,a4092
           SYNC_ERROR      | open a 1000; write a x 4 0              | write a x 4 0: EIO          | a=x4,a4092
+          SYNC_ERROR      | open a 1000; put a x 4; put a y 1       | put a x 4: EIO              | a=y1,x3,a4092
           WRITEBACK_ERROR | write a x 4 0; fsync a; fsync a         | fsync a: EIO                | a=a
           WRITEBACK_ERROR | append a x 4; fsync a; syncfs           | fsync a: EIO                | a=a4096,_4
           WRITEBACK_ERROR | append a x 4; fsync a; append a y 1     | fsync a: EIO                | a=a4096,x4,y1

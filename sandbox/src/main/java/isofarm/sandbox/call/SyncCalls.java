@@ -32,6 +32,12 @@ final class SyncCalls {
     List<Sync> startSyncs() throws IOException;
   }
 
+  /** Gives the result of a call whose syncs have ended. */
+  interface Completion {
+    long completeCall(boolean isSynced);
+  }
+
+  private static final Completion PLAIN_COMPLETION = isSynced -> isSynced ? 0 : -EIO;
   private static final long MIN_DURATION = 50 * MICROSECOND;
   private static final long MAX_DURATION = 500 * MICROSECOND;
   private static final int MS_SYNC = 4;
@@ -79,7 +85,7 @@ final class SyncCalls {
         call,
         (isDataOnly ? "the fdatasync of " : "the fsync of ") + file.name,
         call.thread.getIntArgument(0),
-        0,
+        PLAIN_COMPLETION,
         () -> startFileSync(call, 0, 0, Long.MAX_VALUE, isDataOnly));
   }
 
@@ -93,7 +99,11 @@ final class SyncCalls {
   /** Any file could be on the file system of the data directory. */
   private static long syncFileSystem(DiskCall call) throws IOException {
     return executeSync(
-        call, "the sync of the file system", -1, 0, () -> List.of(call.disk.startSync()));
+        call,
+        "the sync of the file system",
+        -1,
+        PLAIN_COMPLETION,
+        () -> List.of(call.disk.startSync()));
   }
 
   private static long syncMapping(DiskCall call) throws IOException {
@@ -115,7 +125,7 @@ final class SyncCalls {
         call,
         "the msync of " + call.disk.formatName(Path.of(mappings.get(0).path())),
         -1,
-        0,
+        PLAIN_COMPLETION,
         () -> startMappingSyncs(call.disk, mappings, start, end));
   }
 
@@ -149,12 +159,12 @@ final class SyncCalls {
   }
 
   /**
-   * Returns {@code result} once the syncs of {@code source} are complete, or an injected error.
+   * Ends the call by {@code completion} once the syncs of {@code source} have ended.
    *
    * @param descriptor the one through which the call syncs; -1 for none
    */
   static long executeSync(
-      DiskCall call, String description, int descriptor, long result, SyncSource source)
+      DiskCall call, String description, int descriptor, Completion completion, SyncSource source)
       throws IOException {
     return call.holdCall(
         DiskFault.Kind.HOLD_SYNC,
@@ -163,7 +173,13 @@ final class SyncCalls {
           List<Sync> syncs = source.startSyncs();
           startDuration(call.thread);
           call.recordOutput(0, Output.SYNC, description);
-          return awaitSyncs(call, () -> finishSyncs(call, description, descriptor, result, syncs));
+          return awaitSyncs(
+              call,
+              () ->
+                  call.recordOutput(
+                      completion.completeCall(finishSyncs(call, description, descriptor, syncs)),
+                      Output.OTHER,
+                      description));
         });
   }
 
@@ -173,24 +189,24 @@ final class SyncCalls {
         : call.suspendCall(() -> awaitSyncs(call, rest));
   }
 
-  private static long finishSyncs(
-      DiskCall call, String description, int descriptor, long result, List<Sync> syncs)
-      throws IOException {
+  /** Returns false if a sync has failed. */
+  private static boolean finishSyncs(
+      DiskCall call, String description, int descriptor, List<Sync> syncs) throws IOException {
     long owner =
         (long) call.thread.process.pid << Integer.SIZE | Integer.toUnsignedLong(descriptor);
     for (Sync sync : syncs) {
       if (sync.canFail()
           && (sync.takeWritebackError(owner)
               || call.failsCall(DiskFault.Kind.SYNC_ERROR, description, "EIO"))) {
-        return -EIO;
+        return false;
       } else if (sync.canFail()
           && call.failsCall(DiskFault.Kind.WRITEBACK_ERROR, description, "EIO")) {
         DiskFault fault = Objects.requireNonNull(call.disk.getFault());
         sync.discardWrites(owner).forEach(write -> fault.reportEffect("discarded " + write));
-        return -EIO;
+        return false;
       }
       sync.finishSync();
     }
-    return call.recordOutput(result, Output.OTHER, description);
+    return true;
   }
 }

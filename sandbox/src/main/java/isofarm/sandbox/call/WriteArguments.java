@@ -1,6 +1,7 @@
 package isofarm.sandbox.call;
 
 import static isofarm.sandbox.linux.Syscall.COPY_FILE_RANGE;
+import static isofarm.sandbox.linux.Syscall.LSEEK;
 import static isofarm.sandbox.linux.Syscall.PWRITE64;
 import static isofarm.sandbox.linux.Syscall.PWRITEV;
 import static isofarm.sandbox.linux.Syscall.PWRITEV2;
@@ -21,9 +22,10 @@ import java.util.stream.IntStream;
  * What a call of the family of write(2) does to a regular file.
  *
  * @param descriptorIndex the argument that names the file
+ * @param position that of the open file before the call
  * @param flags those of the open file, with the equivalents of the call's own
  */
-record WriteArguments(int descriptorIndex, long offset, long length, int flags) {
+record WriteArguments(int descriptorIndex, long position, long offset, long length, int flags) {
   private static final int O_ACCMODE = 3;
   private static final int O_APPEND = 0x400;
   private static final int O_DSYNC = 0x1000;
@@ -53,7 +55,8 @@ record WriteArguments(int descriptorIndex, long offset, long length, int flags) 
             | ((callFlags & RWF_DSYNC) != 0 ? O_DSYNC : 0)
             | ((callFlags & RWF_SYNC) != 0 ? O_DSYNC | O_SYNC_METADATA : 0)
             | ((callFlags & RWF_APPEND) != 0 ? O_APPEND : 0);
-    long offset = Long.parseLong(words[1]);
+    long position = Long.parseLong(words[1]);
+    long offset = position;
     if ((flags & O_APPEND) != 0) {
       offset = fileSize;
     } else if (isCopy && thread.getArgument(3) != 0) {
@@ -67,7 +70,7 @@ record WriteArguments(int descriptorIndex, long offset, long length, int flags) 
                 .getLength()
             : thread.getArgument(getLengthIndex(thread));
     // A copy may ask for the largest unsigned length.
-    return new WriteArguments(index, offset, length < 0 ? Long.MAX_VALUE : length, flags);
+    return new WriteArguments(index, position, offset, length < 0 ? Long.MAX_VALUE : length, flags);
   }
 
   private static boolean isCopy(GuestThread thread) {
@@ -102,6 +105,11 @@ record WriteArguments(int descriptorIndex, long offset, long length, int flags) 
 
   boolean syncsMetadata() {
     return (flags & O_SYNC_METADATA) != 0;
+  }
+
+  /** The kernel advances the position only if the call returns no error, also after its sync. */
+  void restorePosition(GuestThread thread) {
+    thread.executeCall(LSEEK, thread.getArgument(descriptorIndex), position, 0);
   }
 
   /** Returns about half of the length, or 0 if the write cannot be shortened. */

@@ -102,7 +102,12 @@ final class WriteCalls {
         call,
         "the sync of " + description,
         call.thread.getIntArgument(write.descriptorIndex()),
-        result,
+        isSynced -> {
+          if (!isSynced) {
+            write.restorePosition(call.thread);
+          }
+          return isSynced ? result : -EIO;
+        },
         () ->
             SyncCalls.startFileSync(
                 call,

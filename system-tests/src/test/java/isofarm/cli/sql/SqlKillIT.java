@@ -88,6 +88,26 @@ class SqlKillIT {
         new Action.Start(1));
   }
 
+  @ParameterizedTest
+  @CsvSource({"MARIADB", "POSTGRESQL"})
+  void commitSurvivesASandboxedPowerLoss(SqlExample example) throws Exception {
+    assumeThat(Sandbox.findUnavailabilityCause()).isEmpty();
+    assertCommitSurvives(
+        createSandboxedSpec(example, FaultType.POWER_LOSS),
+        "read-committed",
+        new Action.Kill(1, /* losesPower= */ true),
+        new Action.Start(1));
+  }
+
+  private static TargetSpec createSandboxedSpec(SqlExample example, FaultType fault)
+      throws Exception {
+    return example
+        .requireCampaign()
+        .target()
+        .withNodesAndFaults(1, List.of(fault))
+        .withExecution(ExecutionMode.SANDBOX);
+  }
+
   private static void assertCommitSurvives(TargetSpec spec, String level, Action... faults)
       throws Exception {
     Request begin = new Request(Verb.BEGIN, level, "");
