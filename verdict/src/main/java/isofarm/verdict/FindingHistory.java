@@ -10,7 +10,7 @@ import java.util.stream.Stream;
 /** One finding's part of the evidence table, under the guarantee of the evaluated campaign. */
 final class FindingHistory {
   /** The share of hits above which a schedule is reliable, as for the label "confirmed". */
-  private static final double RELIABLE_HIT_RATE = 0.9;
+  static final double RELIABLE_HIT_RATE = 0.9;
 
   final FindingFacts finding;
   final CampaignFacts origin;

@@ -260,21 +260,22 @@ final class WaiverRule {
         .anyMatch(each -> !hasReliableBug(each));
   }
 
-  /** A duplicate has no counted replays, so those of its successor or of its cause decide. */
+  /**
+   * Unless its own replays are intermittent, a finding is as reliable as its successor or the best
+   * case of its cause. A duplicate has no counted replays, and a race run finds plain bugs too.
+   */
   private boolean hasReliableBug(FindingHistory history) {
     BuildId build = waiver.build();
-    if (history.finding.cause() == null || history.getEvidence(build).runCount() > 0) {
-      return history.isReliable(build)
-          || (history.getEvidence(build).runCount() == 0
-              && findings.findSuccessor(history).filter(this::hasReliableBug).isPresent());
+    Evidence evidence = history.getEvidence(build);
+    if (evidence.runCount() > 0 && evidence.getHitRate() < FindingHistory.RELIABLE_HIT_RATE) {
+      return false;
     }
-    List<FindingHistory> counted =
-        findings.listPeers(history.finding).stream()
-            .filter(peer -> peer.finding.cause() != null && peer.getEvidence(build).runCount() > 0)
-            .toList();
-    return !history.finding.dependsOnTiming()
-        && !counted.isEmpty()
-        && counted.stream().allMatch(peer -> peer.isReliable(build));
+    return history.finding.cause() == null
+        ? history.isReliable(build)
+            || findings.findSuccessor(history).filter(this::hasReliableBug).isPresent()
+        : findings.listPeers(history.finding).stream()
+            .filter(peer -> peer.finding.cause() != null && peer.getEvidence(build).hitCount() > 0)
+            .anyMatch(peer -> peer.isReliable(build));
   }
 
   /** One absence of an unreliable schedule may be chance, so only its key can end the waiver. */

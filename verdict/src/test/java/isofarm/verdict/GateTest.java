@@ -9,8 +9,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class GateTest {
   private static final int BUG_COUNT = 10;
@@ -51,6 +54,58 @@ class GateTest {
     farm.drainCampaign(first, new SimulatedFarm.Conditions() {});
 
     assertThat(farm.evaluateCampaign(farm.startCampaign(build)).listMissingReplays()).isNotEmpty();
+  }
+
+  /**
+   * The accepted build has a reliable case, a duplicate without counted replays, and a third
+   * finding of the same cause. The changed build has a finding that hardly ever replays.
+   */
+  @ParameterizedTest
+  @CsvSource({"true,0,0,FAILED", "true,8,8,FAILED", "false,8,8,FAILED", "false,20,5,PASSED"})
+  void onlyAnIntermittentFindingOfTheAcceptedBuildExplainsOneThatDoesNotReplay(
+      boolean dependsOnTiming, int runCount, int hitCount, ExitStatus expected) {
+    SimulatedFarm farm = new SimulatedFarm(new Random(1), UnaryOperator.identity());
+    Campaign accepted = farm.startCampaign(new Build("accepted", Map.of()));
+    farm.acceptBuild(accepted.build, accepted);
+    farm.startCampaign(new Build("changed", Map.of())).openRetestIds = Set.of();
+    GateInput input = farm.createInput();
+
+    Gate gate =
+        Gate.evaluateCampaign(
+            new GateInput(
+                input.campaigns(),
+                List.of(
+                    createFinding("case", 0, "cause", false),
+                    createFinding("duplicate", 0, "cause", false),
+                    createFinding("third", 0, "cause", dependsOnTiming),
+                    createFinding("added", 1, null, false)),
+                List.of(
+                    createReplay("case", ReplayOutcome.REPRODUCED, 20, 20),
+                    createReplay("third", ReplayOutcome.REPRODUCED, runCount, hitCount),
+                    createReplay("added", ReplayOutcome.UNDECIDABLE, 20, 0)),
+                input.waivers(),
+                input.searchComparison()),
+            1);
+
+    assertThat(gate.decideExit(List.of(FailOn.INTRODUCED))).isEqualTo(expected);
+  }
+
+  private static FindingFacts createFinding(
+      String id, int campaignIndex, String cause, boolean dependsOnTiming) {
+    return new FindingFacts(
+        id, id, campaignIndex, "anomaly", "fingerprint", cause, "", dependsOnTiming, null, false);
+  }
+
+  private static Replay createReplay(String id, ReplayOutcome outcome, int runCount, int hitCount) {
+    return new Replay(
+        id,
+        new BuildId("accepted"),
+        SimulatedFarm.DEFAULT_GUARANTEE,
+        0,
+        outcome,
+        runCount,
+        hitCount,
+        false);
   }
 
   /** Runs a campaign on a changed build that finds each bug again. The first one mutes them. */
