@@ -13,6 +13,8 @@
     <div><dt>ww, wr, rw</dt><dd>why one transaction precedes another: the second replaced what the first wrote (ww), read what the first wrote (wr), or replaced what the first read (rw)</dd></div>
     <div><dt>realtime, session</dt><dd>the first transaction ended before the second began, anywhere (realtime) or on the same connection (session)</dd></div>
     <div><dt>kill, start</dt><dd>a node's process gets SIGKILL; it is started again on the same data directory</dd></div>
+    <div><dt>power-loss</dt><dd>a kill that also drops or tears changes of files that were not synced</dd></div>
+    <div><dt>repair-disk</dt><dd>the disk stops failing calls, and a node with a failed call is killed and started again</dd></div>
     <div><dt>pause, resume</dt><dd>a node's process is stopped with SIGSTOP, and continued with SIGCONT</dd></div>
     <div><dt>stall, heal, reset</dt><dd>the traffic from one node to another is held back (stall), and then delivered (heal), or discarded with its connections (reset)</dd></div>
     <div><dt>await</dt><dd>the schedule waits until the node serves transactions again</dd></div>

@@ -103,6 +103,8 @@ class Store:
             if defect != 'ignored-sync-error':
                 os._exit(1)
         self.skips_next_sync = False
+        if 'LOGS_ACKNOWLEDGEMENTS' in os.environ:
+            os.write(self.activity_descriptor, b'acknowledgement\n')
         self.record_count += 1
         self.commit_count += 1
         self.values.update(writes)

@@ -174,6 +174,14 @@ class PowerLossTest {
   }
 
   @Test
+  void largeDeletedFileIsNotKeptInMemory() throws Exception {
+    String writes = "; append a x 1048576".repeat(65);
+
+    assertThat(runScript("unlink b" + writes + "; fsync a; unlink a").losePower(LossPattern.ALL))
+        .isEmpty();
+  }
+
+  @Test
   void guestDoesNotSeeTheLinkThatRetainsADeletedFile() throws Exception {
     DiskScript script =
         new DiskScript(

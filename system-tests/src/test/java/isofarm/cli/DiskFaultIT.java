@@ -169,7 +169,7 @@ class DiskFaultIT {
   }
 
   @Test
-  void unsyncedRenameIsFoundByDefaultAndShrunkToThatLoss() throws Exception {
+  void unsyncedRenameIsFoundByDefaultAndShrunkToThatLossAndRetested() throws Exception {
     Path campaign = writeCampaign("unsynced-rename", "power-loss");
     Result fuzz;
     int seed = 0;
@@ -201,6 +201,21 @@ class DiskFaultIT {
         .as(shrink.toString())
         .containsPattern("step \\d+ lost the renaming of checkpoint.tmp to checkpoint")
         .doesNotContain("of activity");
+
+    // One more write in each commit gives the rename another number among the unsynced changes.
+    Files.writeString(
+        campaign,
+        Files.readString(campaign)
+            .replace("target:", "target:\n  env: {LOGS_ACKNOWLEDGEMENTS: \"1\"}"));
+    assertThat(replayCase(campaign).exitCode()).isEqualTo(1);
+    assertThat(replayCase(writeCampaign(null, "power-loss")).exitCode()).isZero();
+  }
+
+  private Result replayCase(Path campaign) throws Exception {
+    try (Stream<Path> cases = Files.list(directory.resolve("out/cases"))) {
+      Path file = cases.filter(each -> each.toString().endsWith(".json")).findFirst().orElseThrow();
+      return runIsofarm(directory, "replay", file, "--campaign", campaign);
+    }
   }
 
   @Test

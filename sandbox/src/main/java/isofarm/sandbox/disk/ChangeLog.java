@@ -21,7 +21,7 @@ final class ChangeLog {
   private long sequence;
   private long committedSequence;
 
-  /** At least the number of saved sectors. */
+  /** At least the number of saved sectors, with those of deleted files. */
   private long sectorCountBound;
 
   long getSequence() {
@@ -64,7 +64,11 @@ final class ChangeLog {
     }
   }
 
-  private static int countSectors(Change change) {
+  private static long countSectors(Change change) {
+    if (change instanceof NameChange name
+        && name.removed() instanceof NameChange.RetainedFile file) {
+      return file.inode().countWrittenBytes() / SECTOR_SIZE;
+    }
     return change instanceof ContentChange content ? content.oldSectors.size() : 0;
   }
 

@@ -84,6 +84,10 @@ final class Inode {
     }
   }
 
+  long countWrittenBytes() {
+    return (long) writtenBlocks.cardinality() * PAGE_SIZE;
+  }
+
   /** Returns how many bytes can be written at {@code offset} without a free block. */
   long countAllocatedBytes(long offset) {
     return Math.max(0, (long) allocatedBlocks.nextClearBit(getBlock(offset)) * PAGE_SIZE - offset);

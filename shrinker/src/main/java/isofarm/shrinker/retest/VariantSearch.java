@@ -15,6 +15,7 @@ import isofarm.history.step.Action;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Step;
 import isofarm.history.step.Verb;
+import isofarm.shrinker.schedule.DiskFaultEdits;
 import isofarm.shrinker.schedule.Recording;
 import isofarm.shrinker.schedule.Reordering;
 import isofarm.shrinker.schedule.Schedule;
@@ -68,7 +69,10 @@ final class VariantSearch {
     test = SequentialTest.forAbsence(floor, MISS_PROBABILITY);
   }
 
-  /** Returns the variants that have the stored trigger: on other nodes, and with larger counts. */
+  /**
+   * Returns the variants that have the stored trigger: on other nodes, with larger counts, and at
+   * other calls.
+   */
   List<Variant> listEquivalentVariants() {
     List<Variant> variants =
         createVariants("the schedule with permuted nodes", listNodePermutations());
@@ -76,6 +80,10 @@ final class VariantSearch {
       variants.addAll(
           createVariants(
               Amplification.formatName(Amplification.FACTOR), Amplification.listSchedules(stored)));
+      variants.addAll(
+          createVariants(
+              "the schedule with a fault at another call, or with another loss",
+              DiskFaultEdits.listNeighbors(stored.schedule())));
     }
     return variants;
   }

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Edits of the steps that count calls, and of what a power loss drops. */
 public final class DiskFaultEdits {
@@ -16,6 +17,11 @@ public final class DiskFaultEdits {
   private static final int COUNTS_PER_STATEMENT = 4;
 
   private static final int MAX_STATEMENT_COUNT = 4;
+
+  /** A given damage of one file's latest write has about every fifth seed. */
+  private static final int NEIGHBOR_SEED_COUNT = 16;
+
+  private static final int MAX_NEIGHBOR_COUNT = 32;
 
   private DiskFaultEdits() {}
 
@@ -143,6 +149,52 @@ public final class DiskFaultEdits {
       }
     }
     return schedule.countSteps();
+  }
+
+  /**
+   * Returns {@code schedule} with other counts and losses in one of its last faults. Another build
+   * can make more or fewer calls, so the stored numbers may name other ones there.
+   */
+  public static List<Schedule> listNeighbors(Schedule schedule) {
+    List<Schedule> neighbors = new ArrayList<>();
+    for (int index = schedule.countSteps() - 1;
+        index >= 0 && neighbors.size() < MAX_NEIGHBOR_COUNT;
+        index--) {
+      Step step = schedule.getStep(index);
+      for (Action action :
+          listNeighbors(step).filter(each -> !each.equals(step.action())).toList()) {
+        neighbors.add(moveStep(schedule, index, action, index));
+      }
+    }
+    return neighbors;
+  }
+
+  private static Stream<Action> listNeighbors(Step step) {
+    if (step.action() instanceof Action.DiskError error) {
+      return listNearCounts(error.afterCallCount(), 0)
+          .mapToObj(
+              count -> new Action.DiskError(error.node(), error.kind(), count, error.callCount()));
+    }
+    if (!(step.action() instanceof Action.Kill kill)) {
+      return Stream.empty();
+    }
+    Action.Kill unrestricted = kill.withLoss(new DiskLoss(kill.loss().seed(), List.of()));
+    // Only the sandbox reports effects, and only there can a loss have a seed.
+    int seedCount = step.effects().isEmpty() ? 0 : NEIGHBOR_SEED_COUNT;
+    return Stream.concat(
+        Stream.concat(
+            Stream.of(unrestricted),
+            IntStream.range(0, seedCount)
+                .mapToObj(seed -> kill.withLoss(new DiskLoss(seed, List.of())))),
+        (kill.afterOutputCount() == 0
+                ? IntStream.empty()
+                : listNearCounts(kill.afterOutputCount(), 1))
+            .mapToObj(count -> unrestricted.withOutputCount(kill.countedOutput(), count)));
+  }
+
+  private static IntStream listNearCounts(int count, int minCount) {
+    return IntStream.rangeClosed(
+        Math.max(minCount, count - COUNTS_PER_STATEMENT), count + COUNTS_PER_STATEMENT);
   }
 
   /** Requires a power loss at {@code index}. */
