@@ -506,9 +506,7 @@ public final class Executor {
       }
       return;
     } else if (action instanceof Action.Sleep sleep && preemptions != null && !release.raced()) {
-      // A timer may fire at any time of the sleep, and its thread can be suspended only briefly.
-      var unused =
-          clock.sleepUntil(preemptions::hasNewHit, Duration.ofMillis(sleep.millis()).toNanos());
+      steps.setStep(stepIndex, new Step(0, preemptions.sleepUntilHit(sleep), Reply.OK, 0));
     } else if (action instanceof Action.Delay delay) {
       long startEventCount = clock.getEventCount();
       clock.sleepRunningMillis(release.raced() ? 0 : delay.millis());

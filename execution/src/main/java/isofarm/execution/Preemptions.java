@@ -1,5 +1,6 @@
 package isofarm.execution;
 
+import isofarm.history.step.PreemptionSteps;
 import isofarm.base.InvalidInputException;
 import isofarm.history.step.Action;
 import isofarm.history.step.Reply;
@@ -54,7 +55,9 @@ final class Preemptions implements ThreadControl {
   /** Those that were armed for the current step. */
   private final List<Preemption> armed = new ArrayList<>();
 
-  /** The latest time at which a thread may have been suspended. */
+  private boolean awaitsLocation;
+
+/** The latest time at which a thread may have been suspended. */
   private long suspendedNanos = Long.MIN_VALUE;
 
   private Preemptions(Preemptor preemptor, RoutingDriver driver) {
@@ -79,7 +82,8 @@ final class Preemptions implements ThreadControl {
 
   @Override
   public void armLocation(Action.Preempt preempt) {
-    resumeThread(preempt.id());
+    awaitsLocation = true;
+resumeThread(preempt.id());
     addPreemption(
         preempt.id(),
         preemptor.armLocation(ANY_NODE, preempt.location(), preempt.hitCount(), maxDuration));
@@ -113,8 +117,19 @@ final class Preemptions implements ThreadControl {
     return preemptionsById.values().stream().anyMatch(each -> each.getState() == State.SUSPENDED);
   }
 
-  /** Returns whether the current step has suspended a thread. */
-  boolean hasNewHit() {
+  /**
+   * Sleeps until a thread is suspended, which can stay so only briefly. Returns the time that has
+   * passed, which later steps keep if the preemption is removed.
+   */
+  Action.Sleep sleepUntilHit(Action.Sleep sleep) throws InterruptedException {
+    long startNanos = clock.getNanos();
+    int millis = sleep.millis() + (awaitsLocation ? PreemptionSteps.SLEEP_EXTENSION_MILLIS : 0);
+    return clock.sleepUntil(this::hasNewHit, TimeUnit.MILLISECONDS.toNanos(millis))
+        ? new Action.Sleep(1 + (int) TimeUnit.NANOSECONDS.toMillis(clock.getNanos() - startNanos))
+        : new Action.Sleep(millis);
+  }
+
+  private boolean hasNewHit() {
     for (Preemption preemption : armed) {
       if (preemption.getHit() != null) {
         return true;
@@ -131,6 +146,7 @@ final class Preemptions implements ThreadControl {
       }
     }
     armed.clear();
+ awaitsLocation = false;
   }
 
   void resumeThread(int id) {

@@ -1,5 +1,6 @@
 package isofarm.execution.replay;
 
+import isofarm.history.step.Reply;
 import static java.util.Objects.requireNonNull;
 
 import isofarm.execution.Executor;
@@ -113,7 +114,13 @@ public final class Relocation {
   private Survey surveyStep(Instance instance, List<Step> prefix, Action.Preempt preempt)
       throws InterruptedException {
     List<Hit> hits = new ArrayList<>();
-    ScheduleSource source = new ScheduleSource(prefix, ReplayObserver.NONE, false);
+    List<Step> steps = new ArrayList<>(prefix);
+ int anchorIndex = steps.size() - 2;
+ if (anchorIndex >= 0 && steps.get(anchorIndex).action() instanceof Action.Sleep sleep) {
+   Action extended = new Action.Sleep(sleep.millis() + PreemptionSteps.SLEEP_EXTENSION_MILLIS);
+   steps.set(anchorIndex, new Step(0, extended, Reply.OK, 0));
+ }
+ ScheduleSource source = new ScheduleSource(steps, ReplayObserver.NONE, false);
     source.observeLastPreemption(
         hit -> {
           if (hit.hitCount() <= Math.max(MAX_HIT_COUNT, preempt.hitCount())) {

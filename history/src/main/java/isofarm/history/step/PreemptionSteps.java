@@ -18,6 +18,12 @@ public final class PreemptionSteps {
 
   private static final Pattern PACKAGE_PATH = Pattern.compile("^[\\w.~/-]+/");
 
+  /**
+   * A sleep that precedes a preemption lasts until its hit, and at most this much longer than
+   * recorded. The timer is due at another time once earlier steps are gone.
+   */
+  public static final int SLEEP_EXTENSION_MILLIS = 5_000;
+
   private PreemptionSteps() {}
 
   public static boolean hasPreemption(List<Step> steps) {

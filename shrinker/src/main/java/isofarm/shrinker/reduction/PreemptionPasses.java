@@ -1,5 +1,7 @@
 package isofarm.shrinker.reduction;
 
+import isofarm.shrinker.schedule.FaultEdits;
+import isofarm.shrinker.trial.Neighborhood;
 import isofarm.history.proof.Anomaly;
 import isofarm.history.run.ReplayMode;
 import isofarm.history.step.Action;
@@ -27,7 +29,10 @@ public final class PreemptionPasses {
   private static final int SIMILAR_POINT_COUNT = 2;
 
   /** Each costs a start. Delta debugging finds the other ones. */
-  private static final int MAX_ISOLATED_COUNT = 12;
+  private static final int MAX_ISOLATED_COUNT = 8;
+
+ /** Among more, the needed one is seldom among those. */
+ private static final int MAX_SUSPENSION_COUNT = 32;
 
   private PreemptionPasses() {}
 
@@ -37,7 +42,7 @@ public final class PreemptionPasses {
    */
   static void isolatePreemption(Reduction reduction) throws InterruptedException {
     Recording current = reduction.getCurrent();
-    if (!current.schedule().hasPreemption() || listSuspensions(reduction).size() < 2) {
+    if (!current.schedule().hasPreemption() || listSuspensions(reduction).size() < 2 || listSuspensions(reduction).size() > MAX_SUSPENSION_COUNT) {
       return;
     }
     List<SingleSuspension> singles = SingleSuspension.listByRelevance(current, MAX_ISOLATED_COUNT);
@@ -75,6 +80,13 @@ public final class PreemptionPasses {
                 .toList();
     if (!missed.isEmpty()) {
       reduction.adoptCandidate(schedule.removeUnits(missed));
+    }
+  }
+
+  /** The removal of the steps between a run's many sleeps leaves them side by side. */
+  static void mergeSleeps(Reduction reduction) throws InterruptedException {
+    if (Neighborhood.hasMembers(reduction.getSchedule()) && reduction.getSchedule().isShort()) {
+      reduction.adoptCandidate(FaultEdits.mergeSleeps(reduction.getSchedule()));
     }
   }
 

@@ -19,7 +19,8 @@ public record Reducer(List<ReductionPass> passes) {
           List.of(
               PreemptionPasses::isolatePreemption,
               PreemptionPasses::removeMissedPreemptions,
-              SleepPasses::shortenSleeps,
+              PreemptionPasses::mergeSleeps,
+SleepPasses::shortenSleeps,
               UnitRemoval::removeUnits,
               DiskFaultPasses::simplifyFaults,
               Reducer::redirectReads,

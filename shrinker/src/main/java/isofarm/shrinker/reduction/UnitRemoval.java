@@ -1,5 +1,6 @@
 package isofarm.shrinker.reduction;
 
+import java.util.Comparator;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
@@ -40,6 +41,8 @@ public final class UnitRemoval {
   /** Where replays are costly, so few units are removed together or singly, and not in halves. */
   private static final int FEW_UNITS = 4;
 
+ private static final int MAX_RANGE_COUNT = 8;
+
   private static final Predicate<Unit> IS_CONCURRENT =
       root -> root.kind() == Unit.Kind.TRANSACTION && !root.isCited();
 
@@ -52,7 +55,10 @@ public final class UnitRemoval {
   /** Tries the removal of each unit, alone or in a chunk. */
   public static void removeUnits(Reduction reduction) throws InterruptedException {
     UnitRemoval removal = new UnitRemoval(reduction);
-    if (reduction.getCurrent().isCostly()) {
+    if (reduction.getSchedule().hasPreemption()) {
+ removal.removeRanges();
+ }
+ if (reduction.getCurrent().isCostly()) {
       removal.removeUncitedKeys();
     }
     removal.removeUncitedUnits();
@@ -84,6 +90,33 @@ public final class UnitRemoval {
     int size = (removal.listUnits(selector).size() + 1) / 2;
     removal.removeAtOnce(selector);
     removal.removeChunks(selector, Math.max(1, size));
+  }
+
+  /**
+   * Removes runs of consecutive units of all kinds, because a preemption belongs to the steps around
+   * it. The sleeps stay at first, so that the target's timers fire as before.
+   */
+  private void removeRanges() throws InterruptedException {
+    for (boolean keepsSleeps : List.of(true, false)) {
+      for (int partCount = 1; partCount <= MAX_RANGE_COUNT && !reduction.getSchedule().isShort(); partCount *= 2) {
+        int size = (listRangeUnits(keepsSleeps).size() + partCount - 1) / partCount;
+        for (int start = 0; size >= FEW_UNITS && start < listRangeUnits(keepsSleeps).size(); ) {
+          List<Unit> units = listRangeUnits(keepsSleeps);
+          start += adoptRemoval(units.subList(start, Math.min(units.size(), start + size))) ? 0 : size;
+        }
+      }
+    }
+  }
+
+  /** Omits the units that the proof's keys need in any case. */
+  private List<Unit> listRangeUnits(boolean keepsSleeps) {
+    Schedule schedule = reduction.getSchedule();
+    List<String> keys = reduction.getCurrent().listCitedKeys();
+    return reduction.listRoots().stream()
+        .filter(root -> !root.isCited() && !(keepsSleeps && schedule.getStep(root.getFirstIndex()).action() instanceof Action.Sleep))
+        .filter(root -> root.children().stream().noneMatch(child -> child.changesState() && keys.contains(schedule.getStep(child.getFirstIndex()).request().first())))
+        .sorted(Comparator.comparingInt(Unit::getFirstIndex))
+        .toList();
   }
 
   /** Most failures need no key outside their proof, which one replay shows. */

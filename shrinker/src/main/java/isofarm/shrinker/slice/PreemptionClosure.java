@@ -18,7 +18,7 @@ final class PreemptionClosure {
   /** A background thread can stay suspended for many rounds, most of which are unrelated. */
   private static final int MAX_INNER_STEP_COUNT = 80;
 
-  private static final int SHORT_SLEEP_MILLIS = 5_000;
+  private static final int SHORT_SLEEP_MILLIS = 2_500;
   private static final int LONG_SLEEP_MILLIS = 310_000;
 
   private final List<Step> steps;
@@ -75,18 +75,17 @@ final class PreemptionClosure {
   }
 
   /**
-   * Lengthens the sleeps that end at a preemption. The omitted steps took time, so the timer of its
+   * Lengthens the long sleeps that end at a preemption. The omitted steps took time, so the timer of its
    * thread can be due later now.
    */
   static Schedule extendSleeps(Schedule slice) {
     List<Step> steps = new ArrayList<>(slice.getSteps());
     for (Suspension suspension : Suspension.listSuspensions(steps)) {
       int index = suspension.anchorIndex();
-      if (index >= 0 && steps.get(index).action() instanceof Action.Sleep sleep) {
-        int millis = sleep.millis() <= SHORT_SLEEP_MILLIS ? SHORT_SLEEP_MILLIS : LONG_SLEEP_MILLIS;
-        steps.set(
+      if (index >= 0 && steps.get(index).action() instanceof Action.Sleep sleep && sleep.millis() > SHORT_SLEEP_MILLIS) {
+ steps.set(
             index,
-            ScheduleEditor.createStep(0, new Action.Sleep(Math.max(millis, sleep.millis()))));
+            ScheduleEditor.createStep(0, new Action.Sleep(Math.max(LONG_SLEEP_MILLIS, sleep.millis()))));
       }
     }
     return slice.withSteps(steps);

@@ -176,8 +176,22 @@ public final class SliceSearch {
   }
 
   private Optional<Recording> searchOwnProof(List<ReplayMode> modes) throws InterruptedException {
-    return finding.schedule().hasFault() ? searchFaultSlices() : searchPlainSlices(modes);
-  }
+    if (finding.schedule().hasFault()) {
+ return searchFaultSlices();
+ }
+ return finding.schedule().hasPreemption() ? searchPreemptionSlices() : searchPlainSlices(modes);
+ }
+
+ /**
+ * Each replay with a preemption is exact and takes a start, so neither another mode nor a repetition adds a chance. The whole history is known to fail.
+ */
+ private Optional<Recording> searchPreemptionSlices() throws InterruptedException {
+   HistorySlices slices = new HistorySlices(finding);
+   return runStages(
+       List.of(
+           new Stage(ReplayMode.ACCELERATED, Criterion.SAME_KEY, false, slices.listPreemptionSlices()),
+           new Stage(ReplayMode.ACCELERATED, Criterion.SAME_KEY, false, slices.listDenseSlices())));
+}
 
   /** Continues from {@code slice}, which is known to fail, within the budget of a sparse slice. */
   public Optional<Recording> resumeFrom(FailingSlice slice) throws InterruptedException {
@@ -297,12 +311,7 @@ public final class SliceSearch {
   /** Inserted background steps can trigger another bug, so they follow slices of similar cost. */
   private List<Supplier<Schedule>> listSparseSlices(HistorySlices slices, ReplayMode mode) {
     int fillerLimit = (int) scaleByEffort(FIRST_FILLER_LIMIT);
-    if (finding.schedule().hasPreemption()) {
-      // Each slice costs a start, and the edits below replace no preemption.
-      return Stream.of(slices.listPreemptionSlices(), slices.listSparseSlices())
-          .flatMap(List::stream)
-          .toList();
-    }
+    
     return Stream.of(
             addBatchedSlices(slices.listSparseSlices(), mode),
             slices.listTimerSlices(),
@@ -317,8 +326,7 @@ public final class SliceSearch {
 
   private List<Supplier<Schedule>> listDenseSlices(HistorySlices slices, ReplayMode mode) {
     UnaryOperator<Schedule> edit =
-        context.effort() == 0 && !finding.schedule().hasPreemption()
-            ? Rewrites::removeSleeps
+        context.effort() == 0 ? Rewrites::removeSleeps
             : slice -> slice;
     return addBatchedSlices(
         slices.listDenseSlices().stream()
@@ -332,7 +340,6 @@ public final class SliceSearch {
       List<Supplier<Schedule>> plain, ReplayMode mode) {
     boolean mayDiffer =
         context.target().features().contains(Feature.BATCH)
-            && !finding.schedule().hasPreemption()
             && (mode == ReplayMode.FRESH || finding.failure() instanceof TargetFailure);
     Stream<Supplier<Schedule>> batched =
         plain.stream().map(slice -> () -> Insertions.insertBatchStep(slice.get()));

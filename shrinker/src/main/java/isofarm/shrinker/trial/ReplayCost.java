@@ -1,5 +1,6 @@
 package isofarm.shrinker.trial;
 
+import isofarm.history.step.SandboxSteps;
 import isofarm.execution.replay.Replay;
 import isofarm.history.run.ReplayMode;
 
@@ -22,8 +23,14 @@ public record ReplayCost(
         replayCount + 1,
         freshReplayCount + (needsStart ? 1 : 0),
         statementCount + replay.steps().size(),
-        lockWaitCount
-            + replay.steps().stream().filter(step -> step.isBlocked() && !step.raced()).count());
+        lockWaitCount + countLockWaits(replay));
+  }
+
+  /** In the sandbox, the timeout that detects a wait takes no real time. */
+  private static long countLockWaits(Replay replay) {
+    return SandboxSteps.findSeed(replay.steps()).isPresent()
+        ? 0
+        : replay.steps().stream().filter(step -> step.isBlocked() && !step.raced()).count();
   }
 
   long countStatementEquivalents(int statementsPerLockWait) {
