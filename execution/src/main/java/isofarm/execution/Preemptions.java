@@ -1,8 +1,8 @@
 package isofarm.execution;
 
-import isofarm.history.step.PreemptionSteps;
 import isofarm.base.InvalidInputException;
 import isofarm.history.step.Action;
+import isofarm.history.step.PreemptionSteps;
 import isofarm.history.step.Reply;
 import isofarm.sandbox.preempt.Hit;
 import isofarm.sandbox.preempt.Preemption;
@@ -57,7 +57,7 @@ final class Preemptions implements ThreadControl {
 
   private boolean awaitsLocation;
 
-/** The latest time at which a thread may have been suspended. */
+  /** The latest time at which a thread may have been suspended. */
   private long suspendedNanos = Long.MIN_VALUE;
 
   private Preemptions(Preemptor preemptor, RoutingDriver driver) {
@@ -83,7 +83,7 @@ final class Preemptions implements ThreadControl {
   @Override
   public void armLocation(Action.Preempt preempt) {
     awaitsLocation = true;
-resumeThread(preempt.id());
+    resumeThread(preempt.id());
     addPreemption(
         preempt.id(),
         preemptor.armLocation(ANY_NODE, preempt.location(), preempt.hitCount(), maxDuration));
@@ -146,7 +146,7 @@ resumeThread(preempt.id());
       }
     }
     armed.clear();
- awaitsLocation = false;
+    awaitsLocation = false;
   }
 
   void resumeThread(int id) {

@@ -58,9 +58,13 @@ final class RacePolicy {
             && settings.clientCommand().isEmpty();
   }
 
+  boolean canPreempt(boolean hasSandbox) {
+    return hasSandbox || isAlwaysSandboxed;
+  }
+
   /** Spaces the racing runs evenly, so that a short campaign gets its share too. */
   RaceMode chooseMode(long seed, boolean hasSandbox) {
-    boolean canPreempt = hasSandbox || isAlwaysSandboxed;
+    boolean canPreempt = canPreempt(hasSandbox);
     // A lone run has no position in a campaign.
     long index = isFarm ? runCount++ : Math.floorMod(seed, Integer.MAX_VALUE);
     double defaultShare =

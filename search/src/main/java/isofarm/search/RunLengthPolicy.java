@@ -23,7 +23,14 @@ final class RunLengthPolicy {
   private static final double MINIMUM_RUN_SECONDS = 10;
 
   /** A race can depend on the state of background work, so a short history helps its reduction. */
-  private static final double MINIMUM_PREEMPTION_SECONDS = 6;
+  private static final double MINIMUM_PREEMPTION_SECONDS = 2;
+
+  private static final int FIRST_PREEMPTION_OPERATION_COUNT = 1_200;
+
+  /** These runs reach the background work of a larger store. */
+  private static final int LONGER_PREEMPTION_PERCENT = 15;
+
+  private static final int LONGER_PREEMPTION_FACTOR = 4;
 
   /** A slower target needs more time to amortize its connections and its JIT compiler. */
   private static final int AMORTIZING_OPERATION_COUNT = 100_000;
@@ -77,6 +84,11 @@ final class RunLengthPolicy {
     operationCount = DECAY * operationCount + feedback.operationCount();
   }
 
+  /** Returns the time of the latest runs, with their starts; 0 before the first. */
+  double computeMeanSeconds() {
+    return runCount == 0 ? 0 : (startSeconds + runSeconds) / runWeight;
+  }
+
   Duration estimateTime(RunLength length) {
     double seconds =
         runCount == 0 ? FIRST_RUN_SECONDS : length.operationCount() * runSeconds / operationCount;
@@ -108,7 +120,9 @@ final class RunLengthPolicy {
       return new RunLength(forcedCount, campaign.duration());
     }
     if (runCount == 0) {
-      return new RunLength(FIRST_OPERATION_COUNT, FIRST_TIME_LIMIT);
+      return new RunLength(
+          hasPreemptions ? FIRST_PREEMPTION_OPERATION_COUNT : FIRST_OPERATION_COUNT,
+          FIRST_TIME_LIMIT);
     }
     double seconds =
         Math.max(
@@ -117,6 +131,8 @@ final class RunLengthPolicy {
     double amortizingSeconds = AMORTIZING_OPERATION_COUNT * runSeconds / operationCount;
     if (!hasPreemptions) {
       seconds = Math.max(seconds, Math.min(amortizingSeconds, MAXIMUM_AMORTIZING_SECONDS));
+    } else if (random.drawChance(LONGER_PREEMPTION_PERCENT)) {
+      seconds *= LONGER_PREEMPTION_FACTOR;
     }
     double limit = (double) GROWTH_FACTOR * longestOperationCount;
     if (runCount >= RUNS_BEFORE_LONG_RUNS && random.drawChance(LONG_RUN_PERCENT)) {

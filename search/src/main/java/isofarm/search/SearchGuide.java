@@ -33,6 +33,7 @@ public final class SearchGuide {
   /** The other runs keep the default weights, so that no setting is ever excluded. */
   private static final int AVOIDING_PERCENT = 80;
 
+  private static final int MAX_PREEMPTION_RUN_COUNT = 12;
   private static final int STRESS_OPERATION_COUNT = 40_000;
   private static final Duration STRESS_TIME_LIMIT = Duration.ofSeconds(5);
 
@@ -49,6 +50,9 @@ public final class SearchGuide {
 
   private final BitSet patterns = new BitSet();
   private int spanLimit;
+
+  /** The preemption runs that still belong to the latest choice of that mode. */
+  private int remainingPreemptionRunCount;
 
   /** The measurements of the runs that started before the first one arrived, by failover time. */
   private final List<TargetTimeouts> measuredTimeouts = new ArrayList<>();
@@ -98,7 +102,7 @@ public final class SearchGuide {
     StrategyName strategy = StrategyName.parseName(settings.strategy());
     int sessionCount =
         random.drawInteger(settings.sessions().minimum(), settings.sessions().maximum());
-    RaceMode races = racePolicy.chooseMode(seed, hasSandbox);
+    RaceMode races = chooseRaceMode(seed, hasSandbox);
     RunMode mode = modePolicy.chooseMode(races, hasSandbox);
     RunLengthPolicy lengthPolicy = getLengthPolicy(races, mode);
     boolean avoidsKnownBugs = random.drawChance(AVOIDING_PERCENT);
@@ -135,6 +139,26 @@ public final class SearchGuide {
         sleepMillis,
         measuredTimeouts.isEmpty() ? null : measuredTimeouts.get(measuredTimeouts.size() / 2),
         mode);
+  }
+
+  /** Preemption runs are short, so several of them take the turn of one other run. */
+  private RaceMode chooseRaceMode(long seed, boolean hasSandbox) {
+    if (remainingPreemptionRunCount > 0 && racePolicy.canPreempt(hasSandbox)) {
+      remainingPreemptionRunCount--;
+      return RaceMode.PREEMPTIONS;
+    }
+    RaceMode races = racePolicy.chooseMode(seed, hasSandbox);
+    double ownSeconds = preemptionLengthPolicy.computeMeanSeconds();
+    if (races == RaceMode.PREEMPTIONS && ownSeconds > 0) {
+      double otherSeconds =
+          lengthPolicies.values().stream()
+              .mapToDouble(RunLengthPolicy::computeMeanSeconds)
+              .max()
+              .orElseThrow();
+      remainingPreemptionRunCount =
+          (int) Math.min(MAX_PREEMPTION_RUN_COUNT, Math.round(otherSeconds / ownSeconds)) - 1;
+    }
+    return races;
   }
 
   private Map<String, List<Integer>> addRaceWeights(

@@ -1,11 +1,11 @@
 package isofarm.execution.replay;
 
-import isofarm.history.step.Reply;
 import static java.util.Objects.requireNonNull;
 
 import isofarm.execution.Executor;
 import isofarm.history.step.Action;
 import isofarm.history.step.PreemptionSteps;
+import isofarm.history.step.Reply;
 import isofarm.history.step.SandboxSteps;
 import isofarm.history.step.Step;
 import isofarm.history.step.Suspension;
@@ -115,12 +115,12 @@ public final class Relocation {
       throws InterruptedException {
     List<Hit> hits = new ArrayList<>();
     List<Step> steps = new ArrayList<>(prefix);
- int anchorIndex = steps.size() - 2;
- if (anchorIndex >= 0 && steps.get(anchorIndex).action() instanceof Action.Sleep sleep) {
-   Action extended = new Action.Sleep(sleep.millis() + PreemptionSteps.SLEEP_EXTENSION_MILLIS);
-   steps.set(anchorIndex, new Step(0, extended, Reply.OK, 0));
- }
- ScheduleSource source = new ScheduleSource(steps, ReplayObserver.NONE, false);
+    int anchorIndex = steps.size() - 2;
+    if (anchorIndex >= 0 && steps.get(anchorIndex).action() instanceof Action.Sleep sleep) {
+      Action extended = new Action.Sleep(sleep.millis() + PreemptionSteps.SLEEP_EXTENSION_MILLIS);
+      steps.set(anchorIndex, new Step(0, extended, Reply.OK, 0));
+    }
+    ScheduleSource source = new ScheduleSource(steps, ReplayObserver.NONE, false);
     source.observeLastPreemption(
         hit -> {
           if (hit.hitCount() <= Math.max(MAX_HIT_COUNT, preempt.hitCount())) {

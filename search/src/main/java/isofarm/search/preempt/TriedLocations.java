@@ -1,7 +1,6 @@
 package isofarm.search.preempt;
 
 import isofarm.search.swarm.SeededRandom;
-import isofarm.search.workload.Conflict;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -9,8 +8,8 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * The preemptions that each location has had in a campaign. A run gets a Bloom filter of those that
- * have met the most conflicts, and prefers all others. Not thread-safe.
+ * The preemptions that each location has had in a campaign. A run gets a Bloom filter of the half
+ * that has had the most, and prefers all others. Not thread-safe.
  */
 public final class TriedLocations {
   /** The key of the filter among the weights of a run's parameters. */
@@ -55,13 +54,10 @@ public final class TriedLocations {
     }
   }
 
-  /**
-   * Returns the filter for the run of {@code seed}; empty until a location has met each conflict.
-   */
+  /** Returns the filter for the run of {@code seed}; empty before the first feedback. */
   public List<Integer> createFilter(long seed) {
     int[] words = new int[FILTER_WORD_COUNT];
     countsByHash.entrySet().stream()
-        .filter(each -> each.getValue() >= Conflict.ALL.size())
         .sorted(
             Map.Entry.<Integer, Integer>comparingByValue()
                 .reversed()

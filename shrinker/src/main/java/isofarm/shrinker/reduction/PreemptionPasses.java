@@ -1,7 +1,5 @@
 package isofarm.shrinker.reduction;
 
-import isofarm.shrinker.schedule.FaultEdits;
-import isofarm.shrinker.trial.Neighborhood;
 import isofarm.history.proof.Anomaly;
 import isofarm.history.run.ReplayMode;
 import isofarm.history.step.Action;
@@ -10,6 +8,7 @@ import isofarm.history.step.PreemptionSteps;
 import isofarm.history.step.Step;
 import isofarm.history.step.Suspension;
 import isofarm.shrinker.feature.WorkloadFeature;
+import isofarm.shrinker.schedule.FaultEdits;
 import isofarm.shrinker.schedule.Recording;
 import isofarm.shrinker.schedule.Schedule;
 import isofarm.shrinker.schedule.ScheduleEditor;
@@ -18,6 +17,7 @@ import isofarm.shrinker.schedule.Unit;
 import isofarm.shrinker.schedule.UnitTree;
 import isofarm.shrinker.trial.FailureMatcher;
 import isofarm.shrinker.trial.FailureMatcher.Criterion;
+import isofarm.shrinker.trial.Neighborhood;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -31,8 +31,8 @@ public final class PreemptionPasses {
   /** Each costs a start. Delta debugging finds the other ones. */
   private static final int MAX_ISOLATED_COUNT = 8;
 
- /** Among more, the needed one is seldom among those. */
- private static final int MAX_SUSPENSION_COUNT = 32;
+  /** Among more, the needed one is seldom among those. */
+  private static final int MAX_SUSPENSION_COUNT = 32;
 
   private PreemptionPasses() {}
 
@@ -42,7 +42,9 @@ public final class PreemptionPasses {
    */
   static void isolatePreemption(Reduction reduction) throws InterruptedException {
     Recording current = reduction.getCurrent();
-    if (!current.schedule().hasPreemption() || listSuspensions(reduction).size() < 2 || listSuspensions(reduction).size() > MAX_SUSPENSION_COUNT) {
+    if (!current.schedule().hasPreemption()
+        || listSuspensions(reduction).size() < 2
+        || listSuspensions(reduction).size() > MAX_SUSPENSION_COUNT) {
       return;
     }
     List<SingleSuspension> singles = SingleSuspension.listByRelevance(current, MAX_ISOLATED_COUNT);

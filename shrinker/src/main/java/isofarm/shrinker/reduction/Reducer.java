@@ -20,7 +20,7 @@ public record Reducer(List<ReductionPass> passes) {
               PreemptionPasses::isolatePreemption,
               PreemptionPasses::removeMissedPreemptions,
               PreemptionPasses::mergeSleeps,
-SleepPasses::shortenSleeps,
+              SleepPasses::shortenSleeps,
               UnitRemoval::removeUnits,
               DiskFaultPasses::simplifyFaults,
               Reducer::redirectReads,

@@ -20,9 +20,9 @@ final class SleepPasses {
 
   static void shortenSleeps(Reduction reduction) throws InterruptedException {
     Schedule start = reduction.getSchedule();
- if (start.hasPreemption() && !start.isShort()) {
-   return; // Most of its many sleeps go with the steps around them.
- }
+    if (start.hasPreemption() && !start.isShort()) {
+      return; // Most of its many sleeps go with the steps around them.
+    }
     for (int index = 0; Neighborhood.hasMembers(start) && index < start.countSteps(); index++) {
       if (start.getStep(index).action() instanceof Action.Sleep sleep
           && sleep.millis() >= MIN_SHORTENED_MILLIS

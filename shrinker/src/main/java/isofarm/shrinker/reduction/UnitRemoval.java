@@ -1,6 +1,5 @@
 package isofarm.shrinker.reduction;
 
-import java.util.Comparator;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
@@ -11,6 +10,7 @@ import isofarm.shrinker.schedule.Schedule;
 import isofarm.shrinker.schedule.Unit;
 import isofarm.shrinker.schedule.UnitTree;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -41,7 +41,7 @@ public final class UnitRemoval {
   /** Where replays are costly, so few units are removed together or singly, and not in halves. */
   private static final int FEW_UNITS = 4;
 
- private static final int MAX_RANGE_COUNT = 8;
+  private static final int MAX_RANGE_COUNT = 8;
 
   private static final Predicate<Unit> IS_CONCURRENT =
       root -> root.kind() == Unit.Kind.TRANSACTION && !root.isCited();
@@ -56,9 +56,9 @@ public final class UnitRemoval {
   public static void removeUnits(Reduction reduction) throws InterruptedException {
     UnitRemoval removal = new UnitRemoval(reduction);
     if (reduction.getSchedule().hasPreemption()) {
- removal.removeRanges();
- }
- if (reduction.getCurrent().isCostly()) {
+      removal.removeRanges();
+    }
+    if (reduction.getCurrent().isCostly()) {
       removal.removeUncitedKeys();
     }
     removal.removeUncitedUnits();
@@ -93,16 +93,19 @@ public final class UnitRemoval {
   }
 
   /**
-   * Removes runs of consecutive units of all kinds, because a preemption belongs to the steps around
-   * it. The sleeps stay at first, so that the target's timers fire as before.
+   * Removes runs of consecutive units of all kinds, because a preemption belongs to the steps
+   * around it. The sleeps stay at first, so that the target's timers fire as before.
    */
   private void removeRanges() throws InterruptedException {
     for (boolean keepsSleeps : List.of(true, false)) {
-      for (int partCount = 1; partCount <= MAX_RANGE_COUNT && !reduction.getSchedule().isShort(); partCount *= 2) {
+      for (int partCount = 1;
+          partCount <= MAX_RANGE_COUNT && !reduction.getSchedule().isShort();
+          partCount *= 2) {
         int size = (listRangeUnits(keepsSleeps).size() + partCount - 1) / partCount;
         for (int start = 0; size >= FEW_UNITS && start < listRangeUnits(keepsSleeps).size(); ) {
           List<Unit> units = listRangeUnits(keepsSleeps);
-          start += adoptRemoval(units.subList(start, Math.min(units.size(), start + size))) ? 0 : size;
+          start +=
+              adoptRemoval(units.subList(start, Math.min(units.size(), start + size))) ? 0 : size;
         }
       }
     }
@@ -113,8 +116,19 @@ public final class UnitRemoval {
     Schedule schedule = reduction.getSchedule();
     List<String> keys = reduction.getCurrent().listCitedKeys();
     return reduction.listRoots().stream()
-        .filter(root -> !root.isCited() && !(keepsSleeps && schedule.getStep(root.getFirstIndex()).action() instanceof Action.Sleep))
-        .filter(root -> root.children().stream().noneMatch(child -> child.changesState() && keys.contains(schedule.getStep(child.getFirstIndex()).request().first())))
+        .filter(
+            root ->
+                !root.isCited()
+                    && !(keepsSleeps
+                        && schedule.getStep(root.getFirstIndex()).action() instanceof Action.Sleep))
+        .filter(
+            root ->
+                root.children().stream()
+                    .noneMatch(
+                        child ->
+                            child.changesState()
+                                && keys.contains(
+                                    schedule.getStep(child.getFirstIndex()).request().first())))
         .sorted(Comparator.comparingInt(Unit::getFirstIndex))
         .toList();
   }

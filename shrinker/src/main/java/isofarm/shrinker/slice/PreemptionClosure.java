@@ -75,17 +75,20 @@ final class PreemptionClosure {
   }
 
   /**
-   * Lengthens the long sleeps that end at a preemption. The omitted steps took time, so the timer of its
-   * thread can be due later now.
+   * Lengthens the long sleeps that end at a preemption. The omitted steps took time, so the timer
+   * of its thread can be due later now.
    */
   static Schedule extendSleeps(Schedule slice) {
     List<Step> steps = new ArrayList<>(slice.getSteps());
     for (Suspension suspension : Suspension.listSuspensions(steps)) {
       int index = suspension.anchorIndex();
-      if (index >= 0 && steps.get(index).action() instanceof Action.Sleep sleep && sleep.millis() > SHORT_SLEEP_MILLIS) {
- steps.set(
+      if (index >= 0
+          && steps.get(index).action() instanceof Action.Sleep sleep
+          && sleep.millis() > SHORT_SLEEP_MILLIS) {
+        steps.set(
             index,
-            ScheduleEditor.createStep(0, new Action.Sleep(Math.max(LONG_SLEEP_MILLIS, sleep.millis()))));
+            ScheduleEditor.createStep(
+                0, new Action.Sleep(Math.max(LONG_SLEEP_MILLIS, sleep.millis()))));
       }
     }
     return slice.withSteps(steps);

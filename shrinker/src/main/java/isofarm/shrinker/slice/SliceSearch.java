@@ -67,6 +67,9 @@ public final class SliceSearch {
 
   private static final int LONG_SLEEP_MILLIS = 600;
 
+  private static final int MIN_PREEMPTION_SLICE_LIMIT = 300;
+  private static final int PREEMPTION_SLICE_DIVISOR = 4;
+
   /** If so many slices of one stage fail once but cannot be reduced, wider ones do no better. */
   private static final int CONTINUATION_LIMIT = 3;
 
@@ -177,21 +180,35 @@ public final class SliceSearch {
 
   private Optional<Recording> searchOwnProof(List<ReplayMode> modes) throws InterruptedException {
     if (finding.schedule().hasFault()) {
- return searchFaultSlices();
- }
- return finding.schedule().hasPreemption() ? searchPreemptionSlices() : searchPlainSlices(modes);
- }
+      return searchFaultSlices();
+    }
+    return finding.schedule().hasPreemption() ? searchPreemptionSlices() : searchPlainSlices(modes);
+  }
 
- /**
- * Each replay with a preemption is exact and takes a start, so neither another mode nor a repetition adds a chance. The whole history is known to fail.
- */
- private Optional<Recording> searchPreemptionSlices() throws InterruptedException {
-   HistorySlices slices = new HistorySlices(finding);
-   return runStages(
-       List.of(
-           new Stage(ReplayMode.ACCELERATED, Criterion.SAME_KEY, false, slices.listPreemptionSlices()),
-           new Stage(ReplayMode.ACCELERATED, Criterion.SAME_KEY, false, slices.listDenseSlices())));
-}
+  /**
+   * Each replay with a preemption is exact and takes a start, so neither another mode nor a
+   * repetition adds a chance. The whole history is known to fail.
+   */
+  private Optional<Recording> searchPreemptionSlices() throws InterruptedException {
+    HistorySlices slices = new HistorySlices(finding);
+    Schedule history = finding.schedule();
+    // A wider slice costs as much as the first removals from the history, and seldom fails.
+    int stepLimit =
+        Math.max(MIN_PREEMPTION_SLICE_LIMIT, history.countSteps() / PREEMPTION_SLICE_DIVISOR);
+    List<Supplier<Schedule>> narrow =
+        Stream.concat(slices.listPreemptionSlices().stream(), slices.listDenseSlices().stream())
+            .<Supplier<Schedule>>map(
+                slice ->
+                    () ->
+                        Optional.of(slice.get())
+                            .filter(each -> each.countSteps() <= stepLimit)
+                            .orElseGet(slices::sliceWithWriters))
+            .toList();
+    return runStages(
+        List.of(
+            new Stage(ReplayMode.ACCELERATED, Criterion.SAME_KEY, false, narrow),
+            new Stage(ReplayMode.ACCELERATED, Criterion.SAME_KEY, false, List.of(() -> history))));
+  }
 
   /** Continues from {@code slice}, which is known to fail, within the budget of a sparse slice. */
   public Optional<Recording> resumeFrom(FailingSlice slice) throws InterruptedException {
@@ -311,7 +328,7 @@ public final class SliceSearch {
   /** Inserted background steps can trigger another bug, so they follow slices of similar cost. */
   private List<Supplier<Schedule>> listSparseSlices(HistorySlices slices, ReplayMode mode) {
     int fillerLimit = (int) scaleByEffort(FIRST_FILLER_LIMIT);
-    
+
     return Stream.of(
             addBatchedSlices(slices.listSparseSlices(), mode),
             slices.listTimerSlices(),
@@ -325,9 +342,7 @@ public final class SliceSearch {
   }
 
   private List<Supplier<Schedule>> listDenseSlices(HistorySlices slices, ReplayMode mode) {
-    UnaryOperator<Schedule> edit =
-        context.effort() == 0 ? Rewrites::removeSleeps
-            : slice -> slice;
+    UnaryOperator<Schedule> edit = context.effort() == 0 ? Rewrites::removeSleeps : slice -> slice;
     return addBatchedSlices(
         slices.listDenseSlices().stream()
             .<Supplier<Schedule>>map(slice -> () -> edit.apply(slice.get()))

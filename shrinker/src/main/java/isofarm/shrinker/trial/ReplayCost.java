@@ -1,8 +1,8 @@
 package isofarm.shrinker.trial;
 
-import isofarm.history.step.SandboxSteps;
 import isofarm.execution.replay.Replay;
 import isofarm.history.run.ReplayMode;
+import isofarm.history.step.SandboxSteps;
 
 /**
  * The target resources that a sequence of replays used.
