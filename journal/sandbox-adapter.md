@@ -90,3 +90,10 @@ for absolute timers. `execution: auto` chooses the sandbox for `clock` and for n
 - Disk faults, preemptions and single delayed messages are no steps yet. `NodeDisk` and `ThreadScheduler` are their interfaces.
 - The memory of a sandboxed instance is not measured, so `max_instances` is not lowered for a large target.
 - `protocol: h2` needs a client without threads of its own.
+
+## The environment
+
+A sandboxed target first inherited three variables, so that all shells and workers gave one execution. Once campaigns mixed both modes, an independent
+model tester got a wrong answer in each direction: a target that synced its log only with an inherited variable was accused of a lost commit, and a
+bug behind such a variable passed. The target now inherits everything but the variables that identify a shell or a machine. The cost is that two
+environments can give two executions, which the search of a case's neighborhood already covers. Test: `SandboxIT.sandboxedTargetInheritsTheEnvironmentLikeANativeOne`.

@@ -43,7 +43,9 @@ class LanguagePreemptionTest {
     assertThat(
             ToolProvider.getSystemJavaCompiler().run(null, null, null, directory + "/Races.java"))
         .isZero();
-    options = SandboxOptions.ofSeed(1).withSharedPaths(List.of(directory));
+    options =
+        SandboxOptions.ofSeed(RaceProgram.SEED_WITHOUT_PRIORITIES)
+            .withSharedPaths(List.of(directory));
   }
 
   private static void runShell(String command) throws Exception {

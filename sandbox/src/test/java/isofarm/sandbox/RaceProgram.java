@@ -14,6 +14,9 @@ import java.util.function.Function;
 
 /** A command that prints 2, or 1 if a preemption makes it lose an update. */
 record RaceProgram(SandboxOptions options, List<String> command) {
+  /** Under priorities, a woken thread can also overtake the one that was suspended in an unlock. */
+  static final long SEED_WITHOUT_PRIORITIES = 4;
+
   static final long SUSPENSION_NANOS = 100 * MILLISECOND;
 
   /** {@code hit} is null and {@code frames} is empty if no thread was suspended. */

@@ -20,6 +20,8 @@ import java.util.regex.Matcher;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A bug that needs a restart, from the search to its exported script. */
@@ -28,15 +30,21 @@ class FaultCaseIT {
 
   @TempDir Path directory;
 
-  @Test
+  @ParameterizedTest
+  @ValueSource(strings = {"native", "auto"})
   @Tag("smoke")
-  void recoveryBugBecomesAMinimalCaseWithOneKill() throws Exception {
-    Path campaign = writeKillCampaign();
-    // The seed does not fix a run with faults, and one in eight has no sighting. At that rate,
+  void recoveryBugBecomesAMinimalCaseWithOneKill(String execution) throws Exception {
+    Path campaign = writeKillCampaign(execution);
+    // The seed does not fix a native run with faults, and one in eight has no sighting. At that
+    // rate,
     // fewer than 4 of 10 runs have one in 1 of 24,000 tests.
     int sightingRunCount = 0;
     for (int run = 0; run < 10 && sightingRunCount < 4; run++) {
-      Result fuzz = runSeed(campaign, sightingRunCount == 0 ? "fuzz" : "fuzz" + run);
+      Result fuzz =
+          runSeed(
+              campaign,
+              execution.equals("native") ? 1 : 1 + run,
+              sightingRunCount == 0 ? "fuzz" : "fuzz" + run);
       assertThat(fuzz.exitCode()).as(fuzz.stderr()).isIn(0, 1);
       sightingRunCount += fuzz.exitCode();
     }
@@ -75,8 +83,8 @@ class FaultCaseIT {
   @Test
   @ExpectedToFail(value = "known-22", withExceptions = AssertionError.class)
   void seedFixesTheScheduleOfARunWithKills() throws Exception {
-    Path campaign = writeKillCampaign();
-    runSeed(campaign, "first");
+    Path campaign = writeKillCampaign("native");
+    runSeed(campaign, 1, "first");
     // The first restart of the second run is slow, which lengthens the interval after it.
     List<String> slowCommand =
         new ArrayList<>(
@@ -93,7 +101,7 @@ class FaultCaseIT {
                 "command: .*",
                 Matcher.quoteReplacement(
                     "command: " + Json.MAPPER.writeValueAsString(slowCommand))));
-    runSeed(campaign, "second");
+    runSeed(campaign, 1, "second");
 
     assertThat(
             Files.mismatch(
@@ -101,14 +109,27 @@ class FaultCaseIT {
         .isEqualTo(-1);
   }
 
-  private Path writeKillCampaign() throws IOException {
+  private Path writeKillCampaign(String execution) throws IOException {
     return writeStandinCampaign(
-        directory, BUGGY_ENGINE, "serializable", "model: read-committed", "faults: [kill]");
+        directory,
+        BUGGY_ENGINE,
+        "serializable",
+        "model: read-committed",
+        "faults: [kill]",
+        "execution: " + execution);
   }
 
-  private Result runSeed(Path campaign, String outputDirectory) throws Exception {
+  private Result runSeed(Path campaign, int seed, String outputDirectory) throws Exception {
     return runIsofarm(
-        directory, "fuzz", campaign, "--seed", 1, "--operations", 2_000, "--out", outputDirectory);
+        directory,
+        "fuzz",
+        campaign,
+        "--seed",
+        seed,
+        "--operations",
+        2_000,
+        "--out",
+        outputDirectory);
   }
 
   private Path findFile(String subdirectory, String glob) throws IOException {

@@ -9,7 +9,12 @@ import com.fasterxml.jackson.databind.JsonNode;
 import isofarm.base.Json;
 import isofarm.cli.IsofarmProcess.Result;
 import isofarm.sandbox.Sandbox;
+import isofarm.standin.StandinCommand;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -51,6 +56,31 @@ class SandboxIT {
     assertThat(computeTraceHash(campaign, 1, "second")).isEqualTo(hash);
     assertThat(computeTraceHash(campaign, 2, "other")).isNotEqualTo(hash);
     assertThat(computeTraceHash(writeKillCampaign("native"), 1, "native").isNull()).isTrue();
+  }
+
+  @Test
+  void sandboxedTargetInheritsTheEnvironmentLikeANativeOne() throws Exception {
+    List<String> command =
+        new ArrayList<>(List.of("sh", "-c", "exec \"$@\" $STANDIN_OPTIONS", "sh"));
+    command.addAll(StandinCommand.build("--engine", "snapshot"));
+    Path campaign =
+        Files.writeString(
+            directory.resolve("campaign.yaml"),
+            "{target: {command: %s}, isolation: snapshot-isolation, execution: sandbox}"
+                .formatted(Json.MAPPER.writeValueAsString(command)));
+
+    Result result =
+        IsofarmProcess.runWithEnvironment(
+            directory,
+            Map.of("STANDIN_OPTIONS", "--bug lost-update"),
+            "fuzz",
+            campaign,
+            "--seed=1",
+            "--operations=2000",
+            "--out=out");
+
+    assertThat(result.exitCode()).as(result.toString()).isEqualTo(1);
+    assertThat(readJson("out/run.json").required("trace_hash").isTextual()).isTrue();
   }
 
   @Test

@@ -7,16 +7,21 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
 
 /** One sandbox, with what its nodes and their clients share. */
 final class SandboxHost implements AutoCloseable {
-  /** Other variables differ between shells and workers, and would change the execution. */
-  private static final List<String> INHERITED_VARIABLES =
-      List.of("JAVA_HOME", "LD_LIBRARY_PATH", "PATH");
+  /**
+   * These identify a shell, a login, a machine or its temporary directory. They configure no
+   * target, and would only make executions differ.
+   */
+  private static final Pattern OMITTED_VARIABLE =
+      Pattern.compile(
+          "_|(OLD)?PWD|SHLVL|TMPDIR|TERM|LS_COLORS|LC_.*|HOSTNAME|SSH_.*|XDG_SESSION_.*"
+              + "|INVOCATION_ID|JOURNAL_STREAM|SYSTEMD_EXEC_PID|ISOFARM_(PROGRAM|CONFIG|TRIAGE_LOG)");
 
   private final SandboxLauncher launcher;
   private final Sandbox sandbox;
@@ -30,13 +35,13 @@ final class SandboxHost implements AutoCloseable {
     channels = new ChannelSet(clock);
   }
 
-  /** Returns the variables that each command gets besides {@code target.env}. */
+  /** Returns the variables that each command inherits, as a native one does. */
   static Map<String, String> createEnvironment() {
     Map<String, String> environment = new TreeMap<>(System.getenv());
-    environment.keySet().retainAll(INHERITED_VARIABLES);
+    environment.keySet().removeIf(OMITTED_VARIABLE.asMatchPredicate());
     // A suspended goroutine keeps its processor, so with one no other goroutine would run.
-    environment.put("GOMAXPROCS", "4");
-    environment.put("HOME", "/tmp");
+    environment.putIfAbsent("GOMAXPROCS", "4");
+    // This replaces the LC_ALL of bin/isofarm, which would override a locale in target.env.
     environment.put("LANG", "C.UTF-8");
     return environment;
   }
