@@ -100,3 +100,18 @@ It also found two false passes in the gate alone:
 - A finding without counted replays counted as intermittent, so an added bug that never replays could hide behind the duplicate of a reliable one. The oracle had excused every shared
   fingerprint. Such a finding now takes the counts of its successor or of its cause, and the oracle excuses only intermittent bugs. On real nights, a flood also leaves findings that
   were never replayed. They explain a reduced failure only if the waived build has no reduced finding with that fingerprint.
+
+### What further nights showed
+
+| Sequence | Wrong result | Fix |
+|---|---|---|
+| A reliable lost update is accepted, and a second one is added in 1% of the conflicts. | Exit code 0 in both of two attempts, the second after the fix above. A duplicate counted as intermittent if any finding of its cause did, and so did each finding of a race run. | The best case of a cause decides, unless the finding's own replays were intermittent. The third attempt gave exit code 1. |
+| That second bug is then fixed. | Exit code 3 on every night, because the first bug's sightings restarted the lapse. | Where a reliable cause has the fingerprint, a second count restarts only at stored findings without such a cause. It assumes one run with a sighting, since the counted runs are mostly the other bug's. |
+| A bug of recovery is muted. | Exit code 1 in one of two nights: the loss showed through an `APPEND` after the restart, which became a condition and so a second cause. | The search for the first incorrect read skipped schedules with faults. It now tries a `GET` in place of each such `APPEND`. Observing every prefix would take a restart each. |
+| A worker's directory lies below the campaign file. | The build could not be stored if a file named `pid` vanished during the recording. | A deleted file that the target did not open is left out. |
+
+One race can still have two causes, a suspended thread in the sandbox and a race of two statements in a native run. Muting one does not cover the other.
+The gate cannot know that they are one bug, and a rule that covers whatever the muted build also fails would hide that build's other bugs.
+
+These sequences gave the right exit codes: splits, deletions of all findings of a muted or accepted build, a cancelled night and its retry, a drain timeout, a data directory
+of format 4, and a muted kill bug and a muted race on two workers of which one could not use the sandbox.

@@ -1,12 +1,15 @@
 package isofarm.verdict;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +19,8 @@ final class FindingIndex {
   private final Map<String, FindingHistory> historiesById = new LinkedHashMap<>();
   private final Map<String, List<FindingHistory>> historiesByKey = new HashMap<>();
   private final Map<String, List<FindingHistory>> historiesByFingerprint = new HashMap<>();
+  private final Set<String> reliableKeys = new HashSet<>();
+  private final Map<String, Optional<BitSet>> unexplainedPositions = new HashMap<>();
 
   FindingIndex(GateInput input, CampaignSequence campaigns) {
     Map<String, List<Replay>> replaysBySchedule =
@@ -29,6 +34,9 @@ final class FindingIndex {
       historiesByFingerprint
           .computeIfAbsent(finding.fingerprint(), unused -> new ArrayList<>())
           .add(history);
+      if (history.isReliable(history.origin.build())) {
+        reliableKeys.add(formatKey(finding));
+      }
     }
   }
 
@@ -57,6 +65,31 @@ final class FindingIndex {
 
   List<FindingHistory> listByFingerprint(String fingerprint) {
     return historiesByFingerprint.getOrDefault(fingerprint, List.of());
+  }
+
+  /**
+   * If a cause with a reliable case has {@code fingerprint}, returns the positions of the campaigns
+   * that stored this fingerprint without such a cause.
+   */
+  Optional<BitSet> findUnexplainedPositions(String fingerprint) {
+    return unexplainedPositions.computeIfAbsent(fingerprint, this::computeUnexplainedPositions);
+  }
+
+  private Optional<BitSet> computeUnexplainedPositions(String fingerprint) {
+    BitSet positions = new BitSet();
+    boolean isShared = false;
+    for (FindingHistory history : listByFingerprint(fingerprint)) {
+      if (hasReliableCause(findSuccessor(history).orElse(history).finding)) {
+        isShared = true;
+      } else {
+        positions.set(history.originPosition);
+      }
+    }
+    return isShared ? Optional.of(positions) : Optional.empty();
+  }
+
+  private boolean hasReliableCause(FindingFacts finding) {
+    return finding.cause() != null && reliableKeys.contains(formatKey(finding));
   }
 
   /** Returns the findings with the cause of {@code finding}, or its fingerprint if one has none. */

@@ -30,7 +30,7 @@ public final class Gate {
   private Gate(GateInput input, int campaignIndex) {
     campaigns = new CampaignSequence(input.campaigns(), campaignIndex);
     findings = new FindingIndex(input, campaigns);
-    lapses = new LapseRule(campaigns, input.searchComparison());
+    lapses = new LapseRule(campaigns, findings, input.searchComparison());
     waivers =
         new WaiverSet(
             input.waivers(),

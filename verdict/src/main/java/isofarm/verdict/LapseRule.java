@@ -4,6 +4,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Decides when fuzzing has replaced the retest of a finding that replay cannot decide. */
@@ -17,6 +18,7 @@ final class LapseRule {
   private static final int RETIREMENT_CAMPAIGN_COUNT = 3;
 
   private final CampaignSequence campaigns;
+  private final FindingIndex findings;
   private final SearchComparison comparison;
   private final Map<Integer, long[]> commitCountsByOrigin = new HashMap<>();
   private final Map<FindingHistory, BitSet> closedPositions = new HashMap<>();
@@ -24,11 +26,16 @@ final class LapseRule {
   private final boolean isStrict;
   private @Nullable LapseRule strictRule;
 
-  LapseRule(CampaignSequence campaigns, SearchComparison comparison) {
-    this(campaigns, comparison, false);
+  LapseRule(CampaignSequence campaigns, FindingIndex findings, SearchComparison comparison) {
+    this(campaigns, findings, comparison, false);
   }
 
-  private LapseRule(CampaignSequence campaigns, SearchComparison comparison, boolean isStrict) {
+  private LapseRule(
+      CampaignSequence campaigns,
+      FindingIndex findings,
+      SearchComparison comparison,
+      boolean isStrict) {
+    this.findings = findings;
     this.campaigns = campaigns;
     this.comparison = comparison;
     this.isStrict = isStrict;
@@ -40,7 +47,7 @@ final class LapseRule {
    */
   LapseRule getStrictRule() {
     if (strictRule == null) {
-      strictRule = new LapseRule(campaigns, comparison, true);
+      strictRule = new LapseRule(campaigns, findings, comparison, true);
     }
     return strictRule;
   }
@@ -108,19 +115,31 @@ final class LapseRule {
    * again, at the rate of runs with a sighting in its own campaign.
    */
   BitSet listLapsedPositions(FindingHistory history) {
+    String fingerprint = history.finding.fingerprint();
+    BitSet positions =
+        listLapsedPositions(
+            history,
+            Math.max(1, history.origin.sightingRunCounts().getOrDefault(fingerprint, 1L)),
+            position ->
+                campaigns.getCampaign(position).sightingRunCounts().containsKey(fingerprint));
+    // The sightings of another, reliable bug with this fingerprint would prevent a lapse for ever.
+    // Only the stored findings tell the two apart, and only one run is known to have shown this
+    // one.
+    findings
+        .findUnexplainedPositions(fingerprint)
+        .ifPresent(unexplained -> positions.or(listLapsedPositions(history, 1, unexplained::get)));
+    return positions;
+  }
+
+  private BitSet listLapsedPositions(
+      FindingHistory history, long runCount, IntPredicate isSighted) {
     long[] commitCounts =
         commitCountsByOrigin.computeIfAbsent(history.originPosition, this::listCommitCounts);
-    String fingerprint = history.finding.fingerprint();
-    double neededCount =
-        Math.max(1, history.origin.commitCount())
-            * computeLapseFactor(
-                Math.max(1, history.origin.sightingRunCounts().getOrDefault(fingerprint, 1L)));
+    double neededCount = Math.max(1, history.origin.commitCount()) * computeLapseFactor(runCount);
     BitSet positions = new BitSet();
     long commitCount = 0;
     for (int position = history.originPosition + 1; position < commitCounts.length; position++) {
-      boolean hasFailed =
-          history.failingPositions.get(position)
-              || campaigns.getCampaign(position).sightingRunCounts().containsKey(fingerprint);
+      boolean hasFailed = history.failingPositions.get(position) || isSighted.test(position);
       commitCount = hasFailed ? 0 : commitCount + commitCounts[position];
       positions.set(position, commitCount >= neededCount);
     }

@@ -117,7 +117,8 @@ final class NightOracle {
         return Optional.of(Observation.LIMIT_WAIVED_FINGERPRINT);
       }
       return Optional.of(
-          !finding.campaign.build.equals(campaign.build) && hasLapsed(finding, campaign)
+          !finding.campaign.build.equals(campaign.build)
+                  && (hasLapsed(finding, campaign) || wasMissedInThreeNights(finding, campaign))
               ? Observation.LIMIT_LAPSE
               : Observation.FALSE_PASS);
     }
@@ -263,6 +264,26 @@ final class NightOracle {
       }
     }
     return expectedCount >= 3;
+  }
+
+  /** Beside a bug that replays and has the same fingerprint, only stored findings count. */
+  private boolean wasMissedInThreeNights(Finding finding, Campaign campaign) {
+    List<Finding> peers =
+        farm.findings.values().stream()
+            .filter(each -> sharesKey(each.getBug(), finding.getBug()))
+            .toList();
+    long commitCount = 0;
+    for (Campaign later : farm.campaigns.subList(finding.campaign.index + 1, campaign.index + 1)) {
+      if (later.build.equals(finding.campaign.build)
+          || peers.stream()
+              .anyMatch(each -> each.campaign == later && !each.getBug().isReplayable())) {
+        commitCount = 0;
+      } else if (later.searchWidth >= finding.campaign.searchWidth) {
+        commitCount += later.commitCount;
+      }
+    }
+    return commitCount >= 3 * finding.campaign.commitCount
+        && peers.stream().anyMatch(each -> each.getBug().isReplayable());
   }
 
   /**
