@@ -177,6 +177,9 @@ async def serve_connection(reader, writer):
             writer.write(session.execute_request(words[0].upper(), words[1:]))
     except (ConnectionError, EOFError):
         writer.close()
+    except OSError:
+        # After a failed creation of a segment, for example, the store has no valid descriptor.
+        os._exit(1)
 
 
 async def run_server():

@@ -30,6 +30,10 @@ final class DiskOutage {
   /** A recovery repairs, rewrites and syncs several files. */
   private static final int RECOVERY_WORK_COUNT = 12;
 
+  // The steps of the main stream that may lead to a flush or a compaction.
+  private static final int MIN_LOAD_STEP_COUNT = 100;
+  private static final int MAX_LOAD_STEP_COUNT = 1_500;
+
   private final FaultRun run;
   private final Load load;
   private final Script script;
@@ -105,7 +109,11 @@ final class DiskOutage {
     if (isRecovering) {
       addRecoveryWaits();
     }
-    addWork(workCount, output == Output.RENAME || output == Output.DELETION);
+    boolean needsTask = output == Output.RENAME || output == Output.DELETION;
+    addWork(workCount, needsTask);
+    if (needsTask && !isRecovering) {
+      addLoadUntilKill();
+    }
     if (output == null) {
       nodes.forEach(node -> script.addAction(drawKill(node, losesPower)));
     }
@@ -170,6 +178,25 @@ final class DiskOutage {
       }
       load.addProgramSteps();
     }
+  }
+
+  /** A target without tasks renames and deletes files only once it has enough data or time. */
+  private void addLoadUntilKill() {
+    int stepLimit = random.drawLogUniform(MIN_LOAD_STEP_COUNT, MAX_LOAD_STEP_COUNT);
+    int sleepMillis = random.drawLogUniform(MAX_SLEEP_MILLIS / 10, MAX_SLEEP_MILLIS);
+    script.addInstruction(
+        () -> {
+          int closedCount = load.getClosedReplyCount();
+          script.addLoop(
+              stepLimit / MIN_LOAD_STEP_COUNT,
+              () -> {
+                script.addLoop(
+                    MIN_LOAD_STEP_COUNT,
+                    () -> load.getClosedReplyCount() == closedCount && load.advanceMain());
+                script.addAction(new Action.Sleep(sleepMillis));
+                return load.getClosedReplyCount() == closedCount && !load.isMainFinished();
+              });
+        });
   }
 
   private Request drawTask() {

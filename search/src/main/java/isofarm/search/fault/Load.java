@@ -43,6 +43,7 @@ final class Load {
   private final SideRounds sideRounds;
   private final SeededRandom random;
   private boolean isMainFinished;
+  private int closedReplyCount;
 
   Load(
       StatementSource mainSource,
@@ -283,7 +284,12 @@ final class Load {
     return Stream.of(programs, heldPrograms, rounds).flatMap(List::stream).toList();
   }
 
+  int getClosedReplyCount() {
+    return closedReplyCount;
+  }
+
   void acceptReply(int session, Reply reply) {
+    closedReplyCount += reply.equals(Reply.CLOSED) ? 1 : 0;
     Connection connection = connections.getConnection(session);
     requireNonNull(connection.owner).acceptReply(connection, reply);
   }
