@@ -11,6 +11,8 @@
 It gave two false alarms, both from code that took every kill for immediate. A node that died during the handshake after its start was reported as
 "stopped accepting connections". And a `COMMIT` that followed a `kill` step counted as never sent, so its surviving write was an aborted read.
 
+A third came from PostgreSQL, which refuses to start if a kill has left `postmaster.pid` empty. An operator removes that file, and so does the adapter.
+
 ## Message faults
 
 Both need `partition`: without it, a campaign promises nothing about a network that holds or drops traffic. A reset with lost messages already existed as a counted
@@ -41,6 +43,9 @@ a seed's sleeps differ between runs.
 
 The sleep is the existing build-up, so up to 40 rounds are open across it. Half of the lengths are drawn, because the longest one ends every transaction of a target with a
 lifetime limit, and hides its shorter timers. The reducer divides a long sleep, starting from the short end, where a miss is cheap.
+
+Faults first lasted up to 10 minutes. That reported a node that exits when its lease has expired, which is correct. They now end at `statement_timeout`, which a native
+measurement can reach too, and which the campaign states. Excusing the exit would also have excused a failed assertion after a long pause.
 
 I first wanted to excuse errors by the age of a transaction. That would also have excused a refusal after every outage of a second. The excuse now starts at a sleep
 step, and covers one transaction of each session. The inference of a lifetime limit, which counts steps, ignores transactions that span a sleep.

@@ -2,7 +2,9 @@
 
 Arguments: port, then an option. With "timeouts", it refuses old transactions and closes idle
 connections, which is correct. With "purge", it forgets conflicts after half an hour, which is not.
+With "lease", it exits after a pause of half a minute, which is correct.
 """
+import os
 import socketserver
 import sys
 import threading
@@ -68,4 +70,15 @@ class Server(socketserver.ThreadingTCPServer):
     request_queue_size = 512
 
 
+def renew_lease() -> None:
+    renewal_time = time.monotonic()
+    while True:
+        time.sleep(5)
+        previous_time, renewal_time = renewal_time, time.monotonic()
+        if renewal_time - previous_time > 30:
+            os._exit(1)
+
+
+if option == "lease":
+    threading.Thread(target=renew_lease, daemon=True).start()
 Server(("127.0.0.1", int(port)), Handler).serve_forever(poll_interval=600)

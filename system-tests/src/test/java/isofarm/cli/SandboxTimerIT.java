@@ -21,7 +21,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Sandboxed runs without faults reach timers of minutes and hours. */
+/** Sandboxed runs reach timers of minutes and hours, but not during a fault. */
 class SandboxTimerIT {
   private static final Path SERVER = Path.of("src/test/resources/timer_server.py").toAbsolutePath();
   private static final int HALF_HOUR_MILLIS = 1_800_000;
@@ -33,13 +33,18 @@ class SandboxTimerIT {
     assumeThat(Sandbox.findUnavailabilityCause()).isEmpty();
   }
 
-  /** Fuzzes successive seeds until one sleeps for half an hour, and returns that run's result. */
-  private Result fuzzUntilLongSleep(String option) throws Exception {
+  private void writeCampaign(String option, String faults) throws Exception {
     Files.writeString(
         directory.resolve("campaign.yaml"),
-        "isolation: serializable\nexecution: sandbox\ntarget:\n  command: "
+        "isolation: serializable\nexecution: sandbox\nfaults: [%s]\ntarget:\n  command: "
+                .formatted(faults)
             + Json.MAPPER.writeValueAsString(
                 List.of("python3", SERVER.toString(), "{port}", option)));
+  }
+
+  /** Fuzzes successive seeds until one sleeps for half an hour, and returns that run's result. */
+  private Result fuzzUntilLongSleep(String option) throws Exception {
+    writeCampaign(option, "");
     for (int seed = 1; seed <= 10; seed++) {
       Result result =
           runIsofarm(
@@ -88,6 +93,19 @@ class SandboxTimerIT {
     assertThat(shrunk.counterexample().steps().get(0).action()).isInstanceOf(Action.Seed.class);
     assertThat(findLongestSleep(shrunk.counterexample().steps()))
         .isBetween(HALF_HOUR_MILLIS, 7 * HALF_HOUR_MILLIS);
+  }
+
+  @Test
+  void pauseDoesNotOutlastALeaseOfSeveralStatementTimeouts() throws Exception {
+    writeCampaign("lease", "pause");
+
+    for (int seed = 1; seed <= 3; seed++) {
+      Result result =
+          runIsofarm(
+              directory, "fuzz", "campaign.yaml", "--seed", seed, "--operations=3000", "--out=run");
+
+      assertThat(result.exitCode()).as(result.toString()).isZero();
+    }
   }
 
   private Path findFile(String subdirectory, String glob) throws Exception {

@@ -32,9 +32,6 @@ final class OutageTimer {
 
   private static final int LONG_WAIT_PERCENT = 15;
 
-  /** Ten minutes. A cluster may need an operator for a member that has been away for hours. */
-  private static final int MAX_LONG_WAIT_MILLIS = 600_000;
-
   private final Load load;
   private final Script script;
   private final FaultState state;
@@ -155,16 +152,23 @@ final class OutageTimer {
   /**
    * Waits until the longest timeout that the target has shown has expired. In virtual time, some
    * waits also outlast timers that no reply shows, such as a lease or the removal of a member.
+   * These end at the statement timeout, as a measurement does: a correct node may exit after a
+   * longer absence.
    */
   void addTimeoutWait(SeededRandom random) {
     int millis = getTimeouts().longestMillis() * 5 / 4;
     addSleepUntil(millis);
     if (state.isSandboxed()
-        && millis < MAX_LONG_WAIT_MILLIS
+        && millis < statementTimeoutMillis
         && random.drawChance(LONG_WAIT_PERCENT)) {
-      int drawnMillis = random.drawLogUniform(millis, MAX_LONG_WAIT_MILLIS);
+      int drawnMillis = random.drawLogUniform(millis, statementTimeoutMillis);
       script.addInstruction(
-          () -> addSleepUntil(getFaultMillis() + state.reserveSleepMillis(drawnMillis)));
+          () -> {
+            int remainingMillis = drawnMillis - getFaultMillis();
+            if (remainingMillis > 0) {
+              addSleepUntil(getFaultMillis() + state.reserveSleepMillis(remainingMillis));
+            }
+          });
     }
   }
 
