@@ -95,9 +95,10 @@ public final class ModeSelector {
       T result = attempt.executeRun(parameters);
       resetErrorCount();
       return result;
-    } catch (UnattributedFailureException e) {
-      throw e;
     } catch (InconclusiveException | InvalidInputException e) {
+      if (e instanceof UnattributedFailureException && !SandboxErrors.isUnsupported(e)) {
+        throw e;
+      }
       recordError(e);
       return attempt.executeRun(parameters.withoutSandbox());
     }

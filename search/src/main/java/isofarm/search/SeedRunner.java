@@ -1,5 +1,7 @@
 package isofarm.search;
 
+import isofarm.execution.replay.SandboxControl;
+import isofarm.history.proof.TargetFailure;
 import isofarm.base.InconclusiveException;
 import isofarm.base.TimeSource;
 import isofarm.checker.Checker;
@@ -191,12 +193,7 @@ public final class SeedRunner {
       runTime = Duration.ofNanos(TimeSource.SYSTEM.getNanos() - startNanos);
       auditWrites(checked);
       executor.checkRefusedCommits();
-      UnknownOutcomeCheck.checkRun(
-          instance,
-          executor,
-          () -> {
-            var unused = listener.acceptProgress(generator.summarizeCounts());
-          });
+      UnknownOutcomeCheck.checkRun(instance, executor, this::reportProgress);
       reportTargetFailures(executor.getSteps());
     } catch (InconclusiveException e) {
       // The steps since the latest check precede the cause, so their failures count.
@@ -302,7 +299,7 @@ public final class SeedRunner {
     return stepCount * (stepCount < SPARSE_STEP_COUNT ? 2 : SPARSE_GROWTH_FACTOR);
   }
 
-  private CheckedPrefix checkPrefix(List<Step> steps) {
+  private CheckedPrefix checkPrefix(List<Step> steps) throws InterruptedException {
     Map<Failure, Integer> prefixLengths =
         new LinkedHashMap<>(segments.checkSegments(steps, generator.takeClearingSteps()));
     History history = StepTabulator.tabulateSteps(steps);
@@ -322,15 +319,20 @@ public final class SeedRunner {
     return new CheckedPrefix(steps.size(), history, anomalies);
   }
 
-  private void reportTargetFailures(List<Step> steps) {
-    executor
-        .getStepCountsByFailure()
-        .forEach(
-            (failure, stepCount) -> {
-              if (reportedSightings.add(new SightingKey(failure.signature(), List.of()))) {
-                reportFailures(steps.subList(0, stepCount), Map.of(failure, stepCount));
-              }
-            });
+  private void reportTargetFailures(List<Step> steps) throws InterruptedException {
+    for (Map.Entry<TargetFailure, Integer> entry : executor.getStepCountsByFailure().entrySet()) {
+      TargetFailure failure = entry.getKey();
+      if (reportedSightings.add(new SightingKey(failure.signature(), List.of()))) {
+        List<Step> prefix = steps.subList(0, entry.getValue());
+        SandboxControl.checkFailure(instance, prefix, failure, this::reportProgress);
+        reportFailures(prefix, Map.of(failure, prefix.size()));
+      }
+    }
+  }
+
+  /** For work that must finish even if the campaign ends. */
+  private void reportProgress() {
+    var unused = listener.acceptProgress(generator.summarizeCounts());
   }
 
   /** Adds the source frames of each preemption, which only a failure is worth. */

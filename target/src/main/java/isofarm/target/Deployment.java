@@ -117,8 +117,9 @@ public interface Deployment extends FaultController, AutoCloseable {
    */
   void checkInterruptions();
 
-  /** Called for each acknowledged commit, which shows that the nodes still work. */
-  default void recordCommit() {}
+  default RefusedFeatures getRefusedFeatures() {
+    return RefusedFeatures.NONE;
+  }
 
   /** Lists the host's identifiers of the live processes. A kill starts from the latest listing. */
   List<Long> listProcessIds();

@@ -32,6 +32,7 @@ public final class Instance implements AutoCloseable {
 
   private final Driver driver;
   private final @Nullable Deployment deployment;
+  private @Nullable Target target;
   private boolean isResetForbidden;
   private UnknownOutcomeRates unknownOutcomeRates = new UnknownOutcomeRates();
 
@@ -122,8 +123,18 @@ public final class Instance implements AutoCloseable {
     return unknownOutcomeRates;
   }
 
-  void setUnknownOutcomeRates(UnknownOutcomeRates rates) {
+  /** Returns null unless a {@link Target} has started this instance. */
+  public @Nullable Target getTarget() {
+    return target;
+  }
+
+  void setTarget(Target starter, UnknownOutcomeRates rates) {
+    target = starter;
     unknownOutcomeRates = rates;
+  }
+
+  public RefusedFeatures getRefusedFeatures() {
+    return deployment == null ? RefusedFeatures.NONE : deployment.getRefusedFeatures();
   }
 
   /** Protects the keys of an attached server from {@link #resetData}. */

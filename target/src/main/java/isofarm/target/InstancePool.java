@@ -1,5 +1,6 @@
 package isofarm.target;
 
+import isofarm.config.ExecutionMode;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
@@ -76,7 +77,7 @@ public final class InstancePool implements AutoCloseable {
    */
   public Instance startSandboxedInstance(@Nullable StartSeed seed) throws InterruptedException {
     limit.acquirePermit();
-    return startInstance(target.withSandbox(), seed);
+    return startInstance(target.withMode(ExecutionMode.SANDBOX), seed);
   }
 
   public boolean usesSandbox() {

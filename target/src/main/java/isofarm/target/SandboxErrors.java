@@ -1,5 +1,6 @@
 package isofarm.target;
 
+import isofarm.base.UnattributedFailureException;
 import isofarm.sandbox.error.SandboxUnavailableException;
 import isofarm.sandbox.error.UnsupportedTargetException;
 
@@ -12,7 +13,14 @@ public final class SandboxErrors {
     return error.getCause() instanceof SandboxUnavailableException;
   }
 
-  /** Returns whether {@code error} says that the target used a call that the sandbox lacks. */
+  /** Returns the error for a failure that the target has only in the sandbox. */
+  public static UnattributedFailureException createUnservedFailure(String message) {
+    UnattributedFailureException error = new UnattributedFailureException(message);
+    error.initCause(new UnsupportedTargetException("this target"));
+    return error;
+  }
+
+  /** Returns whether {@code error} says that the target needs something that the sandbox lacks. */
   public static boolean isUnsupported(RuntimeException error) {
     return error.getCause() instanceof UnsupportedTargetException;
   }

@@ -1,5 +1,6 @@
 package isofarm.target;
 
+import java.util.Set;
 import isofarm.base.InconclusiveException;
 import isofarm.config.ExecutionMode;
 import isofarm.config.TargetSpec;
@@ -20,6 +21,7 @@ public final class Target implements AutoCloseable {
   private final Map<Boolean, Duration> startTimes;
 
   private final UnknownOutcomeRates unknownOutcomeRates;
+  private final Set<String> confirmedSignatures;
 
   /** Creates a target that runs {@code cleanup} when it is closed. */
   public Target(TargetSpec spec, InstanceFactory factory, Runnable cleanup) {
@@ -38,7 +40,7 @@ public final class Target implements AutoCloseable {
         cleanup,
         instanceLimit,
         new ConcurrentHashMap<>(),
-        new UnknownOutcomeRates());
+        new UnknownOutcomeRates(), ConcurrentHashMap.newKeySet());
   }
 
   private Target(
@@ -47,7 +49,8 @@ public final class Target implements AutoCloseable {
       Runnable cleanup,
       InstanceLimit instanceLimit,
       Map<Boolean, Duration> startTimes,
-      UnknownOutcomeRates unknownOutcomeRates) {
+      UnknownOutcomeRates unknownOutcomeRates, Set<String> confirmedSignatures) {
+this.confirmedSignatures = confirmedSignatures;
     this.spec = spec;
     this.factories = factories;
     this.startTimes = startTimes;
@@ -58,7 +61,7 @@ public final class Target implements AutoCloseable {
 
   /** Returns this target under {@code limit}, which other targets may share. */
   public Target withInstanceLimit(InstanceLimit limit) {
-    return new Target(spec, factories, cleanup, limit, startTimes, unknownOutcomeRates);
+    return new Target(spec, factories, cleanup, limit, startTimes, unknownOutcomeRates, confirmedSignatures);
   }
 
   /** Returns this target, which also runs {@code laterCleanup} when it has closed. */
@@ -82,12 +85,17 @@ public final class Target implements AutoCloseable {
         () -> {},
         instanceLimit,
         startTimes,
-        unknownOutcomeRates);
+        unknownOutcomeRates, confirmedSignatures);
   }
 
-  /** Returns a view whose instances are sandboxed. They stop when this target closes. */
-  Target withSandbox() {
-    return withSettingsOf(spec.withExecution(ExecutionMode.SANDBOX));
+  /** Returns a view whose instances run in {@code mode}. They stop when this target closes. */
+  public Target withMode(ExecutionMode mode) {
+    return withSettingsOf(spec.withExecution(mode));
+  }
+
+  /** Returns the mutable set of this build's sandboxed failures that a control has supported. */
+  public Set<String> getConfirmedSignatures() {
+    return confirmedSignatures;
   }
 
   public TargetSpec getSpec() {
@@ -118,7 +126,7 @@ public final class Target implements AutoCloseable {
     long startNanos = System.nanoTime();
     Instance instance = factories.apply(spec).startInstance(seed);
     startTimes.put(spec.usesSandbox(), Duration.ofNanos(System.nanoTime() - startNanos));
-    instance.setUnknownOutcomeRates(unknownOutcomeRates);
+    instance.setTarget(this, unknownOutcomeRates);
     return instance;
   }
 

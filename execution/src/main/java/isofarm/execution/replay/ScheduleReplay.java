@@ -37,6 +37,19 @@ public final class ScheduleReplay {
   public static Replay replaySchedule(
       Instance instance, List<Step> schedule, ReplayObserver observer, AdaptiveTimeout timeout)
       throws InterruptedException {
+    Replay replay = replayInAnyForm(instance, schedule, observer, timeout);
+    // A replay that equals its recording has the failure that was checked with that recording.
+    if (replay.firstDivergentStep() >= 0) {
+      for (TargetFailure failure : replay.failures()) {
+        SandboxControl.checkFailure(instance, replay.steps(), failure, () -> {});
+      }
+    }
+    return replay;
+  }
+
+  private static Replay replayInAnyForm(
+      Instance instance, List<Step> schedule, ReplayObserver observer, AdaptiveTimeout timeout)
+      throws InterruptedException {
     if (schedule.stream().anyMatch(step -> step.action() instanceof Action.Clear)) {
       instance.checkResetAllowed();
     }

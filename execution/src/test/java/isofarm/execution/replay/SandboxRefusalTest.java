@@ -3,6 +3,12 @@ package isofarm.execution.replay;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import isofarm.base.UnattributedFailureException;
+import isofarm.config.FaultType;
+import isofarm.history.step.Action;
+import isofarm.history.step.Reply;
+import isofarm.history.step.Step;
+import java.util.stream.Stream;
 import isofarm.base.InconclusiveException;
 import isofarm.config.ExecutionMode;
 import isofarm.config.TargetSpec;
@@ -18,40 +24,55 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which failures are the target's after the sandbox has refused it a feature. */
 class SandboxRefusalTest {
   @TempDir private Path directory;
 
-  /** Each of {@code actions} is a transaction. */
+  /** Each of {@code actions} is a transaction, except {@code sleep} and {@code restart}. */
   private List<TargetFailure> performActions(String startAction, String actions) throws Exception {
     Path script = Path.of(getClass().getResource("/refusal_server.py").toURI());
     TargetSpec spec =
         TestTargets.createSpec(
-            List.of("python3", "-S", script.toString(), "{port}", startAction),
-            Duration.ofMinutes(1));
-    String steps = actions.replaceAll("(\\w+) ?", "1 BEGIN\n1 GET $1\n1 COMMIT\n");
+                List.of("python3", "-S", script.toString(), "{port}", "{data_dir}", startAction),
+                actions.endsWith(" hang") ? Duration.ofSeconds(1) : Duration.ofMinutes(1))
+            .withNodesAndFaults(1, List.of(FaultType.KILL));
+    List<Step> steps = Stream.of(actions.split(" ")).flatMap(this::streamSteps).toList();
     try (Target target = Targets.openTarget(spec.withExecution(ExecutionMode.SANDBOX), directory);
         Instance instance = target.startInstance(1)) {
-      return ScheduleReplay.replaySchedule(
-              instance, TestTargets.parseSteps(steps), ReplayObserver.NONE)
-          .failures();
+      return ScheduleReplay.replaySchedule(instance, steps, ReplayObserver.NONE).failures();
     }
+  }
+
+  private Stream<Step> streamSteps(String action) {
+    if (action.equals("sleep")) {
+      return Stream.of(new Step(0, new Action.Sleep(7_200_000), Reply.OK, 0));
+    } else if (action.equals("restart")) {
+      return Stream.of(new Action.Kill(1), new Action.Start(1), new Action.AwaitRecovery(1, 60_000))
+          .map(each -> new Step(0, each, Reply.OK, 0));
+    }
+    return TestTargets.parseSteps("1 BEGIN\n1 GET " + action + " -> nil\n1 COMMIT").stream();
   }
 
   @ParameterizedTest
   @CsvSource({
-    "need, perf_event_open",
-    "zero, fallocate",
-    "future, system call 499",
-    "probe x exit, perf_event_open",
-    "probe x x x hang, perf_event_open",
-    "probe x x x error, perf_event_open"
+    "none, need, splice",
+    "none, zero need, fallocate",
+    "none, future need, system call 499",
+    "none, probe x x x x recall, perf_event_open",
+    "none, x needhang, splice",
+    "none, x neederror, splice",
+    "none, x sleep oldneed, splice",
+    "probe, need, splice",
+    "probe, recall, splice",
+    "probe, count count count count count, splice",
+    "recover, x restart x, splice",
+    "none, user, native"
   })
-  void failureThatARefusalCanExplainIsInconclusive(String actions, String feature) {
-    assertThatThrownBy(() -> performActions("none", actions))
-        .isInstanceOf(InconclusiveException.class)
+  void failureThatTheSandboxCausesIsInconclusive(
+      String startAction, String actions, String feature) {
+    assertThatThrownBy(() -> performActions(startAction, actions))
+        .isInstanceOf(UnattributedFailureException.class)
         .hasMessageContaining(feature);
   }
 
@@ -62,7 +83,13 @@ class SandboxRefusalTest {
     "probe, probe hang, hang",
     "list, list exit, crash",
     "none, list exit, crash",
-    "none, probe x x probe exit, crash"
+    "none, probe x x probe exit, crash",
+    "none, probe x exit, crash",
+    "none, probe x x x hang, hang",
+    "none, probe x x x error, error-reply",
+    "none, restart probe exit, crash",
+    "probe, x sleep old, crash",
+    "none, probe sleep old, crash"
   })
   void failureAfterAProbeIsTheTargets(String startAction, String actions, String anomaly)
       throws Exception {
@@ -72,19 +99,12 @@ class SandboxRefusalTest {
   }
 
   @Test
-  @ExpectedToFail(value = "sandbox-optional-feature", withExceptions = AssertionError.class)
-  void featureThatIsOptionalAtTheStartAndNeededLaterCausesNoCrash() {
-    assertThatThrownBy(() -> performActions("probe", "need"))
-        .isInstanceOf(InconclusiveException.class);
-  }
-
-  @Test
   void fileThatIsFirstNeededAfterTheStartIsTheHosts() throws Exception {
     assertThat(performActions("none", "read")).isEmpty();
   }
 
   @ParameterizedTest
-  @CsvSource({"need, perf_event_open", "read, /proc/sys/kernel/ostype"})
+  @CsvSource({"need, splice", "read, /proc/sys/kernel/ostype"})
   void failedStartNamesTheRefusal(String startAction, String feature) {
     assertThatThrownBy(() -> performActions(startAction, "x"))
         .isInstanceOf(InconclusiveException.class)

@@ -8,34 +8,21 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * The features that the sandbox has refused although a real machine may have them, and the evidence
- * that the target works without them. See journal/bug-sandbox-absent-feature.md.
+ * The features that the sandbox has refused although a real machine may have them. See
+ * journal/bug-sandbox-absent-feature.md.
  */
 public final class Refusals {
-  /** A commit that was in progress at the refusal shows nothing, so one is not enough. */
-  private static final int SURVIVAL_COMMIT_COUNT = 3;
-
-  /** The first refusal of a feature. */
-  private static final class Refusal {
-    final int nodeNumber;
-    int laterCommitCount;
-
-    Refusal(int nodeNumber) {
-      this.nodeNumber = nodeNumber;
-    }
-  }
-
   /** The features without which a node has become ready. */
   private final Set<String> optionalFeatures = new HashSet<>();
 
-  private final Map<String, Refusal> refusalsByFeature = new LinkedHashMap<>();
+  /** The nodes that were refused each feature; the latest feature last. */
+  private final Map<String, BitSet> nodesByFeature = new LinkedHashMap<>(16, 0.75f, true);
+
   private final BitSet readyNodes = new BitSet();
 
   /** {@code feature} is a noun phrase for messages, and is equal for all refusals of one kind. */
   public void recordRefusal(GuestThread thread, String feature) {
-    if (!optionalFeatures.contains(feature)) {
-      refusalsByFeature.putIfAbsent(feature, new Refusal(thread.process.node.number));
-    }
+    nodesByFeature.computeIfAbsent(feature, unused -> new BitSet()).set(thread.process.node.number);
   }
 
   /**
@@ -53,27 +40,21 @@ public final class Refusals {
   /** Called when a node accepts clients for the first time after a start or restart. */
   public void recordReadiness(int nodeNumber) {
     readyNodes.set(nodeNumber);
-    refusalsByFeature.forEach(
-        (feature, refusal) -> {
-          if (refusal.nodeNumber == nodeNumber) {
+    nodesByFeature.forEach(
+        (feature, nodes) -> {
+          if (nodes.get(nodeNumber)) {
             optionalFeatures.add(feature);
           }
         });
-    refusalsByFeature.keySet().removeAll(optionalFeatures);
   }
 
-  public void recordCommit() {
-    refusalsByFeature.values().forEach(refusal -> refusal.laterCommitCount++);
+  /** Returns every refused feature, the latest last. */
+  public List<String> listFeatures() {
+    return List.copyOf(nodesByFeature.keySet());
   }
 
-  /**
-   * Returns the refused features that may have caused a failure. A crash follows its cause closely,
-   * but a hang or an error may come long after a background task has given up.
-   */
-  public List<String> listPossibleCauses(boolean isCrash) {
-    return refusalsByFeature.entrySet().stream()
-        .filter(entry -> !isCrash || entry.getValue().laterCommitCount < SURVIVAL_COMMIT_COUNT)
-        .map(Map.Entry::getKey)
-        .toList();
+  /** Returns the refused features without which no node has become ready. */
+  public List<String> listUnprovenFeatures() {
+    return listFeatures().stream().filter(each -> !optionalFeatures.contains(each)).toList();
   }
 }

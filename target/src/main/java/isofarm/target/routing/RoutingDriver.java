@@ -335,9 +335,6 @@ public final class RoutingDriver implements Driver {
 
   private void storeReply(int session, Reply reply) {
     SessionState state = requireNonNull(routes.get(session)).state();
-    if (reply.equals(Reply.OK) && state.getStatementVerb() == Verb.COMMIT) {
-      deployment.recordCommit();
-    }
     state.acceptReply(reply);
     undeliveredReplies.put(
         session, RecoveryProbe.removeProbeRows(keyPrefix.removeFromReply(reply)));

@@ -1,5 +1,7 @@
 package isofarm.target.sandbox;
 
+import isofarm.sandbox.guest.Refusals;
+import isofarm.target.RefusedFeatures;
 import isofarm.base.Durations;
 import isofarm.base.InconclusiveException;
 import isofarm.base.InvalidInputException;
@@ -44,8 +46,6 @@ final class SandboxDeployment implements Deployment {
 
   /** Bounds the wait for a node that is crashing beside one that is busy. */
   private static final long EXIT_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-
-  private static final int MAX_LISTED_REFUSAL_COUNT = 5;
 
   private final ProcessLauncher launcher;
   private final TargetSpec spec;
@@ -182,7 +182,7 @@ final class SandboxDeployment implements Deployment {
     }
     SandboxNode failed =
         nodes.stream().filter(SandboxNode::hasExited).findFirst().orElse(getNode(node));
-    String refusals = describeRefusals(false);
+    RefusedFeatures refused = getRefusedFeatures();
     throw new InconclusiveException(
         "the target did not start in the sandbox: "
             + (nodes.size() == 1 ? "it " : "node " + (nodes.indexOf(failed) + 1) + " ")
@@ -192,7 +192,7 @@ final class SandboxDeployment implements Deployment {
                     + Durations.formatDuration(spec.startTimeout())
                     + " (start_timeout): "
                     + latestError)
-            + (refusals.isEmpty() ? "" : "; before that, " + refusals)
+            + (refused.hasUnprovenFeature() ? refused.describeSuspects() : "")
             + describeCommandsAndLogs());
   }
 
@@ -290,30 +290,12 @@ final class SandboxDeployment implements Deployment {
   @Override
   public void checkInterruptions() {
     clock.checkFailure();
-    String refusals =
-        describeRefusals(
-            hasExitedNode()
-                || nodes.stream().anyMatch(node -> !node.getLog().getSanitizerReports().isEmpty()));
-    if (!refusals.isEmpty()) {
-      throw new InconclusiveException("the target failed, but possibly because " + refusals);
-    }
-  }
-
-  /** Returns an empty string if no refusal can explain a failure. */
-  private String describeRefusals(boolean isCrash) {
-    List<String> features = host.getSandbox().getRefusals().listPossibleCauses(isCrash);
-    return features.isEmpty()
-        ? ""
-        : "the sandbox refused "
-            + String.join(
-                ", ",
-                features.subList(
-                    Math.max(0, features.size() - MAX_LISTED_REFUSAL_COUNT), features.size()));
   }
 
   @Override
-  public void recordCommit() {
-    host.getSandbox().getRefusals().recordCommit();
+  public RefusedFeatures getRefusedFeatures() {
+    Refusals refusals = host.getSandbox().getRefusals();
+    return new RefusedFeatures(refusals.listFeatures(), refusals.listUnprovenFeatures());
   }
 
   /** Only the sandbox may signal or trace its processes. */

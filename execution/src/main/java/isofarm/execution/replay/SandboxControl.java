@@ -1,0 +1,133 @@
+package isofarm.execution.replay;
+
+import isofarm.base.InconclusiveException;
+import isofarm.base.InvalidInputException;
+import isofarm.base.TimeSource;
+import isofarm.base.UnattributedFailureException;
+import isofarm.config.ExecutionMode;
+import isofarm.execution.AdaptiveTimeout;
+import isofarm.execution.Release;
+import isofarm.history.proof.TargetFailure;
+import isofarm.history.step.Step;
+import isofarm.target.Instance;
+import isofarm.target.RefusedFeatures;
+import isofarm.target.SandboxErrors;
+import isofarm.target.Target;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.function.IntUnaryOperator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides by experiment whether the sandbox has caused a crash, a hang or an error reply
+ * (journal/bug-sandbox-absent-feature.md).
+ *
+ * <p>A control replays the steps without their preemptions and other precise timing. The failure is
+ * the target's if a native control has it too, or if a sandboxed control passes although it lacks
+ * the same features. The sandbox is the cause if every control shows the opposite.
+ */
+public final class SandboxControl {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SandboxControl.class);
+
+  /** Bounds the controls of a build whose error texts vary. */
+  private static final int MAX_CONFIRMED_COUNT = 32;
+
+  private static final Duration PROGRESS_INTERVAL = Duration.ofMillis(200);
+
+  private final Target target;
+  private final TargetFailure failure;
+  private final RefusedFeatures refused;
+  private final Runnable progressListener;
+  private long progressNanos;
+
+  private SandboxControl(
+      Target target, TargetFailure failure, RefusedFeatures refused, Runnable progressListener) {
+    this.target = target;
+    this.failure = failure;
+    this.refused = refused;
+    this.progressListener = progressListener;
+    progressNanos = TimeSource.SYSTEM.getNanos();
+  }
+
+  /**
+   * Checks {@code failure}, which {@code steps} gave on {@code instance}, unless the instance is
+   * native or its build is known to have that failure.
+   *
+   * @throws UnattributedFailureException if only the sandbox gives the failure
+   */
+  public static void checkFailure(
+      Instance instance, List<Step> steps, TargetFailure failure, Runnable progressListener)
+      throws InterruptedException {
+    Target target = instance.getTarget();
+    if (target == null || instance.getSeed().isEmpty()) {
+      return;
+    }
+    Set<String> confirmed = target.getConfirmedSignatures();
+    if (confirmed.contains(failure.signature()) || confirmed.size() >= MAX_CONFIRMED_COUNT) {
+      return;
+    }
+    RefusedFeatures refused = instance.getRefusedFeatures();
+    if (new SandboxControl(target, failure, refused, progressListener).isCausedBySandbox(steps)) {
+      throw SandboxErrors.createUnservedFailure(
+          "the target failed in the sandbox (%s: %s), but native replays passed%s"
+              .formatted(failure.anomaly(), failure.cause(), refused.describeSuspects()));
+    }
+    confirmed.add(failure.signature());
+  }
+
+  private boolean isCausedBySandbox(List<Step> steps) throws InterruptedException {
+    List<Step> timed = ControlSchedules.createControl(target.getSpec(), steps);
+    List<Step> plain = ControlSchedules.shortenSleeps(timed);
+    int seed = 0;
+    // Only a control with the long sleeps can survive a refusal that a timer causes.
+    for (List<Step> sandboxed : List.of(plain, timed, plain)) {
+      try {
+        if (passesInSandbox(sandboxed, ++seed) || !passesNatively(plain)) {
+          return false;
+        }
+      } catch (InconclusiveException | InvalidInputException e) {
+        LOGGER.warn("cannot run the control of a sandboxed failure: {}", e.getMessage());
+        return refused.hasUnprovenFeature();
+      }
+    }
+    return true;
+  }
+
+  private boolean passesInSandbox(List<Step> control, int seed) throws InterruptedException {
+    try (Instance instance = target.withMode(ExecutionMode.SANDBOX).startInstance(seed)) {
+      return !hasFailure(replayControl(instance, control))
+          && instance.getRefusedFeatures().includesUnprovenFeaturesOf(refused);
+    }
+  }
+
+  /** A replay that another failure ends early shows no absence. */
+  private boolean passesNatively(List<Step> control) throws InterruptedException {
+    // The waiting instance holds a permit of max_instances, but none of the machine's ports.
+    try (Instance instance = target.withMode(ExecutionMode.NATIVE).startInstance()) {
+      Replay replay = replayControl(instance, control);
+      return replay.isComplete() && !hasFailure(replay);
+    }
+  }
+
+  /** The text of a failure can differ between the modes, so only its kind counts. */
+  private boolean hasFailure(Replay replay) {
+    return replay.failures().stream().anyMatch(each -> each.anomaly().equals(failure.anomaly()));
+  }
+
+  private Replay replayControl(Instance instance, List<Step> control) throws InterruptedException {
+    ReplayObserver observer =
+        new ReplayObserver() {
+          @Override
+          public void observeRelease(int scheduleIndex, Release release) {
+            if (TimeSource.SYSTEM.hasElapsed(progressNanos, PROGRESS_INTERVAL)) {
+              progressNanos = TimeSource.SYSTEM.getNanos();
+              progressListener.run();
+            }
+          }
+        };
+    return ScheduleReplay.replayOnce(
+        instance, control, observer, AdaptiveTimeout.forSingleRun(), IntUnaryOperator.identity());
+  }
+}
