@@ -26,15 +26,34 @@ less code than deriving events from calls, but the instance is native state, whi
 | End the run at any refusal | Refuses nearly every target: the C library, Go, the JVM and jemalloc all probe. |
 | Doubt each failure after a refusal that follows the start | Hides every crash of a JVM, whose error report reads many files of `/sys`. |
 | Remember across instances which refusals were survived | The verdict of a replay would depend on earlier runs. |
-| Serve late files from the host, and doubt failures only after late calls | Chosen. |
+| Serve late files from the host, and doubt failures only after late calls | Built first. It counted commits: a refusal explained a crash until three had followed. |
+| Let control replays decide | Chosen. |
 
-A feature that was refused before a node became ready is optional: the start is the evidence. A file that is first asked for later is the host's,
-so nothing is refused. Any other refusal is recorded, by its errno and not by a list of calls, which covers calls that do not exist yet.
-It explains a crash until three commits have followed. It explains a hang or an error for the rest of the instance, because a background thread that
-has given up shows much later. `execution: auto` repeats an inconclusive run natively, which is the further evidence.
+A file that is first asked for after the start is the host's, so nothing is refused. Any other refusal is recorded, by its errno and not by a list of
+calls, which covers calls that do not exist yet.
 
-**Still open:** a target that starts without a feature and needs it later; a crash more than three commits after its refusal; and differences that
-are no refusal, such as the environment. Only a native confirmation of each sandboxed failure would cover those, and it would lose the rare ones.
+## Controls
+
+The count was wrong both ways. A target that probed at its start and needed the feature later was accused, and one that probed late had its real hangs
+doubted. No rule on the sandbox's own observations can do better: "probe, then exit for another reason" and "exit for lack of the feature" make the same calls.
+
+| option | judgement |
+| --- | --- |
+| Require a native failure | Loses every crash that needs a preemption, a timer or a disk fault. |
+| Publish if the statements pass in the sandbox without any fault | Accuses a target whose recovery needs the feature. So controls keep the faults that both modes have. |
+| Repeat the seed in the other mode | Its workload differs, so a rare statement that needs the feature is missed. |
+| Test the reduced case | The best evidence, but the finding is then saved already, and the gate would need a way to retract one. |
+| Replay the recording without precise timing, in both modes | Chosen. |
+
+A sandboxed pass counts only if that control was refused what the run was refused after its start. Otherwise a checkpoint that needs a mode of `fallocate`
+after five minutes would look like a timer bug. The second of the three sandboxed controls keeps the long sleeps, so that a harmless late probe can be survived.
+I first wanted to include repeated refusals of features that a start had survived. A JVM's error report rereads such files, and no passing control would.
+
+A control runs its steps twice, because a recording ends at its failure, and one further abort would keep a replay below a threshold such as the 20th commit.
+A supported signature is remembered for the build, so a real crash costs one or two replays for each process. An exact replay of a case costs none.
+
+**What remains.** A failure that needs a timer, a sandbox-only fault or mere chance looks like a race, even if its cause is a feature that was optional at the
+start. Conversely, a real failure that every sandboxed control has and no native one is attributed to the sandbox; the campaign then names it and continues natively.
 
 ## What small programs showed
 

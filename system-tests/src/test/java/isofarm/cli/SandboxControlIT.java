@@ -1,0 +1,66 @@
+package isofarm.cli;
+
+import static isofarm.cli.IsofarmProcess.runWithEnvironment;
+import static isofarm.cli.IsofarmProcess.writeStandinCampaign;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assumptions.assumeThat;
+
+import isofarm.base.Json;
+import isofarm.cli.IsofarmProcess.Result;
+import isofarm.sandbox.Sandbox;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The target exits at a restart unless it inherits a variable, which the sandbox does not pass on. */
+class SandboxControlIT {
+  private static final String WRAPPER =
+      "test -e \"$5/marker\" -a \"$RECOVERS\" != yes && exit 7; : >\"$5/marker\"; exec \"$0\" \"$@\"";
+
+  @TempDir Path directory;
+
+  @BeforeAll
+  static void requireSandbox() {
+    assumeThat(Sandbox.findUnavailabilityCause()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "sandbox, yes, 3, but native replays passed",
+    "auto, yes, 0, 'runs are native, because the target failed in the sandbox'",
+    "auto, no, 1, crash"
+  })
+  void crashIsPublishedOnlyIfAControlSupportsIt(
+      String execution, String recoversNatively, int exitCode, String message) throws Exception {
+    Path campaign =
+        writeStandinCampaign(
+            directory,
+            "--engine durable",
+            "serializable",
+            "faults: [kill]",
+            "execution: " + execution);
+    String wrapper =
+        Json.MAPPER.writeValueAsString(
+            List.of("sh", "-c", WRAPPER));
+    Files.writeString(
+        campaign, Files.readString(campaign).replace("command: [", "command: " + wrapper.replace(']', ',')));
+
+    Result result =
+        runWithEnvironment(
+            directory,
+            Map.of("RECOVERS", recoversNatively),
+            "fuzz",
+            campaign,
+            "--seed=1",
+            "--operations=300",
+            "--out=out");
+
+    assertThat(result.exitCode()).as(result.toString()).isEqualTo(exitCode);
+    assertThat(result.toString()).contains(message);
+  }
+}
