@@ -52,6 +52,11 @@ I first wanted to include repeated refusals of features that a start had survive
 A control runs its steps twice, because a recording ends at its failure, and one further abort would keep a replay below a threshold such as the 20th commit.
 A supported signature is remembered for the build, so a real crash costs one or two replays for each process. An exact replay of a case costs none.
 
+A native control waits at most the default `statement_timeout`: the first version really waited for a test's virtual hour.
+
+An independent test had a target that renews a lease at a server on the machine. Its `ECONNREFUSED` counted as no refusal, so the crash looked like a timer
+bug. A connection to a port that no node ever binds is now one. The check of `execution: auto` also demands a commit, since such a target may abort everything.
+
 **What remains.** A failure that needs a timer, a sandbox-only fault or mere chance looks like a race, even if its cause is a feature that was optional at the
 start. Conversely, a real failure that every sandboxed control has and no native one is attributed to the sandbox; the campaign then names it and continues natively.
 

@@ -1,6 +1,6 @@
 """A target that keeps nothing, and whose GET performs the action that its key names.
 
-Arguments: port, data directory, then the action to perform before listening.
+Arguments: port, data directory, the action to perform before listening, and the port of another server.
 """
 import ctypes
 import os
@@ -25,6 +25,11 @@ def has_splice() -> bool:
     return LIBRARY.splice(source[0], None, destination[1], None, ctypes.c_size_t(1), 0) == 1
 
 
+def reaches_server() -> bool:
+    with socket.socket() as connection:
+        return connection.connect_ex(("127.0.0.1", int(sys.argv[4]))) == 0
+
+
 def is_fatal(name: str) -> bool:
     if name == "count":
         counts[name] += 1
@@ -39,6 +44,7 @@ def is_fatal(name: str) -> bool:
         or (name == "need" and not has_splice())
         or (name == "recall" and not counts["memo"])
         or (name == "user" and time.gmtime().tm_year == 2030 and os.getuid() == 65534)
+        or (name == "renew" and is_old and not reaches_server())
         or (name == "old" and is_old)
         or (name == "oldneed" and is_old and not has_splice())
     )

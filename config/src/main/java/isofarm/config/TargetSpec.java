@@ -122,6 +122,29 @@ public record TargetSpec(
         mode);
   }
 
+  public TargetSpec withStatementTimeout(Duration timeout) {
+    return new TargetSpec(
+        protocol,
+        command,
+        directory,
+        env,
+        binDir,
+        settings,
+        startTimeout,
+        timeout,
+        stopTimeout,
+        maxInstances,
+        bundle,
+        nodes,
+        cores,
+        faults,
+        jdbc,
+        limits,
+        faultTolerance,
+        alternatives,
+        execution);
+  }
+
   /** Returns {@code sandbox} or {@code native}. */
   public ExecutionMode resolveExecution() {
     return usesSandbox() ? ExecutionMode.SANDBOX : ExecutionMode.NATIVE;

@@ -157,6 +157,11 @@ public final class Sandbox implements AutoCloseable {
     return new Connection(machine.network, port);
   }
 
+  /** See {@link isofarm.sandbox.network.Network#listExternalPorts}. */
+  public List<Integer> listExternalPorts() {
+    return machine.network.listExternalPorts();
+  }
+
   public Refusals getRefusals() {
     return machine.refusals;
   }

@@ -33,7 +33,7 @@ record SandboxProbe(List<String> traceHashes) {
   /**
    * Runs the probe on {@code instance}, which was started with {@link #SEED}.
    *
-   * @throws InconclusiveException if the target fails before its first commit
+   * @throws InconclusiveException if the target commits nothing
    */
   static SandboxProbe runProbe(Instance instance, Campaign campaign) throws InterruptedException {
     RunGenerator generator = createGenerator(instance, campaign);
@@ -58,6 +58,11 @@ record SandboxProbe(List<String> traceHashes) {
       if (!hasMoreSteps || (hasCommitted && TimeSource.SYSTEM.hasElapsed(startNanos, TIME_LIMIT))) {
         break;
       }
+    }
+    if (generator.summarizeCounts().committedCount() == 0) {
+      throw new InconclusiveException(
+          "the target committed no transaction in the sandbox"
+              + instance.getRefusedFeatures().describeSuspects());
     }
     return new SandboxProbe(hashes);
   }

@@ -5,6 +5,7 @@ import static isofarm.cli.IsofarmProcess.writeStandinCampaign;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assumptions.assumeThat;
 
+import org.junit.jupiter.api.Test;
 import isofarm.base.Json;
 import isofarm.cli.IsofarmProcess.Result;
 import isofarm.sandbox.Sandbox;
@@ -17,7 +18,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** The target exits at a restart unless it inherits a variable, which the sandbox does not pass on. */
+/** Each target fails unless it inherits a variable, which the sandbox does not pass on. */
 class SandboxControlIT {
   private static final String WRAPPER =
       "test -e \"$5/marker\" -a \"$RECOVERS\" != yes && exit 7; : >\"$5/marker\"; exec \"$0\" \"$@\"";
@@ -37,6 +38,23 @@ class SandboxControlIT {
   })
   void crashIsPublishedOnlyIfAControlSupportsIt(
       String execution, String recoversNatively, int exitCode, String message) throws Exception {
+    Result result = runSeed(WRAPPER, execution, Map.of("RECOVERS", recoversNatively));
+
+    assertThat(result.exitCode()).as(result.toString()).isEqualTo(exitCode);
+    assertThat(result.toString()).contains(message);
+  }
+
+  @Test
+  void targetThatCommitsOnlyNativelyRunsNatively() throws Exception {
+    Result result =
+        runSeed(
+            "exec \"$0\" \"$@\" --timer-aborts \"${ABORTS-100}\"", "auto", Map.of("ABORTS", "0"));
+
+    assertThat(result.exitCode()).as(result.toString()).isZero();
+    assertThat(result.toString()).contains("committed no transaction in the sandbox");
+  }
+
+  private Result runSeed(String script, String execution, Map<String, String> environment) throws Exception {
     Path campaign =
         writeStandinCampaign(
             directory,
@@ -46,21 +64,17 @@ class SandboxControlIT {
             "execution: " + execution);
     String wrapper =
         Json.MAPPER.writeValueAsString(
-            List.of("sh", "-c", WRAPPER));
+            List.of("sh", "-c", script));
     Files.writeString(
         campaign, Files.readString(campaign).replace("command: [", "command: " + wrapper.replace(']', ',')));
 
-    Result result =
-        runWithEnvironment(
+    return runWithEnvironment(
             directory,
-            Map.of("RECOVERS", recoversNatively),
+            environment,
             "fuzz",
             campaign,
             "--seed=1",
             "--operations=300",
             "--out=out");
-
-    assertThat(result.exitCode()).as(result.toString()).isEqualTo(exitCode);
-    assertThat(result.toString()).contains(message);
   }
 }

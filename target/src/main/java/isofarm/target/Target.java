@@ -79,8 +79,19 @@ this.confirmedSignatures = confirmedSignatures;
    * closes.
    */
   public Target withSettingsOf(TargetSpec recorded) {
+    return createView(spec.withSettingsOf(recorded));
+  }
+
+  /** Returns a view whose {@code statement_timeout} is at most {@code maxTimeout}. */
+  public Target limitStatementTimeout(Duration maxTimeout) {
+    return spec.statementTimeout().compareTo(maxTimeout) > 0
+        ? createView(spec.withStatementTimeout(maxTimeout))
+        : this;
+  }
+
+  private Target createView(TargetSpec viewSpec) {
     return new Target(
-        spec.withSettingsOf(recorded),
+        viewSpec,
         factories,
         () -> {},
         instanceLimit,

@@ -66,7 +66,7 @@ public final class Targets {
           TargetSpec resolved = Secrets.resolveReferences(selected, System.getenv());
           return spec.protocol().isSql()
               ? sqlFactories.computeIfAbsent(
-                  List.of(resolved.settings(), resolved.usesSandbox()),
+                  List.of(resolved.settings(), resolved.statementTimeout(), resolved.usesSandbox()),
                   unused ->
                       resolved.usesSandbox()
                           ? new SqlInstanceFactory(resolved, sandboxes)

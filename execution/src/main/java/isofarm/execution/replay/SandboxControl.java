@@ -1,5 +1,6 @@
 package isofarm.execution.replay;
 
+import isofarm.config.TargetSpec;
 import isofarm.base.InconclusiveException;
 import isofarm.base.InvalidInputException;
 import isofarm.base.TimeSource;
@@ -105,7 +106,8 @@ public final class SandboxControl {
   /** A replay that another failure ends early shows no absence. */
   private boolean passesNatively(List<Step> control) throws InterruptedException {
     // The waiting instance holds a permit of max_instances, but none of the machine's ports.
-    try (Instance instance = target.withMode(ExecutionMode.NATIVE).startInstance()) {
+    // A virtual timeout may be far longer than anyone would really wait.
+    try (Instance instance = target.withMode(ExecutionMode.NATIVE).limitStatementTimeout(TargetSpec.DEFAULT_STATEMENT_TIMEOUT).startInstance()) {
       Replay replay = replayControl(instance, control);
       return replay.isComplete() && !hasFailure(replay);
     }

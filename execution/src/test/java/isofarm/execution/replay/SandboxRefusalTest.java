@@ -3,6 +3,11 @@ package isofarm.execution.replay;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
 import isofarm.base.UnattributedFailureException;
 import isofarm.config.FaultType;
 import isofarm.history.step.Action;
@@ -29,12 +34,19 @@ import org.junit.jupiter.params.provider.CsvSource;
 class SandboxRefusalTest {
   @TempDir private Path directory;
 
+  @AutoClose private ServerSocket server;
+
+  @BeforeEach
+  void openServer() throws IOException {
+    server = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+  }
+
   /** Each of {@code actions} is a transaction, except {@code sleep} and {@code restart}. */
   private List<TargetFailure> performActions(String startAction, String actions) throws Exception {
     Path script = Path.of(getClass().getResource("/refusal_server.py").toURI());
     TargetSpec spec =
         TestTargets.createSpec(
-                List.of("python3", "-S", script.toString(), "{port}", "{data_dir}", startAction),
+                List.of("python3", "-S", script.toString(), "{port}", "{data_dir}", startAction, Integer.toString(server.getLocalPort())),
                 actions.endsWith(" hang") ? Duration.ofSeconds(1) : Duration.ofMinutes(1))
             .withNodesAndFaults(1, List.of(FaultType.KILL));
     List<Step> steps = Stream.of(actions.split(" ")).flatMap(this::streamSteps).toList();
@@ -63,6 +75,7 @@ class SandboxRefusalTest {
     "none, x needhang, splice",
     "none, x neederror, splice",
     "none, x sleep oldneed, splice",
+    "none, x sleep renew, a connection to port",
     "probe, need, splice",
     "probe, recall, splice",
     "probe, count count count count count, splice",

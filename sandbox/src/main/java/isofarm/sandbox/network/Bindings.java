@@ -3,6 +3,8 @@ package isofarm.sandbox.network;
 import static isofarm.sandbox.linux.Errno.EADDRINUSE;
 import static isofarm.sandbox.linux.Errno.EADDRNOTAVAIL;
 
+import java.util.Set;
+import java.util.TreeSet;
 import isofarm.sandbox.linux.ErrnoException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -30,6 +32,9 @@ final class Bindings {
 
   /** Outlives the sockets, so that a stalled link also holds packets to a node that is down. */
   private final Map<Key, Integer> lastNodeNumbers = new HashMap<>();
+
+  /** The TCP ports that have refused a connection. */
+  private final Set<Integer> refusedPorts = new TreeSet<>();
 
   private int lastEphemeralPort = MAX_EPHEMERAL_PORT;
 
@@ -104,6 +109,18 @@ final class Bindings {
     return receiver != null
         ? receiver.nodeNumber
         : lastNodeNumbers.getOrDefault(Key.createKey(sender, address), sender.nodeNumber);
+  }
+
+  void recordRefusedConnection(Address address) {
+    if (address instanceof Address.Inet inet) {
+      refusedPorts.add(inet.port());
+    }
+  }
+
+  List<Integer> listExternalPorts() {
+    return refusedPorts.stream()
+        .filter(port -> !lastNodeNumbers.containsKey(new Key(true, port)))
+        .toList();
   }
 
   private List<Socket> getSockets(Socket socket, Address address) {

@@ -1,5 +1,6 @@
 package isofarm.sandbox.network;
 
+import java.util.List;
 import isofarm.sandbox.schedule.Choices;
 import isofarm.sandbox.time.VirtualClock;
 import java.util.HashMap;
@@ -39,6 +40,11 @@ public final class Network {
     if (listener != null && source != destination) {
       listener.run();
     }
+  }
+
+  /** Returns the TCP ports that were connected to but never bound, which the host may serve. */
+  public List<Integer> listExternalPorts() {
+    return bindings.listExternalPorts();
   }
 
   public Link getLink(int source, int destination) {

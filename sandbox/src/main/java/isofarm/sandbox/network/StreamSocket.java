@@ -160,6 +160,7 @@ public final class StreamSocket extends Socket {
   /** Runs when the SYN arrives. The answer crosses the link in the other direction. */
   private void deliverConnectRequest(Address destination) {
     if (!(network.bindings.findReceiver(this, destination) instanceof StreamSocket listener)) {
+      network.bindings.recordRefusedConnection(destination);
       StreamSocket absent = new StreamSocket(network, remoteNodeNumber, family, false, 0);
       absent.remoteNodeNumber = nodeNumber;
       absent.sendPacket(0, () -> resetConnection(ECONNREFUSED));

@@ -295,7 +295,13 @@ final class SandboxDeployment implements Deployment {
   @Override
   public RefusedFeatures getRefusedFeatures() {
     Refusals refusals = host.getSandbox().getRefusals();
-    return new RefusedFeatures(refusals.listFeatures(), refusals.listUnprovenFeatures());
+    List<String> connections =
+        host.getSandbox().listExternalPorts().stream()
+            .map(port -> "a connection to port " + port + " (no node listens there)")
+            .toList();
+    return new RefusedFeatures(
+        Stream.concat(refusals.listFeatures().stream(), connections.stream()).toList(),
+        Stream.concat(refusals.listUnprovenFeatures().stream(), connections.stream()).toList());
   }
 
   /** Only the sandbox may signal or trace its processes. */
