@@ -1,7 +1,5 @@
 package isofarm.search;
 
-import isofarm.execution.replay.SandboxControl;
-import isofarm.history.proof.TargetFailure;
 import isofarm.base.InconclusiveException;
 import isofarm.base.TimeSource;
 import isofarm.checker.Checker;
@@ -12,9 +10,11 @@ import isofarm.config.Campaign;
 import isofarm.config.ConsistencyModel;
 import isofarm.config.TargetSpec;
 import isofarm.execution.Executor;
+import isofarm.execution.replay.SandboxControl;
 import isofarm.execution.replay.UnknownOutcomeCheck;
 import isofarm.history.proof.Anomaly;
 import isofarm.history.proof.Failure;
+import isofarm.history.proof.TargetFailure;
 import isofarm.history.run.RunMode;
 import isofarm.history.run.RunParameters;
 import isofarm.history.step.Action;

@@ -1,11 +1,11 @@
 package isofarm.target;
 
-import java.util.Set;
 import isofarm.base.InconclusiveException;
 import isofarm.config.ExecutionMode;
 import isofarm.config.TargetSpec;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
@@ -40,7 +40,8 @@ public final class Target implements AutoCloseable {
         cleanup,
         instanceLimit,
         new ConcurrentHashMap<>(),
-        new UnknownOutcomeRates(), ConcurrentHashMap.newKeySet());
+        new UnknownOutcomeRates(),
+        ConcurrentHashMap.newKeySet());
   }
 
   private Target(
@@ -49,8 +50,9 @@ public final class Target implements AutoCloseable {
       Runnable cleanup,
       InstanceLimit instanceLimit,
       Map<Boolean, Duration> startTimes,
-      UnknownOutcomeRates unknownOutcomeRates, Set<String> confirmedSignatures) {
-this.confirmedSignatures = confirmedSignatures;
+      UnknownOutcomeRates unknownOutcomeRates,
+      Set<String> confirmedSignatures) {
+    this.confirmedSignatures = confirmedSignatures;
     this.spec = spec;
     this.factories = factories;
     this.startTimes = startTimes;
@@ -61,7 +63,8 @@ this.confirmedSignatures = confirmedSignatures;
 
   /** Returns this target under {@code limit}, which other targets may share. */
   public Target withInstanceLimit(InstanceLimit limit) {
-    return new Target(spec, factories, cleanup, limit, startTimes, unknownOutcomeRates, confirmedSignatures);
+    return new Target(
+        spec, factories, cleanup, limit, startTimes, unknownOutcomeRates, confirmedSignatures);
   }
 
   /** Returns this target, which also runs {@code laterCleanup} when it has closed. */
@@ -96,7 +99,8 @@ this.confirmedSignatures = confirmedSignatures;
         () -> {},
         instanceLimit,
         startTimes,
-        unknownOutcomeRates, confirmedSignatures);
+        unknownOutcomeRates,
+        confirmedSignatures);
   }
 
   /** Returns a view whose instances run in {@code mode}. They stop when this target closes. */

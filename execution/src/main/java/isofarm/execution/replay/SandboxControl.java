@@ -1,11 +1,11 @@
 package isofarm.execution.replay;
 
-import isofarm.config.TargetSpec;
 import isofarm.base.InconclusiveException;
 import isofarm.base.InvalidInputException;
 import isofarm.base.TimeSource;
 import isofarm.base.UnattributedFailureException;
 import isofarm.config.ExecutionMode;
+import isofarm.config.TargetSpec;
 import isofarm.execution.AdaptiveTimeout;
 import isofarm.execution.Release;
 import isofarm.history.proof.TargetFailure;
@@ -107,7 +107,11 @@ public final class SandboxControl {
   private boolean passesNatively(List<Step> control) throws InterruptedException {
     // The waiting instance holds a permit of max_instances, but none of the machine's ports.
     // A virtual timeout may be far longer than anyone would really wait.
-    try (Instance instance = target.withMode(ExecutionMode.NATIVE).limitStatementTimeout(TargetSpec.DEFAULT_STATEMENT_TIMEOUT).startInstance()) {
+    try (Instance instance =
+        target
+            .withMode(ExecutionMode.NATIVE)
+            .limitStatementTimeout(TargetSpec.DEFAULT_STATEMENT_TIMEOUT)
+            .startInstance()) {
       Replay replay = replayControl(instance, control);
       return replay.isComplete() && !hasFailure(replay);
     }

@@ -3,28 +3,28 @@ package isofarm.execution.replay;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
-import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.BeforeEach;
-import isofarm.base.UnattributedFailureException;
-import isofarm.config.FaultType;
-import isofarm.history.step.Action;
-import isofarm.history.step.Reply;
-import isofarm.history.step.Step;
-import java.util.stream.Stream;
 import isofarm.base.InconclusiveException;
+import isofarm.base.UnattributedFailureException;
 import isofarm.config.ExecutionMode;
+import isofarm.config.FaultType;
 import isofarm.config.TargetSpec;
 import isofarm.execution.TestTargets;
 import isofarm.history.proof.TargetFailure;
+import isofarm.history.step.Action;
+import isofarm.history.step.Reply;
+import isofarm.history.step.Step;
 import isofarm.target.Instance;
 import isofarm.target.Target;
 import isofarm.target.Targets;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -46,7 +46,14 @@ class SandboxRefusalTest {
     Path script = Path.of(getClass().getResource("/refusal_server.py").toURI());
     TargetSpec spec =
         TestTargets.createSpec(
-                List.of("python3", "-S", script.toString(), "{port}", "{data_dir}", startAction, Integer.toString(server.getLocalPort())),
+                List.of(
+                    "python3",
+                    "-S",
+                    script.toString(),
+                    "{port}",
+                    "{data_dir}",
+                    startAction,
+                    Integer.toString(server.getLocalPort())),
                 actions.endsWith(" hang") ? Duration.ofSeconds(1) : Duration.ofMinutes(1))
             .withNodesAndFaults(1, List.of(FaultType.KILL));
     List<Step> steps = Stream.of(actions.split(" ")).flatMap(this::streamSteps).toList();

@@ -3,13 +3,13 @@ package isofarm.sandbox.network;
 import static isofarm.sandbox.linux.Errno.EADDRINUSE;
 import static isofarm.sandbox.linux.Errno.EADDRNOTAVAIL;
 
-import java.util.Set;
-import java.util.TreeSet;
 import isofarm.sandbox.linux.ErrnoException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** The sockets that are bound to each port and Unix address. There is no TIME_WAIT state. */

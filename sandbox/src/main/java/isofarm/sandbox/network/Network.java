@@ -1,10 +1,10 @@
 package isofarm.sandbox.network;
 
-import java.util.List;
 import isofarm.sandbox.schedule.Choices;
 import isofarm.sandbox.time.VirtualClock;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;

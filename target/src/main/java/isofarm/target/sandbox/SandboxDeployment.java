@@ -1,7 +1,5 @@
 package isofarm.target.sandbox;
 
-import isofarm.sandbox.guest.Refusals;
-import isofarm.target.RefusedFeatures;
 import isofarm.base.Durations;
 import isofarm.base.InconclusiveException;
 import isofarm.base.InvalidInputException;
@@ -9,11 +7,13 @@ import isofarm.config.FaultType;
 import isofarm.config.TargetSpec;
 import isofarm.history.proof.TargetFailure;
 import isofarm.history.step.Action;
+import isofarm.sandbox.guest.Refusals;
 import isofarm.sandbox.schedule.Choices;
 import isofarm.target.Deployment;
 import isofarm.target.Links;
 import isofarm.target.NodeState;
 import isofarm.target.Preemptor;
+import isofarm.target.RefusedFeatures;
 import isofarm.target.ServerConnector;
 import isofarm.target.TargetClock;
 import isofarm.target.TargetFailureException;
