@@ -15,7 +15,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A race between the threads of a server, from its sighting to its fix. */
+/** A race between the threads of a server in native runs. {@link PreemptionIT} has the sandbox. */
 class RaceIT {
   private static final Path SERVER =
       ROOT.resolve("system-tests/src/test/resources/verdict_server.py");
@@ -93,6 +93,7 @@ class RaceIT {
           command: [sh, -c, 'nproc >> cores.log; exec python3 -S "$0" "$1" starts.log', '%s', '{port}']
           %s
         isolation: serializable
+        execution: native
         race_share: 1
         """
             .formatted(SERVER, targetKey));
