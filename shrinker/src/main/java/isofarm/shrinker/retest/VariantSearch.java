@@ -73,7 +73,7 @@ final class VariantSearch {
    * Returns the variants that have the stored trigger: on other nodes, with larger counts, and at
    * other calls.
    */
-  List<Variant> listEquivalentVariants() {
+  List<Variant> listEquivalentVariants() throws InterruptedException {
     List<Variant> variants =
         createVariants("the schedule with permuted nodes", listNodePermutations());
     if (isWorthEditing()) {
@@ -82,10 +82,27 @@ final class VariantSearch {
               Amplification.formatName(Amplification.FACTOR), Amplification.listSchedules(stored)));
       variants.addAll(
           createVariants(
-              "the schedule with a fault at another call, or with another loss",
-              DiskFaultEdits.listNeighbors(stored.schedule())));
+              "the schedule with another loss", DiskFaultEdits.listOtherLosses(stored.schedule())));
+      variants.addAll(
+          createVariants(
+              "the schedule with a fault at another call",
+              CallSweep.listSchedules(stored.schedule(), this::replaySteps)));
     }
     return variants;
+  }
+
+  private List<Step> replaySteps(Schedule schedule) throws InterruptedException {
+    List<Step> steps = new ArrayList<>();
+    Oracle recorder =
+        (replayed, trace) -> {
+          steps.clear();
+          steps.addAll(trace.steps());
+          return new VariantOracle(
+                  new FailureMatcher(storedCase.origin().model(), stored, Criterion.ANY))
+              .matchTrace(replayed, trace);
+        };
+    var unused = evaluator.runTrial(new Trial(schedule, recorder, test, 1), ReplayMode.FRESH);
+    return steps;
   }
 
   /**

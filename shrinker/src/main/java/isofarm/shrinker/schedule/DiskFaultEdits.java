@@ -9,7 +9,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** Edits of the steps that count calls, and of what a power loss drops. */
 public final class DiskFaultEdits {
@@ -19,9 +18,9 @@ public final class DiskFaultEdits {
   private static final int MAX_STATEMENT_COUNT = 4;
 
   /** A given damage of one file's latest write has about every fifth seed. */
-  private static final int NEIGHBOR_SEED_COUNT = 16;
+  private static final int LOSS_SEED_COUNT = 16;
 
-  private static final int MAX_NEIGHBOR_COUNT = 32;
+  private static final int MAX_LOSS_COUNT = 32;
 
   private DiskFaultEdits() {}
 
@@ -152,49 +151,53 @@ public final class DiskFaultEdits {
   }
 
   /**
-   * Returns {@code schedule} with other counts and losses in one of its last faults. Another build
-   * can make more or fewer calls, so the stored numbers may name other ones there.
+   * Returns {@code schedule} with other losses in one of its last power losses. Another build can
+   * have other unsynced changes, so the stored numbers may name other ones there.
    */
-  public static List<Schedule> listNeighbors(Schedule schedule) {
-    List<Schedule> neighbors = new ArrayList<>();
+  public static List<Schedule> listOtherLosses(Schedule schedule) {
+    List<Schedule> schedules = new ArrayList<>();
     for (int index = schedule.countSteps() - 1;
-        index >= 0 && neighbors.size() < MAX_NEIGHBOR_COUNT;
+        index >= 0 && schedules.size() < MAX_LOSS_COUNT;
         index--) {
       Step step = schedule.getStep(index);
-      for (Action action :
-          listNeighbors(step).filter(each -> !each.equals(step.action())).toList()) {
-        neighbors.add(moveStep(schedule, index, action, index));
+      // Only the sandbox reports effects, and only there can a loss have a seed.
+      if (step.action() instanceof Action.Kill kill && !step.effects().isEmpty()) {
+        for (int seed :
+            IntStream.concat(IntStream.of(kill.loss().seed()), IntStream.range(0, LOSS_SEED_COUNT))
+                .distinct()
+                .toArray()) {
+          schedules.add(setLoss(schedule, index, new DiskLoss(seed, List.of())));
+        }
       }
     }
-    return neighbors;
+    return schedules;
   }
 
-  private static Stream<Action> listNeighbors(Step step) {
+  /** Returns at which further call the sandboxed fault of {@code step} begins, from 1; else 0. */
+  public static int getCallPosition(Step step) {
     if (step.action() instanceof Action.DiskError error) {
-      return listNearCounts(error.afterCallCount(), 0)
-          .mapToObj(
-              count -> new Action.DiskError(error.node(), error.kind(), count, error.callCount()));
+      return error.afterCallCount() + 1;
+    } else if (step.action() instanceof Action.DiskHold hold && !step.effects().isEmpty()) {
+      return hold.afterCallCount() + 1;
     }
-    if (!(step.action() instanceof Action.Kill kill)) {
-      return Stream.empty();
-    }
-    Action.Kill unrestricted = kill.withLoss(new DiskLoss(kill.loss().seed(), List.of()));
-    // Only the sandbox reports effects, and only there can a loss have a seed.
-    int seedCount = step.effects().isEmpty() ? 0 : NEIGHBOR_SEED_COUNT;
-    return Stream.concat(
-        Stream.concat(
-            Stream.of(unrestricted),
-            IntStream.range(0, seedCount)
-                .mapToObj(seed -> kill.withLoss(new DiskLoss(seed, List.of())))),
-        (kill.afterOutputCount() == 0
-                ? IntStream.empty()
-                : listNearCounts(kill.afterOutputCount(), 1))
-            .mapToObj(count -> unrestricted.withOutputCount(kill.countedOutput(), count)));
+    return step.action() instanceof Action.Kill kill ? kill.afterOutputCount() : 0;
   }
 
-  private static IntStream listNearCounts(int count, int minCount) {
-    return IntStream.rangeClosed(
-        Math.max(minCount, count - COUNTS_PER_STATEMENT), count + COUNTS_PER_STATEMENT);
+  /** Requires a step with a {@link #getCallPosition}. A power loss then drops any change. */
+  public static Schedule setCallPosition(Schedule schedule, int index, int position) {
+    Action action = schedule.getStep(index).action();
+    if (action instanceof Action.DiskError error) {
+      action = new Action.DiskError(error.node(), error.kind(), position - 1, error.callCount());
+    } else if (action instanceof Action.HoldWrite hold) {
+      action = new Action.HoldWrite(hold.node(), position - 1, hold.callCount());
+    } else if (action instanceof Action.HoldSync hold) {
+      action = new Action.HoldSync(hold.node(), position - 1, hold.callCount());
+    } else if (action instanceof Action.Kill kill) {
+      action =
+          kill.withOutputCount(kill.countedOutput(), position)
+              .withLoss(new DiskLoss(kill.loss().seed(), List.of()));
+    }
+    return moveStep(schedule, index, action, index);
   }
 
   /** Requires a power loss at {@code index}. */
