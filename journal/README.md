@@ -66,6 +66,7 @@ of its writing; [the manual](../README.md#manual) describes the product as it is
 - [sample-admission](sample-admission.md): Which sightings of a flood are stored
 - [sandbox-adapter](sandbox-adapter.md): Running campaigns in the sandbox
 - [sandbox-cases](sandbox-cases.md): Exact cases, and their neighborhood on other builds
+- [sandbox-disk-model](sandbox-disk-model.md): The disk model of the sandbox
 - [sandbox-faults](sandbox-faults.md): Deferred kills, delayed messages, dense outages and long timers
 - [sandbox-instructions](sandbox-instructions.md): Patching rdtsc, cpuid and rdrand instead of trapping them
 - [sandbox-socket-buffer](sandbox-socket-buffer.md): Socket calls without a stop

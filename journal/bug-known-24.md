@@ -23,3 +23,4 @@
   deletions would accuse SQLite. No call announces a mapped write, so a larger file would have to be copied whole at each sync.
   Two experiments confirmed this. With its deleted journal restored, SQLite at `synchronous = FULL` rolled back an acknowledged commit. Reading 64 MiB took 76 ms
   on a loaded machine. To copy only dirty pages would miss those that the kernel wrote back before the sync, and so revert synced data.
+- **In the sandbox:** [Its disk model](sandbox-disk-model.md) reverts deletions and mapped writes of any size, and is the default. The two tests remain for native runs.

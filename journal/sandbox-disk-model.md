@@ -56,3 +56,45 @@ survives the removal of earlier transactions. The numbers are fragile, so they a
 
 **An outage of its own.** The general outage holds ten rounds and waits for failovers. `DiskOutage` only arms a fault, sends 1 to 12 commits or tasks and restarts, up to three
 times, also inside the recovery.
+
+## False alarms and false passes that were found
+
+- **MariaDB lost every commit.** It compares the device of its log with that of `/dev/shm`, takes a match for persistent memory, and then never syncs. The
+  sandbox had one tmpfs for both. `stat` now shows `/dev/shm` as another device.
+- **Badger lost a commit after a failed `O_DSYNC` write.** The model had executed the write, which advanced the file position, and then returned `EIO`. Linux stores the
+  position only if the call succeeds, so Badger's next record belongs over the failed one. The position is now restored.
+- **A case was "fixed" on an unfixed build** that made one more unsynced write, because `lost_changes` then named that write. Retests now also drop the restriction and
+  try other seeds. A radius of four around a stored count was the first rule for counts, and five further writes defeated it. `CallSweep` doubles the count until the fault no longer occurs, and tries all below.
+
+## Real failures
+
+- **Badger 2.2007.2 loses all compacted data if the new table cannot be created** (`fill-disk`, one commit, one compaction). `compactBuildTables` has
+  `defer inflightBuilders.Done(err)`, whose argument is evaluated before the table is built. The compaction then logs "del 1 tables, add 0 tables".
+- **SQLite in WAL mode with `synchronous = FULL` shows a commit that a power loss then removes.** Its sync failed, so it was not acknowledged. The next process recovers it from the
+  page cache without a sync, and serves it. That is a `vanished-write` under real-time models only.
+- **The log store that was meant to be correct wrote a record to a client's socket.** It closes a segment before it opens the next, and kept the old descriptor after `ENOSPC`.
+  The tests' copy exits there.
+
+## Results
+
+[docs/performance/faults.md](../docs/performance/faults.md#disk-faults-in-the-sandbox) has the figures.
+
+Only 6 of 34 power losses that awaited a rename or a deletion reached one on the native engine, which has no tasks. With the main load and sleeps running until the kill, 16 of 35 did. The engine's
+bug `disk-5` had been missed in two runs and a campaign before that change, and showed in one of three runs after it, which is too few to prove the gain.
+
+In a few stack samples of sandboxed PostgreSQL, SQLite, RocksDB and MariaDB, the model was in 2 of 48. The restarts of those servers bound the rate of faults.
+
+## Deleting the native power loss
+
+It would take the package `target.disk` without its holds (about 700 lines, and 200 of tests), the deferred refusal of `msync`, and `hasUncountedWrites`. `power-loss` would join the faults that need
+the sandbox. Plain runs of a campaign with disk faults would no longer pay for the interception, which costs RocksDB about half of its statement rate, and known-24 would be closed.
+
+The cost is that platforms without user namespaces, and targets that the sandbox cannot run, such as those that need io_uring or several cores, would lose the fault. Stored native cases would have to be
+replayed in the sandbox, where a plain `power-loss` step also drops deletions.
+
+## Not done
+
+- `chmod`, `chown` and extended attributes are never undone, and do not count as changes for a later `fsync`.
+- Stores to a mapping that was read-only at first and made writable by `mprotect` always survive.
+- A rename into or out of the data directory commits the journal.
+- A bug that needs only a restart can get a second group that names `power-loss`, because the reducer does not know whether `kill` is listed.
