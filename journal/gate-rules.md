@@ -108,6 +108,7 @@ It also found two false passes in the gate alone:
 | A reliable lost update is accepted, and a second one is added in 1% of the conflicts. | Exit code 0 in both of two attempts, the second after the fix above. A duplicate counted as intermittent if any finding of its cause did, and so did each finding of a race run. | The best case of a cause decides, unless the finding's own replays were intermittent. The third attempt gave exit code 1. |
 | That second bug is then fixed. | Exit code 3 on every night, because the first bug's sightings restarted the lapse. | Where a reliable cause has the fingerprint, a second count restarts only at stored findings without such a cause. It assumes one run with a sighting, since the counted runs are mostly the other bug's. |
 | A bug of recovery is muted. | Exit code 1 in one of two nights: the loss showed through an `APPEND` after the restart, which became a condition and so a second cause. | The search for the first incorrect read skipped schedules with faults. It now tries a `GET` in place of each such `APPEND`. Observing every prefix would take a restart each. |
+| A plain lost update of a single-threaded store is muted or accepted, after stress runs were added. | A second group, "needs a race of begin and commit", in three of six nights. A `BEGIN` that raced a `COMMIT` counted as earlier, so a correct read seemed to follow its snapshot. | Such a commit follows the snapshot only if a read has missed it. |
 | A worker's directory lies below the campaign file. | The build could not be stored if a file named `pid` vanished during the recording. | A deleted file that the target did not open is left out. |
 
 One race can still have two causes, a suspended thread in the sandbox and a race of two statements in a native run. Muting one does not cover the other.

@@ -2,6 +2,7 @@ package isofarm.shrinker.phenomenon;
 
 import isofarm.execution.replay.Replay;
 import isofarm.history.step.Reply;
+import isofarm.history.step.Step;
 import isofarm.history.step.TransactionMode;
 import isofarm.history.step.Verb;
 import isofarm.shrinker.schedule.Recording;
@@ -105,7 +106,16 @@ public record PhenomenonDetector(SnapshotTime snapshotTime) {
               history,
               (write, read) ->
                   !KeyHistory.isVisible(write, read) || history.isIntermediate(write, read));
-      case CONCURRENT_WRITES -> joinAccesses(writes, writes, this::commitsDuring);
+      case CONCURRENT_WRITES ->
+          joinAccesses(
+              writes,
+              writes,
+              (write, peer) ->
+                  commitsDuring(write, peer)
+                      && (!racesSnapshot(trace, write, peer)
+                          || reads.stream()
+                              .filter(peer::sharesTransaction)
+                              .anyMatch(read -> history.missesWrite(read, write))));
       case CORRUPT_READ -> reads.stream().filter(history::isCorrupt).map(List::of);
       case MISSED_OWN_WRITE ->
           joinAccesses(
@@ -119,7 +129,10 @@ public record PhenomenonDetector(SnapshotTime snapshotTime) {
                           .noneMatch(read::sharesTransaction));
       case STALE_READ ->
           joinMissed(history, (write, read) -> write.isCommittedBefore(read.transaction().id()));
-      case READ_AFTER_SNAPSHOT -> joinObserved(history, this::commitsDuring);
+      case READ_AFTER_SNAPSHOT ->
+          joinObserved(
+              history,
+              (write, read) -> commitsDuring(write, read) && !racesSnapshot(trace, write, read));
       case SNAPSHOT_READ ->
           joinMissed(
               history,
@@ -141,6 +154,15 @@ public record PhenomenonDetector(SnapshotTime snapshotTime) {
         && !write.sharesTransaction(peer)
         && getSnapshotIndex(peer) < write.transaction().endIndex()
         && write.transaction().endIndex() <= peer.transaction().endIndex();
+  }
+
+  /** Returns whether the commit of {@code write} and the snapshot may have run in either order. */
+  private boolean racesSnapshot(Trace trace, Access write, Access peer) {
+    int snapshotIndex = getSnapshotIndex(peer);
+    int firstIndex = Math.min(snapshotIndex, write.commitIndex());
+    Step first = trace.getStep(firstIndex);
+    return first.raced()
+        && firstIndex + first.delay() >= Math.max(snapshotIndex, write.commitIndex());
   }
 
   private int getSnapshotIndex(Access access) {
