@@ -3,6 +3,7 @@
 //   EARLY_VALIDATION     a commit validates before it takes the commit lock
 //   LATE_REGISTRATION    the garbage collector can miss a snapshot that is being taken
 //   UNLOCKED_COMPACTION  the garbage collector replaces the table with a stale copy
+// WATCHDOG is no bug: it aborts the server if the table stays locked for 300 ms.
 // REVISION changes the addresses and the lines of the code, but not its behavior.
 #include <arpa/inet.h>
 #include <signal.h>
@@ -179,6 +180,14 @@ int main(int, char** arguments) {
       collect_garbage();
     }
   }).detach();
+#ifdef WATCHDOG
+  std::thread([] {
+    for (int failure_count = 0; failure_count < 6; usleep(50000)) {
+      failure_count = std::unique_lock(table_mutex, std::try_to_lock) ? 0 : failure_count + 1;
+    }
+    abort();
+  }).detach();
+#endif
   while (true) {
     int descriptor = accept(listener, nullptr, nullptr);
     if (descriptor >= 0) std::thread(serve_connection, descriptor).detach();

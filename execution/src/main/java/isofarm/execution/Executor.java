@@ -79,6 +79,7 @@ public final class Executor {
   private int sanitizerReportCount;
 
   private boolean isFinished;
+  private boolean hasWatchdogExit;
   private @Nullable TargetFailure terminalFailure;
 
   public Executor(Instance instance, StatementSource source) {
@@ -166,10 +167,11 @@ public final class Executor {
     }
     instance.checkDiskSpace(exception.getFailure().cause());
     instance.checkInterruptions();
-    terminalFailure = exception.getFailure();
-    if (terminalFailure instanceof TargetFailure.Crash) {
+    if (exception.getFailure() instanceof TargetFailure.Crash crash) {
       errorReplies.removeClosedConnections();
+      hasWatchdogExit = preemptions != null && preemptions.explainsCrash(crash);
     }
+    terminalFailure = hasWatchdogExit ? null : exception.getFailure();
     isFinished = true;
   }
 
@@ -360,9 +362,9 @@ public final class Executor {
     return sessions.getHighestNumber();
   }
 
-  /** Returns whether a failure ended the run, after which the instance cannot be used. */
+  /** Returns whether a failure or a watchdog ended the run, so that the instance is unusable. */
   public boolean hasTerminalFailure() {
-    return terminalFailure != null;
+    return terminalFailure != null || hasWatchdogExit;
   }
 
   /** Returns whether the run ended in a batch, of whose steps any prefix may have executed. */
@@ -520,6 +522,9 @@ public final class Executor {
     } else if (action instanceof Action.Disconnect) {
       sessions.closeSession(sessions.getSession(session));
     } else if (faults != null) {
+      if (preemptions != null) {
+        preemptions.forgetKilledThreads();
+      }
       faults.executeAction(stepIndex, session, action);
     } else if (action instanceof Action.Connect connect && connect.node() == 1) {
       driver.openSession(session);

@@ -1,6 +1,7 @@
 package isofarm.execution;
 
 import isofarm.base.InvalidInputException;
+import isofarm.history.proof.TargetFailure;
 import isofarm.history.step.Action;
 import isofarm.history.step.PreemptionSteps;
 import isofarm.history.step.Reply;
@@ -15,6 +16,7 @@ import isofarm.target.routing.RoutingDriver;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -28,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 final class Preemptions implements ThreadControl {
   private static final int ANY_NODE = 0;
 
-  /** Spans a timer of one second, and is far below the timeout of any watchdog. */
+  /** Spans a timer of one second. */
   private static final Duration MAX_DURATION = Duration.ofMillis(1250);
 
   /** Leases and election timeouts must hold, unless the campaign lists the fault "pause". */
@@ -47,6 +49,11 @@ final class Preemptions implements ThreadControl {
   private static final Pattern DEFECT_TEXT =
       Pattern.compile("(?i)corrupt|checksum|no such file|bad file|assert|null ?pointer|panic");
 
+  private static final Pattern WATCHDOG_TEXT = Pattern.compile("(?i)watchdog|deadlock|stall|stuck");
+
+  /** SIGILL, SIGBUS, SIGFPE and SIGSEGV, with which no watchdog ends a process. */
+  private static final Pattern FAULT_SIGNAL_TEXT = Pattern.compile("\\(signal (4|7|8|11)\\)");
+
   private final Preemptor preemptor;
   private final TargetClock clock;
   private final Duration maxDuration;
@@ -54,6 +61,9 @@ final class Preemptions implements ThreadControl {
 
   /** Those that were armed for the current step. */
   private final List<Preemption> armed = new ArrayList<>();
+
+  /** Has the threads that are suspended, or whose process has exited since the latest fault. */
+  private final Map<Preemption, Long> startNanosBySuspension = new HashMap<>();
 
   private boolean awaitsLocation;
 
@@ -143,6 +153,8 @@ final class Preemptions implements ThreadControl {
     for (Preemption preemption : armed) {
       if (preemption.getState() == State.ARMED) {
         preemption.endPreemption();
+      } else if (preemption.getState() == State.SUSPENDED) {
+        startNanosBySuspension.put(preemption, clock.getNanos());
       }
     }
     armed.clear();
@@ -168,6 +180,31 @@ final class Preemptions implements ThreadControl {
       suspendedNanos = clock.getNanos();
     }
     preemption.endPreemption();
+    if (preemption.getState() != State.KILLED) {
+      startNanosBySuspension.remove(preemption);
+    }
+  }
+
+  /** A thread that a fault has killed explains no crash of the restarted target. */
+  void forgetKilledThreads() {
+    startNanosBySuspension.keySet().removeIf(each -> each.getState() == State.KILLED);
+  }
+
+  /** Returns whether a watchdog can have ended the target, because a thread stayed suspended. */
+  boolean explainsCrash(TargetFailure.Crash crash) {
+    String cause = crash.cause();
+    boolean namesDefect =
+        crash.hasSanitizerReport()
+            || FAULT_SIGNAL_TEXT.matcher(cause).find()
+            || (DEFECT_TEXT.matcher(cause).find()
+                && !WATCHDOG_TEXT.matcher(cause).find()
+                && !TIMEOUT_TEXT.matcher(cause).find());
+    return !namesDefect
+        && startNanosBySuspension.entrySet().stream()
+            .anyMatch(
+                entry ->
+                    entry.getKey().getState() == State.KILLED
+                        && clock.getNanos() - entry.getValue() >= LONG_DELAY_NANOS);
   }
 
   /** Returns whether {@code reply} is an error that the delay of a suspension can have caused. */

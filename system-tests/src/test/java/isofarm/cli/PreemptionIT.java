@@ -79,6 +79,17 @@ class PreemptionIT {
         .contains("\"preempt\"", "the commit queue does not advance");
   }
 
+  @Test
+  void watchdogThatFiresDuringASuspensionIsNoCrash() throws Exception {
+    Path campaign = buildServer("correct", "execution: sandbox\nrace_share: 1", "WATCHDOG");
+
+    assertExitCode(0, "fuzz", campaign, "--seed=1", "--operations=4000", "--out=run");
+
+    // The exit of the server has ended the run.
+    JsonNode run = Json.MAPPER.readTree(directory.resolve("run/run.json").toFile());
+    assertThat(run.at("/statistics/operation_count").asInt()).isBetween(1, 3_000);
+  }
+
   private String shrinkFirstFinding(String bug, int operationCount) throws Exception {
     Path campaign = buildServer("broken", "execution: sandbox\nrace_share: 1", bug);
     assertExitCode(1, "fuzz", campaign, "--seed=1", "--operations=" + operationCount, "--out=run");
