@@ -117,6 +117,11 @@ public interface Deployment extends FaultController, AutoCloseable {
    */
   void checkInterruptions();
 
+  /** See {@link StartSeed#skipsProbes}. */
+  default boolean skipsProbes() {
+    return false;
+  }
+
   default RefusedFeatures getRefusedFeatures() {
     return RefusedFeatures.NONE;
   }

@@ -97,7 +97,7 @@ public final class LocalReplayer implements Replayer, AutoCloseable {
       throws InterruptedException {
     StartSeed seed =
         SandboxSteps.findSeedAction(schedule)
-            .map(action -> new StartSeed(action.seed(), action.yieldPoints()))
+            .map(action -> new StartSeed(action.seed(), action.yieldPoints(), action.skipsProbes()))
             .orElse(null);
     return seed != null || (!pool.usesSandbox() && SandboxSteps.needsSandbox(schedule))
         ? pool.startSandboxedInstance(seed)
@@ -158,9 +158,10 @@ public final class LocalReplayer implements Replayer, AutoCloseable {
         attemptCount - 1);
   }
 
-  /** A preemption names a hit of one execution, but other steps suit any instance. */
+  /** A preemption names a hit of one execution, and a used instance has committed probes. */
   private boolean canReuseSandbox(List<Step> schedule) {
     return pool.usesSandbox()
+        && !SandboxSteps.skipsProbes(schedule)
         && schedule.stream().noneMatch(step -> step.action() instanceof Action.Preempt);
   }
 
@@ -199,6 +200,7 @@ public final class LocalReplayer implements Replayer, AutoCloseable {
       isReusable =
           !RaceBlock.isRepeated(schedule)
               && replay.isComplete()
+              && !SandboxSteps.skipsProbes(schedule)
               && instance.getSeed().isPresent() == pool.usesSandbox();
       if (mode == ReplayMode.FRESH && ScheduleReplay.isExact(instance, schedule)) {
         replay = replay.withTraceHash(instance.getTraceHash());

@@ -1,7 +1,13 @@
 package isofarm.execution.replay;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
+import isofarm.sandbox.Sandbox;
+import isofarm.target.InstancePool;
+import isofarm.history.run.ReplayMode;
+import isofarm.history.step.Request;
+import isofarm.history.step.Verb;
 import isofarm.config.FaultType;
 import isofarm.execution.TestTargets;
 import isofarm.history.step.Action;
@@ -92,6 +98,28 @@ class RoleReplayTest {
           .filteredOn(Step::isOperation)
           .extracting(Step::reply)
           .containsExactly(Reply.NIL);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, true", "true, false"})
+  void sandboxCommitsProbesUnlessItsSeedStepSkipsThem(boolean skipsProbes, boolean hasProbeKey)
+      throws Exception {
+    assumeThat(Sandbox.findUnavailabilityCause()).isEmpty();
+    List<Step> steps =
+        new ArrayList<>(
+            List.of(
+                createStep(new Action.Seed(1, List.of(), skipsProbes)),
+                createStep(new Action.Sleep(2_000))));
+    steps.addAll(parseSteps("1 BEGIN serializable;1 GET x -> nil;1 COMMIT"));
+    steps.set(3, new Step(1, new Request(Verb.GET, "~probe:0:0", ""), Reply.NIL, 0));
+    try (Target target = openCluster("single");
+        InstancePool pool = new InstancePool(target, 0);
+        LocalReplayer replayer = new LocalReplayer(pool, 1)) {
+      assertThat(replayer.runReplay(steps, ReplayMode.FRESH).steps())
+          .filteredOn(Step::isOperation)
+          .extracting(Step::reply)
+          .containsExactly(hasProbeKey ? new Reply.Value("1") : Reply.NIL);
     }
   }
 

@@ -130,10 +130,19 @@ public sealed interface Action
    * execution on one build. Without this step, each replay draws a seed.
    *
    * @param yieldPoints the spin loops that the sandbox knew at the start, sorted
+   * @param skipsProbes whether a cluster commits no probe before the next step
    */
-  record Seed(int seed, List<String> yieldPoints) implements Action {
+  record Seed(int seed, List<String> yieldPoints, boolean skipsProbes) implements Action {
     public Seed(int seed) {
       this(seed, List.of());
+    }
+
+    public Seed(int seed, List<String> yieldPoints) {
+      this(seed, yieldPoints, false);
+    }
+
+    public Seed withoutProbes() {
+      return new Seed(seed, yieldPoints, true);
     }
   }
 

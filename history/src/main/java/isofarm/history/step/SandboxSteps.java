@@ -40,6 +40,11 @@ public final class SandboxSteps {
     return Optional.empty();
   }
 
+  /** Returns whether {@code steps} run on a cluster that has committed no probe at its start. */
+  public static boolean skipsProbes(List<Step> steps) {
+    return findSeedAction(steps).filter(Action.Seed::skipsProbes).isPresent();
+  }
+
   /** Returns {@code steps} with {@code seed} in their seed step. */
   public static List<Step> replaceSeed(List<Step> steps, Action.Seed seed) {
     return steps.stream()

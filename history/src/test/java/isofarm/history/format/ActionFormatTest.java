@@ -92,6 +92,7 @@ class ActionFormatTest {
       textBlock =
           """
           {"action":"seed","seed":7,"yield_points":["mysqld+0x1f0"]}
+          {"action":"seed","seed":7,"skips_probes":true}
           {"action":"kill","node":1,"after_output_count":3}
           {"action":"power-loss","node":1,"after_output_count":1}
           {"action":"power-loss","node":1,"during_sync":2,"loss_seed":9}

@@ -4,6 +4,7 @@ import static isofarm.report.table.Formats.formatReplays;
 import static isofarm.report.table.Formats.formatSeconds;
 import static isofarm.report.table.Formats.formatSize;
 
+import isofarm.history.step.SandboxSteps;
 import isofarm.api.finding.ScheduleSize;
 import isofarm.api.report.CaseSummary;
 import isofarm.api.report.FindingSummary;
@@ -90,7 +91,7 @@ public final class CaseFacts {
 
   /** On several nodes, probes write. The failure may need their commits, so a reader must know. */
   public static List<Fact> describeProbes(Case shownCase) {
-    return shownCase.origin().target().nodes() == 1
+    return shownCase.origin().target().nodes() == 1 || SandboxSteps.skipsProbes(shownCase.counterexample().steps())
         ? List.of()
         : List.of(
             new Fact(

@@ -36,7 +36,7 @@ public final class StepText {
     } else if (action instanceof Action.Batch) {
       return "use BATCH";
     } else if (action instanceof Action.Seed seed) {
-      return "use sandbox seed " + seed.seed();
+      return "use sandbox seed " + seed.seed() + (seed.skipsProbes() ? ", without probes" : "");
     } else if (action instanceof Action.AwaitReplies) {
       return "await a reply";
     } else if (action instanceof Action.Preempt preempt) {

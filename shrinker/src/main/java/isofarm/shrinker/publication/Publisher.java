@@ -344,16 +344,45 @@ public final class Publisher {
     if (isSmaller && findSmallestPassed().isEmpty() && context.verifyRecording(own).isPresent()) {
       var unused = labelRecording(own);
     }
-    series.measureNeighborhood(context.evaluator(), context.model());
+    CheckedSeries published =
+        replaceProbes(series).orElse(new CheckedSeries(series, minimality));
+    published.series().measureNeighborhood(context.evaluator(), context.model());
     if (masked != null) {
       masked.measureNeighborhood(context.evaluator(), context.model());
     }
     return new MinimalCase(
-        series.toLabeledSchedule(),
-        minimality,
+        published.series().toLabeledSchedule(),
+        published.minimality(),
         CauseFormatter.addAnomalyName(causes.findCause(minimal), minimal.failure()),
         series.isPassed() ? null : findSmallestPassed().orElse(null),
         masked == null ? null : masked.toLabeledSchedule());
+  }
+
+  /** The labeled recording of a case, and the result of checking its removals. */
+  private record CheckedSeries(LabelSeries series, Minimality minimality) {}
+
+  /** Returns a 1-minimal form of {@code series} without probes, if it needs a probe's commit. */
+  private Optional<CheckedSeries> replaceProbes(LabelSeries series) throws InterruptedException {
+    ProbeReplacement replacement = new ProbeReplacement(context, series.getTypicalRecording());
+    Optional<Recording> explicit =
+        series.isPassed() ? replacement.findExplicitForm() : Optional.empty();
+    while (explicit.isPresent()) {
+      RemovalCheck check = new RemovalCheck(context, explicit.get(), 1);
+      Optional<Trial> removal = check.findUnrejectedRemoval(neededUnits);
+      if (removal.isEmpty()) {
+        LabelSeries labeled = labelRecording(explicit.get());
+        boolean isUsable =
+            labeled.isPassed()
+                && labeled.getTypicalRecording().schedule().hashActions()
+                    == explicit.get().schedule().hashActions()
+                && context.passesOnBaseline(explicit.get());
+        return isUsable
+            ? Optional.of(new CheckedSeries(labeled, check.getMinimality()))
+            : Optional.empty();
+      }
+      explicit = removal.get().findAcceptedHit().filter(replacement::replacesCase);
+    }
+    return Optional.empty();
   }
 
   /** Labels the smallest schedule that has the cause of {@code own}, and fails when it is fresh. */

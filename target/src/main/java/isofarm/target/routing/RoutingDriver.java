@@ -90,7 +90,8 @@ public final class RoutingDriver implements Driver {
       }
       RoutingDriver driver = new RoutingDriver(deployment, connector, drivers);
       Duration timeout = deployment.getSpec().startTimeout();
-      for (int node = 1; drivers.size() > 1 && node <= drivers.size(); node++) {
+      boolean commitsProbes = drivers.size() > 1 && !deployment.skipsProbes();
+      for (int node = 1; commitsProbes && node <= drivers.size(); node++) {
         if (!driver.awaitService(node, timeout)) {
           throw new InconclusiveException(
               "the target did not start: node %d committed no transaction within %s (start_timeout): %s%s"

@@ -1,5 +1,6 @@
 package isofarm.target.sandbox;
 
+import isofarm.target.StartSeed;
 import isofarm.base.Durations;
 import isofarm.base.InconclusiveException;
 import isofarm.base.InvalidInputException;
@@ -52,6 +53,7 @@ final class SandboxDeployment implements Deployment {
   private final SandboxHost host;
   private final SandboxClock clock;
   private final int seed;
+  private final boolean skipsProbes;
   private final List<SandboxNode> nodes = new ArrayList<>();
   private final SandboxLinks links;
   private boolean hasRestarted;
@@ -64,11 +66,12 @@ final class SandboxDeployment implements Deployment {
       SandboxHost host,
       SandboxCommand command,
       GuestPaths paths,
-      int seed)
+      StartSeed seed)
       throws IOException, InterruptedException {
     this.launcher = launcher;
     this.host = host;
-    this.seed = seed;
+    this.seed = seed.value();
+    skipsProbes = seed.skipsProbes();
     spec = launcher.getSpec();
     clock = host.getClock();
     host.writeFiles(command.files());
@@ -138,6 +141,11 @@ final class SandboxDeployment implements Deployment {
   @Override
   public OptionalInt getSeed() {
     return OptionalInt.of(seed);
+  }
+
+  @Override
+  public boolean skipsProbes() {
+    return skipsProbes;
   }
 
   @Override

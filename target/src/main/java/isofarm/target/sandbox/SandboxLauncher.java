@@ -84,7 +84,7 @@ public final class SandboxLauncher implements Launcher, AutoCloseable {
               host -> {
                 T connected =
                     connector.connectToDeployment(
-                        new SandboxDeployment(processLauncher, host, command, paths, seed.value()));
+                        new SandboxDeployment(processLauncher, host, command, paths, seed));
                 Set<YieldPoint> learned = host.getSandbox().getLearnedYieldPoints();
                 if (learned.isEmpty() || isLastAttempt) {
                   return Optional.of(connected);

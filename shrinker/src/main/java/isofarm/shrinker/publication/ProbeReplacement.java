@@ -1,0 +1,164 @@
+package isofarm.shrinker.publication;
+
+import static isofarm.shrinker.schedule.ScheduleEditor.createStep;
+
+import isofarm.history.proof.Anomaly;
+import isofarm.history.run.ReplayMode;
+import isofarm.history.step.Action;
+import isofarm.history.step.Request;
+import isofarm.history.step.SandboxSteps;
+import isofarm.history.step.Step;
+import isofarm.history.step.Verb;
+import isofarm.shrinker.reduction.SearchContext;
+import isofarm.shrinker.schedule.Recording;
+import isofarm.shrinker.schedule.Schedule;
+import isofarm.shrinker.schedule.ScheduleEditor;
+import isofarm.shrinker.schedule.Unit;
+import isofarm.shrinker.schedule.UnitTree;
+import isofarm.shrinker.statistics.SequentialTest;
+import isofarm.shrinker.trial.FailureMatcher;
+import isofarm.shrinker.trial.FailureMatcher.Criterion;
+import isofarm.shrinker.trial.Trial;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/**
+ * Tests whether a sandboxed case of a cluster needs the commit of a probe, and then replaces its
+ * probes by sleeps and transactions (journal/bug-probe-hides-step.md).
+ */
+final class ProbeReplacement {
+  /** Without a probe for the leader, a case that needs a role fails under a third of the seeds. */
+  private static final SequentialTest SEED_SEARCH = SequentialTest.forAbsence(1.0 / 3, 0.05);
+
+  private static final SequentialTest SINGLE_REPLAY = SequentialTest.forAbsence(0.9, 0.2);
+
+  /** Stands for a probe's wait for an election or a recovery. */
+  private static final Action SLEEP = new Action.Sleep(2_000);
+
+  /** Like a probe, a transaction writes several keys, in order to reach several shards. */
+  private static final int KEY_COUNT = 4;
+
+  private static final String KEY_PREFIX = "added";
+
+  private final SearchContext context;
+  private final Recording minimal;
+
+  ProbeReplacement(SearchContext context, Recording minimal) {
+    this.context = context;
+    this.minimal = minimal;
+  }
+
+  /**
+   * Returns a failing recording without any probe, if it needs a transaction that the case lacks.
+   * Only the added steps are reduced.
+   */
+  Optional<Recording> findExplicitForm() throws InterruptedException {
+    Schedule schedule = minimal.schedule();
+    // A hang or an error counts only once a probe has shown the recovery.
+    if (!(minimal.failure() instanceof Anomaly)
+        || !schedule.hasFault()
+        || !schedule.hasSeveralNodes()
+        || !schedule.isShort()
+        || schedule.hasPreemption()
+        || SandboxSteps.findSeedAction(schedule.getSteps())
+            .filter(seed -> !seed.skipsProbes())
+            .isEmpty()
+        || findHit(replaceProbes(/* addsCommits= */ false), SEED_SEARCH).isPresent()) {
+      return Optional.empty();
+    }
+    Optional<Recording> explicit = findHit(replaceProbes(/* addsCommits= */ true), SEED_SEARCH);
+    if (explicit.isEmpty()) {
+      return explicit;
+    }
+    Recording current = explicit.get();
+    for (int index = listAddedUnits(current).size() - 1; index >= 0; index--) {
+      List<Unit> added = listAddedUnits(current);
+      if (index < added.size()) {
+        current =
+            findHit(current.schedule().removeUnits(List.of(added.get(index))), SINGLE_REPLAY)
+                .orElse(current);
+      }
+    }
+    return Optional.of(current).filter(this::replacesCase);
+  }
+
+  /** Returns whether {@code recording} has the case's failure and one of the added transactions. */
+  boolean replacesCase(Recording recording) {
+    return recording.failure().signature().equals(minimal.failure().signature())
+        && !listAddedUnits(recording).isEmpty();
+  }
+
+  /** Returns the added transactions, each after its writes, which are therefore removed later. */
+  private static List<Unit> listAddedUnits(Recording recording) {
+    return UnitTree.listUnits(recording).stream()
+        .filter(
+            unit ->
+                unit.stepIndexes()
+                    .intStream()
+                    .mapToObj(recording.schedule()::getStep)
+                    .anyMatch(
+                        step ->
+                            step.hasVerb(Verb.PUT)
+                                && step.request().first().startsWith(KEY_PREFIX)))
+        .sorted(Comparator.comparing(unit -> unit.kind() == Unit.Kind.TRANSACTION))
+        .toList();
+  }
+
+  private Optional<Recording> findHit(Schedule schedule, SequentialTest test)
+      throws InterruptedException {
+    FailureMatcher matcher = new FailureMatcher(context.model(), minimal, Criterion.SIGNATURE);
+    return context
+        .evaluator()
+        .runTrial(new Trial(schedule, matcher, test, 0).trustExactMisses(), ReplayMode.FRESH);
+  }
+
+  private Schedule replaceProbes(boolean addsCommits) {
+    Schedule schedule = minimal.schedule();
+    List<Integer> nodes =
+        schedule.getSteps().stream()
+            .map(Step::action)
+            .flatMap(
+                action ->
+                    action instanceof Action.Connect connect
+                        ? Stream.of(connect.node())
+                        : action.listNodes().stream())
+            .distinct()
+            .sorted()
+            .toList();
+    ScheduleEditor editor = new ScheduleEditor(schedule);
+    boolean followsFault = false;
+    for (int index = 0; index < schedule.countSteps(); index++) {
+      Action action = schedule.getStep(index).action();
+      followsFault |= action.startsFault();
+      boolean probesLeader =
+          action instanceof Action.AwaitLeader || action instanceof Action.ProbeLeader;
+      if (action instanceof Action.Seed seed) {
+        editor.removeStep(index).insertAfter(index, createStep(0, seed.withoutProbes()));
+        insertReplacement(editor, index, addsCommits ? nodes : List.of());
+      } else if (action instanceof Action.AwaitRecovery || (probesLeader && followsFault)) {
+        editor.removeStep(index);
+        List<Integer> probed = probesLeader ? nodes : action.listNodes();
+        insertReplacement(editor, index, addsCommits ? probed : List.of());
+      } else if (probesLeader || action instanceof Action.Rotate) {
+        editor.removeStep(index);
+      }
+    }
+    return editor.buildSchedule();
+  }
+
+  private void insertReplacement(ScheduleEditor editor, int index, List<Integer> nodes) {
+    editor.insertAfter(index, createStep(0, SLEEP));
+    for (int node : nodes) {
+      int session = editor.allocateSession();
+      editor.insertAfter(index, createStep(session, new Action.Connect(node)));
+      editor.insertAfter(index, createStep(session, context.begin()));
+      IntStream.range(0, KEY_COUNT)
+          .mapToObj(key -> new Request(Verb.PUT, KEY_PREFIX + (session * KEY_COUNT + key), "1"))
+          .forEach(write -> editor.insertAfter(index, createStep(session, write)));
+      editor.insertAfter(index, createStep(session, Request.COMMIT));
+    }
+  }
+}
