@@ -135,7 +135,9 @@ final class InMemoryBuild implements Replayer {
   }
 
   private static boolean isIgnored(Step step) {
-    return step.action() instanceof Action.Sleep || step.action() instanceof Action.Connect || !step.action().listNodes().isEmpty();
+    return step.action() instanceof Action.Sleep
+        || step.action() instanceof Action.Connect
+        || !step.action().listNodes().isEmpty();
   }
 
   /**

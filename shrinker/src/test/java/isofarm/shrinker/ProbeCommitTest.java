@@ -40,7 +40,11 @@ class ProbeCommitTest {
   private static boolean writesBeforeKill(List<Step> steps) {
     return steps.stream()
         .takeWhile(step -> !(step.action() instanceof Action.Kill))
-        .anyMatch(step -> step.hasVerb(Verb.PUT) && !step.request().first().equals("account") && step.request().first().length() > 1);
+        .anyMatch(
+            step ->
+                step.hasVerb(Verb.PUT)
+                    && !step.request().first().equals("account")
+                    && step.request().first().length() > 1);
   }
 
   @Test

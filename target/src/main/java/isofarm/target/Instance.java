@@ -101,7 +101,8 @@ public final class Instance implements AutoCloseable {
   public Action.@Nullable Seed createSeedAction() {
     return deployment == null || getSeed().isEmpty()
         ? null
-        : new Action.Seed(getSeed().getAsInt(), deployment.listYieldPoints(), deployment.skipsProbes());
+        : new Action.Seed(
+            getSeed().getAsInt(), deployment.listYieldPoints(), deployment.skipsProbes());
   }
 
   /** Returns whether this instance is sandboxed, and only a timer or a client can make it run. */

@@ -21,7 +21,8 @@ final class FormatVersion {
   private FormatVersion() {}
 
   private static boolean needsFormat5(Action action) {
-    return (action instanceof Action.Seed seed && (!seed.yieldPoints().isEmpty() || seed.skipsProbes()))
+    return (action instanceof Action.Seed seed
+            && (!seed.yieldPoints().isEmpty() || seed.skipsProbes()))
         || action instanceof Action.Preempt
         || action instanceof Action.ResumeThread
         || action instanceof Action.DiskError

@@ -19,7 +19,14 @@ import org.jspecify.annotations.Nullable;
 final class ActionJson {
   /** These fields are omitted if they are 0. */
   private static final Set<String> OPTIONAL_FIELDS =
-      Set.of("background", "rank", "move", "frame_index", "after_message_count", "loss_seed", "skips_probes");
+      Set.of(
+          "background",
+          "rank",
+          "move",
+          "frame_index",
+          "after_message_count",
+          "loss_seed",
+          "skips_probes");
 
   private final String name;
   private final Map<String, Integer> fields;
@@ -111,7 +118,9 @@ final class ActionJson {
       case "quiesce" -> new Action.Quiesce(takeField("millis"));
       case "clear" -> new Action.Clear();
       case "batch" -> new Action.Batch();
-      case "seed" -> new Action.Seed(takeField("seed"), takeList("yield_points"), takeField("skips_probes") == 1);
+      case "seed" ->
+          new Action.Seed(
+              takeField("seed"), takeList("yield_points"), takeField("skips_probes") == 1);
       case "await-replies" -> new Action.AwaitReplies();
       case "probe-leader" -> new Action.ProbeLeader(takeField("timeout_millis"));
       case "repeat" ->

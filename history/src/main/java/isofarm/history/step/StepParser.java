@@ -127,7 +127,8 @@ public final class StepParser {
         case "blocked" -> isBlocked = parseFlag(name);
         case "delay" -> delay = parseCount(name);
         case "raced" -> isRaced = parseFlag(name);
-        case "leader", "background", "skips_probes" -> actionFields.put(name, parseFlag(name) ? 1 : 0);
+        case "leader", "background", "skips_probes" ->
+            actionFields.put(name, parseFlag(name) ? 1 : 0);
         case "offset_millis" -> actionFields.put(name, parseInteger(name));
         case "sql" -> sql = parseOptionalString(name);
         case "location" -> location = parseOptionalString(name);

@@ -4,7 +4,6 @@ import static isofarm.report.table.Formats.formatReplays;
 import static isofarm.report.table.Formats.formatSeconds;
 import static isofarm.report.table.Formats.formatSize;
 
-import isofarm.history.step.SandboxSteps;
 import isofarm.api.finding.ScheduleSize;
 import isofarm.api.report.CaseSummary;
 import isofarm.api.report.FindingSummary;
@@ -16,6 +15,7 @@ import isofarm.history.finding.ReplayCounts;
 import isofarm.history.finding.RunOrigin;
 import isofarm.history.proof.Anomaly;
 import isofarm.history.proof.Failure;
+import isofarm.history.step.SandboxSteps;
 import isofarm.history.step.Step;
 import isofarm.report.timeline.StepText;
 import java.util.ArrayList;
@@ -91,7 +91,8 @@ public final class CaseFacts {
 
   /** On several nodes, probes write. The failure may need their commits, so a reader must know. */
   public static List<Fact> describeProbes(Case shownCase) {
-    return shownCase.origin().target().nodes() == 1 || SandboxSteps.skipsProbes(shownCase.counterexample().steps())
+    return shownCase.origin().target().nodes() == 1
+            || SandboxSteps.skipsProbes(shownCase.counterexample().steps())
         ? List.of()
         : List.of(
             new Fact(

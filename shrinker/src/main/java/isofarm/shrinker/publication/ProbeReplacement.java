@@ -21,9 +21,9 @@ import isofarm.shrinker.trial.FailureMatcher.Criterion;
 import isofarm.shrinker.trial.Trial;
 import java.util.Comparator;
 import java.util.List;
-import java.util.stream.Stream;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Tests whether a sandboxed case of a cluster needs the commit of a probe, and then replaces its

@@ -344,8 +344,7 @@ public final class Publisher {
     if (isSmaller && findSmallestPassed().isEmpty() && context.verifyRecording(own).isPresent()) {
       var unused = labelRecording(own);
     }
-    CheckedSeries published =
-        replaceProbes(series).orElse(new CheckedSeries(series, minimality));
+    CheckedSeries published = replaceProbes(series).orElse(new CheckedSeries(series, minimality));
     published.series().measureNeighborhood(context.evaluator(), context.model());
     if (masked != null) {
       masked.measureNeighborhood(context.evaluator(), context.model());

@@ -127,7 +127,10 @@ public final class Schedule {
     long hash = steps.size();
     for (Step step : steps) {
       hash = HashCommon.murmurHash3(hash + 2L * step.session() + (step.raced() ? 1 : 0));
-      hash = step.action() instanceof Action.Seed seed ? hash + (seed.skipsProbes() ? 1 : 0) : Traces.hashAction(hash, step.action());
+      hash =
+          step.action() instanceof Action.Seed seed
+              ? hash + (seed.skipsProbes() ? 1 : 0)
+              : Traces.hashAction(hash, step.action());
     }
     return hash;
   }

@@ -62,6 +62,7 @@ public final class Neighborhood {
                             ? preempt.withMove(preempt.move(), rank)
                             : preempt)
                 : schedule.getSteps(),
-            new Action.Seed(SandboxSteps.deriveSeed(hash), stored.yieldPoints(), stored.skipsProbes())));
+            new Action.Seed(
+                SandboxSteps.deriveSeed(hash), stored.yieldPoints(), stored.skipsProbes())));
   }
 }

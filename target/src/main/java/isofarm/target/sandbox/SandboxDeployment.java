@@ -1,6 +1,5 @@
 package isofarm.target.sandbox;
 
-import isofarm.target.StartSeed;
 import isofarm.base.Durations;
 import isofarm.base.InconclusiveException;
 import isofarm.base.InvalidInputException;
@@ -16,6 +15,7 @@ import isofarm.target.NodeState;
 import isofarm.target.Preemptor;
 import isofarm.target.RefusedFeatures;
 import isofarm.target.ServerConnector;
+import isofarm.target.StartSeed;
 import isofarm.target.TargetClock;
 import isofarm.target.TargetFailureException;
 import isofarm.target.crash.CrashScanner;
