@@ -5,14 +5,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import isofarm.api.campaign.CampaignState;
 import isofarm.api.work.FailureKind;
+import isofarm.api.work.SandboxUse;
 import isofarm.api.work.Task;
 import isofarm.api.work.TaskResult;
 import isofarm.base.Json;
+import isofarm.config.ExecutionMode;
 import isofarm.config.TargetSpec;
 import isofarm.coordinator.Samples;
 import isofarm.coordinator.command.Command;
+import isofarm.coordinator.command.Outcome;
+import isofarm.history.run.RunMode;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -36,6 +41,50 @@ class PlacementTest {
     }
 
     assertThat(farm.leaseTask("healthy")).isInstanceOf(Task.Reduce.class);
+  }
+
+  @Test
+  void sandboxedFindingWaitsForAWorkerWithTheSandbox() {
+    String campaignId = farm.submitCampaign(Duration.ofHours(8));
+    farm.leaseTask("sandboxed");
+    farm.reportOutcome(
+        "native",
+        farm.leaseTask("native"),
+        new Outcome.Seed(
+            "build-1",
+            Samples.STATISTICS,
+            Map.of(),
+            false,
+            0,
+            List.of(),
+            false,
+            new SandboxUse(false, "no ptrace")));
+    farm.findingTarget = farm.findingTarget.withExecution(ExecutionMode.SANDBOX);
+    farm.addFinding(campaignId, "key");
+
+    Task.Fuzz run = (Task.Fuzz) farm.leaseTask("native");
+
+    assertThat(run.parameters().mode()).isEqualTo(RunMode.NATIVE);
+    assertThat(run.parameters().races().needsSandbox()).isFalse();
+    assertThat(farm.leaseTask("sandboxed")).isInstanceOf(Task.Reduce.class);
+    assertThat(farm.getSummary(campaignId).totals().sandboxProblem()).isEqualTo("no ptrace");
+  }
+
+  @Test
+  void workersWithoutTheSandboxDoNotUseUpTheAttemptsOfAJob() {
+    String campaignId = farm.submitCampaign(Duration.ofHours(8));
+    farm.leaseTask("sandboxed");
+    farm.addFinding(campaignId, "key");
+
+    for (int index = 0; index < 10; index++) {
+      String workerId = "native" + index;
+      Task task = farm.leaseTask(workerId);
+      assertThat(task).isInstanceOf(Task.Reduce.class);
+      farm.reportResult(workerId, task, new TaskResult.Failed(FailureKind.NO_SANDBOX, "no ptrace"));
+      assertThat(farm.leaseTask(workerId)).isInstanceOf(Task.Fuzz.class);
+    }
+
+    assertThat(farm.leaseTask("sandboxed")).isInstanceOf(Task.Reduce.class);
   }
 
   @Test

@@ -6,6 +6,7 @@ import isofarm.config.TargetSpec;
 import isofarm.history.finding.AbsenceRule;
 import isofarm.history.finding.Case;
 import isofarm.history.finding.Counterexample;
+import isofarm.history.finding.ReplayCounts;
 import isofarm.history.proof.TargetFailure;
 import isofarm.history.step.Action;
 import isofarm.history.step.RaceBlock;
@@ -64,7 +65,14 @@ public final class PythonScript {
                 target.startTimeout()),
         target.nodes(),
         counterexample.steps(),
-        ReproductionCriteria.findDecisiveSteps(counterexample));
+        ReproductionCriteria.findDecisiveSteps(counterexample),
+        failsUnderAnySeed(exportedCase.replays()));
+  }
+
+  /** The script has no sandbox, so it is one more execution under another seed. */
+  private static boolean failsUnderAnySeed(ReplayCounts replays) {
+    ReplayCounts others = replays.neighborhood();
+    return others != null && others.hits() > 0 && others.hits() == others.runs();
   }
 
   /** Renders a run that ended in a target failure, as a script that detects a crash or a hang. */
@@ -79,7 +87,8 @@ public final class PythonScript {
                 TargetSpec.DEFAULT_START_TIMEOUT),
         Transactions.splitSteps(steps).getFaults().getHighestNode(),
         steps,
-        Set.of());
+        Set.of(),
+        /* ignoresSeed= */ false);
   }
 
   /** The script has no checker, so it cannot judge a schedule with larger counts. */
@@ -155,7 +164,11 @@ public final class PythonScript {
   }
 
   private static String fillTemplate(
-      String header, int nodeCount, List<Step> steps, Set<Integer> decisiveSteps) {
+      String header,
+      int nodeCount,
+      List<Step> steps,
+      Set<Integer> decisiveSteps,
+      boolean ignoresSeed) {
     Transactions transactions = Transactions.splitSteps(steps);
     Reply[] finalReplies = steps.stream().map(Step::reply).toArray(Reply[]::new);
     for (int index = 0; index < steps.size(); index++) {
@@ -171,7 +184,7 @@ public final class PythonScript {
                     step ->
                         step.action() instanceof Action.Batch
                             || SandboxSteps.needsSandbox(step.action())
-                            || step.action() instanceof Action.Seed
+                            || (step.action() instanceof Action.Seed && !ignoresSeed)
                             || step.action() instanceof Action.AwaitReplies
                             || step.action() instanceof Action.ProbeLeader
                             || step.action() instanceof Action.AwaitLeader

@@ -11,6 +11,7 @@ import isofarm.execution.replay.LocalReplayer;
 import isofarm.history.finding.Case;
 import isofarm.history.finding.Counterexample;
 import isofarm.history.finding.Label;
+import isofarm.history.finding.ReplayCounts;
 import isofarm.history.proof.TargetFailure;
 import isofarm.history.run.ReplayMode;
 import isofarm.history.step.Action;
@@ -122,6 +123,32 @@ class PythonScriptTest {
     Result result = runScript(script, buildCommand(noise));
     assertThat(result.exitCode()).as(result.output()).isEqualTo(expectedExitCode);
     assertThat(result.output()).contains("reproduced: ");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4, 0", "3, 3", "0, 3"})
+  void sandboxedCasePassesOnlyIfItFailedUnderAllOtherSeeds(int hitCount, int expectedExitCode)
+      throws Exception {
+    List<Step> steps =
+        new ArrayList<>(Cases.parseSteps("1 BEGIN serializable\n1 PUT x 1 -> -CLOSED"));
+    steps.add(0, new Step(0, new Action.Seed(1), Reply.OK, 0));
+    Case crash =
+        new Case(
+            "a",
+            "g1",
+            Cases.createCase("a", LOST_UPDATE).origin(),
+            new Counterexample(steps, new TargetFailure.Crash("it exited")),
+            Label.WITNESSED,
+            new ReplayCounts(10, 10, new ReplayCounts(4, hitCount)),
+            null,
+            0,
+            "");
+    Path script =
+        Files.writeString(directory.resolve("crash.py"), ExportFormat.PYTHON.exportCase(crash));
+
+    assertThat(runScript(script, buildCommand("--crashes 100")).exitCode()).isEqualTo(1);
+    Result result = runScript(script, buildCommand("--crashes 0"));
+    assertThat(result.exitCode()).as(result.output()).isEqualTo(expectedExitCode);
   }
 
   @Test

@@ -1,0 +1,140 @@
+package isofarm.search;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assumptions.assumeThat;
+
+import isofarm.base.InconclusiveException;
+import isofarm.base.InvalidInputException;
+import isofarm.config.Campaign;
+import isofarm.config.ConsistencyModel;
+import isofarm.config.FaultType;
+import isofarm.config.IsolationLevel;
+import isofarm.config.TargetSpec;
+import isofarm.history.run.RunMode;
+import isofarm.history.run.RunParameters;
+import isofarm.sandbox.Sandbox;
+import isofarm.sandbox.error.UnsupportedTargetException;
+import isofarm.standin.StandinCommand;
+import isofarm.target.Target;
+import isofarm.target.Targets;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ModeSelectorTest {
+  private static final List<String> STANDIN = StandinCommand.build("--engine", "durable");
+
+  @TempDir Path directory;
+
+  private final AtomicInteger startCount = new AtomicInteger();
+  private Target target;
+  private ModeSelector selector;
+  private RunParameters parameters;
+
+  @BeforeAll
+  static void requireSandbox() {
+    assumeThat(Sandbox.findUnavailabilityCause()).isEmpty();
+  }
+
+  @AfterEach
+  void closeTarget() {
+    target.close();
+  }
+
+  private void openSelector(List<String> command, FaultType fault, boolean ignoresSeed) {
+    TargetSpec spec = TargetSpec.forCommand(command).withNodesAndFaults(1, List.of(fault));
+    Campaign campaign =
+        Campaign.forTarget(
+            "test", spec, IsolationLevel.SERIALIZABLE, ConsistencyModel.SERIALIZABLE);
+    target = Targets.openTarget(spec, directory);
+    Target sandboxed = target.withSettingsOf(RunMode.SANDBOX.selectExecution(spec));
+    Target counted =
+        new Target(
+            spec,
+            () -> {
+              int count = startCount.incrementAndGet();
+              return sandboxed.startInstance(ignoresSeed ? count : SandboxProbe.SEED);
+            },
+            () -> {});
+    selector = new ModeSelector(counted, campaign);
+    parameters = new SearchGuide(campaign).chooseParameters(1, List.of(), true);
+  }
+
+  /** Returns the modes of one run's attempts. A sandboxed one throws {@code error}, if any. */
+  private List<RunMode> executeRun(RuntimeException error) throws InterruptedException {
+    List<RunMode> modes = new ArrayList<>();
+    return selector.executeRun(
+        parameters,
+        () -> false,
+        selected -> {
+          modes.add(selected.mode());
+          if (error != null && selected.mode() == RunMode.SANDBOX) {
+            throw error;
+          }
+          return modes;
+        });
+  }
+
+  @Test
+  void unsupportedCallRepeatsItsRunNativelyAndEndsSandboxedRuns() throws Exception {
+    openSelector(STANDIN, FaultType.KILL, false);
+    assertThat(executeRun(null)).containsExactly(RunMode.SANDBOX);
+    int checkStartCount = startCount.get();
+
+    assertThat(
+            executeRun(
+                new InvalidInputException("call 70", new UnsupportedTargetException("call 70"))))
+        .containsExactly(RunMode.SANDBOX, RunMode.NATIVE);
+
+    assertThat(executeRun(null)).containsExactly(RunMode.NATIVE);
+    assertThat(selector.getProblem().reason()).isEqualTo("call 70");
+    assertThat(selector.awaitReplayProblem()).isNull();
+    assertThat(startCount).hasValue(checkStartCount);
+  }
+
+  @Test
+  void onlyConsecutiveErrorsEndSandboxedRuns() throws Exception {
+    openSelector(STANDIN, FaultType.KILL, false);
+    RuntimeException error = new InconclusiveException("the sandbox failed");
+    executeRun(error);
+    executeRun(error);
+    assertThat(executeRun(null)).containsExactly(RunMode.SANDBOX);
+
+    for (int count = 0; count < 3; count++) {
+      assertThat(executeRun(error)).containsExactly(RunMode.SANDBOX, RunMode.NATIVE);
+    }
+
+    assertThat(executeRun(null)).containsExactly(RunMode.NATIVE);
+  }
+
+  @Test
+  void targetWithDifferentTracesRunsNatively() throws Exception {
+    openSelector(STANDIN, FaultType.KILL, true);
+
+    assertThat(executeRun(null)).containsExactly(RunMode.NATIVE);
+    assertThat(selector.getProblem().reason()).contains("different traces");
+  }
+
+  @Test
+  void targetThatDoesNotStartInTheSandboxRunsNativelyAndReplaysNothing() throws Exception {
+    openSelector(List.of("false"), FaultType.KILL, false);
+
+    assertThat(executeRun(null)).containsExactly(RunMode.NATIVE);
+    assertThat(selector.awaitReplayProblem().reason()).contains("did not start in the sandbox");
+  }
+
+  @Test
+  void clockIsRefusedIfTheTargetDoesNotStartInTheSandbox() {
+    openSelector(List.of("false"), FaultType.CLOCK, false);
+
+    assertThatThrownBy(() -> executeRun(null))
+        .isInstanceOf(InvalidInputException.class)
+        .hasMessageContaining("clock needs the sandbox");
+  }
+}
