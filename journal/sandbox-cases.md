@@ -71,3 +71,11 @@ that took no part in the choice, and is then as sound as the stored rate of a na
 The 10 of 10 must reach no comparison. Pooled in the gate, it would have made a baseline with 3 of 8 look better than the tested build.
 
 A retest of a fixed build took 66 starts and 51 core-seconds: 21 for the case, 20 for the serial run, and 25 for variants, which ran one at a time. They now run side by side.
+That is still about 50 core-seconds, so 30 s needs two idle cores.
+
+Four fault cases of the replicated stand-in each failed on five other builds of it, 20 of 20. All did so under the stored seed, so only `SeededRetestTest` shows the search of other seeds.
+
+## Periodic timers
+
+A store that loses its keys every 600 s got the title "needs equal or particular values". Its case slept for 605 s, and on a reused instance the timer had another
+phase in each replay. A sandboxed symptom without faults that sleeps for 10 s is now analyzed on fresh instances. The wrong title had appeared in only 1 of 13 shrinks, so the cause is inferred.

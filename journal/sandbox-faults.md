@@ -49,3 +49,13 @@ measurement can reach too, and which the campaign states. Excusing the exit woul
 
 I first wanted to excuse errors by the age of a transaction. That would also have excused a refusal after every outage of a second. The excuse now starts at a sleep
 step, and covers one transaction of each session. The inference of a lifetime limit, which counts steps, ignores transactions that span a sleep.
+
+## Correct targets
+
+| target | faults | false alarms |
+| --- | --- | --- |
+| the `durable` and `replicated` stand-ins | 3,286 | 0 |
+| PostgreSQL, before the removal of its lock file | 853 | 4 |
+| PostgreSQL, after it | 203 | 0 |
+| MariaDB | 131 | 0 |
+| etcd | 42 | 0 |

@@ -6,6 +6,7 @@ import isofarm.history.finding.Cause;
 import isofarm.history.proof.Anomaly;
 import isofarm.history.proof.TargetFailure;
 import isofarm.history.run.ReplayMode;
+import isofarm.history.step.Action;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Step;
 import isofarm.history.step.Verb;
@@ -16,6 +17,7 @@ import isofarm.shrinker.phenomenon.Phenomenon;
 import isofarm.shrinker.reduction.SearchContext;
 import isofarm.shrinker.schedule.Recording;
 import isofarm.shrinker.schedule.Schedule;
+import isofarm.shrinker.trial.Neighborhood;
 import isofarm.shrinker.trial.Oracle;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -40,6 +42,8 @@ record Classification(
     Map<String, Optional<ConsistencyModel>> lossesByCause) {
   /** 40 statements: several times as many as a reduced crash has. */
   private static final int PLAIN_TRANSACTION_COUNT = 10;
+
+  private static final int LONG_SLEEP_MILLIS = 10_000;
 
   Cause findCause() throws InterruptedException {
     Symptom failure = new Symptom(null, reduced);
@@ -176,11 +180,22 @@ record Classification(
 
   private Optional<Explanation> analyzeSymptom(Symptom symptom) throws InterruptedException {
     Oracle oracle = finder.createOracle(symptom);
-    ReplayMode mode = context.chooseMode(symptom.recording());
+    ReplayMode mode =
+        mayNeedProcessAge(symptom.recording().schedule())
+            ? ReplayMode.FRESH
+            : context.chooseMode(symptom.recording());
     Optional<Explanation> result = new Analysis(context, symptom, oracle, mode).explainSymptom();
     return result.isPresent() || mode == ReplayMode.FRESH
         ? result
         : new Analysis(context, symptom, oracle, ReplayMode.FRESH).explainSymptom();
+  }
+
+  /** On a reused instance a periodic timer has another phase in each replay, and hides any edit. */
+  private static boolean mayNeedProcessAge(Schedule schedule) {
+    return Neighborhood.hasMembers(schedule)
+        && !schedule.hasFault()
+        && schedule.hasAction(
+            action -> action instanceof Action.Sleep sleep && sleep.millis() >= LONG_SLEEP_MILLIS);
   }
 
   /** Returns the conditions whose removal the reduction has rejected, and that set a bug apart. */
