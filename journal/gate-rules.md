@@ -93,6 +93,7 @@ A model that had not written the gate found two wrong exit codes, both about a r
   because the muted build crashed in it. That shows nothing about the lost update. Such a case is now covered if another finding of its cause fails on the waived build.
 - **On the tested build.** The masked case of a fixed bug gives the masking bug by definition. It waited for a lapse, which the old bug's sightings of the same fingerprint restarted every night.
   A schedule that was reliable, or absent since, now needs no lapse. The other failure is stored, and decides.
+  The first version also lapsed an unfixed bug on a build that crashed in every replay, which `NightlyIT` caught. A night with a crash, hang or error reply now supersedes nothing.
 
 It also found two false passes in the gate alone:
 

@@ -18,6 +18,8 @@ import java.util.stream.Stream;
 
 /** The gate's result for one campaign. Its cost is about linear in the size of the input. */
 public final class Gate {
+  private static final Set<String> TARGET_FAILURES = Set.of("crash", "hang", "error-reply");
+
   private final CampaignSequence campaigns;
   private final FindingIndex findings;
   private final LapseRule lapses;
@@ -311,13 +313,20 @@ public final class Gate {
 
   /**
    * Returns whether the finding that a retest has stored for another failure decides alone. A
-   * reliable schedule would have shown its own failure too, as a masked case does.
+   * reliable schedule would have shown its own failure too, as a masked case does, unless a failure
+   * of the target has ended the replay before.
    */
   private boolean isSuperseded(FindingHistory history) {
     int position = campaigns.getTestedPosition();
+    List<String> anomalies =
+        findings.listHistories().stream()
+            .filter(each -> each.originPosition == position)
+            .map(each -> each.finding.anomaly())
+            .toList();
     return (history.isReliable(history.origin.build())
             || history.poolEvidenceSinceFailure(position).outcome() == ReplayOutcome.ABSENT)
-        && findings.listHistories().stream().anyMatch(each -> each.originPosition == position);
+        && !anomalies.isEmpty()
+        && anomalies.stream().noneMatch(TARGET_FAILURES::contains);
   }
 
   /**
