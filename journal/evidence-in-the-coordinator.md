@@ -62,5 +62,6 @@ simulation, depending on the open bugs. Nothing is pruned while an older campaig
 | `NightSimulationTest` | It answers comparisons. Without stored builds, `new` only must not pass a new bug. |
 | `NightEventSimulationTest` | Its oracle has acceptances instead of a moving baseline, and all builds are stored. It now also requires exit code 0 for changed builds with only waived bugs. |
 | `ArchiveSimulationTest` | A farm that prunes retests another sample, so the two farms are compared by exit codes and statuses. Archiving must still change no byte of the archived report. The growth test compared the peaks of nights 1-40 and 81-120. Peaks now follow the open bugs (511 up to night 60, 814 at 79, 907 at 157, and 272 at the end), so I changed its windows twice after seeing it fail. It compares the peaks of the two halves of 180 nights, and also their troughs; the leak of mutings raised the late trough to 724, from 359. That version was weaker, and is replaced: the same 40 nights now repeat six times, and the last peak may not exceed the one before by a single record. With another seed, the peaks were 302, 430, 457, 466, 466 and 466, so the earlier rise was the filling of bounded samples. |
+| `StateSimulationTest` | It compares the incremental jobs with rebuilt ones. One seed failed once a lapse could complete during fuzzing: the cached gate, which by design lacks the latest seeds, kept one needless comparison. Evaluating the gate after every seed is too costly, so the test exempts exactly that job: an extra comparison of a lapsed finding in a fuzzing campaign. |
 | `OverlappingRetestTest` | The expected failure passes: a retest waits for the running shrink. |
 | `NightlyIT` | The builds of format 1 were not stored, so its group is `new` once, and a fix has ended its muting. |

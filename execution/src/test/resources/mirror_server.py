@@ -147,6 +147,8 @@ class ClientHandler(socketserver.StreamRequestHandler):
             return encode_bulk(os.urandom(8).hex())
         elif verb == "GET" and "unsupported-call" in options:
             ctypes.CDLL(None).mq_timedreceive(-1, None, 0, None, None)
+        elif verb == "GET" and "count-forever" in options:
+            sum(range(10**18))
         elif verb == "GET" and "read-status" in options:
             try:
                 open("/proc/self/status").close()

@@ -28,6 +28,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import isofarm.api.campaign.CampaignState;
+import isofarm.verdict.FindingStatus;
+import java.util.function.Predicate;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -193,10 +196,24 @@ class StateSimulationTest {
           CampaignRecord campaign = view.state.getCampaign(campaignId);
           Backlog updated = view.state.getBacklog(campaign);
           Backlog rebuilt = new Backlog(view.state, campaign);
-          rebuilt.updateReplayJobs(view.state.evaluateGate(campaign));
+          CampaignGate latest = view.state.evaluateGate(campaign);
+          rebuilt.updateReplayJobs(latest);
+          // While a campaign fuzzes, its cached gate lacks the seeds that have completed a lapse.
+          Predicate<Job> isOutdated =
+              job ->
+                  campaign.state == CampaignState.FUZZING
+                      && !rebuilt.listJobs().contains(job)
+                      && job.task() instanceof Task.Compare compare
+                      && latest
+                          .gate
+                          .findVerdict(compare.findingId())
+                          .filter(verdict -> verdict.status() == FindingStatus.LAPSED)
+                          .isPresent();
           assertThat(updated.listLeasedJobs())
+              .filteredOn(isOutdated.negate())
               .containsExactlyInAnyOrderElementsOf(rebuilt.listLeasedJobs());
           return assertThat(updated.listJobs())
+              .filteredOn(isOutdated.negate())
               .containsExactlyInAnyOrderElementsOf(rebuilt.listJobs());
         });
     CampaignReport report = farm.getReport(campaignId);

@@ -25,6 +25,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import java.util.List;
 import java.util.stream.Stream;
 import org.assertj.core.api.InstanceOfAssertFactories;
@@ -238,6 +239,14 @@ class SandboxReplayTest {
             () -> replaySteps(createMirrorSpec(1, "unsupported-call"), "1 BEGIN; 1 GET x"))
         .isInstanceOf(InvalidInputException.class)
         .hasMessageContaining("the sandbox cannot run this target");
+  }
+
+  @Test
+  @ExpectedToFail(value = "sandbox-endless-loop", withExceptions = InvalidInputException.class)
+  void endlessLoopWithACounterIsHang() throws Exception {
+    assertThat(replaySteps(createMirrorSpec(1, "count-forever"), "1 BEGIN; 1 GET x").failures())
+        .singleElement()
+        .isInstanceOf(TargetFailure.Hang.class);
   }
 
   /** The shrinker repeats the transaction of a closed connection as such a block. */
