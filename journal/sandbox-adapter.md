@@ -81,7 +81,7 @@ to the tracer thread was 2%, so the executor stays on its own thread.
 It is deleted, with the signal-safe mode, the monitor of handlers and timers, and the repetition of runs. The clock of a sandbox works for Go and
 for absolute timers. `execution: auto` chooses the sandbox for `clock` and for nothing else, because no native run can serve that fault.
 
-## What remains
+## What remained after the first version
 
 [sandbox-cases.md](sandbox-cases.md) has since replaced the removable `seed` step and the rules for other builds.
 
@@ -90,6 +90,17 @@ for absolute timers. `execution: auto` chooses the sandbox for `clock` and for n
 - Disk faults, preemptions and single delayed messages are no steps yet. `NodeDisk` and `ThreadScheduler` are their interfaces.
 - The memory of a sandboxed instance is not measured, so `max_instances` is not lowered for a large target.
 - `protocol: h2` needs a client without threads of its own.
+
+## Choosing the mode
+
+`auto` gives each run a mode. Plain rounds stay native, and inject no fault while the sandbox injects them. `SandboxCheck` runs two probes of one seed in
+parallel, once for each build and worker, and up to four, since a probe that learns a yield point differs from later ones. A run waits for the check only
+within its own time, so that a slow target still gets native runs. After an error of the sandbox, the run is repeated natively; an unsupported call, or three
+errors in a row, ends the use of the sandbox.
+
+An independent model tester showed that the first probe passed with no commit at all, on a target whose backend was outside the sandbox. It now needs a
+commit. In 40 s on a loaded machine, etcd's check was apparently still undecided, and the campaign passed with no sandboxed run and no kill. Not measured: the cost of the check
+to a first case, plain bugs against the previous release, and the memory of a sandboxed instance.
 
 ## The environment
 

@@ -1,0 +1,29 @@
+# Where the sandbox can suspend a thread
+
+## Problem
+
+Real databases have no pause points, and switching threads only at system calls found none of eight races of a C++ engine in a prototype. The sandbox needs
+sites inside the target's code, whose observation does not change the execution. [preemption-search.md](preemption-search.md) has the search and its results.
+
+## Decisions
+
+| part | choice | reason |
+| --- | --- | --- |
+| atomic instructions | breakpoints, found by decoding each function from its start | A function whose decoding misses its end gets no site, so no breakpoint replaces data. |
+| passing a breakpoint | the thread executes a copy of the instruction, and jumps back | It saves the second stop of a single step. One copy serves all threads, because only one runs. |
+| identity | an instruction with up to 16 frames, unwound by `.eh_frame` or Go's tables | All mutexes share the C library's instructions. |
+| plain accesses | each is sampled a few times, and becomes a site if two threads touch one address without a common lock | A breakpoint at every access is too slow. On x86-64, atomic loads and stores are plain accesses too. |
+| JVMs | an agent inserts a store before each shared access, to one of two words, of which one has a watchpoint | Compiled code has no stable address. The guest executes the same instructions whether or not a site is armed. |
+| goroutines | `GOMAXPROCS=4`, unless the user sets it | A suspended goroutine keeps its processor. |
+| lines and inlined frames | `addr2line`, or else the symbols | It reads DWARF and finds separate debug files. |
+| priorities | under half of the seeds, a thread keeps one scheduling delay of up to 500 µs | That acts as PCT's priority, and bounds a thread's starvation. |
+
+Priorities changed what the tests of single hits observe: a thread that is suspended in an unlock can be overtaken by the one that it wakes, so two hits lose
+the update instead of one. Those tests now use a seed without priorities, with unchanged assertions.
+
+## Not measured
+
+This file was written from the code. The cost of an observed or armed statement, and the gain of each kind of site by itself, were not recorded. Nor were
+the JVM races of the yardstick, or the known races of PostgreSQL and SQLite.
+
+A breakpoint is inserted after a comparison of one byte, so a library that replaces an unloaded one at the same address could be patched wrongly. No test shows that yet.
