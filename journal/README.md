@@ -67,6 +67,7 @@ of its writing; [the manual](../README.md#manual) describes the product as it is
 - [run-start-time](run-start-time.md): The fixed cost of `run`
 - [sample-admission](sample-admission.md): Which sightings of a flood are stored
 - [sandbox-adapter](sandbox-adapter.md): Running campaigns in the sandbox
+- [sandbox-auto](sandbox-auto.md): Choosing the mode of each run
 - [sandbox-cases](sandbox-cases.md): Exact cases, and their neighborhood on other builds
 - [sandbox-disk-model](sandbox-disk-model.md): The disk model of the sandbox
 - [sandbox-faults](sandbox-faults.md): Deferred kills, delayed messages, dense outages and long timers
