@@ -21,9 +21,23 @@ sites inside the target's code, whose observation does not change the execution.
 Priorities changed what the tests of single hits observe: a thread that is suspended in an unlock can be overtaken by the one that it wakes, so two hits lose
 the update instead of one. Those tests now use a seed without priorities, with unchanged assertions.
 
+## Costs
+
+Stops per statement, from `PreemptionBenchmark` on one core of a loaded machine. A stop cost 24 µs at best, against 16 µs in C. Each target had the same trace
+hash with and without armed points that never suspend. `GOMAXPROCS=4` adds 33 to 43% more stops on etcd and Badger.
+
+| target | no sites | synchronization sites | all kinds |
+| --- | --- | --- | --- |
+| native engine | 1.5 | 20 | 32 to 40 |
+| Badger | 8 | 23 | 78 |
+| PostgreSQL | 1.5 | 46 | 146 to 168 |
+| MariaDB | 4 | 91 | 775 |
+| stand-in | 2.4 | 33 | 155 |
+| H2 | 2.4 | 62 | 155 |
+
 ## Not measured
 
-This file was written from the code. The cost of an observed or armed statement, and the gain of each kind of site by itself, were not recorded. Nor were
-the JVM races of the yardstick, or the known races of PostgreSQL and SQLite.
+The gain of each kind of site, and of the priorities, by itself; the JVM races of the yardstick; the known races of PostgreSQL and SQLite; Rust programs and JNI
+libraries. No test of single hits runs under priorities. A JVM's locations have one frame, and its array accesses and the JDK's own code are no sites.
 
 A breakpoint is inserted after a comparison of one byte, so a library that replaces an unloaded one at the same address could be patched wrongly. No test shows that yet.
