@@ -63,6 +63,9 @@ That is five of eleven tuning bugs, where the goal was 85%. These stages lose th
 With every race run made native, a campaign converted the stress sightings of a small C++ server within 2 to 4 replays each, and published one case
 with one preemption. No test covers that conversion, and that of a block run has not been observed.
 
+An independent model tester wrote a C++ engine with four races. Two default campaigns of 60 s on 2 loaded cores published three and two of them, after 11 to 66 s.
+The race that both missed got a case after 29 s when it was on alone. The three cases of the first campaign named the faulty line, and also failed on a stripped rebuild.
+
 ## Open
 
 - One race can have two groups, one for each thread that can be suspended.
