@@ -168,7 +168,8 @@ final class LeaseCheck {
   }
 
   /**
-   * Returns whether a successor named the holder after its last call, and before the next grant.
+   * Returns whether another process named the holder after its last call, and before the next
+   * grant.
    */
   private boolean isRestarted(RecordedLease lease, RecordedCall nextGrant) {
     JsonNode holderId = lease.grant().request().at("/worker/id");
@@ -178,6 +179,7 @@ final class LeaseCheck {
             .anyMatch(
                 heartbeat ->
                     heartbeat.request().path("predecessor_id").equals(holderId)
+                        && !heartbeat.process().equals(lease.grant().process())
                         && heartbeat.sentMicros() > getLastCall(lease).sentMicros()
                         && heartbeat.sentMicros() < nextGrant.repliedMicros());
   }

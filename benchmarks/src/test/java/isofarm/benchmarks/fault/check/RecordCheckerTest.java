@@ -56,9 +56,19 @@ class RecordCheckerTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"A,40,false,true", "A,40,true,false", "other,40,false,false", "A,60,false,false"})
+  @CsvSource({
+    "s,A,40,false,true",
+    "a,A,40,false,false",
+    "s,A,40,true,false",
+    "s,other,40,false,false",
+    "s,A,60,false,false"
+  })
   void seedIsReassignedEarlyOnlyAfterASuccessorHasNamedItsDeadHolder(
-      String predecessorId, int heartbeatSecond, boolean isHolderAlive, boolean isAccepted)
+      String process,
+      String predecessorId,
+      int heartbeatSecond,
+      boolean isHolderAlive,
+      boolean isAccepted)
       throws IOException {
     String calls =
         CALLS
@@ -66,8 +76,8 @@ class RecordCheckerTest {
                     "a | 1 | POST /v1/leases | {}", "a | 1 | POST /v1/leases | {worker:{id:'A'}}")
                 .replace("b | 70 |", "b | 50 |")
                 .replaceAll(isHolderAlive ? "^$" : "a \\| 72 .*\n", "")
-            + "s | %d | POST /v1/heartbeats | {predecessor_id:'%s'} | {}\n"
-                .formatted(heartbeatSecond, predecessorId);
+            + "%s | %d | POST /v1/heartbeats | {predecessor_id:'%s'} | {}\n"
+                .formatted(process, heartbeatSecond, predecessorId);
 
     assertThat(findViolations(calls))
         .filteredOn(violation -> violation.startsWith("P4 a seed is reassigned only after"))
