@@ -31,6 +31,7 @@ commit_numbers = itertools.count(1)
 delete_numbers = itertools.count()
 valid_threads = set()
 mutex = threading.Lock()
+random.seed(1)
 # A blocked SIGCONT still resumes the process, and stays pending as the record of a pause.
 signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGCONT])
 if MODE.endswith("-after-warning"):
