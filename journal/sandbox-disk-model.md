@@ -97,4 +97,3 @@ replayed in the sandbox, where a plain `power-loss` step also drops deletions.
 - `chmod`, `chown` and extended attributes are never undone, and do not count as changes for a later `fsync`.
 - Stores to a mapping that was read-only at first and made writable by `mprotect` always survive.
 - A rename into or out of the data directory commits the journal.
-- A bug that needs only a restart can get a second group that names `power-loss`, because the reducer does not know whether `kill` is listed.

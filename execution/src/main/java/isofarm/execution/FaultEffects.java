@@ -5,17 +5,22 @@ import isofarm.history.step.Reply;
 import isofarm.history.step.Step;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 
-/** What the disk faults of a run have done, which becomes known only after their steps. */
+/**
+ * What the disk faults and deferred kills of a run have done, which becomes known only after their
+ * steps.
+ */
 final class FaultEffects {
   /** A reduced case needs few, and the others only lengthen its page. */
   private static final int MAX_EFFECT_COUNT = 8;
 
   private final NavigableMap<Integer, Step> stepsByIndex = new TreeMap<>();
+  private final Map<Integer, Action.Kill> reachedKills = new TreeMap<>();
 
   /** Returns the receiver of the effects of the step {@code action} at {@code stepIndex}. */
   Consumer<String> createListener(int stepIndex, Action action) {
@@ -35,8 +40,24 @@ final class FaultEffects {
     };
   }
 
+  /** Records that the deferred kill at {@code stepIndex} has reached its count. */
+  void recordReachedKill(int stepIndex, Action.Kill kill) {
+    reachedKills.put(stepIndex, kill);
+  }
+
   /** Returns the steps that have had an effect. */
   NavigableMap<Integer, Step> getStepsByIndex() {
+    reachedKills.forEach(this::addOccurrence);
     return stepsByIndex;
+  }
+
+  /** Only the disk describes the output at which a kill occurred, and only for a power loss. */
+  private void addOccurrence(int stepIndex, Action.Kill kill) {
+    Step step = stepsByIndex.getOrDefault(stepIndex, new Step(0, kill, Reply.OK, 0));
+    if (step.effects().stream().noneMatch(effect -> effect.startsWith("occurred "))) {
+      List<String> effects = new ArrayList<>(step.effects());
+      effects.add(0, "occurred after the node's output " + kill.afterOutputCount());
+      stepsByIndex.put(stepIndex, step.withEffects(List.copyOf(effects)));
+    }
   }
 }

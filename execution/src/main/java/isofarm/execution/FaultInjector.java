@@ -22,7 +22,9 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -51,6 +53,10 @@ final class FaultInjector implements FaultState {
   private final SplitNodes splitNodes = new SplitNodes();
   private final StepKeys stepKeys = new StepKeys();
   private final FaultEffects effects = new FaultEffects();
+
+  /** By node, the latest deferred kill and the index of its step. */
+  private final Map<Integer, Map.Entry<Integer, Action.Kill>> deferredKills = new TreeMap<>();
+
   private final BitSet unrecoveredNodes = new BitSet();
 
   /** By node. Its connection to each peer may be stale after a fault, and fail one statement. */
@@ -102,6 +108,11 @@ final class FaultInjector implements FaultState {
     }
     if (action instanceof Action.NodeAction fault && ActionSupport.isDiskFault(action)) {
       deployment.getDisk(fault.node()).setEffectListener(effects.createListener(stepIndex, action));
+    }
+    if (action instanceof Action.Kill kill
+        && kill.afterOutputCount() > 0
+        && !deployment.hasDeferredKill(kill.node())) {
+      deferredKills.put(kill.node(), Map.entry(stepIndex, kill));
     }
     if (action instanceof Action.Connect connect) {
       driver.connectSession(session, connect.node());
@@ -190,6 +201,7 @@ final class FaultInjector implements FaultState {
     }
     if (nextState != state) {
       recordDisruption();
+      recordReachedKills();
       driver.changeNodeState(action.node(), nextState);
       sessions
           .listActive()
@@ -236,7 +248,17 @@ final class FaultInjector implements FaultState {
 
   /** Returns the steps of disk faults that have had an effect, with that. */
   NavigableMap<Integer, Step> getStepsWithEffects() {
+    recordReachedKills();
     return effects.getStepsByIndex();
+  }
+
+  private void recordReachedKills() {
+    deferredKills.forEach(
+        (node, step) -> {
+          if (deployment.hasReachedKill(node)) {
+            effects.recordReachedKill(step.getKey(), step.getValue());
+          }
+        });
   }
 
   private void setClockOffset(int node, int offsetMillis) {

@@ -1,6 +1,7 @@
 package isofarm.shrinker;
 
 import isofarm.config.ConsistencyModel;
+import isofarm.config.TargetSpec;
 import isofarm.execution.replay.Replayer;
 import isofarm.history.finding.Cause;
 import isofarm.history.finding.Counterexample;
@@ -94,6 +95,11 @@ public final class Shrinker {
   /** Lets a native race become a preemption if {@code check} permits the sandbox. */
   public void setSandboxCheck(ReplayEvaluator.SandboxCheck check) {
     evaluator.setSandboxCheck(check);
+  }
+
+  /** Lets a reduction replace a fault by a weaker one among the faults of {@code spec}. */
+  public void setTargetSpec(TargetSpec spec) {
+    evaluator.setTargetSpec(spec);
   }
 
   /** Returns the cost of the replays on the tested build so far. */

@@ -2,6 +2,8 @@ package isofarm.shrinker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import isofarm.config.FaultType;
+import isofarm.config.TargetSpec;
 import isofarm.execution.replay.Replayer;
 import isofarm.history.finding.Counterexample;
 import isofarm.history.finding.Finding;
@@ -18,11 +20,13 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Schedules with faults take the same path as others, on builds with scripted triggers. */
@@ -69,6 +73,51 @@ class FaultShrinkTest {
         .filteredOn(step -> step.action().startsFault())
         .hasSize(1);
     assertThat(result.cost().freshReplayCount()).isLessThan(60);
+  }
+
+  /** Returns the cause of a finding with {@code fault} on a build that fails if {@code isBugOn}. */
+  private String findCauseKey(
+      Action.FaultStart fault, Predicate<Action> isBugOn, FaultType... listedFaults)
+      throws InterruptedException {
+    List<Step> steps = new ArrayList<>(List.of(new Step(0, fault, Reply.OK, 0)));
+    steps.addAll(Scripts.parseScript(Scripts.LOST_UPDATE, build.getIsolation()));
+    steps.add(3, new Step(0, fault.createEnd(), Reply.OK, 0));
+    List<Step> history = build.recordSteps(steps);
+    Shrinker shrinker =
+        build.createShrinker(
+            build.createClassifier(),
+            build.failWhen(
+                (schedule, mode) -> schedule.stream().map(Step::action).anyMatch(isBugOn)),
+            ShrinkListener.NONE);
+    shrinker.setTargetSpec(
+        TargetSpec.forCommand(List.of("unused")).withNodesAndFaults(3, List.of(listedFaults)));
+    return shrinker
+        .reduceFinding(new Counterexample(history, build.findAnomalies(history).get(0)), 0)
+        .orElseThrow()
+        .cause()
+        .key();
+  }
+
+  @Test
+  void bugThatNeedsOnlyARestartIsNamedAfterAKillIfThatIsListed() throws Exception {
+    Action.Kill powerLoss = new Action.Kill(2, /* losesPower= */ true);
+    Action.DiskError error = new Action.DiskError(2, Action.DiskError.Kind.FAIL_SYNC, 0, 1);
+    Predicate<Action> isRestart =
+        action -> action instanceof Action.Start || action instanceof Action.RepairDisk;
+
+    assertThat(findCauseKey(powerLoss, isRestart, FaultType.values())).endsWith("+fault:kill");
+    assertThat(findCauseKey(error, isRestart, FaultType.values())).endsWith("+fault:kill");
+    assertThat(findCauseKey(powerLoss, isRestart, FaultType.POWER_LOSS))
+        .endsWith("+fault:power-loss");
+    assertThat(findCauseKey(powerLoss, powerLoss::equals, FaultType.values()))
+        .endsWith("+fault:power-loss");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"PAUSE", "PARTITION"})
+  void bugThatNeedsOnlyAnUnreachableNodeIsNotNamedAfterAKill(FaultType weaker) throws Exception {
+    assertThat(findCauseKey(new Action.Kill(2), Action::startsFault, FaultType.KILL, weaker))
+        .isEqualTo("missed-conflict+unreachable-node");
   }
 
   @Test

@@ -18,11 +18,13 @@ import isofarm.shrinker.retest.ReplayReport;
 import isofarm.shrinker.retest.ReplaySeries;
 import isofarm.shrinker.retest.Retest;
 import isofarm.shrinker.retest.RetestResult;
+import isofarm.shrinker.schedule.DiskFaultEdits;
 import isofarm.standin.engine.Bug;
 import isofarm.verdict.ReplayOutcome;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 
 /** A rebuilt target has another execution under the seed of a case. */
@@ -36,8 +38,9 @@ class SeededRetestTest {
     return SandboxSteps.findSeed(steps).equals(OptionalInt.of(7));
   }
 
-  private Case createCase(ReplayCounts replays) {
+  private Case createCase(ReplayCounts replays, Action... faults) {
     List<Step> schedule = new ArrayList<>(List.of(new Step(0, new Action.Seed(7), Reply.OK, 0)));
+    List.of(faults).forEach(fault -> schedule.add(new Step(0, fault, Reply.OK, 0)));
     schedule.addAll(Scripts.parseScript(Scripts.LOST_UPDATE, buggy.getIsolation()));
     List<Step> steps = buggy.recordSteps(schedule);
     Finding finding =
@@ -97,6 +100,48 @@ class SeededRetestTest {
       assertThat(new Retest(measured, rare).decideVerdict().verdict())
           .isEqualTo(CaseVerdict.STILL_FAILING);
     }
+  }
+
+  /** Retests a counted kill on a build that makes {@code callCount} calls, and fails at one. */
+  private RetestResult retestCountedKill(int callCount, int failingCall) throws Exception {
+    Replayer failing =
+        buggy.failWhen(
+            (steps, mode) ->
+                steps.stream()
+                    .anyMatch(step -> DiskFaultEdits.getCallPosition(step) == failingCall));
+    UnaryOperator<Step> addEffect =
+        step ->
+            step.action() instanceof Action.Kill kill && kill.afterOutputCount() <= callCount
+                ? step.withEffects(List.of("occurred after the node's output"))
+                : step;
+    Replayer build =
+        new SynchronousReplayer(
+            (steps, mode) ->
+                failing
+                    .replaySchedule(steps, mode)
+                    .join()
+                    .mapSteps(replayed -> replayed.stream().map(addEffect).toList()));
+    Case counted =
+        createCase(
+            new ReplayCounts(10, 10, new ReplayCounts(4, 4)),
+            new Action.Kill(1, /* losesPower= */ false, 3),
+            new Action.Start(1));
+    return new Retest(counted, build).decideVerdict();
+  }
+
+  @Test
+  void countedKillIsRetestedAtEachCallOfAChangedBuild() throws Exception {
+    assertThat(retestCountedKill(400, 390).verdict()).isEqualTo(CaseVerdict.STILL_FAILING);
+    assertThat(retestCountedKill(400, -1).verdict()).isEqualTo(CaseVerdict.ABSENT);
+  }
+
+  @Test
+  void countedKillWithUntriedCallsIsNeverAbsent() throws Exception {
+    RetestResult result = retestCountedKill(5000, 4990);
+
+    assertThat(result.verdict()).isEqualTo(CaseVerdict.INCONCLUSIVE);
+    assertThat(result.undecidable()).isTrue();
+    assertThat(result.report().outcome()).isEqualTo(ReplayReport.Outcome.DIVERGED);
   }
 
   @Test

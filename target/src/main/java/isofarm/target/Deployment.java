@@ -52,6 +52,13 @@ public interface Deployment extends FaultController, AutoCloseable {
     return false;
   }
 
+  /**
+   * Returns whether {@code node} {@link #hasDeferredKill}, and has made the outputs that it counts.
+   */
+  default boolean hasReachedKill(int node) {
+    return false;
+  }
+
   /** Returns the hash of the execution so far, or null if its seed does not reproduce it. */
   default @Nullable String getTraceHash() {
     return null;

@@ -87,12 +87,15 @@ public final class LocalTarget implements AutoCloseable {
   public Shrinker createShrinker(RunOrigin origin, ShrinkListener listener)
       throws InterruptedException {
     TargetInfo info = readInfo();
-    return new Shrinker(
-        origin.model(),
-        info,
-        new CauseClassifier(origin.model(), origin.isolation(), info),
-        replayer,
-        listener);
+    Shrinker shrinker =
+        new Shrinker(
+            origin.model(),
+            info,
+            new CauseClassifier(origin.model(), origin.isolation(), info),
+            replayer,
+            listener);
+    shrinker.setTargetSpec(target.getSpec());
+    return shrinker;
   }
 
   @Override

@@ -52,7 +52,18 @@ class SandboxFaultTest {
     Replay replay = replaySteps(nodeCount, "", parseSteps(text));
 
     assertThat(replay.failures()).isEmpty();
-    assertThat(replay.steps()).isEqualTo(parseSteps(text));
+    assertThat(replay.steps()).map(step -> step.withEffects(List.of())).isEqualTo(parseSteps(text));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "; 0 start 1; 0 await 1"})
+  void deferredKillHasAnEffectOnlyIfItReachesItsCount(String recovery) throws Exception {
+    String text = "0 killafter 1 %d; 1 BEGIN; 1 PUT x 1" + recovery;
+
+    assertThat(replaySteps(1, "", parseSteps(text.formatted(2))).steps().get(0).effects())
+        .containsExactly("occurred after the node's output 2");
+    assertThat(replaySteps(1, "", parseSteps(text.formatted(100))).steps().get(0).effects())
+        .isEmpty();
   }
 
   @Test

@@ -23,6 +23,7 @@ public record Reducer(List<ReductionPass> passes) {
               SleepPasses::shortenSleeps,
               UnitRemoval::removeUnits,
               DiskFaultPasses::simplifyFaults,
+              FaultWeakening::weakenFaults,
               Reducer::redirectReads,
               RacePasses::narrowRace,
               PreemptionPasses::replacePreemptions,

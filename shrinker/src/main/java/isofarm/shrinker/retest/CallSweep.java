@@ -1,92 +1,73 @@
 package isofarm.shrinker.retest;
 
 import isofarm.history.step.Action;
-import isofarm.history.step.Reply;
 import isofarm.history.step.Step;
 import isofarm.shrinker.schedule.DiskFaultEdits;
 import isofarm.shrinker.schedule.Schedule;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
- * Lists a schedule with each count that puts one of its faults at a call of the tested build. That
- * build can make more or fewer calls, so the stored count may name another one there.
+ * A schedule with each count that puts one of its faults at a call of the tested build. That build
+ * can make more or fewer calls, so the stored count may name another one there.
+ *
+ * @param isComplete false if a fault can fall at more than {@link #MAX_COUNT} calls; {@code
+ *     schedules} then has those nearest to the stored count, and cannot show a fix
  */
-final class CallSweep {
+record CallSweep(List<Schedule> schedules, boolean isComplete) {
   /** Replays a schedule once. */
   interface Probe {
     List<Step> replaySteps(Schedule schedule) throws InterruptedException;
   }
 
-  /** A node of a cluster sends messages without end. */
-  private static final int MAX_COUNT = 256;
+  static final int MAX_COUNT = 2048;
 
-  /** The further counts for a kill whose occurrence no step shows, such as one in a recovery. */
-  private static final int BLIND_COUNT = 32;
-
-  private static final int MAX_FAULT_COUNT = 3;
-
-  private CallSweep() {}
-
-  static List<Schedule> listSchedules(Schedule stored, Probe probe) throws InterruptedException {
+  static CallSweep measureSweep(Schedule stored, Probe probe) throws InterruptedException {
     List<Schedule> schedules = new ArrayList<>();
-    int faultCount = 0;
-    for (int index = stored.countSteps() - 1; index >= 0 && faultCount < MAX_FAULT_COUNT; index--) {
+    boolean isComplete = true;
+    for (int index = stored.countSteps() - 1; index >= 0; index--) {
       int storedCount = DiskFaultEdits.getCallPosition(stored.getStep(index));
       if (storedCount == 0) {
         continue;
       }
-      faultCount++;
       int limit = findLimit(stored, index, storedCount, probe);
-      for (int count = 1; count <= limit; count++) {
-        schedules.add(DiskFaultEdits.setCallPosition(stored, index, count));
-      }
+      isComplete &= limit <= MAX_COUNT;
+      int faultIndex = index;
+      IntStream.rangeClosed(1, limit)
+          .boxed()
+          .sorted(Comparator.comparingInt(count -> Math.abs(count - storedCount)))
+          .limit(MAX_COUNT)
+          .forEach(
+              count -> schedules.add(DiskFaultEdits.setCallPosition(stored, faultIndex, count)));
     }
-    return schedules;
+    return new CallSweep(schedules, isComplete);
   }
 
-  /** Returns a count at which the fault at {@code index} no longer occurs. */
+  /**
+   * Returns a count at which the fault at {@code index} no longer occurs, or one that exceeds
+   * {@code storedCount} by more than {@link #MAX_COUNT}.
+   */
   private static int findLimit(Schedule stored, int index, int storedCount, Probe probe)
       throws InterruptedException {
     int limit = storedCount + 1;
-    if (!hasOccurred(stored.getSteps(), stored.getStep(index).action())) {
-      limit = 2 * storedCount + BLIND_COUNT;
-    }
-    for (; limit < MAX_COUNT; limit *= 2) {
+    for (; limit <= storedCount + MAX_COUNT; limit += 1 + limit / 4) {
       Schedule schedule = DiskFaultEdits.setCallPosition(stored, index, limit);
       if (!hasOccurred(probe.replaySteps(schedule), schedule.getStep(index).action())) {
         break;
       }
     }
-    return Math.min(limit, MAX_COUNT);
+    return limit;
   }
 
-  /** A kill that has occurred before its node's next step closes a connection, or has an effect. */
+  /** A power loss that its start has completed has effects too. */
   private static boolean hasOccurred(List<Step> steps, Action fault) {
     // A replay can renumber the nodes.
     Action renumbered = fault.mapNodes(node -> 1);
-    for (int index = 0; index < steps.size(); index++) {
-      Step step = steps.get(index);
-      if (step.action().mapNodes(node -> 1).equals(renumbered)
-          && (fault instanceof Action.Kill
-              ? step.effects().stream().anyMatch(effect -> effect.startsWith("occurred "))
-                  || interruptsStatement(steps, index)
-              : !step.effects().isEmpty())) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  private static boolean interruptsStatement(List<Step> steps, int killIndex) {
-    Action end = ((Action.Kill) steps.get(killIndex).action()).createEnd();
-    for (int index = killIndex + 1;
-        index < steps.size() && !steps.get(index).action().equals(end);
-        index++) {
-      if (steps.get(index).reply().equals(Reply.CLOSED)) {
-        return true;
-      }
-    }
-    return false;
+    return steps.stream()
+        .filter(step -> step.action().mapNodes(node -> 1).equals(renumbered))
+        .flatMap(step -> step.effects().stream())
+        .anyMatch(effect -> !(fault instanceof Action.Kill) || effect.startsWith("occurred "));
   }
 }

@@ -42,6 +42,7 @@ public final class Retest {
   private @Nullable ReplayCounts controlCounts;
   private @Nullable String controlError;
   private @Nullable Variant failingVariant;
+  private @Nullable String variantDoubt;
   private @Nullable Counterexample reproduction;
 
   /** Assumes a campaign with the case's target and default durations. */
@@ -202,6 +203,13 @@ public final class Retest {
           CaseVerdict.STILL_FAILING, failingVariant.name() + " gives the anomaly", report);
     } else if (report.doubt() != null) {
       return createResult(CaseVerdict.INCONCLUSIVE, report.doubt(), report);
+    }
+    variantDoubt = search.findDoubt();
+    if (variantDoubt != null) {
+      return createResult(
+          CaseVerdict.INCONCLUSIVE,
+          variantDoubt,
+          ReplayReport.forDoubt(report.runs(), variantDoubt));
     } else if (control == null) {
       return createResult(
           CaseVerdict.ABSENT,
@@ -322,7 +330,10 @@ public final class Retest {
     }
     RunOrigin origin = storedCase.origin();
     CauseClassifier classifier = new CauseClassifier(origin.model(), origin.isolation(), target);
-    return new Shrinker(origin.model(), target, classifier, replayer, ShrinkListener.NONE)
+    Shrinker shrinker =
+        new Shrinker(origin.model(), target, classifier, replayer, ShrinkListener.NONE);
+    shrinker.setTargetSpec(campaign.target());
+    return shrinker
         .reduceFinding(failure, 0)
         .filter(
             reduced ->
@@ -362,7 +373,7 @@ public final class Retest {
         variantCounts,
         controlCounts,
         reproduction,
-        isInconclusive && series.isUndecidable(),
+        isInconclusive && (variantDoubt != null || series.isUndecidable()),
         report);
   }
 }

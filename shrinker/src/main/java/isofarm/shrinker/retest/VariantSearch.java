@@ -60,6 +60,7 @@ final class VariantSearch {
   private final IdentityHashMap<Variant, Trial> decidedTrials = new IdentityHashMap<>();
   private int hitCount;
   private boolean wasRefused;
+  private boolean hasUntriedCalls;
   private int timeBoundFactor = Integer.MAX_VALUE;
 
   VariantSearch(Case storedCase, Replayer build, double floor) {
@@ -83,12 +84,20 @@ final class VariantSearch {
       variants.addAll(
           createVariants(
               "the schedule with another loss", DiskFaultEdits.listOtherLosses(stored.schedule())));
+      CallSweep sweep = CallSweep.measureSweep(stored.schedule(), this::replaySteps);
+      hasUntriedCalls = !sweep.isComplete();
       variants.addAll(
-          createVariants(
-              "the schedule with a fault at another call",
-              CallSweep.listSchedules(stored.schedule(), this::replaySteps)));
+          createVariants("the schedule with a fault at another call", sweep.schedules()));
     }
     return variants;
+  }
+
+  /** Returns why passes of all variants do not show absence, or else null. */
+  @Nullable String findDoubt() {
+    return hasUntriedCalls
+        ? "a fault of the case can fall at more than %d calls of this build"
+            .formatted(CallSweep.MAX_COUNT)
+        : null;
   }
 
   private List<Step> replaySteps(Schedule schedule) throws InterruptedException {

@@ -161,7 +161,9 @@ public final class DiskFaultEdits {
         index--) {
       Step step = schedule.getStep(index);
       // Only the sandbox reports effects, and only there can a loss have a seed.
-      if (step.action() instanceof Action.Kill kill && !step.effects().isEmpty()) {
+      if (step.action() instanceof Action.Kill kill
+          && kill.losesPower()
+          && !step.effects().isEmpty()) {
         for (int seed :
             IntStream.concat(IntStream.of(kill.loss().seed()), IntStream.range(0, LOSS_SEED_COUNT))
                 .distinct()

@@ -29,6 +29,7 @@ public final class ScheduleOrder {
     return new long[] {
       countSteps(steps, Step::isOperation),
       countSteps(steps, step -> step.hasVerb(Verb.BEGIN)),
+      steps.stream().map(Step::action).mapToLong(WeakerFaults::measureStrength).sum(),
       countSteps(steps, step -> step.hasVerb(Verb.MAINTAIN) || !step.isRequest())
     };
   }

@@ -2,6 +2,7 @@ package isofarm.shrinker.trial;
 
 import static java.util.Objects.requireNonNull;
 
+import isofarm.config.TargetSpec;
 import isofarm.execution.replay.QuietPeriods;
 import isofarm.execution.replay.Replay;
 import isofarm.execution.replay.Replayer;
@@ -57,6 +58,7 @@ public final class ReplayEvaluator {
   private BiConsumer<Schedule, Replay> freshReplayListener = (schedule, replay) -> {};
   private Consumer<Replay> replayListener = replay -> {};
   private SandboxCheck sandboxCheck = () -> false;
+  private @Nullable TargetSpec targetSpec;
   private ReplayCost cost = ReplayCost.ZERO;
   private @Nullable Schedule latestSingleSchedule;
   private boolean skipsQuietPeriods;
@@ -116,6 +118,15 @@ public final class ReplayEvaluator {
 
   public void setSandboxCheck(SandboxCheck check) {
     sandboxCheck = check;
+  }
+
+  public void setTargetSpec(TargetSpec spec) {
+    targetSpec = spec;
+  }
+
+  /** Returns the nodes and faults that an edit may add, or null if it may add none. */
+  public @Nullable TargetSpec getTargetSpec() {
+    return targetSpec;
   }
 
   public boolean canPreempt() throws InterruptedException {

@@ -14,33 +14,46 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class CallSweepTest {
-  /** Simulates a build whose commit makes {@code callCount} calls. */
+  /** Simulates a build that makes {@code callCount} calls, none of which a client sees. */
   private static List<Step> replayCommit(Action.FaultStart fault, int callCount) {
     Step step = new Step(0, fault, Reply.OK, 0);
-    boolean occurs = DiskFaultEdits.getCallPosition(step) <= callCount;
-    boolean isKill = fault instanceof Action.Kill;
+    String effect =
+        fault instanceof Action.Kill ? "occurred after the node's output" : "failed a write";
     return List.of(
-        step.withEffects(occurs && !isKill ? List.of("failed a write") : List.of()),
-        new Step(1, Request.COMMIT, occurs && isKill ? Reply.CLOSED : Reply.OK, 0),
+        step.withEffects(
+            DiskFaultEdits.getCallPosition(step) <= callCount ? List.of(effect) : List.of()),
+        new Step(1, Request.COMMIT, Reply.OK, 0),
         new Step(0, fault.createEnd(), Reply.OK, 0));
   }
 
-  @ParameterizedTest
-  @CsvSource({"true, 1, 40", "true, 30, 2", "false, 1, 40", "false, 30, 2"})
-  void sweepCoversEachCallOfTheTestedBuildAndThenEnds(
-      boolean isKill, int storedPosition, int callCount) throws Exception {
+  private static CallSweep measureSweep(boolean isKill, int storedPosition, int callCount)
+      throws InterruptedException {
     Action.FaultStart fault =
         isKill
             ? new Action.Kill(1, /* losesPower= */ false, storedPosition)
             : new Action.DiskError(1, Action.DiskError.Kind.FAIL_WRITE, storedPosition - 1, 1);
+    return CallSweep.measureSweep(
+        Schedule.fromSteps(replayCommit(fault, storedPosition)),
+        schedule -> replayCommit((Action.FaultStart) schedule.getStep(0).action(), callCount));
+  }
 
-    List<Schedule> schedules =
-        CallSweep.listSchedules(
-            Schedule.fromSteps(replayCommit(fault, storedPosition)),
-            schedule -> replayCommit((Action.FaultStart) schedule.getStep(0).action(), callCount));
+  @ParameterizedTest
+  @CsvSource({
+    "true, 1, 40",
+    "true, 30, 2",
+    "false, 1, 40",
+    "false, 30, 2",
+    "true, 3, 1000",
+    "false, 3, 1000"
+  })
+  void sweepCoversEachCallOfTheTestedBuildAndThenEnds(
+      boolean isKill, int storedPosition, int callCount) throws Exception {
+    CallSweep sweep = measureSweep(isKill, storedPosition, callCount);
 
-    assertThat(schedules)
+    assertThat(sweep.isComplete()).isTrue();
+    assertThat(sweep.schedules())
         .extracting(schedule -> DiskFaultEdits.getCallPosition(schedule.getStep(0)))
+        .startsWith(storedPosition)
         .containsAll(IntStream.rangeClosed(1, callCount).boxed().toList())
         .hasSizeLessThanOrEqualTo(2 * Math.max(storedPosition, callCount));
   }

@@ -169,6 +169,11 @@ final class SandboxDeployment implements Deployment {
   }
 
   @Override
+  public boolean hasReachedKill(int node) {
+    return getNode(node).hasReachedKill();
+  }
+
+  @Override
   public Preemptor getPreemptor() {
     return new SandboxPreemptor(host.getSandbox());
   }

@@ -164,6 +164,10 @@ final class SandboxNode implements Server {
     return hasDeferredKill;
   }
 
+  boolean hasReachedKill() {
+    return node.hasReachedKill();
+  }
+
   Duration getUptime() {
     return Duration.ofNanos(clock.getNanos() - startNanos);
   }

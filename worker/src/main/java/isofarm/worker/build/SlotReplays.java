@@ -102,6 +102,7 @@ public final class SlotReplays {
             profile.classifier(),
             replayer,
             listener);
+    shrinker.setTargetSpec(instances.getCampaign().target());
     shrinker.setSandboxCheck(instances.getBuild().getModes()::awaitSandbox);
     return shrinker;
   }
