@@ -66,6 +66,13 @@ times, also inside the recovery.
 - **A case was "fixed" on an unfixed build** that made one more unsynced write, because `lost_changes` then named that write. Retests now also drop the restriction and
   try other seeds. A radius of four around a stored count was the first rule for counts, and five further writes defeated it. `CallSweep` doubles the count until the fault no longer occurs, and tries all below.
 
+- **A checkpoint that was written in `TMPDIR`, never synced and renamed into the data directory survived 138 power losses.** The model saw no write outside that
+  directory, and took the arriving file for durable. Modelling all of `TMPDIR` would tear the libraries that a JVM unpacks there, and so accuse correct targets.
+  `OutsideFiles` keeps one number for each file, its size at the first write after its last sync. The rename logs the rest as an append, and can itself be lost.
+- **Stores to a mapping that `mprotect` had made writable always survived.** Comparing every shared mapping of a writable descriptor would read all of bbolt's
+  and LMDB's files at each sync. `mprotect` with `PROT_WRITE` is now traced instead, and reads the mappings only on a disk that has had a read-only shared one.
+- **`chmod` was never undone.** It is now an entry of the journal, which `fsync` commits and `fdatasync` does not.
+
 ## Real failures
 
 - **Badger 2.2007.2 loses all compacted data if the new table cannot be created** (`fill-disk`, one commit, one compaction). `compactBuildTables` has
@@ -94,6 +101,5 @@ replayed in the sandbox, where a plain `power-loss` step also drops deletions.
 
 ## Not done
 
-- `chmod`, `chown` and extended attributes are never undone, and do not count as changes for a later `fsync`.
-- Stores to a mapping that was read-only at first and made writable by `mprotect` always survive.
-- A rename into or out of the data directory commits the journal.
+- `chown` and extended attributes are never undone, and do not count as changes for a later `fsync`.
+- A rename out of the data directory commits the journal. A file that is linked into it, overwritten outside it or mapped outside it counts as synced.

@@ -55,6 +55,8 @@ static long execute_operation(const char *text) {
   if (IS("truncate-path")) return truncate(name, atol(word));
   if (IS("fallocate")) return fallocate(find_file(name), atoi(word), second, first);
   if (IS("map")) return (long)(mapping = mmap(NULL, atol(word), PROT_READ | PROT_WRITE, MAP_SHARED, find_file(name), 0));
+  if (IS("map-read")) return (long)(mapping = mmap(NULL, atol(word), PROT_READ, MAP_SHARED, find_file(name), 0));
+  if (IS("unprotect")) return mprotect(mapping, atol(word), PROT_READ | PROT_WRITE);
   if (IS("store")) return (long)memset(mapping + second, word[0], first);
   if (IS("msync")) return msync(mapping + first, atol(word), MS_SYNC);
   if (IS("fsync")) return fsync(find_file(name));
@@ -69,6 +71,7 @@ static long execute_operation(const char *text) {
   if (IS("mkdir")) return mkdir(name, 0700);
   if (IS("rmdir")) return rmdir(name);
   if (IS("chmod")) return chmod(name, strtol(word, NULL, 8));
+  if (IS("fchmod")) return fchmod(find_file(name), strtol(word, NULL, 8));
   if (IS("sleep")) return usleep(1000 * atoi(name));
   if (IS("print")) return puts(name);
   if (IS("print-links")) {

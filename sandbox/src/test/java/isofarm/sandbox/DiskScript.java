@@ -1,5 +1,6 @@
 package isofarm.sandbox;
 
+import java.nio.file.attribute.PosixFilePermissions;
 import static isofarm.sandbox.time.Nanos.SECOND;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
@@ -37,7 +38,10 @@ final class DiskScript {
     }
     Path directory = Sandbox.DATA_ROOT.resolve(hostDirectory.getFileName());
     List<String> command = new ArrayList<>(List.of(program.toString()));
-    command.addAll(List.of(script.replace("$DATA", directory.toString()).split("; *", -1)));
+    Files.createDirectory(hostDirectory.resolveSibling(hostDirectory.getFileName() + "-tmp"));
+    String operations =
+        script.replace("$DATA", directory.toString()).replace("$TMP", directory + "-tmp");
+    command.addAll(List.of(operations.split("; *", -1)));
     node =
         sandbox.addNode(
             new NodeOptions(command, Programs.ENVIRONMENT, directory, output::writeBytes));
@@ -60,6 +64,10 @@ final class DiskScript {
     disk.schedulePowerLoss(pattern, effects::add);
     disk.recoverFiles();
     return describeFiles();
+  }
+
+  String readPermissions(String name) throws IOException {
+    return PosixFilePermissions.toString(Files.getPosixFilePermissions(hostDirectory.resolve(name)));
   }
 
   /** Lists the files with their runs of equal bytes, as in {@code log=x10,_2}. "_" is a zero. */

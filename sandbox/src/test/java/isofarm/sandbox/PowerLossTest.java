@@ -74,6 +74,17 @@ class PowerLossTest {
           map a 4096; store a x 10 0; write a y 1 0                | a=a b=b
           truncate a 8192; map a 8192; store a x 8192 0; msync a 4096 4096 | a=a4096,x4096 b=b
           truncate a 9000000; map a 9000000; msync a 1 0; store a x 1 8999999 | a=a4096,_8995904 b=b
+          map-read a 4096; unprotect a 4096; store a x 10 0        | a=a b=b
+          map-read a 4096; unprotect a 4096; store a x 10 0; msync a 10 0 | a=x10,a4086 b=b
+          # Files from another directory.
+          create $TMP/c; append $TMP/c x 5; rename $TMP/c c; fsync . | a=a b=b c=
+          create $TMP/c; append $TMP/c x 5; rename $TMP/c c; fsync c | a=a b=b c=x5
+          create $TMP/c; append $TMP/c x 5; fsync $TMP/c; rename $TMP/c a | a=a b=b
+          create $TMP/c; append $TMP/c x 5; fsync $TMP/c; append $TMP/c y 5; rename $TMP/c a; fsync . | a=x5 b=b
+          create $TMP/c; append $TMP/c x 5; syncfs; rename $TMP/c a; fsync . | a=x5 b=b
+          open $TMP/c 1040; append $TMP/c x 5; rename $TMP/c a; fsync . | a=x5 b=b
+          create $TMP/c; append $TMP/c x 5; map $TMP/c 5; msync c 5 0; rename $TMP/c a; fsync . | a=x5 b=b
+          mkdir $TMP/d; create $TMP/d/c; append $TMP/d/c x 5; rename $TMP/d d; fsync . | a=a b=b d/ d/c=
           # Sizes.
           truncate a 10; append a x 5                              | a=a b=b
           create a; append a x 5                                   | a=a b=b
@@ -128,6 +139,25 @@ class PowerLossTest {
     }
 
     assertThat(states).containsExactlyInAnyOrder(expectedStates.split("; ?", -1));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          chmod a 400                           | rw-r-----
+          chmod a 400; fdatasync a              | rw-r-----
+          chmod a 400; fsync a                  | r--------
+          chmod a 400; mkdir d; fsync d         | r--------
+          fchmod a 600; chmod a 400; rename a c | rw-r-----
+          """)
+  void modeChangeIsDurableWithItsJournalEntry(String text, String expectedPermissions)
+      throws Exception {
+    DiskScript script = runScript("fchmod a 640; syncfs; " + text);
+    script.losePower(LossPattern.ALL);
+
+    assertThat(script.readPermissions("a")).isEqualTo(expectedPermissions);
   }
 
   @Test

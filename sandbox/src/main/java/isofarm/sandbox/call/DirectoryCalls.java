@@ -1,5 +1,9 @@
 package isofarm.sandbox.call;
 
+import org.jspecify.annotations.Nullable;
+import static isofarm.sandbox.linux.Syscall.FCHMODAT;
+import static isofarm.sandbox.linux.Syscall.FCHMOD;
+import static isofarm.sandbox.linux.Syscall.CHMOD;
 import static isofarm.sandbox.call.PathArgument.fromDescriptorAndPath;
 import static isofarm.sandbox.call.PathArgument.fromPath;
 import static isofarm.sandbox.linux.Errno.ENOSPC;
@@ -47,6 +51,10 @@ final class DirectoryCalls {
         call -> createEntry(call, fromDescriptorAndPath(call.thread, 0)), MKDIRAT, MKNODAT);
     calls.addHandler(call -> createEntry(call, fromDescriptorAndPath(call.thread, 1)), SYMLINKAT);
     calls.addHandler(call -> createEntry(call, fromDescriptorAndPath(call.thread, 2)), LINKAT);
+    calls.addHandler(call -> changeMode(call, findFile(call, fromPath(call.thread, 0))), CHMOD);
+    calls.addHandler(
+        call -> changeMode(call, findFile(call, fromDescriptorAndPath(call.thread, 0))), FCHMODAT);
+    calls.addHandler(call -> changeMode(call, call.findOpenFile(0)), FCHMOD);
     calls.addHandler(call -> deleteEntry(call, fromPath(call.thread, 0)), UNLINK, RMDIR);
     calls.addHandler(call -> deleteEntry(call, fromDescriptorAndPath(call.thread, 0)), UNLINKAT);
     calls.addHandler(
@@ -79,9 +87,22 @@ final class DirectoryCalls {
         : call.passCall();
   }
 
+  private static @Nullable DiskFile findFile(DiskCall call, PathArgument argument)
+      throws IOException {
+    return call.disk.findEntry(call.resolvePath(argument, /* followsLink= */ true));
+  }
+
+  private static long changeMode(DiskCall call, @Nullable DiskFile file) throws IOException {
+    return file == null
+        ? call.passCall()
+        : call.recordOutput(
+            call.disk.directories.changeMode(file, call),
+            Output.OTHER,
+            "the change of the permissions of " + file.name);
+  }
+
   private static long truncateFile(DiskCall call) throws IOException {
-    DiskFile file =
-        call.disk.findEntry(call.resolvePath(fromPath(call.thread, 0), /* followsLink= */ true));
+    DiskFile file = findFile(call, fromPath(call.thread, 0));
     return file == null || !file.isRegular
         ? call.passCall()
         : WriteCalls.truncateFile(call, file, call.thread.getArgument(1));

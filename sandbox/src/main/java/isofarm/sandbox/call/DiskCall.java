@@ -1,5 +1,6 @@
 package isofarm.sandbox.call;
 
+import java.util.List;
 import static isofarm.sandbox.call.CallHandler.BUSY;
 import static isofarm.sandbox.call.CallHandler.PASS_THROUGH;
 
@@ -109,6 +110,22 @@ final class DiskCall implements KernelCall {
     return thread.process.descriptors.findFile(descriptor) == null
         ? disk.findOpenFile(thread.tracee.hostTid, descriptor)
         : null;
+  }
+
+  /** Returns the link in /proc of the descriptor in argument {@code index}, unless it is virtual. */
+  @Nullable Path findDescriptorLink(int index) {
+    int descriptor = thread.getIntArgument(index);
+    return thread.process.descriptors.findFile(descriptor) == null
+        ? ProcFiles.getPath(thread.tracee.hostTid, "fd/" + descriptor)
+        : null;
+  }
+
+  /** Returns the shared mappings of files on the disk that overlap the range of addresses. */
+  List<ProcFiles.Mapping> listMappings(long start, long end) {
+    return ProcFiles.readMappings(thread.tracee.hostTid).stream()
+        .filter(each -> each.isShared() && each.start() < end && each.end() > start)
+        .filter(disk::containsMapping)
+        .toList();
   }
 
   /**

@@ -1,5 +1,6 @@
 package isofarm.sandbox.call;
 
+import static isofarm.sandbox.linux.Syscall.MPROTECT;
 import static isofarm.sandbox.linux.Syscall.CHMOD;
 import static isofarm.sandbox.linux.Syscall.CHOWN;
 import static isofarm.sandbox.linux.Syscall.CREAT;
@@ -69,6 +70,7 @@ final class DiskCalls {
         FTRUNCATE,
         FALLOCATE,
         MSYNC,
+        MPROTECT,
         SYNC_FILE_RANGE,
         CREAT,
         MKDIR,

@@ -78,6 +78,7 @@ final class SyncCalls {
   private static long syncFile(DiskCall call) throws IOException {
     DiskFile file = call.findOpenFile(0);
     if (file == null) {
+      recordOutsideSync(call);
       return call.passCall();
     }
     boolean isDataOnly = call.thread.isInCall(FDATASYNC);
@@ -87,6 +88,13 @@ final class SyncCalls {
         call.thread.getIntArgument(0),
         PLAIN_COMPLETION,
         () -> startFileSync(call, 0, 0, Long.MAX_VALUE, isDataOnly));
+  }
+
+  private static void recordOutsideSync(DiskCall call) throws IOException {
+    Path link = call.findDescriptorLink(0);
+    if (link != null) {
+      call.disk.outsideFiles.recordSync(link);
+    }
   }
 
   /** The descriptor in argument {@code index} may have been closed while the call was held. */
@@ -113,11 +121,7 @@ final class SyncCalls {
     }
     long start = call.thread.getArgument(0);
     long end = start + call.thread.getArgument(1);
-    List<ProcFiles.Mapping> mappings =
-        ProcFiles.readMappings(call.thread.tracee.hostTid).stream()
-            .filter(each -> each.isShared() && each.start() < end && each.end() > start)
-            .filter(each -> call.disk.containsMapping(each))
-            .toList();
+    List<ProcFiles.Mapping> mappings = call.listMappings(start, end);
     if (mappings.isEmpty()) {
       return result;
     }
@@ -152,6 +156,7 @@ final class SyncCalls {
     long start = call.thread.getArgument(1);
     long length = call.thread.getArgument(2);
     if (result == 0 && (call.thread.getIntArgument(3) & SYNC_FILE_RANGE_WAITS) != 0) {
+      recordOutsideSync(call);
       startFileSync(call, 0, start, length == 0 ? Long.MAX_VALUE : start + length, true)
           .forEach(Sync::finishWriteback);
     }

@@ -1,5 +1,10 @@
 package isofarm.sandbox.call;
 
+import org.jspecify.annotations.Nullable;
+import java.nio.file.Path;
+import java.nio.file.Files;
+import isofarm.sandbox.linux.ProcFiles;
+import static isofarm.sandbox.linux.Syscall.MPROTECT;
 import static isofarm.sandbox.linux.Errno.EBADF;
 import static isofarm.sandbox.linux.Errno.EIO;
 import static isofarm.sandbox.linux.Errno.ENOSPC;
@@ -37,25 +42,44 @@ final class WriteCalls {
 
   static void registerHandlers(DiskCalls calls) {
     calls.addHandler(
-        call -> holdCall(call, 0, WriteCalls::writeFile),
+        call -> handleWrite(call, 0),
         WRITE,
         WRITEV,
         PWRITE64,
         PWRITEV,
         PWRITEV2,
         SENDFILE);
-    calls.addHandler(call -> holdCall(call, 2, WriteCalls::writeFile), COPY_FILE_RANGE, SPLICE);
+    calls.addHandler(call -> handleWrite(call, 2), COPY_FILE_RANGE, SPLICE);
     calls.addHandler(
         call ->
-            holdCall(call, 0, (same, file) -> truncateFile(call, file, call.thread.getArgument(1))),
+            holdCall(call, (same, file) -> truncateFile(call, file, call.thread.getArgument(1))),
         FTRUNCATE);
-    calls.addHandler(call -> holdCall(call, 0, WriteCalls::allocateRange), FALLOCATE);
+    calls.addHandler(call -> holdCall(call, WriteCalls::allocateRange), FALLOCATE);
     calls.addHandler(WriteCalls::mapFile, MMAP);
+    calls.addHandler(WriteCalls::unprotectMappings, MPROTECT);
   }
 
   /** Argument {@code index} is the descriptor. */
-  private static long holdCall(DiskCall call, int index, FileHandler handler) throws IOException {
+  private static long handleWrite(DiskCall call, int index) throws IOException {
     DiskFile file = call.findOpenFile(index);
+    Path link = file == null ? call.findDescriptorLink(index) : null;
+    if (link != null && Files.isRegularFile(link)) {
+      WriteArguments write = WriteArguments.readArguments(call.thread, 0);
+      if (write.syncsData() || write.isDirect()) {
+        call.disk.outsideFiles.recordSync(link);
+      } else {
+        call.disk.outsideFiles.recordWrite(link);
+      }
+    }
+    return holdCall(call, index, file, WriteCalls::writeFile);
+  }
+
+  private static long holdCall(DiskCall call, FileHandler handler) throws IOException {
+    return holdCall(call, 0, call.findOpenFile(0), handler);
+  }
+
+  private static long holdCall(
+      DiskCall call, int index, @Nullable DiskFile file, FileHandler handler) throws IOException {
     if (file == null || file.isDirectory) {
       return call.passCall();
     }
@@ -162,14 +186,31 @@ final class WriteCalls {
         call.disk.contents.reserveRange(file, start, end, call), Output.OTHER, description);
   }
 
-  /** A mapping without any access is usually made writable by mprotect, which is not traced. */
   private static long mapFile(DiskCall call) throws IOException {
-    int protection = call.thread.getIntArgument(2);
-    if ((call.thread.getIntArgument(3) & (MAP_SHARED | MAP_ANONYMOUS)) == MAP_SHARED
-        && (protection == 0 || (protection & PROT_WRITE) != 0)) {
-      DiskFile file = call.findOpenFile(4);
-      if (file != null && !file.isDirectory) {
-        call.disk.contents.recordMapping(file);
+    if ((call.thread.getIntArgument(3) & (MAP_SHARED | MAP_ANONYMOUS)) != MAP_SHARED) {
+      return call.passCall();
+    }
+    DiskFile file = call.findOpenFile(4);
+    Path link = call.findDescriptorLink(4);
+    if (file == null && link != null) {
+      call.disk.outsideFiles.recordMapping(link);
+    } else if (file != null && (call.thread.getIntArgument(2) & PROT_WRITE) == 0) {
+      call.disk.recordProtectedMapping();
+    } else if (file != null && !file.isDirectory) {
+      call.disk.contents.recordMapping(file);
+    }
+    return call.passCall();
+  }
+
+  /** Only a call that asks for PROT_WRITE is traced. */
+  private static long unprotectMappings(DiskCall call) throws IOException {
+    if (call.disk.hasProtectedMapping()) {
+      long start = call.thread.getArgument(0);
+      for (ProcFiles.Mapping mapping : call.listMappings(start, start + call.thread.getArgument(1))) {
+        DiskFile file = call.disk.findMappedFile(mapping);
+        if (file != null) {
+          call.disk.contents.recordMapping(file);
+        }
       }
     }
     return call.passCall();

@@ -65,6 +65,23 @@ public final class ContentLog {
     return write;
   }
 
+  /** Logs the bytes of {@code file} from {@code durableSize} on as one unsynced append. */
+  void logAppend(DiskFile file, long durableSize) throws IOException {
+    NavigableMap<Long, byte[]> oldPages = readPages(file, durableSize, durableSize + 1);
+    oldPages
+        .values()
+        .forEach(page -> Arrays.fill(page, (int) (durableSize % PAGE_SIZE), PAGE_SIZE, (byte) 0));
+    DiskFile prefix =
+        new DiskFile(
+            file.name,
+            durableSize,
+            /* isRegular= */ true,
+            /* isDirectory= */ false,
+            file.inode,
+            file.hostPath);
+    log.addChange(createWrite(Kind.WRITE, prefix, durableSize, file.size, oldPages));
+  }
+
   /** {@code call} gives the file the size {@code size}. */
   public long truncateFile(DiskFile file, long size, KernelCall call) throws IOException {
     return size < 0 || size >= END_OF_FILE

@@ -1,5 +1,6 @@
 package isofarm.sandbox.disk;
 
+import java.util.stream.Stream;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.util.Objects.requireNonNull;
 
@@ -19,9 +20,13 @@ import org.jspecify.annotations.Nullable;
 public final class DirectoryLog {
   private final ChangeLog log;
   private final InodeTable inodes;
+  private final ContentLog contents;
+  private final OutsideFiles outsideFiles;
   private int retainedCount;
 
-  DirectoryLog(ChangeLog log, InodeTable inodes) {
+  DirectoryLog(ChangeLog log, InodeTable inodes, ContentLog contents, OutsideFiles outsideFiles) {
+    this.contents = contents;
+    this.outsideFiles = outsideFiles;
     this.log = log;
     this.inodes = inodes;
   }
@@ -66,7 +71,9 @@ public final class DirectoryLog {
       throws IOException {
     DiskFile moved = inodes.findEntry(source);
     DiskFile replaced = inodes.findEntry(target);
-    if (!inodes.containsPath(source) || !inodes.containsPath(target)) {
+    if (!inodes.containsPath(source) && !isExchange) {
+      return moveEntryIn(source, target, replaced, call);
+    } else if (!inodes.containsPath(source) || !inodes.containsPath(target)) {
       // The model cannot undo this, so the journal happens to be committed after it.
       long result = call.executeCall();
       log.commitJournal(log.allocateSequence());
@@ -101,6 +108,50 @@ public final class DirectoryLog {
         target,
         moved.hostPath,
         removed);
+    return result;
+  }
+
+  private long moveEntryIn(Path source, Path target, @Nullable DiskFile replaced, KernelCall call)
+      throws IOException {
+    Entry removed = replaced == null ? null : retainEntry(replaced);
+    long result = call.executeCall();
+    DiskFile moved = result < 0 ? null : inodes.findEntry(target);
+    if (moved == null || (replaced != null && replaced.inode == moved.inode)) {
+      if (removed != null) {
+        removed.releaseEntry();
+      }
+      return result;
+    }
+    try (Stream<Path> paths = Files.walk(moved.hostPath)) {
+      for (Path path : paths.sorted().toList()) {
+        DiskFile file = requireNonNull(inodes.findEntry(target.resolve(moved.hostPath.relativize(path))));
+        long durableSize = outsideFiles.takeDurableSize(path);
+        if (durableSize < file.size) {
+          contents.logAppend(file, durableSize);
+        }
+      }
+    }
+    long sequence = log.allocateSequence();
+    // The creation was not logged, so any sync of the file commits its new name.
+    moved.inode.recordMetadataChange(sequence);
+    moved.inode.path = moved.hostPath;
+    addChange(
+        sequence,
+        "the renaming of %s to %s".formatted(source, moved.name),
+        target,
+        inodes.getHostPath(source).normalize(),
+        removed);
+    return result;
+  }
+
+  /** {@code call} changes the permissions of {@code file}. */
+  public long changeMode(DiskFile file, KernelCall call) throws IOException {
+    int oldMode = (Integer) Files.getAttribute(file.hostPath, "unix:mode");
+    long result = call.executeCall();
+    if (result >= 0 && !Files.getAttribute(file.hostPath, "unix:mode").equals(oldMode)) {
+      file.inode.syncSequence = log.allocateSequence();
+      log.addChange(new ModeChange(log.getSequence(), file.name, file.inode, oldMode));
+    }
     return result;
   }
 

@@ -21,16 +21,18 @@ import org.jspecify.annotations.Nullable;
 public final class Disk {
   public final ContentLog contents;
   public final DirectoryLog directories;
+  public final OutsideFiles outsideFiles = new OutsideFiles();
   private final ChangeLog log = new ChangeLog();
   private final InodeTable inodes;
   private @Nullable DiskFault fault;
   private @Nullable PowerLoss pendingLoss;
   private boolean hasFailedCall;
+  private boolean hasProtectedMapping;
 
   public Disk(Path guestDirectory, Path hostDirectory, VirtualClock clock) throws IOException {
     inodes = new InodeTable(guestDirectory, hostDirectory);
     contents = new ContentLog(log, inodes, clock);
-    directories = new DirectoryLog(log, inodes);
+    directories = new DirectoryLog(log, inodes, contents, outsideFiles);
   }
 
   public boolean containsPath(Path guestPath) {
@@ -74,6 +76,15 @@ public final class Disk {
     return path == null ? null : inodes.findFile(guestPath, path, /* isEntry= */ true);
   }
 
+  /** Called for a shared mapping that only mprotect can make writable. */
+  public void recordProtectedMapping() {
+    hasProtectedMapping = true;
+  }
+
+  public boolean hasProtectedMapping() {
+    return hasProtectedMapping;
+  }
+
   /** Returns how many links of an inode belong to the model, and not to the guest. */
   public int countRetainedLinks(long inodeNumber) {
     Inode inode = inodes.findInode(inodeNumber);
@@ -89,6 +100,7 @@ public final class Disk {
 
   /** Starts a sync of the whole file system. */
   public Sync startSync() throws IOException {
+    outsideFiles.markAllDurable();
     contents.logMappedWrites(/* areUnmapped= */ false);
     return new Sync(log, null, 0, END_OF_FILE, /* isDataOnly= */ false);
   }
@@ -150,6 +162,7 @@ public final class Disk {
     if (pendingLoss != null) {
       pendingLoss.applyLoss(log, inodes);
       pendingLoss = null;
+      outsideFiles.markAllDurable();
     }
     evictDiscardedPages();
   }

@@ -38,7 +38,6 @@ final class InodeTable {
     return guestPath.startsWith(guestDirectory);
   }
 
-  /** Requires {@link #containsPath}. */
   Path getHostPath(Path guestPath) {
     return hostDirectory.resolve(guestDirectory.relativize(guestPath));
   }

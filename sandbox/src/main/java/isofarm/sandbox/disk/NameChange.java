@@ -82,6 +82,8 @@ record NameChange(
     }
     if (source != null) {
       deleteTree(source);
+      // The deletion of a directory outside the data directory is not logged.
+      Files.createDirectories(source.getParent());
       Files.move(path, source, StandardCopyOption.ATOMIC_MOVE);
     } else {
       deleteTree(path);

@@ -1,5 +1,6 @@
 package isofarm.sandbox.disk;
 
+import java.nio.file.Files;
 import static isofarm.sandbox.disk.HostFile.SECTOR_SIZE;
 
 import isofarm.sandbox.disk.LossPattern.Outcome;
@@ -102,6 +103,11 @@ record PowerLoss(LossPattern pattern, Consumer<String> effects) {
       if (path != null) {
         try (HostFile file = new HostFile(path)) {
           ((ContentChange) change).undoChange(file);
+        }
+      } else if (change instanceof ModeChange mode) {
+        Path modePath = inodes.findPath(mode.inode());
+        if (modePath != null) {
+          Files.setAttribute(modePath, "unix:mode", mode.oldMode());
         }
       }
     }

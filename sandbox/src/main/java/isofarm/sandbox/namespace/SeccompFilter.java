@@ -57,7 +57,6 @@ final class SeccompFilter {
   /** Calls that never block, change no file, and whose results depend only on earlier calls. */
   private static final List<Syscall> UNTRACED_CALLS =
       List.of(
-          MPROTECT,
           MUNMAP,
           BRK,
           MREMAP,
@@ -114,8 +113,10 @@ final class SeccompFilter {
   private static final int RETURN_ENOSYS = 0x50000 | ENOSYS;
   private static final int NUMBER_OFFSET = 0;
   private static final int ARCHITECTURE_OFFSET = 4;
+  private static final int PROTECTION_OFFSET = 32;
   private static final int MMAP_FLAGS_OFFSET = 40;
   private static final int AUDIT_ARCH_X86_64 = 0xc000003e;
+  private static final int PROT_WRITE = 2;
   private static final int MAP_SHARED = 1;
   private static final int MAP_ANONYMOUS = 0x20;
 
@@ -131,6 +132,12 @@ final class SeccompFilter {
     filter.addInstruction(LOAD, 0, 0, NUMBER_OFFSET);
     UNTRACED_CALLS.forEach(call -> filter.addRule(JUMP_IF_EQUAL, call.number, RETURN_ALLOW));
     ABSENT_CALLS.forEach(call -> filter.addRule(JUMP_IF_EQUAL, call.number, RETURN_ENOSYS));
+    // The disk model must see a mapped file become writable.
+    filter.addInstruction(JUMP_IF_EQUAL, 0, 5, MPROTECT.number);
+    filter.addInstruction(LOAD, 0, 0, PROTECTION_OFFSET);
+    filter.addInstruction(AND, 0, 0, PROT_WRITE);
+    filter.addRule(JUMP_IF_EQUAL, 0, RETURN_ALLOW);
+    filter.addInstruction(RETURN, 0, 0, RETURN_TRACE);
     // Only private anonymous mappings are untraced.
     filter.addInstruction(JUMP_IF_EQUAL, 0, 4, MMAP.number);
     filter.addInstruction(LOAD, 0, 0, MMAP_FLAGS_OFFSET);
