@@ -169,7 +169,9 @@ public final class Executor {
     instance.checkInterruptions();
     if (exception.getFailure() instanceof TargetFailure.Crash crash) {
       errorReplies.removeClosedConnections();
-      hasWatchdogExit = preemptions != null && preemptions.explainsCrash(crash);
+      hasWatchdogExit =
+          (preemptions != null && preemptions.explainsCrash(crash))
+              || (faults != null && faults.explainsCrash(crash));
     }
     terminalFailure = hasWatchdogExit ? null : exception.getFailure();
     isFinished = true;

@@ -49,6 +49,7 @@ final class FaultInjector implements FaultState {
   private final Deployment deployment;
   private final Sessions sessions;
   private final LimitCheck limits;
+  private final PauseLog pauses;
 
   private final SplitNodes splitNodes = new SplitNodes();
   private final StepKeys stepKeys = new StepKeys();
@@ -82,7 +83,9 @@ final class FaultInjector implements FaultState {
             deployment.getSpec().faults().isEmpty() ? SLEEP_SHARE : SLEEP_SHARE_WITH_FAULTS);
 
     staleConnectionCounts = new int[deployment.getNodeCount() + 1];
+    pauses = new PauseLog(deployment);
     driver.setDisruptionCheck(this::isDisrupted);
+    driver.tolerateLateRefusals(getRecoveryTimeout(), this::excuseSessions);
   }
 
   /**
@@ -202,6 +205,7 @@ final class FaultInjector implements FaultState {
     if (nextState != state) {
       recordDisruption();
       recordReachedKills();
+      pauses.recordState(action.node(), nextState);
       driver.changeNodeState(action.node(), nextState);
       sessions
           .listActive()
@@ -290,9 +294,14 @@ final class FaultInjector implements FaultState {
 
   private void recordDisruption() {
     driver.recordFault();
+    unrecoveredNodes.set(1, getNodeCount() + 1);
+    excuseSessions();
+  }
+
+  /** Lets the open transactions fail, and makes every connection possibly stale. */
+  private void excuseSessions() {
     disruptionCount++;
     refusedOperations = List.of();
-    unrecoveredNodes.set(1, getNodeCount() + 1);
     Arrays.fill(staleConnectionCounts, getNodeCount() - 1);
     sessions.listActive().forEach(session -> session.overlapsFault = true);
   }
@@ -458,13 +467,19 @@ final class FaultInjector implements FaultState {
         || (session.isRequestValid && staleConnectionCounts[driver.getNode(session.number)]-- > 0);
   }
 
-  /** A disrupted target need not answer, but none of its nodes may exit. */
+  /** A disrupted target need not answer, but the exit of a node ends the run. */
   void checkHealth() throws InterruptedException {
     if (isDisrupted()) {
       deployment.checkProcesses();
     } else {
       driver.checkHealth();
     }
+    pauses.recordSurvival();
+  }
+
+  /** Returns whether {@code crash} can be a node's deliberate exit after a pause. */
+  boolean explainsCrash(TargetFailure.Crash crash) {
+    return pauses.explainsCrash(crash);
   }
 
   /** Shows a crash, or a failure of a restart, that no step has waited for. */

@@ -1,6 +1,5 @@
 package isofarm.sandbox;
 
-import java.nio.file.attribute.PosixFilePermissions;
 import static isofarm.sandbox.time.Nanos.SECOND;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
@@ -11,6 +10,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.StringJoiner;
@@ -67,7 +67,8 @@ final class DiskScript {
   }
 
   String readPermissions(String name) throws IOException {
-    return PosixFilePermissions.toString(Files.getPosixFilePermissions(hostDirectory.resolve(name)));
+    return PosixFilePermissions.toString(
+        Files.getPosixFilePermissions(hostDirectory.resolve(name)));
   }
 
   /** Lists the files with their runs of equal bytes, as in {@code log=x10,_2}. "_" is a zero. */

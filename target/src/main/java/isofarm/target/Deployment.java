@@ -138,6 +138,9 @@ public interface Deployment extends FaultController, AutoCloseable {
 
   long measureMemoryBytes();
 
+  /** Returns whether {@code node} has ended by itself. */
+  boolean hasExited(int node);
+
   /** Returns the host's path of {@code {data_dir}}. */
   Path getDataDirectory(int node);
 

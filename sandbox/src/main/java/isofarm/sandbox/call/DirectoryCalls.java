@@ -1,15 +1,14 @@
 package isofarm.sandbox.call;
 
-import org.jspecify.annotations.Nullable;
-import static isofarm.sandbox.linux.Syscall.FCHMODAT;
-import static isofarm.sandbox.linux.Syscall.FCHMOD;
-import static isofarm.sandbox.linux.Syscall.CHMOD;
 import static isofarm.sandbox.call.PathArgument.fromDescriptorAndPath;
 import static isofarm.sandbox.call.PathArgument.fromPath;
 import static isofarm.sandbox.linux.Errno.ENOSPC;
 import static isofarm.sandbox.linux.OpenFlags.O_CREAT;
 import static isofarm.sandbox.linux.OpenFlags.O_TRUNC;
+import static isofarm.sandbox.linux.Syscall.CHMOD;
 import static isofarm.sandbox.linux.Syscall.CREAT;
+import static isofarm.sandbox.linux.Syscall.FCHMOD;
+import static isofarm.sandbox.linux.Syscall.FCHMODAT;
 import static isofarm.sandbox.linux.Syscall.LINK;
 import static isofarm.sandbox.linux.Syscall.LINKAT;
 import static isofarm.sandbox.linux.Syscall.MKDIR;
@@ -33,6 +32,7 @@ import isofarm.sandbox.disk.DiskFile;
 import isofarm.sandbox.guest.Output;
 import java.io.IOException;
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 
 /** The calls that change a disk through paths. */
 final class DirectoryCalls {

@@ -1,6 +1,5 @@
 package isofarm.sandbox.call;
 
-import java.util.List;
 import static isofarm.sandbox.call.CallHandler.BUSY;
 import static isofarm.sandbox.call.CallHandler.PASS_THROUGH;
 
@@ -14,6 +13,7 @@ import isofarm.sandbox.linux.ProcFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -112,7 +112,9 @@ final class DiskCall implements KernelCall {
         : null;
   }
 
-  /** Returns the link in /proc of the descriptor in argument {@code index}, unless it is virtual. */
+  /**
+   * Returns the link in /proc of the descriptor in argument {@code index}, unless it is virtual.
+   */
   @Nullable Path findDescriptorLink(int index) {
     int descriptor = thread.getIntArgument(index);
     return thread.process.descriptors.findFile(descriptor) == null

@@ -1,6 +1,5 @@
 package isofarm.sandbox.call;
 
-import static isofarm.sandbox.linux.Syscall.MPROTECT;
 import static isofarm.sandbox.linux.Syscall.CHMOD;
 import static isofarm.sandbox.linux.Syscall.CHOWN;
 import static isofarm.sandbox.linux.Syscall.CREAT;
@@ -22,6 +21,7 @@ import static isofarm.sandbox.linux.Syscall.MKDIR;
 import static isofarm.sandbox.linux.Syscall.MKDIRAT;
 import static isofarm.sandbox.linux.Syscall.MKNOD;
 import static isofarm.sandbox.linux.Syscall.MKNODAT;
+import static isofarm.sandbox.linux.Syscall.MPROTECT;
 import static isofarm.sandbox.linux.Syscall.MSYNC;
 import static isofarm.sandbox.linux.Syscall.PWRITE64;
 import static isofarm.sandbox.linux.Syscall.PWRITEV;

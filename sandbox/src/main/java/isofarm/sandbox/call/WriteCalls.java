@@ -1,10 +1,5 @@
 package isofarm.sandbox.call;
 
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
-import java.nio.file.Files;
-import isofarm.sandbox.linux.ProcFiles;
-import static isofarm.sandbox.linux.Syscall.MPROTECT;
 import static isofarm.sandbox.linux.Errno.EBADF;
 import static isofarm.sandbox.linux.Errno.EIO;
 import static isofarm.sandbox.linux.Errno.ENOSPC;
@@ -12,6 +7,7 @@ import static isofarm.sandbox.linux.Syscall.COPY_FILE_RANGE;
 import static isofarm.sandbox.linux.Syscall.FALLOCATE;
 import static isofarm.sandbox.linux.Syscall.FTRUNCATE;
 import static isofarm.sandbox.linux.Syscall.MMAP;
+import static isofarm.sandbox.linux.Syscall.MPROTECT;
 import static isofarm.sandbox.linux.Syscall.PWRITE64;
 import static isofarm.sandbox.linux.Syscall.PWRITEV;
 import static isofarm.sandbox.linux.Syscall.PWRITEV2;
@@ -23,7 +19,11 @@ import static isofarm.sandbox.linux.Syscall.WRITEV;
 import isofarm.sandbox.disk.DiskFault;
 import isofarm.sandbox.disk.DiskFile;
 import isofarm.sandbox.guest.Output;
+import isofarm.sandbox.linux.ProcFiles;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 
 /** The calls that change the content or the size of an open file on a disk. */
 final class WriteCalls {
@@ -42,13 +42,7 @@ final class WriteCalls {
 
   static void registerHandlers(DiskCalls calls) {
     calls.addHandler(
-        call -> handleWrite(call, 0),
-        WRITE,
-        WRITEV,
-        PWRITE64,
-        PWRITEV,
-        PWRITEV2,
-        SENDFILE);
+        call -> handleWrite(call, 0), WRITE, WRITEV, PWRITE64, PWRITEV, PWRITEV2, SENDFILE);
     calls.addHandler(call -> handleWrite(call, 2), COPY_FILE_RANGE, SPLICE);
     calls.addHandler(
         call ->
@@ -206,7 +200,8 @@ final class WriteCalls {
   private static long unprotectMappings(DiskCall call) throws IOException {
     if (call.disk.hasProtectedMapping()) {
       long start = call.thread.getArgument(0);
-      for (ProcFiles.Mapping mapping : call.listMappings(start, start + call.thread.getArgument(1))) {
+      for (ProcFiles.Mapping mapping :
+          call.listMappings(start, start + call.thread.getArgument(1))) {
         DiskFile file = call.disk.findMappedFile(mapping);
         if (file != null) {
           call.disk.contents.recordMapping(file);

@@ -1,6 +1,5 @@
 package isofarm.sandbox.disk;
 
-import java.util.stream.Stream;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.util.Objects.requireNonNull;
 
@@ -11,6 +10,7 @@ import isofarm.sandbox.disk.NameChange.RetainedFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -124,7 +124,8 @@ public final class DirectoryLog {
     }
     try (Stream<Path> paths = Files.walk(moved.hostPath)) {
       for (Path path : paths.sorted().toList()) {
-        DiskFile file = requireNonNull(inodes.findEntry(target.resolve(moved.hostPath.relativize(path))));
+        DiskFile file =
+            requireNonNull(inodes.findEntry(target.resolve(moved.hostPath.relativize(path))));
         long durableSize = outsideFiles.takeDurableSize(path);
         if (durableSize < file.size) {
           contents.logAppend(file, durableSize);

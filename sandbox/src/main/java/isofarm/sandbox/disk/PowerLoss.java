@@ -1,10 +1,10 @@
 package isofarm.sandbox.disk;
 
-import java.nio.file.Files;
 import static isofarm.sandbox.disk.HostFile.SECTOR_SIZE;
 
 import isofarm.sandbox.disk.LossPattern.Outcome;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;

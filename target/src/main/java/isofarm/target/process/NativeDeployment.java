@@ -395,11 +395,16 @@ public final class NativeDeployment implements Deployment {
   }
 
   @Override
+  public boolean hasExited(int node) {
+    return getProcess(node).getState() != NodeState.KILLED && !getProcess(node).isRunning();
+  }
+
+  @Override
   public void checkProcesses() throws InterruptedException {
     checkInterception();
     for (int node = 1; node <= getNodeCount(); node++) {
       TargetProcess process = getProcess(node);
-      if (process.getState() != NodeState.KILLED && !process.isRunning()) {
+      if (hasExited(node)) {
         if (!process.hasLostPort()) {
           if (!process.takeBindError()) {
             throw process.diagnoseCrash();

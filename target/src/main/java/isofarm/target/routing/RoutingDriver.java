@@ -56,7 +56,15 @@ public final class RoutingDriver implements Driver {
   private final Map<Integer, Reply> undeliveredReplies = new LinkedHashMap<>();
   private final Set<NodeClient> busyClients = new LinkedHashSet<>();
   private BooleanSupplier disruptionCheck;
+  private Runnable refusalListener = () -> {};
+  private Duration recoveryTimeout = Duration.ZERO;
   private boolean hasHadFault;
+
+  /**
+   * Unlike {@link #hasHadFault}, this outlasts a reset, as the target's reaction to a fault can.
+   */
+  private boolean hasEverHadFault;
+
   private boolean hasLackedLeader;
   private boolean hasFoundLeader;
 
@@ -120,8 +128,28 @@ public final class RoutingDriver implements Driver {
       throws InterruptedException {
     deployment.checkProcesses();
     if (session > 0 && !disruptionCheck.getAsBoolean()) {
+      requireLateRefusal(failure);
+    }
+  }
+
+  /**
+   * A node can notice a fault after its end, for example at its next heartbeat, and refuse clients
+   * until it has rejoined. Throws {@code failure} unless it can be such a refusal.
+   */
+  private void requireLateRefusal(TargetFailureException failure) throws InterruptedException {
+    if (!hasEverHadFault || !(failure.getFailure() instanceof TargetFailure.Crash)) {
       throw failure;
     }
+    deployment.checkProcesses();
+    refusalListener.run();
+  }
+
+  /**
+   * After a fault, a node may refuse clients for {@code timeout}, and {@code listener} then runs.
+   */
+  public void tolerateLateRefusals(Duration timeout, Runnable listener) {
+    recoveryTimeout = timeout;
+    refusalListener = listener;
   }
 
   /** {@code check} returns whether a fault is active, or a node has yet to recover from one. */
@@ -179,6 +207,7 @@ public final class RoutingDriver implements Driver {
   /** Makes the next {@link #resetData} recover the nodes first. */
   public void recordFault() {
     hasHadFault = true;
+    hasEverHadFault = true;
   }
 
   /** Returns whether {@code node} runs and answers requests within {@code timeout}. */
@@ -370,15 +399,27 @@ public final class RoutingDriver implements Driver {
     deployment.checkProcesses();
     for (NodeClient client : clients) {
       Driver driver = client.findReadyDriver();
+      if (driver != null) {
+        checkNodeHealth(driver);
+      }
+    }
+  }
+
+  /** Each refused attempt takes the time for which a dying node's exit is awaited. */
+  private void checkNodeHealth(Driver driver) throws InterruptedException {
+    long startNanos = clock.getNanos();
+    while (true) {
       try {
-        if (driver != null) {
-          driver.checkHealth();
-        }
+        driver.checkHealth();
+        return;
       } catch (TargetFailureException e) {
         // A member of a cluster may report that it is not ready during any election.
-        if (clients.size() == 1 || !(e.getFailure() instanceof TargetFailure.ErrorReply)) {
+        if (clients.size() > 1 && e.getFailure() instanceof TargetFailure.ErrorReply) {
+          return;
+        } else if (clock.getNanos() - startNanos >= recoveryTimeout.toNanos()) {
           throw e;
         }
+        requireLateRefusal(e);
       }
     }
   }

@@ -280,6 +280,11 @@ final class SandboxDeployment implements Deployment {
   }
 
   @Override
+  public boolean hasExited(int node) {
+    return getNode(node).hasExited();
+  }
+
+  @Override
   public void checkProcesses() throws InterruptedException {
     clock.checkRunning();
     for (SandboxNode node : nodes) {
