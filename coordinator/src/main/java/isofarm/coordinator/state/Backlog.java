@@ -106,7 +106,9 @@ final class Backlog {
     }
     if (hasStaleReplayJobs) {
       hasStaleReplayJobs = false;
-      replaceJobs(replayPartition, Stream.concat(gateJobs.stream(), streamLabelJobs()).toList());
+      replaceJobs(
+          replayPartition,
+          Stream.concat(gateJobs.stream(), LabelJobs.listJobs(state, campaign).stream()).toList());
     }
   }
 
@@ -245,20 +247,6 @@ final class Backlog {
       Partition partition = getPartition(partitionsByFingerprint, key);
       replaceJobs(partition, ReductionJobs.listJobs(campaign, partition.findingsByIndex, hasCause));
     }
-  }
-
-  private Stream<Job> streamLabelJobs() {
-    return state.listFindings(campaign.caseIds).stream()
-        .filter(finding -> finding.confirmation == null)
-        .map(finding -> new Task.Confirm(0, campaign.getId(), finding.id))
-        .filter(task -> !hasFailed(campaign.getJob(task.getJobId())))
-        .map(
-            task ->
-                Job.forTask(
-                    task,
-                    JobClass.BACKGROUND,
-                    Urgency.OPTIONAL,
-                    new Job.Rank(false, 1, Integer.MAX_VALUE)));
   }
 
   private void replaceJobs(Partition partition, List<Job> jobs) {

@@ -34,9 +34,6 @@ final class PhasePolicy {
 
   private static final long MIN_STRAGGLER_MILLIS = 60_000;
 
-  /** A drain waits for further cases for this share of the fuzzing time. */
-  private static final double FURTHER_CASE_SHARE = 1 / 3.0;
-
   private static final long MIN_LABEL_TIMEOUT_MILLIS = 20_000;
 
   private PhasePolicy() {}
@@ -207,10 +204,7 @@ final class PhasePolicy {
       return CampaignState.DRAINING;
     }
     return now < campaign.drainEndMillis
-            && (awaitsUploads
-                || hasRequiredWork(state, campaign)
-                || awaitsFurtherCases(state, campaign)
-                || awaitsLabels(state, campaign))
+            && (awaitsUploads || hasRequiredWork(state, campaign) || awaitsLabels(state, campaign))
         ? CampaignState.DRAINING
         : CampaignState.FINISHED;
   }
@@ -240,6 +234,7 @@ final class PhasePolicy {
         .anyMatch(
             job ->
                 job.task() instanceof Task.Confirm confirm
+                    && LabelJobs.isFirstLabel(job)
                     && (double) (state.getNow() - campaign.startMillis - timeoutMillis)
                         < Math.max(
                             (double) fuzzMillis,
@@ -247,24 +242,10 @@ final class PhasePolicy {
   }
 
   /**
-   * Returns whether only the labels of findings hold the drain. Its optional shrinks then stop,
-   * because each would delay those labels and add another.
+   * Returns whether only the first labels of causes hold the drain. Its other jobs then stop,
+   * because each would delay those labels.
    */
   static boolean awaitsOnlyLabels(FarmState state, CampaignRecord campaign) {
-    return awaitsLabels(state, campaign)
-        && !awaitsFurtherCases(state, campaign)
-        && !hasRequiredWork(state, campaign);
-  }
-
-  /** Two bugs can share a cause, and only a case of each variant shows both. */
-  private static boolean awaitsFurtherCases(FarmState state, CampaignRecord campaign) {
-    double waitMillis = FURTHER_CASE_SHARE * (campaign.fuzzEndMillis - campaign.startMillis);
-    return state.getNow() < campaign.fuzzEndMillis + (long) waitMillis
-        && state.getBacklog(campaign).listJobs().stream()
-            .anyMatch(
-                job ->
-                    job.task() instanceof Task.Publish publish
-                        && publish.missCount() == 0
-                        && campaign.getJob(job.getId()).failureCount < Backlog.MAX_FAILURE_COUNT);
+    return awaitsLabels(state, campaign) && !hasRequiredWork(state, campaign);
   }
 }

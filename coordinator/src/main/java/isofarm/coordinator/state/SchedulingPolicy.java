@@ -338,7 +338,8 @@ public final class SchedulingPolicy {
         job ->
             job.task() == null || (isWaiting(campaign, job) && !grantedIds.contains(job.getId()));
     if (PhasePolicy.awaitsOnlyLabels(state, campaign)) {
-      isWaiting = isWaiting.and(job -> !LeaseRules.isShrinkTask(job.task()));
+      isWaiting =
+          isWaiting.and(job -> job.task() instanceof Task.Replay || LabelJobs.isFirstLabel(job));
     }
     CampaignQueue queue = new CampaignQueue(id, budget, coreCount);
     for (JobClass jobClass : JobClass.values()) {

@@ -77,7 +77,7 @@ public final class TimeoutPolicy {
       decisions.addAll(WorkPolicy.listRevocations(state, campaign));
       if (PhasePolicy.awaitsOnlyLabels(state, campaign)) {
         state.getBacklog(campaign).listLeasedJobs().stream()
-            .filter(job -> !job.isRequired() && LeaseRules.isShrinkTask(job.task()))
+            .filter(job -> !job.isRequired() && !LabelJobs.isFirstLabel(job))
             .flatMap(job -> campaign.getJob(job.getId()).taskIds.stream())
             .forEach(taskId -> decisions.add(new Command.RevokeLease(taskId, null)));
       }

@@ -105,7 +105,7 @@ class QueueSimulationTest {
     assertThat(report.cases().get(0).publishedAfterSeconds()).isLessThan(maxFirstCaseSeconds);
     assertThat(fuzzStepCount * (STEP_MILLIS / 1000.0) / FUZZ_SECONDS / workerCount)
         .isGreaterThan(minFuzzShare);
-    // Only further variants may use the share of reductions, and extend the drain.
+    // Only further variants may use the share of reductions.
     assertThat(
             (fuzzStepCount + variantStepCount)
                 * (STEP_MILLIS / 1000.0)
@@ -113,8 +113,7 @@ class QueueSimulationTest {
                 / workerCount)
         .isGreaterThan(minFuzzAndVariantShare);
     assertThat(lastOtherStepIndex * (STEP_MILLIS / 1000.0)).isLessThan(FUZZ_SECONDS + 5);
-    double drainSeconds = variantCount > 1 ? FUZZ_SECONDS / 3.0 : 0;
-    assertThat(report.summary().elapsedSeconds()).isLessThan(FUZZ_SECONDS + drainSeconds + 5);
+    assertThat(report.summary().elapsedSeconds()).isLessThan(FUZZ_SECONDS + 5);
     assertThat(report.summary().totals().lostSightingCount()).isZero();
   }
 

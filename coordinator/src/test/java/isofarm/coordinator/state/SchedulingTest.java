@@ -115,17 +115,32 @@ class SchedulingTest {
   }
 
   @Test
-  void drainWaitsForAFurtherVariantForAThirdOfTheFuzzingTime() {
+  void furtherVariantDoesNotDelayTheEndOfADrain() {
     farm.labelFinding(campaignId, farm.publishCase(campaignId, "first", "g"));
-    farm.addReducedFinding(campaignId, "second", "g");
+    String variantId = farm.addReducedFinding(campaignId, "second", "g");
     Task.Publish variant = (Task.Publish) farm.leaseTask("a");
-
-    farm.advanceSeconds(601, "a");
-    assertThat(farm.getSummary(campaignId).state()).isEqualTo(CampaignState.DRAINING);
-    farm.advanceSeconds(200, "a");
-
+    farm.advanceSeconds(602, "a");
     assertThat(farm.getSummary(campaignId).state()).isEqualTo(CampaignState.FINISHED);
     assertThat(farm.sendHeartbeat("a").droppedTaskIds()).containsExactly(variant.taskId());
+    assertThat(farm.getReport(campaignId).pending())
+        .singleElement()
+        .matches(finding -> finding.id().equals(variantId));
+  }
+
+  @Test
+  void drainWaitsForOneLabelOfEachCause() {
+    farm.publishCase(campaignId, "first", "g");
+    farm.publishCase(campaignId, "second", "g");
+    farm.publishCase(campaignId, "first", "other");
+    farm.advanceSeconds(602, "a");
+    List<Task> labels = farm.leaseTasks("a", 3).stream().filter(Objects::nonNull).toList();
+    assertThat(labels).hasSize(2).hasOnlyElementsOfType(Task.Confirm.class);
+    for (Task label : labels) {
+      assertThat(farm.getSummary(campaignId).state()).isEqualTo(CampaignState.DRAINING);
+      farm.reportResult("a", label, FarmDriver.CONFIRMED_REPLAYS);
+      farm.advanceSeconds(1, "a");
+    }
+    assertThat(farm.getSummary(campaignId).state()).isEqualTo(CampaignState.FINISHED);
   }
 
   @Test

@@ -49,6 +49,9 @@ public final class LabelSeries {
   private static final double PROMISED_RATE = 0.9;
   private static final int FINDING_RUN_COUNT = 10;
 
+  /** Bounds the memory of the replays of one finding that are in flight, to about 50 MB. */
+  private static final int MAXIMUM_QUEUED_STEP_COUNT = 500_000;
+
   /** The replays under other seeds: enough for the highest floor of an absence, despite a miss. */
   private static final int NEIGHBORHOOD_HIT_COUNT = 4;
 
@@ -140,12 +143,12 @@ public final class LabelSeries {
             Recording.fromCounterexample(finding.counterexample()),
             /* effortFactor= */ 1);
     LabelSeries series = new LabelSeries(finding.origin().model(), recording, LABEL_TEST);
-    // One replay of a long history at a time bounds the memory.
+    int batchSize = Math.max(1, MAXIMUM_QUEUED_STEP_COUNT / recording.schedule().countSteps());
     while (series.runCount < FINDING_RUN_COUNT) {
       evaluator.consumeFreshReplays(
           recording.schedule(),
           Scope.STORED,
-          1,
+          Math.min(batchSize, FINDING_RUN_COUNT - series.runCount),
           replay -> {
             series.addReplay(replay);
             return true;
