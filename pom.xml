@@ -117,6 +117,11 @@
       </dependency>
       <dependency>
         <groupId>isofarm</groupId>
+        <artifactId>isofarm-transfer</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>isofarm</groupId>
         <artifactId>isofarm-verdict</artifactId>
         <version>${project.version}</version>
       </dependency>
@@ -367,6 +372,7 @@
         <module>verdict</module>
         <module>api</module>
         <module>replication</module>
+        <module>transfer</module>
         <module>report</module>
         <module>coordinator</module>
         <module>worker</module>

@@ -16,6 +16,10 @@
     </dependency>
     <dependency>
       <groupId>isofarm</groupId>
+      <artifactId>isofarm-transfer</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>isofarm</groupId>
       <artifactId>isofarm-replication</artifactId>
     </dependency>
     <dependency>

@@ -8,6 +8,7 @@ of its writing; [the manual](../README.md#manual) describes the product as it is
 - [alternative-settings](alternative-settings.md): Alternative settings
 - [baseline](baseline.md): Baseline
 - [batches](batches.md): Batches
+- [bundle-transfer](bundle-transfer.md): Spreading a bundle without the leader
 - [campaign-archives](campaign-archives.md): State that does not grow with age
 - [cause-classifier](cause-classifier.md): One classifier of cause
 - [checker-atomic-visibility](checker-atomic-visibility.md): Read atomic and monotonic atomic view

@@ -30,8 +30,8 @@ record Call(
     return new Call(method, path, HttpRequest.BodyPublishers.noBody(), null, Duration.ZERO);
   }
 
-  static Call putFile(String path, Path file) throws IOException {
-    return new Call("PUT", path, HttpRequest.BodyPublishers.ofFile(file), null, Duration.ZERO);
+  static Call putFile(String path, Path file, Duration maxWait) throws IOException {
+    return new Call("PUT", path, HttpRequest.BodyPublishers.ofFile(file), null, maxWait);
   }
 
   static Call postJson(String path, Object body) {

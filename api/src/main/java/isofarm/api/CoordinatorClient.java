@@ -94,6 +94,10 @@ public final class CoordinatorClient implements WorkerApi, ReportSource {
     return new CoordinatorClient(transport, retryTimeout, newTrafficLog);
   }
 
+  public ReplicaAccess getReplicaAccess() {
+    return transport.getReplicaAccess();
+  }
+
   public TrafficLog getTrafficLog() {
     return trafficLog;
   }
@@ -134,7 +138,7 @@ public final class CoordinatorClient implements WorkerApi, ReportSource {
     return get(formatPath("campaigns", campaignId, "/definition"), CampaignDefinition.class);
   }
 
-  @Override
+  /** Writes a bundle to {@code file}, in one request. The caller verifies the hash. */
   public void downloadBundle(String hash, Path file) throws InterruptedException {
     Call call = Call.withoutBody("GET", formatPath("bundles", hash, "/content"));
     transport.sendToLeader(call, BodyReader.forFile(file), retryTimeout, trafficLog);
@@ -266,18 +270,40 @@ public final class CoordinatorClient implements WorkerApi, ReportSource {
 
   // Admin token.
 
-  /** Uploads {@code file}, whose SHA-256 is {@code hash}, unless the cluster already has it. */
-  public void uploadBundle(String hash, Path file) throws IOException, InterruptedException {
-    String path = formatPath("bundles", hash, "");
+  /** Returns whether a replica has an intact copy of the bundle. */
+  public boolean hasBundle(String hash) throws InterruptedException {
     try {
-      get(path, Identifier.class);
+      get(formatPath("bundles", hash, ""), Identifier.class);
+      return true;
     } catch (ApiException e) {
       if (e.getCode() != ErrorCode.NOT_FOUND) {
         throw e;
       }
-      ApiLimits.requireWithinLimit(Files.size(file), ApiLimits.MAX_BUNDLE_BYTES);
-      send(Call.putFile(path, file), Identifier.class);
+      return false;
     }
+  }
+
+  /** Uploads {@code file}, whose SHA-256 is {@code hash}, unless the cluster already has it. */
+  public void uploadBundle(String hash, Path file) throws IOException, InterruptedException {
+    if (!hasBundle(hash)) {
+      ApiLimits.requireWithinLimit(Files.size(file), ApiLimits.MAX_BUNDLE_BYTES);
+      send(Call.putFile(formatPath("bundles", hash, ""), file, Duration.ZERO), Identifier.class);
+    }
+  }
+
+  /** Returns the sizes and the hashes of a bundle's chunks. */
+  public byte[] downloadBundleIndex(String hash) throws InterruptedException {
+    return download(formatPath("bundles", hash, "/index"));
+  }
+
+  /** Uploads the bundle {@code hash} as its difference from the stored bundle {@code baseHash}. */
+  public void uploadBundleDelta(String hash, String baseHash, Path delta)
+      throws IOException, InterruptedException {
+    // The reply follows the replication of the whole bundle.
+    send(
+        Call.putFile(
+            formatPath("bundles", hash, "?base=" + baseHash), delta, Duration.ofMinutes(30)),
+        Identifier.class);
   }
 
   /** Returns the campaign's id. */
@@ -352,7 +378,7 @@ public final class CoordinatorClient implements WorkerApi, ReportSource {
   public void restoreBackup(Path file) throws IOException, InterruptedException {
     // The first request finds the leader, so that the archive is sent only once.
     listCampaigns();
-    send(Call.putFile("/v1/backup", file), Boolean.class);
+    send(Call.putFile("/v1/backup", file, Duration.ZERO), Boolean.class);
   }
 
   private List<ReplicaSummary> askReplicas(Call call) {

@@ -26,6 +26,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLParameters;
+import javax.net.ssl.SSLSocketFactory;
 import org.jspecify.annotations.Nullable;
 
 /** Sends calls to the leader: follows hints, retries with jitter and abandons a silent replica. */
@@ -52,6 +53,7 @@ final class LeaderTransport {
 
   private final String authorization;
   private final HttpClient http;
+  private final @Nullable SSLSocketFactory sockets;
   private final LeaderLocator locator;
   private final String querySuffix;
   private final Duration stallTimeout;
@@ -69,6 +71,7 @@ final class LeaderTransport {
     this.stallTimeout = stallTimeout;
     this.querySuffix = "";
     this.authorization = "Bearer " + token;
+    this.sockets = tls == null ? null : tls.getSocketFactory();
     this.http =
         HttpClient.newBuilder()
             .version(HttpClient.Version.HTTP_1_1)
@@ -85,6 +88,7 @@ final class LeaderTransport {
     this.querySuffix = "?stale=true";
     this.authorization = parent.authorization;
     this.http = parent.http;
+    this.sockets = parent.sockets;
     this.stallTimeout = parent.stallTimeout;
     this.locator = new LeaderLocator(List.of(staleEndpoint), this::probeReplica, System::nanoTime);
   }
@@ -96,6 +100,10 @@ final class LeaderTransport {
     } catch (NoSuchAlgorithmException e) {
       throw new IllegalStateException(e);
     }
+  }
+
+  ReplicaAccess getReplicaAccess() {
+    return new ReplicaAccess(listEndpoints(), authorization, sockets);
   }
 
   List<URI> listEndpoints() {

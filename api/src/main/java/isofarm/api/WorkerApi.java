@@ -17,7 +17,6 @@ import isofarm.api.work.ResultStatus;
 import isofarm.api.work.TaskReport;
 import isofarm.history.finding.Case;
 import isofarm.history.finding.Counterexample;
-import java.nio.file.Path;
 
 /**
  * The calls of a worker. Each is idempotent and blocks until the leader answers. It throws {@link
@@ -36,9 +35,6 @@ public interface WorkerApi {
   void deregisterWorker(String workerId) throws InterruptedException;
 
   CampaignDefinition getDefinition(String campaignId) throws InterruptedException;
-
-  /** Writes a bundle to {@code file}. The caller verifies the hash. */
-  void downloadBundle(String hash, Path file) throws InterruptedException;
 
   OfferReply offerFingerprints(String campaignId, Offer offer) throws InterruptedException;
 

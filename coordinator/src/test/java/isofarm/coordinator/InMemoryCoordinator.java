@@ -35,7 +35,6 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -224,11 +223,6 @@ public final class InMemoryCoordinator implements WorkerApi, TimeSource {
   @Override
   public CampaignDefinition getDefinition(String campaignId) {
     return machine.readState(view -> view.getDefinition(campaignId));
-  }
-
-  @Override
-  public void downloadBundle(String hash, Path file) {
-    callService(() -> Files.write(file, Files.readAllBytes(services.state().fetchBlob(hash))));
   }
 
   @Override

@@ -4,15 +4,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.github.luben.zstd.ZstdInputStream;
+import com.github.luben.zstd.ZstdOutputStream;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import isofarm.api.CoordinatorClient;
+import isofarm.api.TrafficLog;
 import isofarm.api.campaign.GroupEdit;
 import isofarm.api.campaign.Submission;
 import isofarm.api.finding.FindingUpload;
 import isofarm.api.status.Member;
 import isofarm.base.Json;
+import isofarm.cli.campaign.BundleUpload;
 import isofarm.cli.campaign.CampaignFollower;
+import isofarm.config.Campaign;
 import isofarm.config.CampaignFile;
 import isofarm.coordinator.Coordinator;
 import isofarm.coordinator.CoordinatorSettings;
@@ -36,6 +41,8 @@ import isofarm.report.table.ReplayCommand;
 import isofarm.target.bundle.BundlePacker;
 import isofarm.verdict.FailOn;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -47,9 +54,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.zip.ZipFile;
+import org.apache.commons.io.IOUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -93,6 +102,56 @@ class SubmitIT {
                   .stdout())
           .isEqualToIgnoringWhitespace(expectedId);
     }
+  }
+
+  private Campaign writeLargeBuild() throws IOException {
+    byte[] content = new byte[6 << 20];
+    new Random(1).nextBytes(content);
+    Files.write(Files.createDirectories(root.resolve("build")).resolve("server"), content);
+    return CampaignFile.readCampaign(
+        Files.writeString(
+            campaignFile,
+            "target: {command: [./server, '{port}'], bundle: build}\nisolation: serializable\n"));
+  }
+
+  @Test
+  void similarBuildIsUploadedAsADelta() throws Exception {
+    Campaign campaign = writeLargeBuild();
+    String firstHash = BundleUpload.uploadBundle(client, campaign.target());
+    client.submitCampaign(new Submission("first", campaign, 1, firstHash, false, false));
+    Files.writeString(root.resolve("build/added"), "shifts every later byte");
+
+    String hash;
+    try (TrafficLog log = TrafficLog.openLog(root.resolve("traffic"))) {
+      hash = BundleUpload.uploadBundle(client.withTrafficLog(log), campaign.target());
+    }
+
+    assertThat(Files.readAllLines(root.resolve("traffic")))
+        .filteredOn(line -> line.contains("PUT "))
+        .singleElement()
+        .asString()
+        .contains("?base=" + firstHash);
+    client.downloadBundle(hash, root.resolve("copy"));
+    assertThat(BundlePacker.hashArchive(root.resolve("copy")))
+        .isEqualTo(hash)
+        .isNotEqualTo(firstHash);
+  }
+
+  @Test
+  void unchangedBuildKeepsTheHashOfItsSingleFrameArchive() throws Exception {
+    Campaign campaign = writeLargeBuild();
+    Path archive = root.resolve("format-4.tar.zst");
+    BundlePacker.packDirectory(root.resolve("build"), root.resolve("framed"), path -> false);
+    try (InputStream tar = new ZstdInputStream(Files.newInputStream(root.resolve("framed")));
+        OutputStream frame = new ZstdOutputStream(Files.newOutputStream(archive))) {
+      // The earlier packer wrote one tar record at a time.
+      IOUtils.copy(tar, frame, 512);
+    }
+    String hash = BundlePacker.hashArchive(archive);
+    client.uploadBundle(hash, archive);
+    client.submitCampaign(new Submission("first", campaign, 1, hash, false, false));
+
+    assertThat(BundleUpload.uploadBundle(client, campaign.target())).isEqualTo(hash);
   }
 
   @Test

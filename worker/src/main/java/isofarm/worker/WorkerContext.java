@@ -42,6 +42,7 @@ record WorkerContext(
         new Outbox(link, id, config.directory().resolve("spool"), config.spoolLimit()),
         new Builds(
             link,
+            environment.transfer(),
             environment.targetOpener(),
             config.directory(),
             config.cacheLimit(),

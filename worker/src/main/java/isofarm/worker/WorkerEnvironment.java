@@ -7,6 +7,7 @@ import isofarm.base.TimeSource;
 import isofarm.config.TargetSpec;
 import isofarm.target.Target;
 import isofarm.target.Targets;
+import isofarm.transfer.BundleTransfer;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -22,6 +23,7 @@ import java.util.random.RandomGenerator;
  */
 public record WorkerEnvironment(
     WorkerApi api,
+    BundleTransfer transfer,
     TrafficLog trafficLog,
     TimeSource clock,
     RandomGenerator random,
@@ -29,9 +31,10 @@ public record WorkerEnvironment(
   /** Longer than a leader change, so that only a real outage starts offline fuzzing. */
   private static final Duration OUTAGE_TIMEOUT = Duration.ofSeconds(5);
 
-  public static WorkerEnvironment forClient(CoordinatorClient client) {
+  public static WorkerEnvironment forClient(CoordinatorClient client, BundleTransfer transfer) {
     return new WorkerEnvironment(
         client.withRetryTimeout(OUTAGE_TIMEOUT),
+        transfer,
         client.getTrafficLog(),
         TimeSource.SYSTEM,
         new SecureRandom(),

@@ -3,6 +3,7 @@ package isofarm.worker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import isofarm.api.CoordinatorUnavailableException;
+import isofarm.api.ReplicaAccess;
 import isofarm.api.TrafficLog;
 import isofarm.api.WorkerApi;
 import isofarm.api.campaign.Submission;
@@ -34,6 +35,7 @@ import isofarm.target.Instance;
 import isofarm.target.InstanceFactory;
 import isofarm.target.InstanceLimit;
 import isofarm.target.Target;
+import isofarm.transfer.BundleTransfer;
 import isofarm.worker.load.SlotCores;
 import isofarm.worker.load.StartConcurrency;
 import java.io.IOException;
@@ -218,7 +220,12 @@ final class SimulatedFarm implements TimeSource, AutoCloseable {
             new WorkerConfig(
                 workerDirectory, "host", SLOT_COUNT, SLOT_COUNT, List.of(), 1 << 30, 1 << 30),
             new WorkerEnvironment(
-                api, TrafficLog.DISABLED, this, random, (spec, unused) -> openTarget(spec)));
+                api,
+                new BundleTransfer(() -> new ReplicaAccess(List.of(), "", null), null),
+                TrafficLog.DISABLED,
+                this,
+                random,
+                (spec, unused) -> openTarget(spec)));
     List<Slot> slots =
         IntStream.range(0, SLOT_COUNT)
             .mapToObj(

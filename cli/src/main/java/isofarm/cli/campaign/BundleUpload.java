@@ -139,10 +139,7 @@ public final class BundleUpload implements AutoCloseable {
   /** Uploads the packed build unless the cluster has it. Returns its hash; null without one. */
   public @Nullable String uploadArchive(CoordinatorClient client)
       throws IOException, InterruptedException {
-    if (hash != null) {
-      client.uploadBundle(hash, archive);
-    }
-    return hash;
+    return hash == null ? null : ArchiveSender.sendArchive(client, archive, hash);
   }
 
   private boolean isOmitted(Path path) {

@@ -70,7 +70,8 @@ final class CaseArgument {
     }
     Path archive = bundleDirectory.resolve("bundle.tar.zst");
     openBundleClient().downloadBundle(definition.bundleHash(), archive);
-    Path content = BundleUnpacker.unpackDownload(archive, definition.bundleHash());
+    Path content = archive.resolveSibling("content");
+    BundleUnpacker.unpackDownload(archive, definition.bundleHash(), content);
     return definition.campaign().target().withUnpackedBundle(content);
   }
 

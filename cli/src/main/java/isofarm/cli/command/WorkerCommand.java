@@ -2,12 +2,14 @@ package isofarm.cli.command;
 
 import static java.util.Objects.requireNonNullElse;
 
+import isofarm.api.CoordinatorClient;
 import isofarm.api.TrafficLog;
 import isofarm.base.InvalidInputException;
 import isofarm.cli.ExitCodes;
 import isofarm.cli.ShutdownHooks;
 import isofarm.coordinator.setup.Role;
 import isofarm.target.CpuAffinity;
+import isofarm.transfer.BundleTransfer;
 import isofarm.worker.Worker;
 import isofarm.worker.WorkerConfig;
 import isofarm.worker.WorkerEnvironment;
@@ -77,6 +79,19 @@ public final class WorkerCommand implements Callable<Integer> {
   private int cacheMebibytes = 8192;
 
   @Option(
+      names = "--peer-port",
+      paramLabel = "PORT",
+      converter = PortNumber.class,
+      description =
+          "The port on which other workers download bundles from this one (default: any).")
+  private int peerPort;
+
+  @Option(
+      names = "--no-peers",
+      description = "Download bundles only from the replicas, and listen on no port.")
+  private boolean disablesPeers;
+
+  @Option(
       names = "--name",
       description = "The worker's name in the status (default: the host name).")
   private @Nullable String name;
@@ -91,13 +106,15 @@ public final class WorkerCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException, ExecutionException {
-    try (TrafficLog trafficLog =
+    CoordinatorClient client = clusterOptions.openClient(Role.WORKER);
+    try (BundleTransfer transfer =
+            new BundleTransfer(client::getReplicaAccess, disablesPeers ? null : peerPort);
+        TrafficLog trafficLog =
             trafficLogFile == null ? TrafficLog.DISABLED : TrafficLog.openLog(trafficLogFile);
         Worker worker =
             Worker.startWorker(
                 buildConfig(),
-                WorkerEnvironment.forClient(
-                    clusterOptions.openClient(Role.WORKER).withTrafficLog(trafficLog)))) {
+                WorkerEnvironment.forClient(client.withTrafficLog(trafficLog), transfer))) {
       ShutdownHooks.addHook(worker::close);
       worker.awaitTermination();
     }

@@ -8,11 +8,7 @@ import static isofarm.coordinator.http.RequestBodies.readSmallJson;
 
 import io.javalin.http.Context;
 import io.javalin.http.HandlerType;
-import isofarm.api.ApiException;
-import isofarm.api.ApiLimits;
-import isofarm.api.ErrorCode;
 import isofarm.api.campaign.GroupEdit;
-import isofarm.api.campaign.Identifier;
 import isofarm.api.campaign.Submission;
 import isofarm.api.status.Member;
 import isofarm.api.status.ReplicaSummary;
@@ -20,8 +16,6 @@ import isofarm.coordinator.leader.Administration;
 import isofarm.coordinator.leader.BackupArchive;
 import isofarm.coordinator.leader.Services;
 import isofarm.coordinator.setup.Role;
-import isofarm.replication.BlobHash;
-import isofarm.replication.ReplicationException;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
@@ -56,14 +50,6 @@ final class AdminRoutes {
         POST,
         "/v1/campaigns/{id}/acknowledge",
         context -> admin.acknowledgeVerdict(context.pathParam("id")));
-    addRoute(GET, "/v1/bundles/{hash}", this::findBundle);
-    addRoute(
-        PUT,
-        "/v1/bundles/{hash}",
-        context ->
-            admin.saveBundle(
-                context.pathParam("hash"),
-                RequestBodies.openBody(context, ApiLimits.MAX_BUNDLE_BYTES)));
     router.addLeaderRoute(
         POST,
         "/v1/groups/{id}/edits",
@@ -87,17 +73,6 @@ final class AdminRoutes {
 
   private <T> void addRoute(HandlerType method, String path, Router.Action<T> action) {
     router.addLeaderRoute(method, path, ROLES, action);
-  }
-
-  private Object findBundle(Context context) throws IOException {
-    String hash = services.state().readLocal(view -> view.requireBundle(context.pathParam("hash")));
-    // A blob that no reachable replica has gives 404, after which the client uploads it again.
-    try {
-      var unused = services.state().getReplica().fetchBlob(new BlobHash(hash));
-    } catch (ReplicationException.BlobNotFound e) {
-      throw new ApiException(ErrorCode.NOT_FOUND, String.valueOf(e.getMessage()));
-    }
-    return new Identifier(hash);
   }
 
   private Object writeBackup(Context context) throws IOException {

@@ -93,6 +93,7 @@ public final class ApiServer implements AutoCloseable {
     Router router = new Router(config.routes, services, authenticator, threads, isStopping);
     new WorkerRoutes(services, router).addRoutes();
     new ReadRoutes(services, router).addRoutes(new Metrics(services, requests));
+    new BundleRoutes(services, router).addRoutes();
     new AdminRoutes(services, router).addRoutes();
     new DashboardRoutes(authenticator, services.peerClient()).addRoutes(config.routes);
   }

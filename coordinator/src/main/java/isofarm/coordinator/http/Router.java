@@ -23,8 +23,6 @@ import isofarm.replication.ReplicationException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Objects;
 import java.util.Set;
@@ -156,13 +154,9 @@ final class Router {
     clocks.recordReading(clockId, Instant.ofEpochMilli(Long.parseLong(millis)));
   }
 
-  /** Streams a file on the calling thread, so that an admission limit covers the transfer. */
-  static Written writeFile(Context context, Path file) throws IOException {
-    context.res().setContentLengthLong(Files.size(file));
-    return writeStream(context, Files.newInputStream(file));
-  }
-
-  /** Sends and closes {@code content}, like {@link #writeFile}. */
+  /**
+   * Sends and closes {@code content} on the calling thread, so that an admission limit covers it.
+   */
   static Written writeStream(Context context, InputStream content) throws IOException {
     try (content) {
       content.transferTo(context.contentType("application/octet-stream").res().getOutputStream());
@@ -170,7 +164,7 @@ final class Router {
     return Written.ALREADY;
   }
 
-  /** Sends {@code value} like {@link #writeFile}, without a copy of its JSON in memory. */
+  /** Sends {@code value} like {@link #writeStream}, without a copy of its JSON in memory. */
   static Written streamJson(Context context, Object value) throws IOException {
     Json.MAPPER
         .writer()

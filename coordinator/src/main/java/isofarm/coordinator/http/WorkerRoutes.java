@@ -32,9 +32,6 @@ final class WorkerRoutes {
   /** A developer fetches a definition to replay a case. */
   private static final Set<Role> DEFINITION_ROLES = Set.of(Role.WORKER, Role.READ);
 
-  /** A build can hold secrets, so the read token, which monitoring holds too, gets none. */
-  private static final Set<Role> BUNDLE_ROLES = Set.of(Role.WORKER, Role.TRIAGE);
-
   /** A body up to this size needs no admission unless its route blocks. */
   private static final long MAX_UNLIMITED_BYTES = 64 << 10;
 
@@ -42,8 +39,6 @@ final class WorkerRoutes {
   private final Router router;
   private final AdmissionLimit uploads = new AdmissionLimit("uploads", 48, 128L << 20);
   private final AdmissionLimit largeMessages = new AdmissionLimit("large messages", 48, 128L << 20);
-  private final AdmissionLimit bundleDownloads =
-      new AdmissionLimit("bundle downloads", 32, Long.MAX_VALUE);
 
   WorkerRoutes(Services services, Router router) {
     this.services = services;
@@ -56,7 +51,6 @@ final class WorkerRoutes {
 
     router.addLeaderRoute(
         GET, "/v1/campaigns/{id}/definition", DEFINITION_ROLES, this::getDefinition);
-    router.addLeaderRoute(GET, "/v1/bundles/{hash}/content", BUNDLE_ROLES, this::downloadBundle);
   }
 
   private void addTaskRoutes() {
@@ -159,11 +153,5 @@ final class WorkerRoutes {
         definition.bundleHash(),
         definition.baselineId(),
         definition.waivedIds());
-  }
-
-  private Object downloadBundle(Context context) throws Exception {
-    String hash = services.state().readLocal(view -> view.requireBundle(context.pathParam("hash")));
-    return bundleDownloads.runAdmitted(
-        0, () -> Router.writeFile(context, services.state().fetchBlob(hash)));
   }
 }

@@ -60,7 +60,7 @@ public final class CertificateAuthority {
     Files.createDirectories(directory);
     KeyPair keys = generateKeyPair();
     X509v3CertificateBuilder builder =
-        createBuilder(AUTHORITY_NAME, keys.getPublic(), keys.getPublic())
+        createBuilder(AUTHORITY_NAME, AUTHORITY_NAME, keys.getPublic(), keys.getPublic())
             .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
             .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
     Pem.writePrivateKey(keyFile, keys.getPrivate());
@@ -82,7 +82,7 @@ public final class CertificateAuthority {
         hosts.stream().map(CertificateAuthority::toGeneralName).toArray(GeneralName[]::new);
     KeyPurposeId[] purposes = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
     X509v3CertificateBuilder builder =
-        createBuilder(subject, hostKeys.getPublic(), keys.getPublic())
+        createBuilder(AUTHORITY_NAME, subject, hostKeys.getPublic(), keys.getPublic())
             .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
             .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
             .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))
@@ -96,18 +96,25 @@ public final class CertificateAuthority {
     return files;
   }
 
+  static byte[] createSelfSignedCertificate(KeyPair keys) throws IOException {
+    X500Name subject = new X500Name("CN=isofarm worker");
+    return signCertificate(
+        createBuilder(subject, subject, keys.getPublic(), keys.getPublic()), keys.getPrivate());
+  }
+
   private static GeneralName toGeneralName(String host) {
     return new GeneralName(
         IPAddress.isValid(host) ? GeneralName.iPAddress : GeneralName.dNSName, host);
   }
 
   private static X509v3CertificateBuilder createBuilder(
-      X500Name subject, PublicKey subjectKey, PublicKey issuerKey) throws IOException {
+      X500Name issuer, X500Name subject, PublicKey subjectKey, PublicKey issuerKey)
+      throws IOException {
     Instant now = Instant.now();
     try {
       JcaX509ExtensionUtils identifiers = new JcaX509ExtensionUtils();
       return new X509v3CertificateBuilder(
-              AUTHORITY_NAME,
+              issuer,
               new BigInteger(127, new SecureRandom()),
               java.util.Date.from(now.minus(CLOCK_SKEW)),
               java.util.Date.from(now.plus(VALIDITY)),
@@ -137,7 +144,7 @@ public final class CertificateAuthority {
     }
   }
 
-  private static KeyPair generateKeyPair() throws IOException {
+  static KeyPair generateKeyPair() throws IOException {
     try {
       KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
       generator.initialize(256);

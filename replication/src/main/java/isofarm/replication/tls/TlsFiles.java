@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
+import java.security.PrivateKey;
 import java.security.cert.Certificate;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.KeyManagerFactory;
@@ -23,18 +24,9 @@ public record TlsFiles(Path authorityCertificate, Path certificate, Path private
   /** Returns a context that presents the host's certificate and trusts only the authority. */
   public SSLContext loadContext() throws IOException {
     try {
-      KeyStore keys = createKeyStore();
-      keys.setKeyEntry(
-          "host",
-          Pem.readPrivateKey(privateKey),
-          NO_PASSWORD,
-          new Certificate[] {Pem.readCertificate(certificate)});
-      KeyManagerFactory keyManagers =
-          KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
-      keyManagers.init(keys, NO_PASSWORD);
       return initializeContext(
           SSLContext.getInstance("TLS", NativeCrypto.PROVIDER),
-          keyManagers.getKeyManagers(),
+          createKeyManagers(Pem.readPrivateKey(privateKey), Pem.readCertificate(certificate)),
           authorityCertificate);
     } catch (GeneralSecurityException e) {
       throw new IOException("cannot load " + certificate + " and " + privateKey + ": " + e, e);
@@ -49,6 +41,16 @@ public record TlsFiles(Path authorityCertificate, Path certificate, Path private
     } catch (GeneralSecurityException e) {
       throw new IOException("cannot load " + authorityCertificate + ": " + e, e);
     }
+  }
+
+  static KeyManager[] createKeyManagers(PrivateKey key, Certificate certificate)
+      throws IOException, GeneralSecurityException {
+    KeyStore keys = createKeyStore();
+    keys.setKeyEntry("host", key, NO_PASSWORD, new Certificate[] {certificate});
+    KeyManagerFactory keyManagers =
+        KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
+    keyManagers.init(keys, NO_PASSWORD);
+    return keyManagers.getKeyManagers();
   }
 
   private static SSLContext initializeContext(

@@ -2,13 +2,18 @@ package isofarm.target.bundle;
 
 import static java.util.Objects.requireNonNull;
 
+import com.github.luben.zstd.ZstdInputStream;
 import com.github.luben.zstd.ZstdOutputStream;
 import isofarm.base.InvalidInputException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.security.DigestOutputStream;
+import java.security.MessageDigest;
+import java.util.HexFormat;
 import java.util.Optional;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -31,7 +36,8 @@ public final class BundlePacker {
       throws IOException {
     Path root = directory.toRealPath();
     try (TarArchiveOutputStream tar =
-        new TarArchiveOutputStream(new ZstdOutputStream(Files.newOutputStream(archive)), "UTF-8")) {
+        new TarArchiveOutputStream(
+            new FramingOutputStream(Files.newOutputStream(archive)), "UTF-8")) {
       tar.setLongFileMode(TarArchiveOutputStream.LONGFILE_POSIX);
       tar.setBigNumberMode(TarArchiveOutputStream.BIGNUMBER_POSIX);
       for (Path path : listDescendants(root, isExcluded)) {
@@ -67,6 +73,17 @@ public final class BundlePacker {
     try (InputStream input = Files.newInputStream(archive)) {
       return DigestUtils.sha256Hex(input);
     }
+  }
+
+  /** Returns the hash that the same files had in formats 1 to 4, whose archives have one frame. */
+  public static String hashAsSingleFrame(Path archive) throws IOException {
+    MessageDigest digest = DigestUtils.getSha256Digest();
+    try (InputStream tar = new ZstdInputStream(Files.newInputStream(archive));
+        OutputStream frame =
+            new ZstdOutputStream(new DigestOutputStream(OutputStream.nullOutputStream(), digest))) {
+      tar.transferTo(frame);
+    }
+    return HexFormat.of().formatHex(digest.digest());
   }
 
   /**

@@ -53,15 +53,14 @@ public final class BundleUnpacker {
     }
   }
 
-  /** Unpacks a downloaded archive into the sibling directory that it returns. */
-  public static Path unpackDownload(Path archive, String expectedHash) throws IOException {
+  /** Verifies a downloaded archive, and unpacks it into {@code directory}. */
+  public static void unpackDownload(Path archive, String expectedHash, Path directory)
+      throws IOException {
     String actualHash = BundlePacker.hashArchive(archive);
     if (!actualHash.equals(expectedHash)) {
       throw new IOException("bundle " + expectedHash + " arrived with hash " + actualHash);
     }
-    Path content = archive.resolveSibling("content");
-    unpackArchive(archive, content);
-    return content;
+    unpackArchive(archive, directory);
   }
 
   /**

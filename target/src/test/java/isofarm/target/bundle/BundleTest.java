@@ -8,6 +8,8 @@ import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.util.Arrays;
+import java.util.Random;
 import org.apache.commons.compress.archivers.tar.TarArchiveEntry;
 import org.apache.commons.compress.archivers.tar.TarArchiveOutputStream;
 import org.apache.commons.compress.archivers.tar.TarConstants;
@@ -119,5 +121,22 @@ class BundleTest {
     Path archive = packBuild(createBuild(), "a.tar.zst");
     assertThatThrownBy(() -> BundleUnpacker.unpackArchive(archive, directory.resolve("copy"), 12))
         .hasMessageContaining("limit of 12 bytes");
+  }
+
+  @Test
+  void insertionChangesOnlyTheNearbyFrames() throws IOException {
+    byte[] content = new byte[8 << 20];
+    new Random(1).nextBytes(content);
+    Path build = createBuild();
+    Files.write(build.resolve("payload"), content);
+    byte[] first = Files.readAllBytes(packBuild(build, "a.tar.zst"));
+    Files.writeString(build.resolve("added"), "shifts every later byte");
+    byte[] second = Files.readAllBytes(packBuild(build, "b.tar.zst"));
+
+    int suffixLength = 7 << 20;
+    assertThat(Arrays.copyOfRange(second, second.length - suffixLength, second.length))
+        .isEqualTo(Arrays.copyOfRange(first, first.length - suffixLength, first.length));
+    BundleUnpacker.unpackArchive(directory.resolve("b.tar.zst"), directory.resolve("copy"));
+    assertThat(directory.resolve("copy/payload")).hasSameBinaryContentAs(build.resolve("payload"));
   }
 }

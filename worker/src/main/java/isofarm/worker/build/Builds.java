@@ -11,6 +11,7 @@ import isofarm.target.capture.ChangeDetector;
 import isofarm.target.capture.EscapeCheck;
 import isofarm.target.capture.ImplicitBundle;
 import isofarm.target.capture.RestoredBuild;
+import isofarm.transfer.BundleTransfer;
 import isofarm.worker.outbox.CoordinatorLink;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -53,6 +54,7 @@ public final class Builds implements AutoCloseable {
 
   public Builds(
       CoordinatorLink link,
+      BundleTransfer transfer,
       BiFunction<TargetSpec, Path, Target> targetOpener,
       Path workerDirectory,
       long cacheLimit,
@@ -60,7 +62,7 @@ public final class Builds implements AutoCloseable {
     this.memoryBudgetBytes = memoryBudgetBytes;
     this.link = link;
     this.targetOpener = targetOpener;
-    bundles = new BundleCache(workerDirectory.resolve("bundles"), link, cacheLimit);
+    bundles = new BundleCache(workerDirectory.resolve("bundles"), transfer, cacheLimit);
     instanceDirectory = workerDirectory.resolve("instances");
   }
 

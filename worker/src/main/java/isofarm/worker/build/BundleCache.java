@@ -2,7 +2,10 @@ package isofarm.worker.build;
 
 import isofarm.base.DurableFiles;
 import isofarm.target.bundle.BundleUnpacker;
-import isofarm.worker.outbox.CoordinatorLink;
+import isofarm.transfer.BundleTransfer;
+import isofarm.transfer.ChunkIndex;
+import isofarm.transfer.StoredArchive;
+import isofarm.transfer.TransferTotals;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -10,23 +13,34 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileTime;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Unpacked bundles by hash. A directory has its final name only once it is complete and synced. */
+/**
+ * Unpacked bundles by hash. A directory has its final name only once it is complete and synced.
+ * Beside it are its archive and chunk index, for peers and for the download of a similar build.
+ * They need no sync, because each chunk is verified when it is used.
+ */
 final class BundleCache {
+  private static final Logger LOGGER = LoggerFactory.getLogger(BundleCache.class);
   private static final String PARTIAL_DIRECTORY = "partial";
+  private static final String ARCHIVE_SUFFIX = ".tar.zst";
+  private static final String INDEX_SUFFIX = ".index";
 
   private final Path directory;
-  private final CoordinatorLink link;
+  private final BundleTransfer transfer;
   private final long sizeLimit;
 
-  BundleCache(Path directory, CoordinatorLink link, long sizeLimit) {
+  BundleCache(Path directory, BundleTransfer transfer, long sizeLimit) {
     this.directory = directory;
-    this.link = link;
+    this.transfer = transfer;
     this.sizeLimit = sizeLimit;
   }
 
@@ -37,52 +51,91 @@ final class BundleCache {
   Path fetchBundle(String hash, Set<String> usedHashes) throws IOException, InterruptedException {
     Path bundle = directory.resolve(hash);
     if (!Files.isDirectory(bundle)) {
-      Path partial = directory.resolve(PARTIAL_DIRECTORY);
-      FileUtils.deleteDirectory(partial.toFile());
-      Files.createDirectories(partial);
+      Path partial = Files.createDirectories(directory.resolve(PARTIAL_DIRECTORY));
+      Path partialArchive = partial.resolve(hash + ARCHIVE_SUFFIX);
+      for (Path path : DurableFiles.listDirectory(partial)) {
+        if (!path.equals(partialArchive)) {
+          FileUtils.forceDelete(path.toFile());
+        }
+      }
       removeOldBundles(usedHashes);
-      Files.move(downloadBundle(hash, partial), bundle, StandardCopyOption.ATOMIC_MOVE);
-      FileUtils.deleteDirectory(partial.toFile());
+      Path content = partial.resolve("content");
+      BundleUnpacker.unpackDownload(downloadArchive(hash, partialArchive), hash, content);
+      try (Stream<Path> paths = Files.walk(content)) {
+        for (Path path : paths.toList()) {
+          DurableFiles.syncPath(path);
+        }
+      }
+      Files.move(content, bundle, StandardCopyOption.ATOMIC_MOVE);
     }
     return Files.setLastModifiedTime(bundle, FileTime.from(Instant.now()));
   }
 
-  private Path downloadBundle(String hash, Path partial) throws IOException, InterruptedException {
-    Path archive = partial.resolve("bundle.tar.zst");
-    link.awaitCall(
-        client -> {
-          client.downloadBundle(hash, archive);
-          return archive;
-        });
-    Path content = BundleUnpacker.unpackDownload(archive, hash);
-    try (Stream<Path> paths = Files.walk(content)) {
-      for (Path path : paths.toList()) {
-        DurableFiles.syncPath(path);
-      }
+  private Path downloadArchive(String hash, Path partialArchive)
+      throws IOException, InterruptedException {
+    Path archive = directory.resolve(hash + ARCHIVE_SUFFIX);
+    if (Files.exists(archive)) {
+      Files.move(archive, partialArchive, StandardCopyOption.ATOMIC_MOVE);
     }
-    return content;
+    long startNanos = System.nanoTime();
+    TransferTotals totals = transfer.downloadArchive(hash, partialArchive, archive, listArchives());
+    Files.write(directory.resolve(hash + INDEX_SUFFIX), totals.index().encodeIndex());
+    LOGGER.info(
+        "bundle {} of {} bytes took {} ms, with {} bytes from replicas and {} from workers",
+        hash,
+        Files.size(archive),
+        TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos),
+        totals.replicaByteCount(),
+        totals.peerByteCount());
+    return archive;
   }
 
-  private void removeOldBundles(Set<String> usedHashes) throws IOException {
-    List<File> newestFirst;
-    try (Stream<Path> paths = Files.list(directory)) {
-      newestFirst =
-          paths
-              .map(Path::toFile)
-              .sorted(Comparator.comparingLong(File::lastModified).reversed())
-              .toList();
+  private List<StoredArchive> listArchives() throws IOException {
+    List<StoredArchive> archives = new ArrayList<>();
+    for (String hash : listHashesNewestFirst()) {
+      try {
+        byte[] index = Files.readAllBytes(directory.resolve(hash + INDEX_SUFFIX));
+        archives.add(
+            new StoredArchive(
+                directory.resolve(hash + ARCHIVE_SUFFIX), ChunkIndex.decodeIndex(index)));
+      } catch (IOException e) {
+        LOGGER.debug("bundle {} has no readable index: {}", hash, e.toString());
+      }
     }
+    return archives;
+  }
+
+  private List<String> listHashesNewestFirst() throws IOException {
+    return DurableFiles.listDirectory(directory).stream()
+        .map(Path::toFile)
+        .sorted(Comparator.comparingLong(File::lastModified).reversed())
+        .map(file -> file.getName().replaceFirst("\\..*", ""))
+        .filter(name -> !name.equals(PARTIAL_DIRECTORY))
+        .distinct()
+        .toList();
+  }
+
+  /** The newest archive stays, because the next one probably has most of its chunks. */
+  private void removeOldBundles(Set<String> usedHashes) throws IOException {
     long size = 0;
-    for (File bundle : newestFirst) {
-      size += FileUtils.sizeOfDirectory(bundle);
-      if (size > sizeLimit
-          && !usedHashes.contains(bundle.getName())
-          && !bundle.getName().equals(PARTIAL_DIRECTORY)) {
+    List<String> hashes = listHashesNewestFirst();
+    for (String hash : hashes) {
+      Path bundle = directory.resolve(hash);
+      Path archive = directory.resolve(hash + ARCHIVE_SUFFIX);
+      boolean isUnpacked = Files.isDirectory(bundle);
+      size +=
+          archive.toFile().length() + (isUnpacked ? FileUtils.sizeOfDirectory(bundle.toFile()) : 0);
+      if (size <= sizeLimit || usedHashes.contains(hash)) {
+        continue;
+      }
+      if (isUnpacked) {
         // The rename keeps a half-deleted bundle from being taken for a complete one.
         FileUtils.deleteDirectory(
-            Files.move(
-                    bundle.toPath(), directory.resolve(PARTIAL_DIRECTORY).resolve(bundle.getName()))
-                .toFile());
+            Files.move(bundle, directory.resolve(PARTIAL_DIRECTORY).resolve(hash)).toFile());
+      }
+      if (!hash.equals(hashes.get(0))) {
+        Files.deleteIfExists(archive);
+        Files.deleteIfExists(directory.resolve(hash + INDEX_SUFFIX));
       }
     }
   }
