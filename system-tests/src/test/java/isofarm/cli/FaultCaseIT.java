@@ -1,5 +1,6 @@
 package isofarm.cli;
 
+import isofarm.sandbox.Sandbox;
 import static isofarm.cli.IsofarmProcess.runIsofarm;
 import static isofarm.cli.IsofarmProcess.writeStandinCampaign;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -36,16 +37,20 @@ class FaultCaseIT {
   void recoveryBugBecomesAMinimalCaseWithOneKill(String execution) throws Exception {
     Path campaign = writeKillCampaign(execution);
     // The seed does not fix a native run with faults, and one in eight has no sighting. At that
-    // rate,
-    // fewer than 4 of 10 runs have one in 1 of 24,000 tests.
+    // rate, fewer than 4 of 10 runs have one in 1 of 24,000 tests.
     int sightingRunCount = 0;
     for (int run = 0; run < 10 && sightingRunCount < 4; run++) {
-      Result fuzz =
-          runSeed(
-              campaign,
-              execution.equals("native") ? 1 : 1 + run,
-              sightingRunCount == 0 ? "fuzz" : "fuzz" + run);
+      String outputDirectory = sightingRunCount == 0 ? "fuzz" : "fuzz" + run;
+      Result fuzz = runSeed(campaign, execution.equals("native") ? 1 : 1 + run, outputDirectory);
       assertThat(fuzz.exitCode()).as(fuzz.stderr()).isIn(0, 1);
+      assertThat(
+              Json.MAPPER
+                  .readTree(directory.resolve(outputDirectory).resolve("run.json").toFile())
+                  .at("/parameters/mode")
+                  .asText()
+                  .equals("sandbox"))
+          .as("whether the run was sandboxed")
+          .isEqualTo(execution.equals("auto") && Sandbox.findUnavailabilityCause().isEmpty());
       sightingRunCount += fuzz.exitCode();
     }
     assertThat(sightingRunCount).isEqualTo(4);

@@ -184,13 +184,14 @@ final class ResultRules {
       CampaignRecord campaign,
       @Nullable WorkerRecord worker,
       Outcome.Seed outcome) {
+    boolean isFirstBuildReply = campaign.counters.build.isEmpty();
     boolean hadChangedFiles = campaign.counters.hasChangedFiles;
     List<String> uncomparedIds = campaign.counters.listUncomparedIds();
     if (!state.isEntryBeforeFormat5() && contradictsEarlierReply(state, campaign, outcome)) {
       campaign.counters.hasChangedFiles = true;
     }
     campaign.counters.addSeed(outcome);
-    if (hadChangedFiles != campaign.counters.hasChangedFiles
+    if (isFirstBuildReply || hadChangedFiles != campaign.counters.hasChangedFiles
         || !uncomparedIds.equals(campaign.counters.listUncomparedIds())) {
       state.invalidateGates(campaign);
     }

@@ -1,5 +1,8 @@
 package isofarm.coordinator.state;
 
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import isofarm.api.campaign.CampaignState;
 import static isofarm.api.work.Verdict.ABSENT;
 import static isofarm.api.work.Verdict.OTHER_FAILURE;
 import static isofarm.api.work.Verdict.REPRODUCED;
@@ -130,6 +133,21 @@ class GroupStatusTest {
 
     assertThat(nights.getReport().summary().buildId()).isEqualTo(farm.getSummary("c1").buildId());
     assertThat(listStatuses()).containsExactly("g1 still-failing");
+  }
+
+  @ParameterizedTest
+  @EnumSource(value = Verdict.class, mode = EnumSource.Mode.EXCLUDE, names = "ABSENT")
+  void buildThatFailedOnceIsNeverFixedUnlessItsBehaviorDiffers(Verdict verdict) {
+    startNight();
+    publishCase("variant", "key");
+    nights.startNight(bundleHashes.get(0));
+    nights.reportVerdict(nights.listRetests().get(0), verdict, null);
+    nights.finishNight();
+
+    assertThat(nights.getReport().summary().state()).isEqualTo(CampaignState.FINISHED);
+    assertThat(nights.getReport().summary().buildId()).isEqualTo(farm.getSummary("c1").buildId());
+    assertThat(listStatuses())
+        .containsExactly(verdict == OTHER_FAILURE ? "g1 lapsed" : "g1 still-failing");
   }
 
   @Test

@@ -126,6 +126,15 @@ class StateSimulationTest {
 
   private void reportGrant(Grant grant) {
     Task task = grant.task();
+    // Only the first report of a seed can count it.
+    boolean isSeed =
+        grant.succeeds()
+            && task instanceof Task.Fuzz seed
+            && !recordingTasksBySeed.containsKey(task.campaignId() + " " + seed.seed())
+            && farm.getSummary(task.campaignId()).state() == CampaignState.FUZZING;
+    if (isSeed) {
+      campaignIds.forEach(id -> checkBacklog(id, /* followsSeed= */ false));
+    }
     ResultStatus status =
         grant.succeeds()
             ? farm.reportOutcome(grant.workerId(), task, createOutcome(task))
@@ -141,6 +150,15 @@ class StateSimulationTest {
       recordingTasksBySeed
           .computeIfAbsent(task.campaignId() + " " + fuzz.seed(), unused -> new HashSet<>())
           .add(task.taskId());
+    }
+    if (isSeed) {
+      campaignIds.forEach(id -> checkBacklog(id, /* followsSeed= */ true));
+      // Any later difference then shows a missed invalidation.
+      farm.machine.readState(
+          view -> {
+            view.state.invalidateGates(view.state.getCampaign(task.campaignId()));
+            return true;
+          });
     }
   }
 
@@ -191,31 +209,7 @@ class StateSimulationTest {
             recordingTasksBySeed.keySet().stream()
                 .filter(key -> key.startsWith(campaignId + " "))
                 .collect(Collectors.toSet()));
-    farm.machine.readState(
-        view -> {
-          CampaignRecord campaign = view.state.getCampaign(campaignId);
-          Backlog updated = view.state.getBacklog(campaign);
-          Backlog rebuilt = new Backlog(view.state, campaign);
-          CampaignGate latest = view.state.evaluateGate(campaign);
-          rebuilt.updateReplayJobs(latest);
-          // While a campaign fuzzes, its cached gate lacks the seeds that have completed a lapse.
-          Predicate<Job> isOutdated =
-              job ->
-                  campaign.state == CampaignState.FUZZING
-                      && !rebuilt.listJobs().contains(job)
-                      && job.task() instanceof Task.Compare compare
-                      && latest
-                          .gate
-                          .findVerdict(compare.findingId())
-                          .filter(verdict -> verdict.status() == FindingStatus.LAPSED)
-                          .isPresent();
-          assertThat(updated.listLeasedJobs())
-              .filteredOn(isOutdated.negate())
-              .containsExactlyInAnyOrderElementsOf(rebuilt.listLeasedJobs());
-          return assertThat(updated.listJobs())
-              .filteredOn(isOutdated.negate())
-              .containsExactlyInAnyOrderElementsOf(rebuilt.listJobs());
-        });
+    checkBacklog(campaignId, /* followsSeed= */ false);
     CampaignReport report = farm.getReport(campaignId);
     Set<FindingState> settledStates =
         Set.of(
@@ -238,6 +232,34 @@ class StateSimulationTest {
     assertThat(report.summary().findingCount())
         .isEqualTo(
             bestSizes.keySet().stream().filter(id -> id.startsWith(campaignId + "-")).count());
+  }
+
+  /** The cached gates may lack a lapse that the latest seed of a fuzzing campaign completed. */
+  private void checkBacklog(String campaignId, boolean followsSeed) {
+    farm.machine.readState(
+        view -> {
+          CampaignRecord campaign = view.state.getCampaign(campaignId);
+          Backlog updated = view.state.getBacklog(campaign);
+          Backlog rebuilt = new Backlog(view.state, campaign);
+          CampaignGate latest = view.state.evaluateGate(campaign);
+          rebuilt.updateReplayJobs(latest);
+          Predicate<Job> isOutdated =
+              job ->
+                  followsSeed
+                      && !rebuilt.listJobs().contains(job)
+                      && job.task() instanceof Task.Compare compare
+                      && latest
+                          .gate
+                          .findVerdict(compare.findingId())
+                          .filter(verdict -> verdict.status() == FindingStatus.LAPSED)
+                          .isPresent();
+          assertThat(updated.listLeasedJobs())
+              .filteredOn(isOutdated.negate())
+              .containsExactlyInAnyOrderElementsOf(rebuilt.listLeasedJobs());
+          return assertThat(updated.listJobs())
+              .filteredOn(isOutdated.negate())
+              .containsExactlyInAnyOrderElementsOf(rebuilt.listJobs());
+        });
   }
 
   private <T> T pickElement(List<T> elements) {
