@@ -3,6 +3,7 @@ package isofarm.execution;
 import isofarm.config.FaultType;
 import isofarm.config.TargetSpec;
 import isofarm.history.step.Action;
+import isofarm.history.step.FaultNames;
 import isofarm.history.step.Step;
 import java.util.List;
 import java.util.Optional;
@@ -37,16 +38,10 @@ public final class ActionSupport {
   }
 
   private static @Nullable FaultType findFaultType(Action action) {
-    if (action instanceof Action.Kill kill) {
-      return kill.losesPower() ? FaultType.POWER_LOSS : FaultType.KILL;
-    } else if (action instanceof Action.DiskHold) {
-      return FaultType.SLOW_DISK;
-    } else if (action instanceof Action.DiskError || action instanceof Action.RepairDisk) {
+    if (action.startsFault()) {
+      return FaultNames.findType(action.getName());
+    } else if (action instanceof Action.RepairDisk) {
       return FaultType.DISK_ERROR;
-    } else if (action instanceof Action.ShiftClock) {
-      return FaultType.CLOCK;
-    } else if (action instanceof Action.Pause) {
-      return FaultType.PAUSE;
     }
     return action instanceof Action.LinkAction ? FaultType.PARTITION : null;
   }

@@ -63,6 +63,7 @@ public final class FakeSource implements ReportSource {
   public String build = "build-1";
   public SeedCounts seeds = new SeedCounts(100, 0, 0, 100, 0, 0, 2);
   public long committedCount = 8000;
+  public List<FaultType> faults = List.of(FaultType.KILL);
   public Map<String, Long> faultCounts = Map.of("kill", 12L);
   public long targetFailureCount;
   public long sightingCount;
@@ -260,7 +261,7 @@ public final class FakeSource implements ReportSource {
             null,
             IsolationLevel.SERIALIZABLE,
             ConsistencyModel.SERIALIZABLE,
-            List.of(FaultType.KILL),
+            faults,
             start,
             start,
             null,

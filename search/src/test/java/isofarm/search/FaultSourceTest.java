@@ -12,12 +12,14 @@ import isofarm.execution.Release;
 import isofarm.execution.StatementSource;
 import isofarm.history.run.RunFeedback;
 import isofarm.history.step.Action;
+import isofarm.history.step.FaultNames;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
 import isofarm.history.step.Verb;
 import isofarm.target.SessionState;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -250,29 +252,51 @@ class FaultSourceTest {
 
   @Test
   void seedFixesTheFirstFaultOfEachLaterOutageWhateverTheReplies() {
-    List<String> first = listFirstFaults(1);
-    List<String> second = listFirstFaults(2);
+    List<Action> first = listFirstFaults(1);
+    List<Action> second = listFirstFaults(2);
 
     int count = Math.min(first.size(), second.size());
     assertThat(first.subList(1, count)).hasSizeGreaterThan(5).isEqualTo(second.subList(1, count));
   }
 
-  private static List<String> listFirstFaults(long replySeed) {
-    List<FaultType> types = List.of(FaultType.KILL, FaultType.PAUSE, FaultType.CLOCK);
-    List<String> faults = new ArrayList<>();
+  @Test
+  void firstOutagesOfARunAndOfConsecutiveSeedsCoverEachFault() {
+    // With slow-disk, the hold of a task's sync can precede an outage's first fault.
+    List<FaultType> types = List.copyOf(EnumSet.complementOf(EnumSet.of(FaultType.SLOW_DISK)));
+    List<Action> firstFaults = new ArrayList<>();
+    for (int seed = 40; seed < 40 + types.size(); seed++) {
+      List<Action> faults = listFirstFaults(types, seed, 1);
+      firstFaults.add(faults.get(0));
+
+      assertThat(faults.stream().limit(types.size()))
+          .extracting(fault -> FaultNames.findType(fault.getName()))
+          .hasSizeGreaterThan(2)
+          .doesNotHaveDuplicates();
+    }
+    assertThat(firstFaults)
+        .extracting(fault -> FaultNames.findType(fault.getName()))
+        .containsExactlyInAnyOrderElementsOf(types);
+  }
+
+  private static List<Action> listFirstFaults(long replySeed) {
+    return listFirstFaults(List.of(FaultType.KILL, FaultType.PAUSE, FaultType.CLOCK), 1, replySeed);
+  }
+
+  private static List<Action> listFirstFaults(List<FaultType> types, long seed, long replySeed) {
+    List<Action> faults = new ArrayList<>();
     boolean isRecovered = true;
     Set<String> activeSubjects = new HashSet<>();
     for (Action action :
         new ProtocolMonitor(
-                new SplittableRandom(replySeed), 2, types, 1, new FaultTolerance(), "batch")
+                new SplittableRandom(replySeed), 2, types, seed, new FaultTolerance(), "batch")
             .listActions()) {
       if (action.startsFault()) {
         if (isRecovered) {
-          faults.add(action.toString());
+          faults.add(action);
         }
         isRecovered = false;
         activeSubjects.add(action.formatSubject());
-      } else if (action instanceof Action.NodeAction) {
+      } else if (action instanceof Action.NodeAction || action instanceof Action.LinkAction) {
         activeSubjects.remove(action.formatSubject());
       } else if (action instanceof Action.AwaitRecovery) {
         isRecovered = activeSubjects.isEmpty();

@@ -1,6 +1,5 @@
 package isofarm.cli;
 
-import isofarm.sandbox.Sandbox;
 import static isofarm.cli.IsofarmProcess.runIsofarm;
 import static isofarm.cli.IsofarmProcess.writeStandinCampaign;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,6 +9,7 @@ import isofarm.cli.IsofarmProcess.Result;
 import isofarm.history.finding.Case;
 import isofarm.history.finding.Label;
 import isofarm.history.format.CaseFormat;
+import isofarm.sandbox.Sandbox;
 import isofarm.standin.StandinCommand;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;

@@ -54,12 +54,15 @@ final class ExtensionPolicy {
 
   private static boolean lacksEvidence(CampaignRecord campaign) {
     RunStatistics statistics = campaign.counters.statistics;
+    boolean isSmall = statistics.operationCount() < SUFFICIENT_OPERATION_COUNT;
     boolean lacksFault =
-        !campaign.getCampaign().target().faults().isEmpty()
-            && statistics.evidence().faultCounts().isEmpty();
-    return statistics.operationCount() < SUFFICIENT_OPERATION_COUNT
-        && campaign.counters.targetFailureCount == 0
-        && (lacksFault || EvidenceRules.findCampaignDeficit(statistics).isPresent());
+        !statistics
+            .evidence()
+            .listUninjectedFaults(campaign.getCampaign().target().faults())
+            .isEmpty();
+    return campaign.counters.targetFailureCount == 0
+        && ((lacksFault && (isSmall || campaign.findingIds.isEmpty()))
+            || (isSmall && EvidenceRules.findCampaignDeficit(statistics).isPresent()));
   }
 
   /** The elapsed time includes a whole set-up, so an extension of that length outlasts another. */

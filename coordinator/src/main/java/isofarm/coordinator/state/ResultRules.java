@@ -191,7 +191,8 @@ final class ResultRules {
       campaign.counters.hasChangedFiles = true;
     }
     campaign.counters.addSeed(outcome);
-    if (isFirstBuildReply || hadChangedFiles != campaign.counters.hasChangedFiles
+    if (isFirstBuildReply
+        || hadChangedFiles != campaign.counters.hasChangedFiles
         || !uncomparedIds.equals(campaign.counters.listUncomparedIds())) {
       state.invalidateGates(campaign);
     }

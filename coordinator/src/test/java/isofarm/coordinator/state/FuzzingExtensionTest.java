@@ -6,6 +6,8 @@ import isofarm.api.campaign.CampaignState;
 import isofarm.api.work.Task;
 import isofarm.api.work.TaskResult;
 import isofarm.api.work.Verdict;
+import isofarm.config.Campaign;
+import isofarm.config.FaultType;
 import isofarm.coordinator.Samples;
 import isofarm.coordinator.command.Outcome;
 import isofarm.history.run.RunEvidence;
@@ -45,6 +47,22 @@ class FuzzingExtensionTest {
     String id = farm.submitCampaign(Duration.ofSeconds(8));
     runSeed(12, createOutcome(100_000, 0));
 
+    assertThat(farm.getSummary(id).state()).isEqualTo(CampaignState.FINISHED);
+  }
+
+  @Test
+  void largeSampleIsExtendedUntilEachListedFaultWasInjected() {
+    Campaign campaign = Samples.createCampaign(Duration.ofSeconds(8));
+    String id =
+        farm.submitCampaign(
+            campaign.withTarget(
+                campaign.target().withNodesAndFaults(1, List.of(FaultType.KILL, FaultType.PAUSE))),
+            null,
+            false);
+    runSeed(12, createOutcome(100_000, 25_000, Map.of("kill", 3L)));
+    assertThat(farm.getSummary(id).state()).isEqualTo(CampaignState.FUZZING);
+
+    runSeed(2, createOutcome(1000, 250, Map.of("pause", 1L)));
     assertThat(farm.getSummary(id).state()).isEqualTo(CampaignState.FINISHED);
   }
 
@@ -104,6 +122,11 @@ class FuzzingExtensionTest {
   }
 
   private static Outcome createOutcome(long operationCount, long effectiveCount) {
+    return createOutcome(operationCount, effectiveCount, Map.of());
+  }
+
+  private static Outcome createOutcome(
+      long operationCount, long effectiveCount, Map<String, Long> faultCounts) {
     RunStatistics statistics =
         new RunStatistics(
             2 * operationCount,
@@ -116,7 +139,9 @@ class FuzzingExtensionTest {
             0,
             Map.of(Verb.GET, operationCount / 2, Verb.PUT, operationCount / 2),
             new RunEvidence(
-                Map.of(Verb.GET, effectiveCount, Verb.PUT, effectiveCount), List.of(), Map.of()));
+                Map.of(Verb.GET, effectiveCount, Verb.PUT, effectiveCount),
+                List.of(),
+                faultCounts));
     return new Outcome.Seed("build-1", statistics, Map.of(), false, 0);
   }
 }

@@ -1,8 +1,5 @@
 package isofarm.coordinator.state;
 
-import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import isofarm.api.campaign.CampaignState;
 import static isofarm.api.work.Verdict.ABSENT;
 import static isofarm.api.work.Verdict.OTHER_FAILURE;
 import static isofarm.api.work.Verdict.REPRODUCED;
@@ -13,6 +10,7 @@ import static isofarm.coordinator.state.NightDriver.NO_HIT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import isofarm.api.campaign.CampaignState;
 import isofarm.api.campaign.GroupEdit;
 import isofarm.api.report.CaseSummary;
 import isofarm.api.report.FindingSummary;
@@ -32,6 +30,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Groups over several nights. */
 class GroupStatusTest {
@@ -147,7 +147,7 @@ class GroupStatusTest {
     assertThat(nights.getReport().summary().state()).isEqualTo(CampaignState.FINISHED);
     assertThat(nights.getReport().summary().buildId()).isEqualTo(farm.getSummary("c1").buildId());
     assertThat(listStatuses())
-        .containsExactly(verdict == OTHER_FAILURE ? "g1 lapsed" : "g1 still-failing");
+        .containsExactly(verdict == Verdict.ALLOWED ? "g1 lapsed" : "g1 still-failing");
   }
 
   @Test

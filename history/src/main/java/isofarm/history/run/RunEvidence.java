@@ -2,6 +2,8 @@ package isofarm.history.run;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import isofarm.config.ConsistencyModel;
+import isofarm.config.FaultType;
+import isofarm.history.step.FaultNames;
 import isofarm.history.step.Verb;
 import java.util.EnumSet;
 import java.util.List;
@@ -19,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  *     transactions that wrote, or that read data before their transaction's first write and thus
  *     saw another's commit
  * @param violatedModels the models, beyond the campaign's, that a sample of the steps violated
- * @param faultCounts the steps {@code kill}, {@code pause} and {@code stall}, by name
+ * @param faultCounts the steps that started a fault, by name
  * @param visibilities null unless stored by format 2, which counted stale reads instead of proving
  *     lost writes, and did not check the models of atomic visibility
  */
@@ -49,6 +51,15 @@ public record RunEvidence(
     violatedModels.forEach(models::remove);
     models.removeIf(model -> visibilities != null && model.promisesOnlyAtomicVisibility());
     return ConsistencyModel.listStrongest(models);
+  }
+
+  /** Returns those of {@code faults} that no step has started. */
+  public List<FaultType> listUninjectedFaults(List<FaultType> faults) {
+    return faults.stream()
+        .filter(
+            type ->
+                faultCounts.keySet().stream().noneMatch(name -> FaultNames.findType(name) == type))
+        .toList();
   }
 
   public RunEvidence addEvidence(RunEvidence other) {

@@ -16,6 +16,7 @@ import isofarm.api.report.GroupSummary;
 import isofarm.api.report.SeedCounts;
 import isofarm.api.work.FailureKind;
 import isofarm.api.work.Verdict;
+import isofarm.config.FaultType;
 import isofarm.history.run.EvidenceRules;
 import isofarm.report.table.GroupRow;
 import isofarm.verdict.Coverage.Reason;
@@ -183,8 +184,12 @@ public record ReportVerdict(Outcome outcome, String reason) {
     if (summary.shortfall() != null) {
       return Optional.of(summary.shortfall());
     }
-    if (!summary.faults().isEmpty() && totals.statistics().evidence().faultCounts().isEmpty()) {
-      return Optional.of("faults is " + summary.faults() + ", but no run reached a fault");
+    List<FaultType> uninjected =
+        totals.statistics().evidence().listUninjectedFaults(summary.faults());
+    if (!uninjected.isEmpty()) {
+      return Optional.of(
+          "faults is %s, but no run reached a fault of the kind %s; raise duration"
+              .formatted(summary.faults(), uninjected.get(0)));
     }
     return EvidenceRules.findCampaignDeficit(totals.statistics());
   }

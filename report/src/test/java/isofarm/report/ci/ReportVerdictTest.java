@@ -10,6 +10,7 @@ import isofarm.api.work.BaselineResult;
 import isofarm.api.work.FailureKind;
 import isofarm.api.work.TaskResult;
 import isofarm.api.work.Verdict;
+import isofarm.config.FaultType;
 import isofarm.history.finding.Case;
 import isofarm.history.finding.CaseVerdict;
 import isofarm.history.finding.ReplayCounts;
@@ -47,6 +48,29 @@ class ReportVerdictTest {
   void campaignThatReachedNoneOfItsFaultsIsInconclusive() {
     source.faultCounts = Map.of();
     assertVerdict(FailOn.ANY, 3, "no run reached a fault");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "KILL, kill",
+    "PAUSE, pause",
+    "PARTITION, stall",
+    "PARTITION, delay-message",
+    "SLOW_DISK, hold-write",
+    "SLOW_DISK, hold-sync",
+    "POWER_LOSS, power-loss",
+    "DISK_ERROR, fill-disk",
+    "CLOCK, shift-clock"
+  })
+  void passNeedsEachListedFault(FaultType type, String stepName) {
+    boolean isKill = type == FaultType.KILL;
+    source.faults = List.of(isKill ? FaultType.POWER_LOSS : FaultType.KILL, type);
+    String otherName = isKill ? "power-loss" : "kill";
+    source.faultCounts = Map.of(otherName, 9L);
+    assertVerdict(FailOn.ANY, 3, "no run reached a fault of the kind " + type);
+
+    source.faultCounts = Map.of(otherName, 9L, stepName, 1L);
+    assertVerdict(FailOn.ANY, 0, "");
   }
 
   @ParameterizedTest

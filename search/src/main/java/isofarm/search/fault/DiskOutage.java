@@ -61,7 +61,7 @@ final class DiskOutage {
     addWork(random.drawIndex(4), false);
     boolean isRecovering = false;
     for (int phase = 1; ; phase++) {
-      FaultType type = drawType(phase == 1);
+      FaultType type = phase == 1 ? run.chooseFirstType(drawType(true)) : drawType(false);
       int workCount = isRecovering ? random.drawIndex(2) : random.drawLogUniform(1, MAX_WORK_COUNT);
       if (type == FaultType.DISK_ERROR) {
         addErrorPhase(workCount, isRecovering);

@@ -9,6 +9,10 @@ import isofarm.history.step.Action;
 import isofarm.history.step.Request;
 import isofarm.search.fault.Connections.Connection;
 import isofarm.search.swarm.SeededRandom;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -49,6 +53,10 @@ final class FaultRun {
   private final Map<Integer, Map<List<Integer>, Integer>> commitMessageCountsByNode =
       new HashMap<>();
 
+  /** The faults with which the next outages must begin. */
+  private final Deque<FaultType> dueTypes;
+
+  private @Nullable FaultType requiredType;
   private int leader;
   private int leaderMissCount;
 
@@ -58,6 +66,7 @@ final class FaultRun {
       FaultState state,
       Load load,
       @Nullable TargetTimeouts timeouts,
+      long seed,
       SeededRandom random) {
     this.tasks = tasks;
     this.state = state;
@@ -66,6 +75,9 @@ final class FaultRun {
     isDense = state.isSandboxed() && random.drawChance(DENSE_RUN_PERCENT);
     timer = new OutageTimer(load, state, target.statementTimeout(), timeouts);
     types = target.faults();
+    List<FaultType> order = new ArrayList<>(types);
+    Collections.rotate(order, Math.floorMod(seed, Math.max(1, order.size())));
+    dueTypes = new ArrayDeque<>(order);
     kinds =
         types.stream().map(type -> FaultKind.forType(type, target, state.isSandboxed())).toList();
     maxFaultyNodeCount = target.getMaxFaultyNodeCount();
@@ -74,13 +86,25 @@ final class FaultRun {
   }
 
   /**
-   * Returns whether the next outage is a {@link DiskOutage}. Their share follows the listed faults.
+   * Begins an outage, and returns whether it is a {@link DiskOutage}. Their share follows the
+   * listed faults.
    */
   boolean drawDiskOutage(SeededRandom faultRandom) {
-    return state.isSandboxed()
-        && types.stream().anyMatch(FaultType::dropsUnsyncedData)
-        && faultRandom.drawElement(types).isDiskFault()
+    requiredType = dueTypes.poll();
+    if (!state.isSandboxed() || types.stream().noneMatch(FaultType::dropsUnsyncedData)) {
+      return false;
+    }
+    FaultType drawnType = faultRandom.drawElement(types);
+    return (requiredType == null ? drawnType.isDiskFault() : requiredType.dropsUnsyncedData())
         && faultRandom.drawChance(DISK_OUTAGE_PERCENT);
+  }
+
+  /**
+   * Returns the type of an outage's first fault. A pass needs every listed type, so the first
+   * outages of a run take them in turn, and consecutive seeds begin with different ones.
+   */
+  FaultType chooseFirstType(FaultType drawnType) {
+    return requiredType == null ? drawnType : requiredType;
   }
 
   int getLeaderOr(int node) {

@@ -45,6 +45,7 @@ public final class FaultSource implements StatementSource {
   private final RunParameters parameters;
   private final SideRounds sideRounds;
   private final WriteAudit audit;
+  private final long seed;
   private final SeededRandom random;
   private final SeededRandom outageSeeds;
   private final Load load;
@@ -71,6 +72,7 @@ public final class FaultSource implements StatementSource {
     this.campaign = campaign;
     this.info = info;
     this.parameters = parameters;
+    this.seed = seed;
     random = new SeededRandom(seed);
     outageSeeds = new SeededRandom(~seed);
     // An audit has a connection of its own to each node.
@@ -85,7 +87,8 @@ public final class FaultSource implements StatementSource {
   @Override
   public void acceptFaultState(FaultState state) {
     FaultRun newRun =
-        new FaultRun(campaign.target(), info.tasks(), state, load, parameters.timeouts(), random);
+        new FaultRun(
+            campaign.target(), info.tasks(), state, load, parameters.timeouts(), seed, random);
     run = newRun;
     clock = state::getClockMillis;
     startMillis = clock.getAsLong();

@@ -1,5 +1,6 @@
 package isofarm.search.fault;
 
+import isofarm.config.FaultType;
 import isofarm.execution.Release;
 import isofarm.history.step.Action;
 import isofarm.history.step.Request;
@@ -349,10 +350,12 @@ final class Outage {
             .filter(load.listNodesBelow(Fault.Effect.SUSPENDED)::contains)
             .limit(run.maxFaultyNodeCount - faultyCount)
             .toList();
-    FaultKind kind =
-        run.kinds.get(
+    FaultType type =
+        run.types.get(
             faultRandom.drawWeightedIndex(
                 run.kinds.stream().mapToInt(FaultKind::getWeight).toArray()));
+    FaultKind kind =
+        run.kinds.get(run.types.indexOf(startedCount == 0 ? run.chooseFirstType(type) : type));
     return kind.drawFaults(
         new FaultSite(
             node,
