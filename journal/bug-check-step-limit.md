@@ -8,6 +8,10 @@
   and made most long histories reach the limit.
 - **Test:** `SearchBoundTest.serialHistoryWithoutTimesPassesUnderRepeatableRead`.
 - **Cost:** up to four step limits before exit code 3. Thousands of transactions on few keys, with deletes and without session order, still get it, as before known-15.
-- **Still open** for snapshot isolation with stale snapshots, deletes, scans and 30% unknown commits. Eight short searches (inversion costs of 1, 8, 64 and
+- **Second cause:** snapshot isolation with stale snapshots, deletes, scans and 30% unknown commits. Eight short searches (inversion costs of 1, 8, 64 and
   4,096, with unobserved unknown deletes first at their recorded time and then last) solved one of the two known histories of 150 transactions, and 3 of 12 new
-  ones of 400. That is too little to keep. Left to try: a forward search in commit order that lets each snapshot be any earlier state.
+  ones of 400. That was too little to keep.
+- **Second fix:** `CommitOrderGuess` searches forward in the order of the commits' replies, lets each snapshot be any earlier state, and branches only on the unknown
+  commits that no read identifies. Its result is only the start of the usual search, so it needs no trust. Both known histories and 12 of 12 new ones pass.
+  `StaleSnapshotTest` failed for all three of its seeds before.
+- **Limit:** the guess fails if commits took effect in another order than their replies. The problem is NP-complete, so some valid histories will always reach a limit.

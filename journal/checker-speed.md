@@ -120,3 +120,24 @@ left, without a saturation. If it fails, the full search follows as before. CPU 
 | snapshot isolation, 2% unknown commits | 39.2 | 6.2 |
 
 Skipping the constraints whose events had not moved was not tried: the whole search was 3% of the old profile.
+
+## The execution before the saturation
+
+The survey's own saturation was then 38% of the samples, and the second inference for the short search 7%. No saturation can refute an execution, so
+`ExecutionWitness` now searches first, and a model that it proves also skips the check of observed unknown commits. Seconds of one cold process on
+111,000 register transactions, at a load of 25 to 40 on 32 cores, so differences below 15% mean little:
+
+| change | serializable | snapshot isolation, 2% unknown |
+| --- | --- | --- |
+| 45ee47d3 | 10.1 | 8.6 |
+| the section above | 4.0 | 3.9 |
+| the search first, on the existing graph if no commit is unknown | 3.0 to 3.7 | 3.7 |
+| the solver copies an event's adjacency list only when it visits the event | 3.4 to 3.8 | 2.8 to 3.0 |
+| huge pages | 3.1 to 3.4 | 2.6 to 2.9 |
+| and tenuring at the first collection | 2.7 to 3.1 | 2.7 to 3.0 |
+
+The two JVM options also took list-append files from 1.3-1.8 to 1.2-1.7 s and from 1.8-2.1 to 1.5-1.7 s, in three alternating runs. That contradicts
+the first measurement of huge pages above, which was made on another machine. A young generation of 1 GB halved the pauses and lost more to page faults.
+
+Wrong guess: that the search could come first under every model. Under `read-committed`, which needs no execution, a list of 100,000 appends with one repeated
+value took over 300 s instead of 2.

@@ -2,6 +2,7 @@ package isofarm.checker;
 
 import static isofarm.history.table.History.NONE;
 
+import isofarm.checker.CommitOrderGuess.Commit;
 import isofarm.checker.derivation.Saturation;
 import isofarm.checker.exact.ExecutionSearch;
 import isofarm.checker.graph.EventGraph;
@@ -14,8 +15,11 @@ import isofarm.history.step.Outcome;
 import isofarm.history.table.History;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Optional;
+import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -42,20 +46,26 @@ record CaseAnalysis(
 
   private static final long STEPS_PER_ACCESS = 1000;
   private static final long QUICK_STEPS_PER_ACCESS = 200;
+  private static final long STEPS_PER_GUESS_STEP = 4;
+  private static final long LAST_POSITION = Integer.MAX_VALUE;
 
   /**
    * Returns whether a short search finds an execution under {@code model}. It omits the saturation,
    * which takes most of a full search's time and can only refute.
    */
   boolean hasQuickExecution(ConsistencyModel model) {
+    BitSet unknown = listUnknownTransactions();
+    ModelRules rules = ModelRules.forModel(model);
     EventGraph events =
-        history.assumeCommitted(
-            listUnknownTransactions(),
-            () ->
-                new EventGraph(
-                    inferEdges(model).getGraph(), ModelRules.forModel(model), new BitSet()));
+        unknown.isEmpty()
+            ? new EventGraph(inference.getGraph(), rules, new BitSet())
+            : history.assumeCommitted(
+                unknown, () -> new EventGraph(inferEdges(model).getGraph(), rules, new BitSet()));
     return searchGraph(
-            events, model, INVERSION_COST_FACTOR, QUICK_STEPS_PER_ACCESS * history.getAccessCount())
+            new EventOrder(events, sortEvents(events, model)),
+            model,
+            INVERSION_COST_FACTOR,
+            QUICK_STEPS_PER_ACCESS * history.getAccessCount())
         .isEmpty();
   }
 
@@ -75,6 +85,9 @@ record CaseAnalysis(
     Optional<String> omission = searchExecution(model, INVERSION_COST_FACTOR);
     if (!omission.equals(Optional.of(stepLimitOmission))) {
       return omission;
+    }
+    if (hasGuessedExecution(model)) {
+      return Optional.empty();
     }
     // Real-time order leaves the fewest orders to try, and SQL databases keep it.
     if (usesDeclaredModels
@@ -99,15 +112,49 @@ record CaseAnalysis(
   }
 
   private Optional<String> searchExecution(ConsistencyModel model, int inversionCostFactor) {
-    // The edges of a reinserted key would imply the excused write conflict.
-    EventGraph events =
-        history.assumeCommitted(
-            listUnknownTransactions(), () -> applyModels(true, () -> buildGraph(model)));
+    EventGraph events = buildAssumedGraph(model);
     return searchGraph(
-        events,
+        new EventOrder(events, sortEvents(events, model)),
         model,
         inversionCostFactor,
-        BASE_STEP_LIMIT + STEPS_PER_ACCESS * history.getAccessCount());
+        getStepLimit());
+  }
+
+  /** Searches from the order of a {@link CommitOrderGuess}, with all other transactions last. */
+  private boolean hasGuessedExecution(ConsistencyModel model) {
+    Optional<List<Commit>> commits =
+        new CommitOrderGuess(
+                history,
+                this::mayBeNeeded,
+                observedTransactions,
+                getStepLimit() / STEPS_PER_GUESS_STEP)
+            .findCommits();
+    if (commits.isEmpty()) {
+      return false;
+    }
+    long[] starts = new long[history.getTransactionCount()];
+    long[] ends = new long[starts.length];
+    Arrays.fill(starts, LAST_POSITION);
+    Arrays.fill(ends, LAST_POSITION);
+    for (Commit commit : commits.get()) {
+      starts[commit.transaction()] = 2L * (commit.snapshotPosition() + 1) + 1;
+      ends[commit.transaction()] = 2L * (history.getEndPosition(commit.transaction()) + 1);
+    }
+    EventGraph events = buildAssumedGraph(model);
+    int[] eventsByTime = sortEvents(events, each -> starts[each], each -> ends[each]);
+    return searchGraph(
+            new EventOrder(events, eventsByTime), model, INVERSION_COST_FACTOR, getStepLimit())
+        .isEmpty();
+  }
+
+  private long getStepLimit() {
+    return BASE_STEP_LIMIT + STEPS_PER_ACCESS * history.getAccessCount();
+  }
+
+  private EventGraph buildAssumedGraph(ConsistencyModel model) {
+    // The edges of a reinserted key would imply the excused write conflict.
+    return history.assumeCommitted(
+        listUnknownTransactions(), () -> applyModels(true, () -> buildGraph(model)));
   }
 
   private BitSet listUnknownTransactions() {
@@ -119,8 +166,7 @@ record CaseAnalysis(
   }
 
   private Optional<String> searchGraph(
-      EventGraph events, ConsistencyModel model, int inversionCostFactor, long stepLimit) {
-    EventOrder order = new EventOrder(events, sortEvents(events, model));
+      EventOrder order, ConsistencyModel model, int inversionCostFactor, long stepLimit) {
     if (order.hasCycle()) {
       return Optional.of(Omissions.NO_VALID_ORDER);
     }
@@ -176,26 +222,40 @@ record CaseAnalysis(
 
   private int[] sortEvents(EventGraph events, ConsistencyModel model) {
     boolean hasSnapshots = ModelRules.forModel(model).rwMask() != 0;
+    IntToLongFunction getStart =
+        transaction -> {
+          long start = history.getStartPosition(transaction);
+          return !mayBeNeeded(transaction)
+              ? LAST_POSITION
+              : start == NONE ? history.getEndPosition(transaction) : start;
+        };
+    return sortEvents(
+        events,
+        getStart,
+        transaction ->
+            !mayBeNeeded(transaction) || (hasSnapshots && !hasWrite(transaction))
+                ? getStart.applyAsLong(transaction)
+                : history.getEndPosition(transaction));
+  }
+
+  private int[] sortEvents(
+      EventGraph events, IntToLongFunction getStart, IntToLongFunction getEnd) {
     LongList entries = new LongArrayList();
     for (int transaction = 0; transaction < history.getTransactionCount(); transaction++) {
       if (history.getOutcome(transaction) == Outcome.ABORTED) {
         continue;
       }
-      long end = history.getEndPosition(transaction);
-      long start = history.getStartPosition(transaction);
-      start = start == NONE ? end : start;
-      if (!mayBeNeeded(transaction)) {
-        start = Integer.MAX_VALUE;
-        end = start;
-      } else if (hasSnapshots && streamWrites(transaction).findAny().isEmpty()) {
-        end = start;
-      }
       if (events.getSnapshot(transaction) != events.getCommit(transaction)) {
-        entries.add(start << Integer.SIZE | events.getSnapshot(transaction));
+        entries.add(
+            getStart.applyAsLong(transaction) << Integer.SIZE | events.getSnapshot(transaction));
       }
-      entries.add(end << Integer.SIZE | events.getCommit(transaction));
+      entries.add(getEnd.applyAsLong(transaction) << Integer.SIZE | events.getCommit(transaction));
     }
     return entries.longStream().sorted().mapToInt(entry -> (int) entry).toArray();
+  }
+
+  private boolean hasWrite(int transaction) {
+    return streamWrites(transaction).findAny().isPresent();
   }
 
   /** Returns false for an unknown outcome whose writes no read can have found. */

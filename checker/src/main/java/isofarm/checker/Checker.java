@@ -214,7 +214,11 @@ public final class Checker {
     candidates.removeIf(
         other ->
             lacksRealTimeOrder(other) || (other.implies(model) && !invalidTransactions.isEmpty()));
-    Set<ConsistencyModel> satisfiedModels = ModelSurvey.findSatisfiedModels(derived, candidates);
+    UnknownOutcomes outcomes = new UnknownOutcomes(history, inference);
+    ExecutionWitness witness =
+        new ExecutionWitness(derived, model, outcomes.getObservedTransactions());
+    Set<ConsistencyModel> satisfiedModels =
+        ModelSurvey.findSatisfiedModels(derived, witness, candidates);
     if (derived.mayForceOrders(model)) {
       collectDerivedAnomalies(satisfiedModels);
     }
@@ -226,15 +230,13 @@ public final class Checker {
     violations.forEach(
         anomaly ->
             satisfiedModels.removeIf(other -> other.implies(anomaly.weakestViolatedModel())));
-    UnknownOutcomes outcomes = new UnknownOutcomes(history, inference);
     List<Anomaly> conditional =
-        surveyObservedCommits(outcomes, satisfiedModels, anomalies.isEmpty());
+        surveyObservedCommits(outcomes, witness, satisfiedModels, anomalies.isEmpty());
     List<String> omissions =
-        listOmissions(anomalies.isEmpty() && conditional.isEmpty(), outcomes, satisfiedModels);
+        listOmissions(anomalies.isEmpty() && conditional.isEmpty(), outcomes, witness);
     if (omissions.stream().anyMatch(omission -> omission.startsWith(Omissions.NO_VALID_ORDER))) {
       conditional = outcomes.splitOutcomes(model).stream().toList();
-      omissions =
-          conditional.isEmpty() ? omissions : listOmissions(false, outcomes, satisfiedModels);
+      omissions = conditional.isEmpty() ? omissions : listOmissions(false, outcomes, witness);
     }
     return buildResult(anomalies, satisfiedModels, omissions)
         .addAnomalies(conditional, Integer.MAX_VALUE);
@@ -246,8 +248,12 @@ public final class Checker {
    * needsProof}.
    */
   private List<Anomaly> surveyObservedCommits(
-      UnknownOutcomes outcomes, Set<ConsistencyModel> satisfiedModels, boolean needsProof) {
+      UnknownOutcomes outcomes,
+      ExecutionWitness witness,
+      Set<ConsistencyModel> satisfiedModels,
+      boolean needsProof) {
     Set<ConsistencyModel> confirmed = EnumSet.noneOf(ConsistencyModel.class);
+    satisfiedModels.stream().filter(witness::provesModel).forEach(confirmed::add);
     for (ConsistencyModel other : new TreeSet<>(satisfiedModels).descendingSet()) {
       if (satisfiedModels.contains(other) && !confirmed.contains(other)) {
         List<Anomaly> anomalies =
@@ -304,16 +310,16 @@ public final class Checker {
   }
 
   private List<String> listOmissions(
-      boolean isAcyclic, UnknownOutcomes outcomes, Set<ConsistencyModel> satisfiedModels) {
+      boolean isAcyclic, UnknownOutcomes outcomes, ExecutionWitness witness) {
     List<String> omissions = new ArrayList<>(history.listOmissions());
     if (lacksRealTimeOrder(model)) {
       omissions.add("the history does not record the real-time order that " + model + " promises");
     }
-    if (isAcyclic) {
+    boolean hasExecution = invalidTransactions.isEmpty() && witness.provesModel(model);
+    if (isAcyclic && !hasExecution) {
       omissions.addAll(
           new Omissions(history, inference, derived, model)
-              .listOmissions(
-                  invalidTransactions, outcomes.getObservedTransactions(), satisfiedModels));
+              .listOmissions(invalidTransactions, outcomes.getObservedTransactions()));
     }
     return omissions;
   }

@@ -16,18 +16,19 @@ final class ModelSurvey {
 
   /** Starts with the strongest model, which decides the most others and saturates fastest. */
   static Set<ConsistencyModel> findSatisfiedModels(
-      DerivedAnomalies derived, Set<ConsistencyModel> candidates) {
+      DerivedAnomalies derived, ExecutionWitness witness, Set<ConsistencyModel> candidates) {
     Set<ConsistencyModel> satisfied = EnumSet.noneOf(ConsistencyModel.class);
     for (ConsistencyModel model : new TreeSet<>(candidates).descendingSet()) {
       if (satisfied.stream().anyMatch(stronger -> stronger.implies(model))
-          || !isViolated(derived, model)) {
+          || !isViolated(derived, witness, model)) {
         satisfied.add(model);
       }
     }
     return satisfied;
   }
 
-  private static boolean isViolated(DerivedAnomalies derived, ConsistencyModel model) {
+  private static boolean isViolated(
+      DerivedAnomalies derived, ExecutionWitness witness, ConsistencyModel model) {
     ModelRules rules = ModelRules.forModel(model);
     Inference inference = derived.inference();
     if (model == ConsistencyModel.REPEATABLE_READ
@@ -42,11 +43,11 @@ final class ModelSurvey {
       return true;
     }
     inference.addOrderEdges(rules);
-    // A saturation starts by sorting the graph, which finds the cycles without derived edges too.
     boolean hasCycle =
-        derived.mayForceOrders(model)
-            ? derived.hasAnomaly(model, new BitSet())
-            : CycleSearch.hasCycle(inference.getGraph(), rules);
+        CycleSearch.hasCycle(inference.getGraph(), rules)
+            || (derived.mayForceOrders(model)
+                && !witness.searchExecution(model)
+                && derived.hasAnomaly(model, new BitSet()));
     // What mixed keys and undecided reads prove depends on the model, so the graph lacks it.
     boolean isGraphIncomplete =
         inference.getMixingRule().hasMixedKey() || !inference.getUndecidedReads().isEmpty();

@@ -15,7 +15,6 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -25,18 +24,14 @@ record Omissions(
   static final String NO_VALID_ORDER =
       "no valid order exists, but a proof needs too many transactions, an unknown outcome or a case analysis";
 
-  private static final String STEP_LIMIT_REACHED =
+  static final String STEP_LIMIT_REACHED =
       "the search for an order that explains all reads reached its step limit";
 
   /**
    * {@code unprovedTransactions} have no valid order, but are too many for a proof. {@code
    * observed} are the unknown transactions whose writes were read.
    */
-  List<String> listOmissions(
-      BitSet unprovedTransactions, BitSet observed, Set<ConsistencyModel> satisfiedModels) {
-    if (unprovedTransactions.isEmpty() && hasStrongExecution(observed, satisfiedModels)) {
-      return List.of();
-    }
+  List<String> listOmissions(BitSet unprovedTransactions, BitSet observed) {
     List<String> omissions = new ArrayList<>();
     UndecidedKeys search = new UndecidedKeys(history, inference, model, this::sortTransactions);
     BitSet invalidKeys = search.getInvalidKeys();
@@ -76,26 +71,6 @@ record Omissions(
       omissions.addAll(checkReinsertingTransactions(observed));
     }
     return omissions;
-  }
-
-  /**
-   * An execution under a stronger model is one under this model too, and the strongest leaves the
-   * fewest orders to try. That holds only if all transactions have one level.
-   */
-  private boolean hasStrongExecution(BitSet observed, Set<ConsistencyModel> satisfiedModels) {
-    return derived.mayForceOrders(model)
-        && history.listOmissions().isEmpty()
-        && !history.hasReinsertedKey()
-        && IntStream.range(0, history.getTransactionCount())
-            .allMatch(transaction -> history.getOwnModel(transaction) == null)
-        && !TruncatedScans.mayHideCycle(history, inference.getGraph(), ModelRules.forModel(model))
-        && satisfiedModels.stream()
-            .filter(other -> other.implies(model))
-            .max(Comparator.naturalOrder())
-            .filter(
-                new CaseAnalysis(history, inference, 0, observed, STEP_LIMIT_REACHED, false)
-                    ::hasQuickExecution)
-            .isPresent();
   }
 
   /**

@@ -31,8 +31,8 @@ public final class PrecedenceSolver {
 
   private final int[] events;
   private final int[] positions;
-  private final IntArrayList[] successors;
-  private final IntArrayList[] predecessors;
+  private final Adjacency successors;
+  private final Adjacency predecessors;
   private final IntConsumer moveListener;
 
   /** Maps each assumed arc to the step count at its assumption. */
@@ -68,17 +68,8 @@ public final class PrecedenceSolver {
     }
     traversals = new int[positions.length];
     parents = new int[positions.length];
-    successors = new IntArrayList[positions.length];
-    predecessors = new IntArrayList[positions.length];
-    Arrays.setAll(successors, event -> new IntArrayList(0));
-    Arrays.setAll(predecessors, event -> new IntArrayList(0));
-    for (int position = 0; position < order.getPositionCount(); position++) {
-      int event = events[position];
-      for (int arc = graph.getFirstArc(event); arc < graph.getFirstArc(event + 1); arc++) {
-        successors[event].add(graph.getTarget(arc));
-        predecessors[graph.getTarget(arc)].add(event);
-      }
-    }
+    successors = new Adjacency(order, positions.length, true);
+    predecessors = new Adjacency(order, positions.length, false);
   }
 
   public static long createArc(int source, int target) {
@@ -161,8 +152,8 @@ public final class PrecedenceSolver {
       latest = assumedArcs.get(arc) > assumedArcs.get(latest) ? arc : latest;
     }
     assumedArcs.remove(latest);
-    successors[getSource(latest)].rem(getTarget(latest));
-    predecessors[getTarget(latest)].rem(getSource(latest));
+    successors.getNeighbors(getSource(latest)).rem(getTarget(latest));
+    predecessors.getNeighbors(getTarget(latest)).rem(getSource(latest));
   }
 
   /** Assumes {@code arc}, or adds the assumptions that exclude it to {@code conflict}. */
@@ -192,8 +183,8 @@ public final class PrecedenceSolver {
       moveEvents(descendants, positions[target], positions[source]);
     }
     assumedArcs.put(arc, stepCount);
-    successors[source].add(target);
-    predecessors[target].add(source);
+    successors.getNeighbors(source).add(target);
+    predecessors.getNeighbors(target).add(source);
     return true;
   }
 
@@ -215,7 +206,7 @@ public final class PrecedenceSolver {
       traversals[event] = traversalCount;
       parents[event] = getSource(entry);
       reached.add(event);
-      IntArrayList neighbors = (isForward ? successors : predecessors)[event];
+      IntArrayList neighbors = (isForward ? successors : predecessors).getNeighbors(event);
       stepCount += 1 + neighbors.size();
       for (int index = 0; index < neighbors.size(); index++) {
         int next = neighbors.getInt(index);
