@@ -58,7 +58,13 @@ An independent test had a target that renews a lease at a server on the machine.
 bug. A connection to a port that no node ever binds is now one. The check of `execution: auto` also demands a commit, since such a target may abort everything.
 
 **What remains.** A failure that needs a timer, a sandbox-only fault or mere chance looks like a race, even if its cause is a feature that was optional at the
-start. Conversely, a real failure that every sandboxed control has and no native one is attributed to the sandbox; the campaign then names it and continues natively.
+start.
+
+**A failure that no control supports.** At first each of these was attributed to the sandbox, and the campaign continued natively and could pass. That was a false pass in two cases:
+a bug that needs a timer or a disk fault and happens to follow a late refusal, which no native run can reach, and a bug that the sandbox's scheduling exposes under every seed.
+A pass now needs both a suspect, a feature that was first refused after the start, and a difference on equal steps: all sandboxed controls fail and all native ones pass.
+Anything else fails its seed, so the campaign exits with 3 and names the failure. The cost falls on a correct target that starts in the sandbox and later depends on its user, its date,
+or a feature that it probed at its start. It needs `execution: native`. Refusing the same features in a native control would decide more of these, and was not built.
 
 ## What small programs showed
 

@@ -31,7 +31,7 @@ class SandboxControlIT {
   @ParameterizedTest
   @CsvSource({
     "sandbox, true, 3, but native replays passed",
-    "auto, true, 0, 'runs are native, because the target failed in the sandbox'",
+    "auto, true, 3, 'It may be a bug'",
     "auto, false, 1, crash"
   })
   void crashIsPublishedOnlyIfAControlSupportsIt(
@@ -44,6 +44,22 @@ class SandboxControlIT {
 
     assertThat(result.exitCode()).as(result.toString()).isEqualTo(exitCode);
     assertThat(result.toString()).contains(message);
+  }
+
+  @Test
+  void targetWhoseRestartNeedsARefusedFeatureRunsNatively() throws Exception {
+    String needsSplice =
+        "python3 -Sc 'import os; r, w = os.pipe(); os.write(w, bytes(1)); _, out = os.pipe();"
+            + " os.splice(r, out, 1)'";
+    Result result =
+        runSeed(
+            "test -e \"$5/marker\" && ! %s && exit 7; : >\"$5/marker\"; exec \"$0\" \"$@\""
+                .formatted(needsSplice),
+            "auto");
+
+    assertThat(result.exitCode()).as(result.toString()).isZero();
+    assertThat(result.toString())
+        .contains("runs are native, because the target failed in the sandbox", "splice");
   }
 
   @Test

@@ -27,7 +27,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A control replays the steps without their preemptions and other precise timing. The failure is
  * the target's if a native control has it too, or if a sandboxed control passes although it lacks
- * the same features. The sandbox is the cause if every control shows the opposite.
+ * the same features. The sandbox is the cause if every control shows the opposite, and it has refused a feature that no start did without. Only then can native runs replace the sandboxed ones and let the campaign pass.
  */
 public final class SandboxControl {
   private static final Logger LOGGER = LoggerFactory.getLogger(SandboxControl.class);
@@ -36,6 +36,19 @@ public final class SandboxControl {
   private static final int MAX_CONFIRMED_COUNT = 32;
 
   private static final Duration PROGRESS_INTERVAL = Duration.ofMillis(200);
+
+  private enum Cause {
+    TARGET,
+    SANDBOX,
+    UNKNOWN
+  }
+
+  private enum SandboxResult {
+    FAILED,
+    PASSED,
+    /** The control did not reach the refusals of the recording, and so says nothing about them. */
+    PASSED_WITHOUT_REFUSAL
+  }
 
   private final Target target;
   private final TargetFailure failure;
@@ -56,7 +69,7 @@ public final class SandboxControl {
    * Checks {@code failure}, which {@code steps} gave on {@code instance}, unless the instance is
    * native or its build is known to have that failure.
    *
-   * @throws UnattributedFailureException if only the sandbox gives the failure
+   * @throws UnattributedFailureException unless the failure is the target's
    */
   public static void checkFailure(
       Instance instance, List<Step> steps, TargetFailure failure, Runnable progressListener)
@@ -70,36 +83,48 @@ public final class SandboxControl {
       return;
     }
     RefusedFeatures refused = instance.getRefusedFeatures();
-    if (new SandboxControl(target, failure, refused, progressListener).isCausedBySandbox(steps)) {
-      throw SandboxErrors.createUnservedFailure(
-          "the target failed in the sandbox (%s: %s), but native replays passed%s"
-              .formatted(failure.anomaly(), failure.cause(), refused.describeSuspects()));
+    Cause cause = new SandboxControl(target, failure, refused, progressListener).findCause(steps);
+    String message =
+        "the target failed in the sandbox (%s: %s), but native replays passed%s"
+            .formatted(failure.anomaly(), failure.cause(), refused.describeSuspects());
+    if (cause == Cause.SANDBOX) {
+      throw SandboxErrors.createUnservedFailure(message);
+    } else if (cause == Cause.UNKNOWN) {
+      throw new UnattributedFailureException(
+          message + ". It may be a bug; if the sandbox is its cause, set execution: native");
     }
     confirmed.add(failure.signature());
   }
 
-  private boolean isCausedBySandbox(List<Step> steps) throws InterruptedException {
+  private Cause findCause(List<Step> steps) throws InterruptedException {
     List<Step> timed = ControlSchedules.createControl(target.getSpec(), steps);
     List<Step> plain = ControlSchedules.shortenSleeps(timed);
+    boolean hasFailedAlways = true;
     int seed = 0;
     // Only a control with the long sleeps can survive a refusal that a timer causes.
     for (List<Step> sandboxed : List.of(plain, timed, plain)) {
       try {
-        if (passesInSandbox(sandboxed, ++seed) || !passesNatively(plain)) {
-          return false;
+        SandboxResult result = replayInSandbox(sandboxed, ++seed);
+        if (result == SandboxResult.PASSED || !passesNatively(plain)) {
+          return Cause.TARGET;
         }
+        hasFailedAlways &= result == SandboxResult.FAILED;
       } catch (InconclusiveException | InvalidInputException e) {
         LOGGER.warn("cannot run the control of a sandboxed failure: {}", e.getMessage());
-        return refused.hasUnprovenFeature();
+        return refused.hasUnprovenFeature() ? Cause.UNKNOWN : Cause.TARGET;
       }
     }
-    return true;
+    return hasFailedAlways && refused.hasUnprovenFeature() ? Cause.SANDBOX : Cause.UNKNOWN;
   }
 
-  private boolean passesInSandbox(List<Step> control, int seed) throws InterruptedException {
+  private SandboxResult replayInSandbox(List<Step> control, int seed) throws InterruptedException {
     try (Instance instance = target.withMode(ExecutionMode.SANDBOX).startInstance(seed)) {
-      return !hasFailure(replayControl(instance, control))
-          && instance.getRefusedFeatures().includesUnprovenFeaturesOf(refused);
+      if (hasFailure(replayControl(instance, control))) {
+        return SandboxResult.FAILED;
+      }
+      return instance.getRefusedFeatures().includesUnprovenFeaturesOf(refused)
+          ? SandboxResult.PASSED
+          : SandboxResult.PASSED_WITHOUT_REFUSAL;
     }
   }
 

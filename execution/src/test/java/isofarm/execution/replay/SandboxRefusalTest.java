@@ -1,5 +1,6 @@
 package isofarm.execution.replay;
 
+import isofarm.target.SandboxErrors;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -75,25 +76,27 @@ class SandboxRefusalTest {
 
   @ParameterizedTest
   @CsvSource({
-    "none, need, splice",
-    "none, zero need, fallocate",
-    "none, future need, system call 499",
-    "none, probe x x x x recall, perf_event_open",
-    "none, x needhang, splice",
-    "none, x neederror, splice",
-    "none, x sleep oldneed, splice",
-    "none, x sleep renew, a connection to port",
-    "probe, need, splice",
-    "probe, recall, splice",
-    "probe, count count count count count, splice",
-    "recover, x restart x, splice",
-    "none, user, native"
+    "none, need, splice, true",
+    "none, zero need, fallocate, true",
+    "none, future need, system call 499, true",
+    "none, probe x x x x recall, perf_event_open, true",
+    "none, x needhang, splice, true",
+    "none, x neederror, splice, true",
+    "recover, x restart x, splice, false",
+    "none, x sleep oldneed, splice, false",
+    "none, x sleep renew, a connection to port, false",
+    "probe, need, splice, false",
+    "probe, recall, splice, false",
+    "probe, count count count count count, splice, false",
+    "none, user, native, false"
   })
-  void failureThatTheSandboxCausesIsInconclusive(
-      String startAction, String actions, String feature) {
+  void failureThatTheSandboxMayCauseIsInconclusive(
+      String startAction, String actions, String feature, boolean permitsNativePass) {
     assertThatThrownBy(() -> performActions(startAction, actions))
-        .isInstanceOf(UnattributedFailureException.class)
-        .hasMessageContaining(feature);
+        .hasMessageContaining(feature)
+        .isInstanceOfSatisfying(
+            UnattributedFailureException.class,
+            error -> assertThat(SandboxErrors.isUnsupported(error)).isEqualTo(permitsNativePass));
   }
 
   @ParameterizedTest
