@@ -10,12 +10,14 @@ import isofarm.sandbox.error.UnsupportedTargetException;
 import isofarm.sandbox.guest.GuestNode;
 import isofarm.sandbox.guest.Machine;
 import isofarm.sandbox.guest.Refusals;
+import isofarm.sandbox.linux.ProcFiles;
 import isofarm.sandbox.namespace.PrivateMounts;
 import isofarm.sandbox.network.Link;
 import isofarm.sandbox.preempt.Locations;
 import isofarm.sandbox.preempt.Preemptions;
 import isofarm.sandbox.spin.YieldPoint;
 import isofarm.sandbox.time.VirtualClock;
+import java.io.File;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.nio.file.Files;
@@ -248,6 +250,17 @@ public final class Sandbox implements AutoCloseable {
   /** Returns the number of ptrace stops, which dominate the cost of a run. */
   public long getStopCount() {
     return machine.tracer.getStopCount();
+  }
+
+  /** Returns the memory of the guests' processes, and of the files that they have written. */
+  public long measureMemoryBytes() {
+    File files = getHostPath(DATA_ROOT).toFile();
+    return files.getTotalSpace()
+        - files.getFreeSpace()
+        + machine.processes.getProcesses().stream()
+            .flatMap(process -> process.threads.stream().limit(1))
+            .mapToLong(thread -> ProcFiles.readAnonymousBytes(thread.tracee.hostTid))
+            .sum();
   }
 
   /** Returns the given and the learned yield points, sorted. */

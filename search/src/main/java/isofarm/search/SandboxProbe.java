@@ -1,8 +1,8 @@
 package isofarm.search;
 
 import isofarm.base.InconclusiveException;
-import isofarm.base.TimeSource;
 import isofarm.config.Campaign;
+import isofarm.config.FaultType;
 import isofarm.config.TargetSpec;
 import isofarm.execution.Executor;
 import isofarm.history.run.RaceMode;
@@ -10,13 +10,19 @@ import isofarm.history.run.RunParameters;
 import isofarm.history.step.Action;
 import isofarm.search.strategy.StrategyName;
 import isofarm.target.Instance;
+import isofarm.target.NodeState;
+import isofarm.target.TargetClock;
+import isofarm.target.TargetFailureException;
+import isofarm.target.routing.RoutingDriver;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /**
- * The trace of one short sandboxed run of a fixed seed, without faults.
+ * The trace of one short sandboxed run of a fixed seed. It ends with a restart if the campaign has
+ * any.
  *
  * @param traceHashes the hash after each doubling of the step count; empty if a thread spun
  */
@@ -27,8 +33,12 @@ record SandboxProbe(List<String> traceHashes) {
   private static final int MIN_STEP_COUNT = 16;
   private static final int MAX_STEP_COUNT = 512;
 
-  /** After this much host time, the probe ends at its next hash. */
   private static final Duration TIME_LIMIT = Duration.ofMillis(250);
+
+  /**
+   * After this many events, which take about {@link #TIME_LIMIT}, the probe ends at its next hash.
+   */
+  private static final long MAX_EVENT_COUNT = 20_000;
 
   /**
    * Runs the probe on {@code instance}, which was started with {@link #SEED}.
@@ -38,7 +48,8 @@ record SandboxProbe(List<String> traceHashes) {
   static SandboxProbe runProbe(Instance instance, Campaign campaign) throws InterruptedException {
     RunGenerator generator = createGenerator(instance, campaign);
     Executor executor = new Executor(instance, generator.createExactSource(new Action.Seed(SEED)));
-    long startNanos = TimeSource.SYSTEM.getNanos();
+    TargetClock clock = instance.getDriver().getClock();
+    long endEventCount = clock.getEventCount() + MAX_EVENT_COUNT;
     List<String> hashes = new ArrayList<>();
     for (int stepCount = MIN_STEP_COUNT; stepCount <= MAX_STEP_COUNT; stepCount *= 2) {
       boolean hasMoreSteps = executor.executeSteps(stepCount, Duration.ofDays(1));
@@ -55,7 +66,7 @@ record SandboxProbe(List<String> traceHashes) {
         return new SandboxProbe(List.of());
       }
       hashes.add(hash);
-      if (!hasMoreSteps || (hasCommitted && TimeSource.SYSTEM.hasElapsed(startNanos, TIME_LIMIT))) {
+      if (!hasMoreSteps || (hasCommitted && clock.getEventCount() >= endEventCount)) {
         break;
       }
     }
@@ -64,7 +75,27 @@ record SandboxProbe(List<String> traceHashes) {
           "the target committed no transaction in the sandbox"
               + instance.getRefusedFeatures().describeSuspects());
     }
+    List<FaultType> faults = campaign.target().faults();
+    if (!executor.hasTerminalFailure()
+        && faults.stream().anyMatch(type -> type == FaultType.KILL || type.dropsUnsyncedData())
+        && instance.getDriver() instanceof RoutingDriver driver) {
+      executor.closeSessions();
+      restartNode(driver);
+      // A thread that spins only in a recovery leaves the runs without a restart exact.
+      Optional.ofNullable(instance.getTraceHash()).ifPresent(hashes::add);
+    }
     return new SandboxProbe(hashes);
+  }
+
+  /** A recovery runs other code than a first start, and can read other inputs. */
+  private static void restartNode(RoutingDriver driver) throws InterruptedException {
+    try {
+      driver.changeNodeState(1, NodeState.KILLED);
+      driver.changeNodeState(1, NodeState.RUNNING);
+      var unused = driver.awaitReadiness(1, driver.getDeployment().getSpec().startTimeout());
+    } catch (TargetFailureException e) {
+      // The campaign's runs report this failure. It is part of the trace like any other behavior.
+    }
   }
 
   private static RunGenerator createGenerator(Instance instance, Campaign campaign) {

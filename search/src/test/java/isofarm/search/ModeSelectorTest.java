@@ -1,6 +1,7 @@
 package isofarm.search;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assumptions.assumeThat;
 
@@ -18,6 +19,7 @@ import isofarm.sandbox.error.UnsupportedTargetException;
 import isofarm.standin.StandinCommand;
 import isofarm.target.Target;
 import isofarm.target.Targets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,6 +27,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.ThrowingConsumer;
 import org.junit.jupiter.api.io.TempDir;
 
 class ModeSelectorTest {
@@ -33,6 +36,7 @@ class ModeSelectorTest {
   @TempDir Path directory;
 
   private final AtomicInteger startCount = new AtomicInteger();
+  private ThrowingConsumer<Integer> startListener = count -> {};
   private Target target;
   private ModeSelector selector;
   private RunParameters parameters;
@@ -59,6 +63,7 @@ class ModeSelectorTest {
             spec,
             () -> {
               int count = startCount.incrementAndGet();
+              assertThatCode(() -> startListener.accept(count)).doesNotThrowAnyException();
               return sandboxed.startInstance(ignoresSeed ? count : SandboxProbe.SEED);
             },
             () -> {});
@@ -116,6 +121,21 @@ class ModeSelectorTest {
   @Test
   void targetWithDifferentTracesRunsNatively() throws Exception {
     openSelector(STANDIN, FaultType.KILL, true);
+
+    assertThat(executeRun(null)).containsExactly(RunMode.NATIVE);
+    assertThat(selector.getProblem().reason()).contains("different traces");
+  }
+
+  @Test
+  void targetWhoseRecoveryReadsAnUncontrolledInputRunsNatively() throws Exception {
+    Path input = Files.createDirectory(directory.resolve("input")).resolve("delay");
+    String script =
+        "test -e \"$1/marker\" && sleep $(cat \"$0\"); : >\"$1/marker\"; shift; exec \"$@\"";
+    List<String> command =
+        new ArrayList<>(List.of("sh", "-c", script, input.toString(), "{data_dir}"));
+    command.addAll(STANDIN);
+    startListener = count -> Files.writeString(input, "0." + count);
+    openSelector(command, FaultType.KILL, false);
 
     assertThat(executeRun(null)).containsExactly(RunMode.NATIVE);
     assertThat(selector.getProblem().reason()).contains("different traces");

@@ -27,7 +27,9 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A control replays the steps without their preemptions and other precise timing. The failure is
  * the target's if a native control has it too, or if a sandboxed control passes although it lacks
- * the same features. The sandbox is the cause if every control shows the opposite, and it has refused a feature that no start did without. Only then can native runs replace the sandboxed ones and let the campaign pass.
+ * the same features. The sandbox is the cause if every control shows the opposite, and it has
+ * refused a feature that no start did without. Only then can native runs replace the sandboxed ones
+ * and let the campaign pass.
  */
 public final class SandboxControl {
   private static final Logger LOGGER = LoggerFactory.getLogger(SandboxControl.class);

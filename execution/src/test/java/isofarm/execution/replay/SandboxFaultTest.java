@@ -11,10 +11,13 @@ import isofarm.history.step.Action;
 import isofarm.history.step.SandboxSteps;
 import isofarm.history.step.Step;
 import isofarm.sandbox.Sandbox;
+import isofarm.target.Deployment;
 import isofarm.target.Instance;
 import isofarm.target.InstancePool;
 import isofarm.target.Target;
 import isofarm.target.Targets;
+import isofarm.target.routing.RoutingDriver;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.BeforeAll;
@@ -121,6 +124,23 @@ class SandboxFaultTest {
         InstancePool pool = new InstancePool(target, 0);
         LocalReplayer replayer = new LocalReplayer(pool, 1)) {
       return replayer.runReplay(steps, ReplayMode.FRESH);
+    }
+  }
+
+  @Test
+  void memoryOfAnInstanceIncludesItsProcessesAndItsFiles() throws Exception {
+    try (Target target =
+            Targets.openTarget(
+                TestTargets.createMirrorSpec(1, TestTargets.LONG_TIMEOUT, "")
+                    .withExecution(ExecutionMode.SANDBOX),
+                directory);
+        Instance instance = target.startInstance(1)) {
+      Deployment deployment = ((RoutingDriver) instance.getDriver()).getDeployment();
+      long startBytes = deployment.measureMemoryBytes();
+      Files.write(deployment.getDataDirectory(1).resolve("table"), new byte[8 << 20]);
+
+      assertThat(startBytes).isBetween(2L << 20, 200L << 20);
+      assertThat(deployment.measureMemoryBytes() - startBytes).isBetween(8L << 20, 9L << 20);
     }
   }
 

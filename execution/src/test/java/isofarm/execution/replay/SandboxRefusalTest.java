@@ -1,6 +1,5 @@
 package isofarm.execution.replay;
 
-import isofarm.target.SandboxErrors;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -15,6 +14,7 @@ import isofarm.history.step.Action;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Step;
 import isofarm.target.Instance;
+import isofarm.target.SandboxErrors;
 import isofarm.target.Target;
 import isofarm.target.Targets;
 import java.io.IOException;

@@ -51,6 +51,11 @@ public final class ProcFiles {
         .orElseThrow(() -> new SandboxException("/proc/" + hostTid + "/status has no " + name));
   }
 
+  /** Returns the resident memory that belongs to no file. */
+  public static long readAnonymousBytes(int hostTid) {
+    return Long.parseLong(readStatusField(hostTid, "RssAnon").replace("kB", "").strip()) << 10;
+  }
+
   public static long readSignalSet(int hostTid, String name) {
     return Long.parseUnsignedLong(readStatusField(hostTid, name), 16);
   }

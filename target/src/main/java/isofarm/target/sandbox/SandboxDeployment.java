@@ -330,7 +330,7 @@ final class SandboxDeployment implements Deployment {
 
   @Override
   public long measureMemoryBytes() {
-    return 0;
+    return host.getSandbox().measureMemoryBytes();
   }
 
   @Override
