@@ -50,6 +50,7 @@ class FaultSourceTest {
     private long clockMillis;
     private final StatementSource source;
     private final int nodeCount;
+    private final boolean isSandboxed;
     private final SplittableRandom random;
     private final Map<Integer, Integer> nodesBySession = new HashMap<>();
     private final Map<Integer, SessionState> openSessions = new TreeMap<>();
@@ -76,6 +77,18 @@ class FaultSourceTest {
         long seed,
         FaultTolerance tolerance,
         String... disabledFeatures) {
+      this(/* isSandboxed= */ false, random, nodeCount, faults, seed, tolerance, disabledFeatures);
+    }
+
+    ProtocolMonitor(
+        boolean isSandboxed,
+        SplittableRandom random,
+        int nodeCount,
+        List<FaultType> faults,
+        long seed,
+        FaultTolerance tolerance,
+        String... disabledFeatures) {
+      this.isSandboxed = isSandboxed;
       this.random = random;
       this.nodeCount = nodeCount;
       Campaign campaign = SearchFixtures.createCampaign("portfolio", 0, 8_000, disabledFeatures);
@@ -200,6 +213,11 @@ class FaultSourceTest {
           .map(Release::action)
           .filter(action -> !(action instanceof Request))
           .toList();
+    }
+
+    @Override
+    public boolean isSandboxed() {
+      return isSandboxed;
     }
 
     @Override
@@ -351,6 +369,34 @@ class FaultSourceTest {
                             .peakFaultyNodeCount)
                 .max())
         .hasValue(limit);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 2", "3, 1", "3, 3", "5, 2"})
+  void sandboxedOutagesHaveLongSequencesOfFaultsWithinTheLimit(int nodeCount, int limit) {
+    int peakFaultCount = 0;
+    for (int seed = 0; seed < 4; seed++) {
+      ProtocolMonitor run =
+          new ProtocolMonitor(
+              /* isSandboxed= */ true,
+              new SplittableRandom(seed),
+              nodeCount,
+              List.of(FaultType.PAUSE, FaultType.CLOCK, FaultType.PARTITION),
+              seed,
+              new FaultTolerance(limit, false),
+              "batch");
+      assertThat(run.activeFaults).isEmpty();
+      assertThat(run.peakFaultyNodeCount).isLessThanOrEqualTo(limit);
+      int faultCount = 0;
+      for (Action action : run.listActions()) {
+        boolean endsOutage =
+            action instanceof Action.AwaitRecovery await && await.timeoutMillis() >= 60_000;
+        faultCount = endsOutage ? 0 : faultCount + (action instanceof Action.Resume || action instanceof Action.RestoreClock ? 1 : 0);
+        peakFaultCount = Math.max(peakFaultCount, faultCount);
+      }
+    }
+    // An outage over ordinary rounds has at most three faults.
+    assertThat(peakFaultCount).isGreaterThan(3);
   }
 
   @Test

@@ -1,5 +1,7 @@
 package isofarm.search.fault;
 
+import java.util.stream.Collectors;
+import java.util.Set;
 import isofarm.history.step.Action;
 import java.util.List;
 
@@ -19,6 +21,13 @@ record Fault(
   /** Returns whether this is one kill that keeps the page cache and has no output count. */
   boolean isPlainKill() {
     return starts.equals(List.of(new Action.Kill(node)));
+  }
+
+  static Set<String> listSubjects(List<Fault> faults) {
+    return faults.stream()
+        .flatMap(fault -> fault.ends().stream())
+        .map(Action::formatSubject)
+        .collect(Collectors.toSet());
   }
 
   /** What a fault does to its node, in ascending order of severity. */

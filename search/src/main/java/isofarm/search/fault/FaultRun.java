@@ -1,5 +1,6 @@
 package isofarm.search.fault;
 
+import java.util.ArrayList;
 import isofarm.config.FaultType;
 import isofarm.config.TargetSpec;
 import isofarm.execution.FaultState;
@@ -31,6 +32,12 @@ final class FaultRun {
    * The other sandboxed runs keep long intervals, for bugs that need much data or an old process.
    */
   private static final int DENSE_RUN_PERCENT = 80;
+
+  /** The other outages have the features of the workload, such as deletes and pause points. */
+  private static final int SEQUENCE_PERCENT = 65;
+
+  /** A forwarded two-phase commit crosses a link three times in each direction. */
+  private static final int TYPICAL_MESSAGE_COUNT = 3;
 
   /**
    * Whether the outages follow each other closely. In virtual time their waits are nearly free, so
@@ -105,6 +112,60 @@ final class FaultRun {
    */
   FaultType chooseFirstType(FaultType drawnType) {
     return requiredType == null ? drawnType : requiredType;
+  }
+
+  /** Draws one of {@code candidates}, unless this is an outage's first fault and a type is due. */
+  FaultKind drawKind(List<FaultKind> candidates, boolean isFirst, SeededRandom faultRandom) {
+    FaultKind drawn =
+        candidates.get(
+            faultRandom.drawWeightedIndex(
+                candidates.stream().mapToInt(FaultKind::getWeight).toArray()));
+    return isFirst && requiredType != null ? kinds.get(types.indexOf(requiredType)) : drawn;
+  }
+
+  /** Draws faults that start together on {@code node}. See {@link FaultSite} for the parameters. */
+  List<Fault> drawFaults(
+      FaultKind kind,
+      int node,
+      Set<Integer> faultyNodes,
+      boolean precedesCommits,
+      Map<List<Integer>, Integer> commitMessageCounts,
+      SeededRandom faultRandom) {
+    List<Integer> peers = new ArrayList<>(load.nodes);
+    peers.remove(Integer.valueOf(node));
+    faultRandom.shuffleElements(peers);
+    // The caller may discard this draw, so the node is not yet faulty.
+    int faultyCount = faultyNodes.size() + (faultyNodes.contains(node) ? 0 : 1);
+    List<Integer> sparePeers =
+        peers.stream()
+            .filter(load.listNodesBelow(Fault.Effect.SUSPENDED)::contains)
+            .limit(maxFaultyNodeCount - faultyCount)
+            .toList();
+    return kind.drawFaults(
+        new FaultSite(
+            node,
+            peers,
+            sparePeers,
+            precedesCommits,
+            commitMessageCounts,
+            restartsSplitNodes,
+            state.isSandboxed()),
+        faultRandom);
+  }
+
+  /** Returns whether the next outage is a {@link FaultSequence}, which needs measured timeouts. */
+  boolean drawSequence(SeededRandom faultRandom) {
+    return isDense
+        && load.nodes.size() > 1
+        && (timer.getMeasuredTimeouts() != null || load.nodes.size() == 2)
+        && faultRandom.drawChance(SEQUENCE_PERCENT);
+  }
+
+  /** Returns message counts for a commit that was not measured. */
+  Map<List<Integer>, Integer> estimateMessageCounts() {
+    Map<List<Integer>, Integer> counts = countMessages();
+    counts.replaceAll((link, count) -> TYPICAL_MESSAGE_COUNT);
+    return counts;
   }
 
   int getLeaderOr(int node) {

@@ -128,9 +128,16 @@ public final class FaultSource implements StatementSource {
     OutageSettings outageSettings = OutageSettings.drawSettings(settings, faultRandom);
     Supplier<List<String>> writtenKeys;
     boolean isDiskOutage = faultRun.drawDiskOutage(faultRandom);
+    boolean isSequence = !isDiskOutage && faultRun.drawSequence(faultRandom);
     if (isDiskOutage) {
       new DiskOutage(faultRun, outageSettings, probes, faultRandom).addInstructions();
       writtenKeys = probes::getKeys;
+    } else if (isSequence) {
+      ShortTransactions transactions =
+          new ShortTransactions(
+              faultRun, campaign.isolation(), settings, sideRounds::createKey, random);
+      new FaultSequence(faultRun, transactions, faultRandom).addInstructions();
+      writtenKeys = transactions::getKeys;
     } else {
       Outage outage = new Outage(faultRun, outageSettings, probes, faultRandom);
       outage.addInstructions();
@@ -141,7 +148,9 @@ public final class FaultSource implements StatementSource {
     faultRun.addLeader();
     load.addCompletion();
     script.addInstruction(() -> addAudit(writtenKeys.get()));
-    if (faultRun.isDense) {
+    if (isSequence) {
+      return true;
+    } else if (faultRun.isDense) {
       script.addLoop(
           random.drawPareto(MIN_DENSE_INTERVAL_STEP_COUNT, FAULTLESS_STEP_COUNT),
           load::advanceMain);

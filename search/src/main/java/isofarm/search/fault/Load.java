@@ -88,6 +88,13 @@ final class Load {
             .toList();
   }
 
+  void recordFaultStart(Fault fault) {
+    activeFaults.add(fault);
+    if (fault.effect() == Fault.Effect.DOWN) {
+      connections.recordKill(fault.node());
+    }
+  }
+
   /** Returns whether the active faults let a majority elect a leader and commit. */
   boolean hasWorkingMajority() {
     return 2 * listNodesBelow(Fault.Effect.ISOLATED).size() > nodes.size()

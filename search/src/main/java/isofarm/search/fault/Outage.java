@@ -340,31 +340,12 @@ final class Outage {
   }
 
   private List<Fault> drawFaults(int node, Map<List<Integer>, Integer> commitMessageCounts) {
-    List<Integer> peers = new ArrayList<>(load.nodes);
-    peers.remove(Integer.valueOf(node));
-    faultRandom.shuffleElements(peers);
-    // The caller may discard this draw, so the node is not yet faulty.
-    int faultyCount = faultyNodes.size() + (faultyNodes.contains(node) ? 0 : 1);
-    List<Integer> sparePeers =
-        peers.stream()
-            .filter(load.listNodesBelow(Fault.Effect.SUSPENDED)::contains)
-            .limit(run.maxFaultyNodeCount - faultyCount)
-            .toList();
-    FaultType type =
-        run.types.get(
-            faultRandom.drawWeightedIndex(
-                run.kinds.stream().mapToInt(FaultKind::getWeight).toArray()));
-    FaultKind kind =
-        run.kinds.get(run.types.indexOf(startedCount == 0 ? run.chooseFirstType(type) : type));
-    return kind.drawFaults(
-        new FaultSite(
-            node,
-            peers,
-            sparePeers,
-            startedCount == 0 && !heldRounds.isEmpty() && !needsMeasurement,
-            commitMessageCounts,
-            run.restartsSplitNodes,
-            timer.isSandboxed()),
+    return run.drawFaults(
+        run.drawKind(run.kinds, startedCount == 0, faultRandom),
+        node,
+        faultyNodes,
+        startedCount == 0 && !heldRounds.isEmpty() && !needsMeasurement,
+        commitMessageCounts,
         faultRandom);
   }
 
@@ -376,13 +357,7 @@ final class Outage {
         probesByFault.put(fault, probes.addVisibilityProbeStart(fault.node()));
       }
       fault.starts().forEach(script::addAction);
-      script.addInstruction(
-          () -> {
-            load.activeFaults.add(fault);
-            if (fault.effect() == Fault.Effect.DOWN) {
-              load.connections.recordKill(fault.node());
-            }
-          });
+      script.addInstruction(() -> load.recordFaultStart(fault));
     }
     script.addInstruction(timer::recordFaultStart);
   }
@@ -447,7 +422,7 @@ final class Outage {
             .filter(
                 node -> faultyNodes.contains(node) || faultyNodes.size() < run.maxFaultyNodeCount)
             .toList();
-    Set<String> activeSubjects = listSubjects(load.activeFaults);
+    Set<String> activeSubjects = Fault.listSubjects(load.activeFaults);
     for (int attempt = 0; attempt < run.kinds.size() && !candidates.isEmpty(); attempt++) {
       int leader = run.getLeaderOr(0);
       int node =
@@ -455,7 +430,7 @@ final class Outage {
               ? leader
               : random.drawElement(candidates);
       List<Fault> faults = drawFaults(node, Map.of());
-      if (Collections.disjoint(activeSubjects, listSubjects(faults))) {
+      if (Collections.disjoint(activeSubjects, Fault.listSubjects(faults))) {
         addTasks(node);
         addFaultStarts(faults);
         script.addInstruction(this::addInterval);
@@ -463,13 +438,6 @@ final class Outage {
       }
     }
     addFaultEnd();
-  }
-
-  private static Set<String> listSubjects(List<Fault> faults) {
-    return faults.stream()
-        .flatMap(fault -> fault.ends().stream())
-        .map(Action::formatSubject)
-        .collect(Collectors.toSet());
   }
 
   /**
@@ -512,7 +480,7 @@ final class Outage {
                     /* needsAllPeers= */ true,
                     /* isSandboxed= */ true),
                 random);
-        if (Collections.disjoint(listSubjects(load.activeFaults), listSubjects(faults))) {
+        if (Collections.disjoint(Fault.listSubjects(load.activeFaults), Fault.listSubjects(faults))) {
           addFaultStarts(faults);
         }
       }

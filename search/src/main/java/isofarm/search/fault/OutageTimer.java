@@ -145,6 +145,11 @@ final class OutageTimer {
         });
   }
 
+  /** Waits for a part of a failover, in which a leader sends several heartbeats. */
+  void addHeartbeatWait() {
+    addSleepUntil(getTimeouts().failoverMillis() / 4);
+  }
+
   boolean isSandboxed() {
     return state.isSandboxed();
   }

@@ -116,6 +116,10 @@ final class Probes {
   }
 
   private Request createRead(String key) {
+    return createRead(key, settings, random);
+  }
+
+  static Request createRead(String key, Settings settings, SeededRandom random) {
     return random.drawChance(settings.getValue(Parameter.SCANS) / 2)
         ? new Request(Verb.SCAN, key, key + "!")
         : new Request(Verb.GET, key, "");

@@ -1,0 +1,183 @@
+package isofarm.search.fault;
+
+import isofarm.config.FaultType;
+import java.util.stream.Stream;
+import isofarm.history.step.Action;
+import isofarm.search.swarm.SeededRandom;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * An outage of a sandboxed cluster with many faults and few statements. Most bugs of replication
+ * need a particular order of faults, and then any commit shows them (journal/fault-sequences.md).
+ * Each start or end of a fault is followed by a few {@link ShortTransactions}, and at times a wait.
+ */
+final class FaultSequence {
+  private static final int MIN_FAULT_COUNT = 2;
+  private static final int MAX_FAULT_COUNT = 6;
+
+  /** By the number of active faults, the probability that the next change starts another. */
+  private static final int[] START_PERCENTS = {100, 45, 20, 0};
+
+  /** A second fault on one node interrupts its recovery from the first. */
+  private static final int SAME_NODE_PERCENT = 35;
+
+  /** A restart costs as much as several other faults, so only some sequences have any. */
+  private static final int RESTART_PERCENT = 40;
+
+  private static final int LEADER_PERCENT = 35;
+  private static final int ACKNOWLEDGED_COMMIT_PERCENT = 60;
+  private static final int INTERRUPTED_COMMIT_PERCENT = 50;
+  private static final int MAX_INTERRUPTED_COUNT = 4;
+  private static final int DEFERRED_KILL_PERCENT = 35;
+
+  /** The messages and file changes of one commit on one node. */
+  private static final int MAX_OUTPUT_COUNT = 8;
+
+  /** Which of the target's timers expire before the next change. */
+  private enum Wait {
+    NONE,
+    HEARTBEAT,
+    FAILOVER,
+    ALL_TIMEOUTS
+  }
+
+  private static final int[] WAIT_WEIGHTS_AFTER_START = {35, 10, 40, 15};
+  private static final int[] WAIT_WEIGHTS_AFTER_END = {45, 25, 30, 0};
+
+  private final FaultRun run;
+  private final Load load;
+  private final Script script;
+  private final OutageTimer timer;
+  private final ShortTransactions transactions;
+  private final SeededRandom random;
+  private final List<FaultKind> kinds;
+
+  /** A node stays faulty until the outage has ended, since it may not have caught up. */
+  private final Set<Integer> faultyNodes = new TreeSet<>();
+
+  private int remainingFaultCount;
+  private int latestNode;
+
+  FaultSequence(FaultRun run, ShortTransactions transactions, SeededRandom random) {
+    this.run = run;
+    this.transactions = transactions;
+    this.random = random;
+    load = run.load;
+    script = load.script;
+    timer = run.timer;
+    List<FaultKind> cheapKinds =
+        run.types.stream()
+            .filter(type -> type != FaultType.KILL && !type.dropsUnsyncedData())
+            .map(type -> run.kinds.get(run.types.indexOf(type)))
+            .toList();
+    kinds = cheapKinds.isEmpty() || random.drawChance(RESTART_PERCENT) ? run.kinds : cheapKinds;
+    remainingFaultCount = random.drawInteger(MIN_FAULT_COUNT, MAX_FAULT_COUNT);
+  }
+
+  void addInstructions() {
+    script.addLoop(this::addChange);
+  }
+
+  /** Starts or ends a fault, and returns false instead if the outage has ended. */
+  private boolean addChange() {
+    int activeCount = Math.min(load.activeFaults.size(), START_PERCENTS.length - 1);
+    Optional<Integer> node =
+        remainingFaultCount > 0 && random.drawChance(START_PERCENTS[activeCount])
+            ? drawNode()
+            : Optional.empty();
+    if (node.isPresent()) {
+      addStart(node.get());
+    } else if (activeCount > 0) {
+      addEnd(random.drawElement(load.activeFaults));
+    }
+    return node.isPresent() || activeCount > 0;
+  }
+
+  private Optional<Integer> drawNode() {
+    List<Integer> candidates =
+        load.listNodesBelow(Fault.Effect.DOWN).stream()
+            .filter(
+                node -> faultyNodes.contains(node) || faultyNodes.size() < run.maxFaultyNodeCount)
+            .toList();
+    if (candidates.contains(latestNode) && random.drawChance(SAME_NODE_PERCENT)) {
+      return Optional.of(latestNode);
+    } else if (candidates.contains(run.getLeaderOr(0)) && random.drawChance(LEADER_PERCENT)) {
+      return Optional.of(run.getLeaderOr(0));
+    }
+    return candidates.isEmpty() ? Optional.empty() : Optional.of(random.drawElement(candidates));
+  }
+
+  private void addStart(int node) {
+    boolean interruptsCommit = random.drawChance(INTERRUPTED_COMMIT_PERCENT);
+    List<Fault> faults =
+        run.drawFaults(run.drawKind(kinds, faultyNodes.isEmpty(), random), node, faultyNodes, interruptsCommit, run.estimateMessageCounts(), random);
+    remainingFaultCount--;
+    if (!Collections.disjoint(Fault.listSubjects(load.activeFaults), Fault.listSubjects(faults))) {
+      return;
+    }
+    latestNode = node;
+    faults.forEach(fault -> faultyNodes.add(fault.node()));
+    List<Runnable> commits =
+        Stream.generate(transactions::addOpenWrite)
+            .limit(interruptsCommit ? random.drawInteger(1, MAX_INTERRUPTED_COUNT) : 0)
+            .toList();
+    transactions.addTask(node);
+    if (random.drawChance(ACKNOWLEDGED_COMMIT_PERCENT)) {
+      transactions.addWrite(load.drawHealthyNode());
+    }
+    List<Action> starts = new ArrayList<>();
+    faults.forEach(fault -> starts.addAll(fault.starts()));
+    if (interruptsCommit && faults.get(0).isPlainKill() && random.drawChance(DEFERRED_KILL_PERCENT)) {
+      // The node counts as down from here on, and its start completes the kill.
+      starts.remove(0);
+      script.addAction(
+          new Action.Kill(node, /* losesPower= */ false, random.drawLogUniform(1, MAX_OUTPUT_COUNT)));
+      commits.forEach(Runnable::run);
+    }
+    starts.forEach(script::addAction);
+    script.addInstruction(() -> faults.forEach(load::recordFaultStart));
+    script.addInstruction(timer::recordFaultStart);
+    commits.forEach(Runnable::run);
+    faults.forEach(fault -> fault.changes().forEach(script::addAction));
+    script.addInstruction(() -> addInterval(WAIT_WEIGHTS_AFTER_START));
+  }
+
+  private void addEnd(Fault fault) {
+    latestNode = fault.node();
+    load.nodes.forEach(transactions::addTask);
+    script.addInstruction(() -> load.activeFaults.remove(fault));
+    fault.ends().forEach(script::addAction);
+    script.addInstruction(timer::recordFaultStart);
+    script.addInstruction(() -> addInterval(WAIT_WEIGHTS_AFTER_END));
+  }
+
+  private void addInterval(int[] waitWeights) {
+    if (2 * load.listNodesBelow(Fault.Effect.DOWN).size() <= load.nodes.size()) {
+      return;
+    }
+    addTransactions(1);
+    Wait wait = Wait.values()[random.drawWeightedIndex(waitWeights)];
+    if (wait == Wait.HEARTBEAT) {
+      timer.addHeartbeatWait();
+    } else if (wait != Wait.NONE) {
+      timer.addFailoverWait(() -> run.addLeaderChange(faultyNodes));
+      addTransactions(3);
+    }
+    if (wait == Wait.ALL_TIMEOUTS) {
+      timer.addTimeoutWait(random);
+      addTransactions(1);
+    }
+  }
+
+  private void addTransactions(int maxWriteCount) {
+    load.addProgramSteps();
+    script.addInstruction(transactions::addReads);
+    script.addInstruction(() -> transactions.addWrites(maxWriteCount, latestNode));
+    timer.addElapsedTime();
+  }
+}
