@@ -391,7 +391,13 @@ class FaultSourceTest {
       for (Action action : run.listActions()) {
         boolean endsOutage =
             action instanceof Action.AwaitRecovery await && await.timeoutMillis() >= 60_000;
-        faultCount = endsOutage ? 0 : faultCount + (action instanceof Action.Resume || action instanceof Action.RestoreClock ? 1 : 0);
+        faultCount =
+            endsOutage
+                ? 0
+                : faultCount
+                    + (action instanceof Action.Resume || action instanceof Action.RestoreClock
+                        ? 1
+                        : 0);
         peakFaultCount = Math.max(peakFaultCount, faultCount);
       }
     }

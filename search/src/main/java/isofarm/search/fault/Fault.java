@@ -1,9 +1,10 @@
 package isofarm.search.fault;
 
-import java.util.stream.Collectors;
-import java.util.Set;
 import isofarm.history.step.Action;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * The steps of one fault.
@@ -25,7 +26,7 @@ record Fault(
 
   static Set<String> listSubjects(List<Fault> faults) {
     return faults.stream()
-        .flatMap(fault -> fault.ends().stream())
+        .flatMap(fault -> Stream.concat(fault.changes().stream(), fault.ends().stream()))
         .map(Action::formatSubject)
         .collect(Collectors.toSet());
   }

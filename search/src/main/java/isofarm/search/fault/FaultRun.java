@@ -1,6 +1,5 @@
 package isofarm.search.fault;
 
-import java.util.ArrayList;
 import isofarm.config.FaultType;
 import isofarm.config.TargetSpec;
 import isofarm.execution.FaultState;

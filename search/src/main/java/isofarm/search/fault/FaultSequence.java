@@ -1,7 +1,6 @@
 package isofarm.search.fault;
 
 import isofarm.config.FaultType;
-import java.util.stream.Stream;
 import isofarm.history.step.Action;
 import isofarm.search.swarm.SeededRandom;
 import java.util.ArrayList;
@@ -10,6 +9,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /**
  * An outage of a sandboxed cluster with many faults and few statements. Most bugs of replication
@@ -115,7 +115,13 @@ final class FaultSequence {
   private void addStart(int node) {
     boolean interruptsCommit = random.drawChance(INTERRUPTED_COMMIT_PERCENT);
     List<Fault> faults =
-        run.drawFaults(run.drawKind(kinds, faultyNodes.isEmpty(), random), node, faultyNodes, interruptsCommit, run.estimateMessageCounts(), random);
+        run.drawFaults(
+            run.drawKind(kinds, faultyNodes.isEmpty(), random),
+            node,
+            faultyNodes,
+            interruptsCommit,
+            run.estimateMessageCounts(),
+            random);
     remainingFaultCount--;
     if (!Collections.disjoint(Fault.listSubjects(load.activeFaults), Fault.listSubjects(faults))) {
       return;
@@ -132,11 +138,14 @@ final class FaultSequence {
     }
     List<Action> starts = new ArrayList<>();
     faults.forEach(fault -> starts.addAll(fault.starts()));
-    if (interruptsCommit && faults.get(0).isPlainKill() && random.drawChance(DEFERRED_KILL_PERCENT)) {
+    if (interruptsCommit
+        && faults.get(0).isPlainKill()
+        && random.drawChance(DEFERRED_KILL_PERCENT)) {
       // The node counts as down from here on, and its start completes the kill.
       starts.remove(0);
       script.addAction(
-          new Action.Kill(node, /* losesPower= */ false, random.drawLogUniform(1, MAX_OUTPUT_COUNT)));
+          new Action.Kill(
+              node, /* losesPower= */ false, random.drawLogUniform(1, MAX_OUTPUT_COUNT)));
       commits.forEach(Runnable::run);
     }
     starts.forEach(script::addAction);

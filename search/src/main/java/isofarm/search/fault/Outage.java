@@ -1,6 +1,5 @@
 package isofarm.search.fault;
 
-import isofarm.config.FaultType;
 import isofarm.execution.Release;
 import isofarm.history.step.Action;
 import isofarm.history.step.Request;
@@ -22,7 +21,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.IntSupplier;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -480,7 +478,8 @@ final class Outage {
                     /* needsAllPeers= */ true,
                     /* isSandboxed= */ true),
                 random);
-        if (Collections.disjoint(Fault.listSubjects(load.activeFaults), Fault.listSubjects(faults))) {
+        if (Collections.disjoint(
+            Fault.listSubjects(load.activeFaults), Fault.listSubjects(faults))) {
           addFaultStarts(faults);
         }
       }

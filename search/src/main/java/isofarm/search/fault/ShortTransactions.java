@@ -77,7 +77,9 @@ final class ShortTransactions {
     }
   }
 
-  /** Adds up to {@code maxCount} writes, each of which {@code suspectNode} then reads if it is live. */
+  /**
+   * Adds up to {@code maxCount} writes, each of which {@code suspectNode} then reads if it is live.
+   */
   void addWrites(int maxCount, int suspectNode) {
     List<Integer> liveNodes = load.listNodesBelow(Fault.Effect.DOWN);
     for (int count = random.drawInteger(maxCount / 2, maxCount); count > 0; count--) {
