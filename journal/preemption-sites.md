@@ -18,9 +18,6 @@ sites inside the target's code, whose observation does not change the execution.
 | lines and inlined frames | `addr2line`, or else the symbols | It reads DWARF and finds separate debug files. |
 | priorities | under half of the seeds, a thread keeps one scheduling delay of up to 500 µs | That acts as PCT's priority, and bounds a thread's starvation. |
 
-Priorities changed what the tests of single hits observe: a thread that is suspended in an unlock can be overtaken by the one that it wakes, so two hits lose
-the update instead of one. Those tests now use a seed without priorities, with unchanged assertions.
-
 ## Costs
 
 Stops per statement, from `PreemptionBenchmark` on one core of a loaded machine. A stop cost 24 µs at best, against 16 µs in C. Each target had the same trace
@@ -37,7 +34,14 @@ hash with and without armed points that never suspend. `GOMAXPROCS=4` adds 33 to
 
 ## Not measured
 
-The gain of each kind of site, and of the priorities, by itself; the JVM races of the yardstick; the known races of PostgreSQL and SQLite; Rust programs and JNI
-libraries. No test of single hits runs under priorities. A JVM's locations have one frame, and its array accesses and the JDK's own code are no sites.
+The gain of each kind of site, and of the priorities, by itself; the JVM races of the yardstick; the known races of PostgreSQL and SQLite; JNI
+libraries. A JVM's locations have one frame, and its array accesses and the JDK's own code are no sites.
 
-A breakpoint is inserted after a comparison of one byte, so a library that replaces an unloaded one at the same address could be patched wrongly. No test shows that yet.
+## Replaced code, and class loaders
+
+The sandbox does not trace `munmap`, so a binary's address can hold anything later. Comparing one byte before each breakpoint corrupted a buffer of lock prefixes
+in a test, so 32 bytes are compared now. Reading `/proc/PID/maps` at each arming would be exact, but costs a read for every statement. Code that moves to
+anonymous memory keeps its breakpoints, so a binary stays known while its first bytes are at its address.
+
+A class loader of OSGi cannot see the agent, but must leave `java.*` to the boot loader. Its classes call a copy named `java.isofarm.JavaAgent`. The copy joins the
+boot class path only when such a loader appears, because that ends the sharing of application classes.

@@ -103,6 +103,33 @@ CASE(library) {
   usleep(1000);
   ((void (*)(void))dlsym(dlopen(LIBRARY, RTLD_NOW), "run_in_library"))();
 }
+
+/* Exits with 1 if data changes that lies where the library was, and equals its lock prefixes. */
+CASE(unloaded_library) {
+  void *library = dlopen(LIBRARY, RTLD_NOW);
+  Dl_info info;
+  dladdr(dlsym(library, "run_in_library"), &info);
+  size_t size = ((char *)dlsym(library, "run_in_library") - (char *)info.dli_fbase | 4095) + 1;
+  usleep(1000);
+  dlclose(library);
+  unsigned char *data = mmap(info.dli_fbase, size, PROT_READ | PROT_WRITE,
+                             MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED_NOREPLACE, -1, 0);
+  memset(data, 0xf0, size);
+  usleep(100000);
+  exit(memchr(data, 0xcc, size) != NULL);
+}
+
+/* Moves its code to anonymous memory, as a server does to use huge pages. */
+CASE(remapped_code) {
+  extern char _init[], etext[];
+  char *start = (char *)((long)_init & -4096);
+  size_t size = (etext - start | 4095) + 1;
+  usleep(1000);
+  void *copy = mmap(NULL, size, PROT_READ | PROT_WRITE | PROT_EXEC, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  mremap(memcpy(copy, start, size), size, size, MREMAP_MAYMOVE | MREMAP_FIXED, start);
+  dlopen(LIBRARY, RTLD_NOW);
+  run_processes(increment_with_atomic);
+}
 #endif
 
 static void *protected_page;

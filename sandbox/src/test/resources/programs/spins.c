@@ -3,9 +3,10 @@
 #include <x86intrin.h>
 
 static volatile int flag;
+static int delay_micros = 2000;
 
 static void *set_flag(void *unused) {
-  usleep(2000);
+  usleep(delay_micros);
   flag = 1;
   return NULL;
 }
@@ -40,6 +41,19 @@ SPIN_CASE(generated_loop, spin_in_generated_code())
 /* The value stays odd, and does not repeat for 2^62 iterations. */
 CASE(endless_computation) {
   for (unsigned long value = 1; value != 0; value = value * 6364136223846793005 + 2) continue;
+}
+
+/* Ends after ITERATION_COUNT iterations. */
+CASE(counted_computation) {
+  unsigned long count = strtoul(getenv("ITERATION_COUNT"), NULL, 10);
+  for (unsigned long index = 0; index < count; index++) __asm__ volatile("" : "+r"(index));
+}
+
+CASE(long_counting_loop) {
+  delay_micros = 3000000;
+  start_thread(set_flag, NULL);
+  for (unsigned long value = 1; !flag; value = value * 6364136223846793005 + 2) __asm__ volatile("" : "+r"(value));
+  SHOW(flag);
 }
 
 CASE(endless_wait) {

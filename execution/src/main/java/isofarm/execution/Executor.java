@@ -79,7 +79,11 @@ public final class Executor {
   private int sanitizerReportCount;
 
   private boolean isFinished;
-  private boolean hasWatchdogExit;
+  private boolean hasDeliberateExit;
+
+  /** The crash that ended the run after a long suspension, and so may be a watchdog's exit. */
+  private TargetFailure.@Nullable Crash delayedCrash;
+
   private @Nullable TargetFailure terminalFailure;
 
   public Executor(Instance instance, StatementSource source) {
@@ -169,12 +173,29 @@ public final class Executor {
     instance.checkInterruptions();
     if (exception.getFailure() instanceof TargetFailure.Crash crash) {
       errorReplies.removeClosedConnections();
-      hasWatchdogExit =
-          (preemptions != null && preemptions.explainsCrash(crash))
-              || (faults != null && faults.explainsCrash(crash));
+      hasDeliberateExit = faults != null && faults.explainsCrash(crash);
+      if (!hasDeliberateExit && preemptions != null && preemptions.mayExplainCrash(crash)) {
+        delayedCrash = crash;
+      }
     }
-    terminalFailure = hasWatchdogExit ? null : exception.getFailure();
+    terminalFailure = hasDeliberateExit || delayedCrash != null ? null : exception.getFailure();
     isFinished = true;
+  }
+
+  /** Returns the crash that is no failure until {@link #confirmDelayedCrash}, if there is one. */
+  public TargetFailure.@Nullable Crash getDelayedCrash() {
+    return delayedCrash;
+  }
+
+  public void confirmDelayedCrash() {
+    terminalFailure = delayedCrash;
+  }
+
+  /** Ends each suspension so early that no crash is a delayed one. */
+  public void shortenSuspensions() {
+    if (preemptions != null) {
+      preemptions.shortenSuspensions();
+    }
   }
 
   /** Times later races with the returned timer. Without it, their requests are sent at once. */
@@ -366,7 +387,7 @@ public final class Executor {
 
   /** Returns whether a failure or a watchdog ended the run, so that the instance is unusable. */
   public boolean hasTerminalFailure() {
-    return terminalFailure != null || hasWatchdogExit;
+    return terminalFailure != null || hasDeliberateExit || delayedCrash != null;
   }
 
   /** Returns whether the run ended in a batch, of whose steps any prefix may have executed. */
@@ -524,9 +545,6 @@ public final class Executor {
     } else if (action instanceof Action.Disconnect) {
       sessions.closeSession(sessions.getSession(session));
     } else if (faults != null) {
-      if (preemptions != null) {
-        preemptions.forgetKilledThreads();
-      }
       faults.executeAction(stepIndex, session, action);
     } else if (action instanceof Action.Connect connect && connect.node() == 1) {
       driver.openSession(session);

@@ -16,7 +16,6 @@ import isofarm.target.routing.RoutingDriver;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -39,7 +38,7 @@ final class Preemptions implements ThreadControl {
   /** Even a statement that waits behind several suspensions stays within its timeout. */
   private static final int TIMEOUT_TO_DURATION_RATIO = 8;
 
-  /** After this delay behind a suspended thread, a target may fail a statement with most texts. */
+  /** After this delay behind a suspended thread, a target may fail a statement, or exit. */
   private static final long LONG_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private static final Pattern TIMEOUT_TEXT =
@@ -49,22 +48,18 @@ final class Preemptions implements ThreadControl {
   private static final Pattern DEFECT_TEXT =
       Pattern.compile("(?i)corrupt|checksum|no such file|bad file|assert|null ?pointer|panic");
 
-  private static final Pattern WATCHDOG_TEXT = Pattern.compile("(?i)watchdog|deadlock|stall|stuck");
-
-  /** SIGILL, SIGBUS, SIGFPE and SIGSEGV, with which no watchdog ends a process. */
-  private static final Pattern FAULT_SIGNAL_TEXT = Pattern.compile("\\(signal (4|7|8|11)\\)");
+  /** SIGBUS, SIGFPE and SIGSEGV, with which no watchdog ends a process. */
+  private static final Pattern FAULT_SIGNAL_TEXT = Pattern.compile("\\(signal (7|8|11)\\)");
 
   private final Preemptor preemptor;
   private final TargetClock clock;
-  private final Duration maxDuration;
+  private Duration maxDuration;
   private final Map<Integer, Preemption> preemptionsById = new TreeMap<>();
 
   /** Those that were armed for the current step. */
   private final List<Preemption> armed = new ArrayList<>();
 
-  /** Has the threads that are suspended, or whose process has exited since the latest fault. */
-  private final Map<Preemption, Long> startNanosBySuspension = new HashMap<>();
-
+  private boolean hasLongSuspension;
   private boolean awaitsLocation;
 
   /** The latest time at which a thread may have been suspended. */
@@ -153,8 +148,6 @@ final class Preemptions implements ThreadControl {
     for (Preemption preemption : armed) {
       if (preemption.getState() == State.ARMED) {
         preemption.endPreemption();
-      } else if (preemption.getState() == State.SUSPENDED) {
-        startNanosBySuspension.put(preemption, clock.getNanos());
       }
     }
     armed.clear();
@@ -180,31 +173,25 @@ final class Preemptions implements ThreadControl {
       suspendedNanos = clock.getNanos();
     }
     preemption.endPreemption();
-    if (preemption.getState() != State.KILLED) {
-      startNanosBySuspension.remove(preemption);
-    }
+    hasLongSuspension |= isLong(preemption);
   }
 
-  /** A thread that a fault has killed explains no crash of the restarted target. */
-  void forgetKilledThreads() {
-    startNanosBySuspension.keySet().removeIf(each -> each.getState() == State.KILLED);
+  private static boolean isLong(Preemption preemption) {
+    return preemption.getDuration() > LONG_DELAY_NANOS;
   }
 
-  /** Returns whether a watchdog can have ended the target, because a thread stayed suspended. */
-  boolean explainsCrash(TargetFailure.Crash crash) {
-    String cause = crash.cause();
-    boolean namesDefect =
-        crash.hasSanitizerReport()
-            || FAULT_SIGNAL_TEXT.matcher(cause).find()
-            || (DEFECT_TEXT.matcher(cause).find()
-                && !WATCHDOG_TEXT.matcher(cause).find()
-                && !TIMEOUT_TEXT.matcher(cause).find());
-    return !namesDefect
-        && startNanosBySuspension.entrySet().stream()
-            .anyMatch(
-                entry ->
-                    entry.getKey().getState() == State.KILLED
-                        && clock.getNanos() - entry.getValue() >= LONG_DELAY_NANOS);
+  /** Ends each later suspension before a watchdog can notice it. */
+  void shortenSuspensions() {
+    maxDuration = Collections.min(List.of(maxDuration, Duration.ofNanos(LONG_DELAY_NANOS)));
+  }
+
+  /**
+   * Returns whether a watchdog can have ended the target, because a thread was suspended for long.
+   */
+  boolean mayExplainCrash(TargetFailure.Crash crash) {
+    return (hasLongSuspension || preemptionsById.values().stream().anyMatch(Preemptions::isLong))
+        && !crash.hasSanitizerReport()
+        && !FAULT_SIGNAL_TEXT.matcher(crash.cause()).find();
   }
 
   /** Returns whether {@code reply} is an error that the delay of a suspension can have caused. */

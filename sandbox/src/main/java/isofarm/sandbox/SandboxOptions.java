@@ -1,6 +1,7 @@
 package isofarm.sandbox;
 
 import isofarm.sandbox.namespace.PrivateMounts;
+import isofarm.sandbox.spin.EndlessLoops;
 import isofarm.sandbox.spin.YieldPoint;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -30,7 +31,8 @@ public record SandboxOptions(
     Set<YieldPoint> yieldPoints,
     Map<Path, Path> mounts,
     boolean usesHardwareTraps,
-    @Nullable Path traceFile) {
+    @Nullable Path traceFile,
+    EndlessLoops endlessLoops) {
   public SandboxOptions {
     if (cpuCount < 1 || cpuCount > Long.SIZE) {
       throw new IllegalArgumentException("cpuCount must be from 1 to 64, but is " + cpuCount);
@@ -46,25 +48,28 @@ public record SandboxOptions(
   }
 
   public static SandboxOptions ofSeed(long seed) {
-    return new SandboxOptions(seed, 1, Set.of(), Map.of(), false, null);
+    return new SandboxOptions(seed, 1, Set.of(), Map.of(), false, null, EndlessLoops.UNTESTED);
   }
 
   public SandboxOptions withCpuCount(int cpuCount) {
-    return new SandboxOptions(seed, cpuCount, yieldPoints, mounts, usesHardwareTraps, traceFile);
+    return new SandboxOptions(
+        seed, cpuCount, yieldPoints, mounts, usesHardwareTraps, traceFile, endlessLoops);
   }
 
   /** Adds {@code points} to the yield points. */
   public SandboxOptions withYieldPoints(Set<YieldPoint> points) {
     Set<YieldPoint> union = new HashSet<>(yieldPoints);
     union.addAll(points);
-    return new SandboxOptions(seed, cpuCount, union, mounts, usesHardwareTraps, traceFile);
+    return new SandboxOptions(
+        seed, cpuCount, union, mounts, usesHardwareTraps, traceFile, endlessLoops);
   }
 
   /** Shows the host's file or directory {@code hostPath} at {@code guestPath}. */
   public SandboxOptions withMount(Path hostPath, Path guestPath) {
     Map<Path, Path> union = new HashMap<>(mounts);
     union.put(guestPath.normalize(), hostPath.toAbsolutePath());
-    return new SandboxOptions(seed, cpuCount, yieldPoints, union, usesHardwareTraps, traceFile);
+    return new SandboxOptions(
+        seed, cpuCount, yieldPoints, union, usesHardwareTraps, traceFile, endlessLoops);
   }
 
   /** Keeps those of {@code hostPaths} visible that a private directory would hide. */
@@ -80,10 +85,16 @@ public record SandboxOptions(
   }
 
   public SandboxOptions withHardwareTraps() {
-    return new SandboxOptions(seed, cpuCount, yieldPoints, mounts, true, traceFile);
+    return new SandboxOptions(seed, cpuCount, yieldPoints, mounts, true, traceFile, endlessLoops);
+  }
+
+  public SandboxOptions withEndlessLoops(EndlessLoops loops) {
+    return new SandboxOptions(
+        seed, cpuCount, yieldPoints, mounts, usesHardwareTraps, traceFile, loops);
   }
 
   public SandboxOptions withTraceFile(Path traceFile) {
-    return new SandboxOptions(seed, cpuCount, yieldPoints, mounts, usesHardwareTraps, traceFile);
+    return new SandboxOptions(
+        seed, cpuCount, yieldPoints, mounts, usesHardwareTraps, traceFile, endlessLoops);
   }
 }

@@ -31,6 +31,7 @@ import isofarm.sandbox.preempt.Locations;
 import isofarm.sandbox.preempt.Preemptions;
 import isofarm.sandbox.preempt.SiteTraps;
 import isofarm.sandbox.spin.Breakpoints;
+import isofarm.sandbox.spin.EndlessLoops;
 import isofarm.sandbox.spin.SpinDetector;
 import isofarm.sandbox.time.VirtualClock;
 import java.io.IOException;
@@ -56,6 +57,7 @@ final class Supervisor implements AutoCloseable {
   private final SiteTraps siteTraps;
   private final CallDispatcher dispatcher;
   private final SpinDetector spinDetector;
+  private final EndlessLoops endlessLoops;
   private final InstructionTraps instructionTraps;
   private final BooleanSupplier isCancelled;
 
@@ -66,6 +68,7 @@ final class Supervisor implements AutoCloseable {
 
   Supervisor(SandboxOptions options, BooleanSupplier isCancelled) throws IOException {
     this.isCancelled = isCancelled;
+    endlessLoops = options.endlessLoops();
     instructionTraps = new InstructionTraps(options.usesHardwareTraps());
     try {
       Tracer tracer = new Tracer();
@@ -219,10 +222,9 @@ final class Supervisor implements AutoCloseable {
             signal = 0;
             emulationCount++;
           }
-          if (emulationCount == MAX_EMULATION_COUNT
-              || (signal == SIGTRAP && Breakpoints.passBreakpoint(thread))) {
-            machine.trace.recordEvent(thread, "yield", thread.tracee.registers.getValue(RIP));
-            machine.scheduler.yieldTask(thread);
+          boolean isAtYieldPoint = signal == SIGTRAP && Breakpoints.passBreakpoint(thread);
+          if (isAtYieldPoint || emulationCount == MAX_EMULATION_COUNT) {
+            yieldThread(thread, isAtYieldPoint && Breakpoints.hasManyStates(thread));
             return;
           }
           signal = signal == 0 ? 0 : filterSignal(thread, signal);
@@ -234,6 +236,20 @@ final class Supervisor implements AutoCloseable {
           }
         }
       }
+    }
+  }
+
+  private void yieldThread(GuestThread thread, boolean hasManyStates) {
+    machine.trace.recordEvent(thread, "yield", thread.tracee.registers.getValue(RIP));
+    if (hasManyStates) {
+      endlessLoops.requireSpin(
+          thread,
+          signal -> siteTraps.handleSignal(thread, signal) == SiteTraps.Outcome.CONTINUED,
+          isCancelled);
+      machine.scheduler.blockTask(
+          thread, machine.clock.getTime() + EndlessLoops.ITERATION_DELAY, true);
+    } else {
+      machine.scheduler.yieldTask(thread);
     }
   }
 

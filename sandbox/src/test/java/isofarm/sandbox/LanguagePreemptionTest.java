@@ -1,6 +1,7 @@
 package isofarm.sandbox;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
 import isofarm.sandbox.RaceProgram.Run;
 import isofarm.sandbox.binary.Frame;
@@ -22,7 +23,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Preemptions in C++, Go and Java. {@link PreemptionTest} has the behavior that they share. */
+/**
+ * Preemptions in C++, Go, Rust and Java. {@link PreemptionTest} has the behavior that they share.
+ */
 @Timeout(300)
 class LanguagePreemptionTest {
   private static final Path JAVA = Path.of(System.getProperty("java.home"), "bin", "java");
@@ -32,7 +35,8 @@ class LanguagePreemptionTest {
 
   @BeforeAll
   static void compilePrograms() throws Exception {
-    for (String name : List.of("races.cc", "races.go", "Races.java")) {
+    for (String name :
+        List.of("races.cc", "races.go", "races.rs", "Races.java", "IsolatedRaces.java")) {
       try (InputStream input = Programs.class.getResourceAsStream("/programs/" + name)) {
         Files.copy(input, directory.resolve(name));
       }
@@ -41,11 +45,11 @@ class LanguagePreemptionTest {
     runShell("g++ -O2 -g -pthread -o cc races.cc");
     runShell(go + "-o go races.go && " + go + "-ldflags '-s -w' -o stripped-go races.go");
     assertThat(
-            ToolProvider.getSystemJavaCompiler().run(null, null, null, directory + "/Races.java"))
+            ToolProvider.getSystemJavaCompiler()
+                .run(
+                    null, null, null, directory + "/Races.java", directory + "/IsolatedRaces.java"))
         .isZero();
-    options =
-        SandboxOptions.ofSeed(RaceProgram.SEED_WITHOUT_PRIORITIES)
-            .withSharedPaths(List.of(directory));
+    options = SandboxOptions.ofSeed(RaceProgram.SEEDS.get(0)).withSharedPaths(List.of(directory));
   }
 
   private static void runShell(String command) throws Exception {
@@ -59,6 +63,10 @@ class LanguagePreemptionTest {
   }
 
   private static RaceProgram createJavaProgram(String caseName) {
+    return createJavaProgram("Races", caseName);
+  }
+
+  private static RaceProgram createJavaProgram(String mainClass, String caseName) {
     return new RaceProgram(
         options,
         List.of(
@@ -67,7 +75,7 @@ class LanguagePreemptionTest {
             "-XX:TieredStopAtLevel=1",
             "-cp",
             directory.toString(),
-            "Races",
+            mainClass,
             caseName));
   }
 
@@ -81,8 +89,11 @@ class LanguagePreemptionTest {
   void cppRaceHasADemangledFunctionOutsideTheStandardLibrary() throws Exception {
     RaceProgram program = new RaceProgram(options, List.of(directory + "/cc"));
 
-    assertThat(findRaces(program, SiteKind.ATOMIC))
-        .containsExactly(new Frame("storage::Counter::store", directory + "/races.cc", 16, false));
+    for (long seed : RaceProgram.SEEDS) {
+      assertThat(findRaces(program.withSeed(seed), SiteKind.ATOMIC))
+          .containsExactly(
+              new Frame("storage::Counter::store", directory + "/races.cc", 16, false));
+    }
   }
 
   @ParameterizedTest
@@ -94,11 +105,13 @@ class LanguagePreemptionTest {
   })
   void otherGoroutineRunsDuringASuspension(String file, String caseName, String function, int line)
       throws Exception {
-    assertThat(findRaces(createGoProgram(file, caseName), SiteKind.ATOMIC))
-        .singleElement()
-        .satisfies(frame -> assertThat(frame.function()).isEqualTo(function))
-        .satisfies(
-            frame -> assertThat(frame.file() + ":" + frame.line()).endsWith("races.go:" + line));
+    for (long seed : RaceProgram.SEEDS) {
+      assertThat(findRaces(createGoProgram(file, caseName).withSeed(seed), SiteKind.ATOMIC))
+          .singleElement()
+          .satisfies(frame -> assertThat(frame.function()).isEqualTo(function))
+          .satisfies(
+              frame -> assertThat(frame.file() + ":" + frame.line()).endsWith("races.go:" + line));
+    }
   }
 
   @ParameterizedTest
@@ -113,6 +126,26 @@ class LanguagePreemptionTest {
   void javaRaceIsFoundAtItsLine(String caseName, SiteKind kind, int line) throws Exception {
     assertThat(findRaces(createJavaProgram(caseName), kind))
         .contains(new Frame("Races.increment", "Races.java", line, false));
+  }
+
+  @Test
+  void classOfALoaderThatDelegatesOnlyTheJdkHasSites() throws Exception {
+    assertThat(findRaces(createJavaProgram("IsolatedRaces", "lock"), SiteKind.ATOMIC))
+        .contains(new Frame("Races.increment", "Races.java", 48, false));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"mutex, races::store_counter, 12", "atomic, races::increment_with_atomic, 24"})
+  void rustRaceHasADemangledFunctionAndItsLine(String caseName, String function, int line)
+      throws Exception {
+    assumeThat(Programs.runNatively(directory, List.of("sh", "-c", "command -v rustc")).exitCode())
+        .isZero();
+    runShell("test -e rust || rustc -O -g -o rust races.rs");
+
+    assertThat(
+            findRaces(
+                new RaceProgram(options, List.of(directory + "/rust", caseName)), SiteKind.ATOMIC))
+        .containsExactly(new Frame(function, directory + "/races.rs", line, false));
   }
 
   @Test

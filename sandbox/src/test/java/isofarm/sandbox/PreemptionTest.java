@@ -37,9 +37,7 @@ class PreemptionTest {
   static void compilePrograms() throws Exception {
     Path library = compileVariant("library", "-shared", "-fPIC", "-g");
     program = compileVariant("default", "-DLIBRARY=\"" + library + "\"", "-g");
-    options =
-        SandboxOptions.ofSeed(RaceProgram.SEED_WITHOUT_PRIORITIES)
-            .withSharedPaths(List.of(directory));
+    options = SandboxOptions.ofSeed(RaceProgram.SEEDS.get(0)).withSharedPaths(List.of(directory));
   }
 
   private static Path compileVariant(String name, String... flags) throws Exception {
@@ -63,8 +61,13 @@ class PreemptionTest {
   })
   void oneHitLosesTheUpdateAndNamesItsFunction(String caseName, SiteKind kind, String function)
       throws Exception {
-    List<Run> runs = createProgram(program, caseName).tryAllHits(kind);
+    for (long seed : RaceProgram.SEEDS) {
+      assertOneLostUpdate(
+          createProgram(program, caseName).withSeed(seed).tryAllHits(kind), function);
+    }
+  }
 
+  private static void assertOneLostUpdate(List<Run> runs, String function) {
     assertThat(runs).allMatch(run -> run.hit() != null);
     assertThat(runs).allMatch(run -> run.hasLostUpdate() || run.result().equals(CORRECT_RESULT));
     assertThat(runs.stream().filter(Run::hasLostUpdate))
@@ -81,7 +84,8 @@ class PreemptionTest {
         "atomic_in_processes",
         "library",
         "blocked_signals",
-        "faulting_atomic"
+        "faulting_atomic",
+        "remapped_code"
       })
   void observationDoesNotChangeTheExecution(String caseName) throws Exception {
     RaceProgram race = createProgram(program, caseName);
@@ -92,6 +96,20 @@ class PreemptionTest {
     assertThat(hits).extracting(Hit::kind).contains(SiteKind.ATOMIC, SiteKind.SYSTEM_CALL);
     assertThat(observed.result()).isEqualTo(CORRECT_RESULT);
     assertThat(observed).isEqualTo(race.runProgram(preemptions -> null));
+  }
+
+  @Test
+  void memoryOfAnUnloadedLibraryGetsNoBreakpoint() throws Exception {
+    try (Sandbox sandbox = Sandbox.create(options)) {
+      sandbox.getPreemptions().armSelector(0, Set.of(SiteKind.SYSTEM_CALL), hit -> false, 0);
+      Node node = Programs.startNode(sandbox, program.toString(), "unloaded_library");
+      sandbox.runFor(50 * MILLISECOND);
+
+      sandbox.getPreemptions().armSelector(0, Set.of(SiteKind.ATOMIC), hit -> false, 0);
+      sandbox.runFor(SECOND);
+
+      assertThat(node.getExitCode()).hasValue(0);
+    }
   }
 
   @Test

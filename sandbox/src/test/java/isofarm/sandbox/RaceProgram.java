@@ -15,7 +15,7 @@ import java.util.function.Function;
 /** A command that prints 2, or 1 if a preemption makes it lose an update. */
 record RaceProgram(SandboxOptions options, List<String> command) {
   /** Under priorities, a woken thread can also overtake the one that was suspended in an unlock. */
-  static final long SEED_WITHOUT_PRIORITIES = 4;
+  static final List<Long> SEEDS = List.of(4L);
 
   static final long SUSPENSION_NANOS = 100 * MILLISECOND;
 
@@ -30,13 +30,19 @@ record RaceProgram(SandboxOptions options, List<String> command) {
     }
   }
 
+  RaceProgram withSeed(long seed) {
+    SandboxOptions seeded = SandboxOptions.ofSeed(seed);
+    return new RaceProgram(seeded.withSharedPaths(List.copyOf(options.mounts().values())), command);
+  }
+
   Run runProgram(Function<Preemptions, Preemption> arming) throws Exception {
     try (Sandbox sandbox = Sandbox.create(options)) {
       Preemption preemption = arming.apply(sandbox.getPreemptions());
       Programs.Result output = Programs.runCommand(sandbox, command.toArray(String[]::new));
       Programs.Result result =
           new Programs.Result(
-              output.exitCode(), output.output().replaceFirst("Picked up .*\n", ""));
+              output.exitCode(),
+              output.output().replaceAll("(Picked up |.* VM warning: ).*\n", ""));
       Hit hit = preemption == null ? null : preemption.getHit();
       return new Run(
           result,

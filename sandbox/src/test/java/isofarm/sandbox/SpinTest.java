@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import isofarm.sandbox.error.UnsupportedTargetException;
+import isofarm.sandbox.spin.EndlessLoops;
 import isofarm.sandbox.spin.YieldPoint;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeAll;
@@ -62,6 +64,45 @@ class SpinTest {
       assertThatThrownBy(() -> sandbox.runFor(SECOND))
           .isInstanceOf(UnsupportedTargetException.class)
           .hasMessageContaining("neither ends nor repeats");
+    }
+  }
+
+  @Test
+  void computationThatEndsWithinTheLimitIsNoSpin() throws Exception {
+    Set<YieldPoint> points;
+    try (Sandbox sandbox = Sandbox.create(options)) {
+      startComputation(sandbox, Long.MAX_VALUE);
+      sandbox.runUntil(() -> !sandbox.getLearnedYieldPoints().isEmpty(), SECOND);
+      points = sandbox.getLearnedYieldPoints();
+    }
+    assertThat(points).hasSize(1);
+    EndlessLoops loops = new EndlessLoops(Duration.ofMinutes(1));
+
+    try (Sandbox sandbox =
+        Sandbox.create(options.withYieldPoints(points).withEndlessLoops(loops))) {
+      startComputation(sandbox, 100_000_000);
+
+      assertThatThrownBy(() -> sandbox.runFor(SECOND))
+          .isInstanceOf(UnsupportedTargetException.class);
+    }
+  }
+
+  private static void startComputation(Sandbox sandbox, long iterationCount) throws Exception {
+    Programs.startNode(
+        sandbox,
+        "/usr/bin/env",
+        "ITERATION_COUNT=" + iterationCount,
+        program,
+        "counted_computation");
+  }
+
+  @Test
+  void longSpinWithACounterWaitsForTheOtherThread() throws Exception {
+    EndlessLoops loops = new EndlessLoops(Duration.ofMillis(200));
+
+    try (Sandbox sandbox = Sandbox.create(options.withEndlessLoops(loops))) {
+      assertThat(Programs.runCommand(sandbox, program, "long_counting_loop"))
+          .isEqualTo(new Programs.Result(0, "flag = 1\n"));
     }
   }
 

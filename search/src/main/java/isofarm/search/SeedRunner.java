@@ -10,6 +10,7 @@ import isofarm.config.Campaign;
 import isofarm.config.ConsistencyModel;
 import isofarm.config.TargetSpec;
 import isofarm.execution.Executor;
+import isofarm.execution.replay.PreemptionControl;
 import isofarm.execution.replay.SandboxControl;
 import isofarm.execution.replay.UnknownOutcomeCheck;
 import isofarm.history.proof.Anomaly;
@@ -193,6 +194,8 @@ public final class SeedRunner {
       runTime = Duration.ofNanos(TimeSource.SYSTEM.getNanos() - startNanos);
       auditWrites(checked);
       executor.checkRefusedCommits();
+      PreemptionControl.checkDelayedCrash(
+          instance, executor, executor.getSteps(), this::reportProgress);
       UnknownOutcomeCheck.checkRun(instance, executor, this::reportProgress);
       reportTargetFailures(executor.getSteps());
     } catch (InconclusiveException e) {

@@ -2,6 +2,7 @@ package isofarm.shrinker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import isofarm.execution.replay.Replay;
 import isofarm.execution.replay.Replayer;
 import isofarm.history.finding.Case;
 import isofarm.history.finding.CaseVerdict;
@@ -9,10 +10,13 @@ import isofarm.history.finding.Counterexample;
 import isofarm.history.finding.Finding;
 import isofarm.history.finding.Label;
 import isofarm.history.finding.ReplayCounts;
+import isofarm.history.run.ReplayMode;
 import isofarm.history.step.Action;
+import isofarm.history.step.PreemptionSteps;
 import isofarm.history.step.Reply;
 import isofarm.history.step.SandboxSteps;
 import isofarm.history.step.Step;
+import isofarm.history.step.Suspension;
 import isofarm.shrinker.retest.BuildComparator;
 import isofarm.shrinker.retest.ReplayReport;
 import isofarm.shrinker.retest.ReplaySeries;
@@ -21,9 +25,13 @@ import isofarm.shrinker.retest.RetestResult;
 import isofarm.shrinker.schedule.DiskFaultEdits;
 import isofarm.standin.engine.Bug;
 import isofarm.verdict.ReplayOutcome;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 
@@ -42,7 +50,7 @@ class SeededRetestTest {
     List<Step> schedule = new ArrayList<>(List.of(new Step(0, new Action.Seed(7), Reply.OK, 0)));
     List.of(faults).forEach(fault -> schedule.add(new Step(0, fault, Reply.OK, 0)));
     schedule.addAll(Scripts.parseScript(Scripts.LOST_UPDATE, buggy.getIsolation()));
-    List<Step> steps = buggy.recordSteps(schedule);
+    List<Step> steps = replayWithPreemptions(buggy, schedule).steps();
     Finding finding =
         buggy.createFinding(new Counterexample(steps, buggy.findAnomalies(steps).get(0)));
     return new Case(
@@ -55,6 +63,26 @@ class SeededRetestTest {
         null,
         0,
         "");
+  }
+
+  /**
+   * An in-memory build has no threads to suspend, so it gets seed steps in place of those steps.
+   */
+  private static Replay replayWithPreemptions(Replayer build, List<Step> schedule) {
+    Step seed = new Step(0, new Action.Seed(7), Reply.OK, 0);
+    Predicate<Step> needsThread =
+        step ->
+            step.action() instanceof Action.Preempt || step.action() instanceof Action.ResumeThread;
+    List<Step> plain = schedule.stream().map(step -> needsThread.test(step) ? seed : step).toList();
+    Replay replay = build.replaySchedule(plain, ReplayMode.FRESH).join();
+    List<Step> steps = new ArrayList<>(replay.steps());
+    for (int index = 0; index < steps.size(); index++) {
+      int sourceIndex = replay.sourceIndexes()[index];
+      if (sourceIndex >= 0 && needsThread.test(schedule.get(sourceIndex))) {
+        steps.set(index, schedule.get(sourceIndex));
+      }
+    }
+    return replay.withSteps(steps);
   }
 
   private CaseVerdict retestCase(Replayer build, Replayer control) throws InterruptedException {
@@ -142,6 +170,60 @@ class SeededRetestTest {
     assertThat(result.verdict()).isEqualTo(CaseVerdict.INCONCLUSIVE);
     assertThat(result.undecidable()).isTrue();
     assertThat(result.report().outcome()).isEqualTo(ReplayReport.Outcome.DIVERGED);
+  }
+
+  /** Retests a race on a build whose statement has 100 locations, and fails at one of them. */
+  private RetestResult retestRace(Duration replayTime, int failingRank) throws Exception {
+    AtomicLong clock = new AtomicLong();
+    Replayer build =
+        new Replayer() {
+          @Override
+          public CompletableFuture<Replay> replaySchedule(List<Step> steps, ReplayMode mode) {
+            clock.addAndGet(replayTime.toNanos());
+            return CompletableFuture.completedFuture(
+                replayWithPreemptions(
+                    findRank(steps) == failingRank ? buggy : fixed,
+                    findRank(steps) <= 100
+                        ? steps
+                        : PreemptionSteps.mapPreemptions(steps, Action.Preempt::asMissed)));
+          }
+
+          @Override
+          public long getNanos() {
+            return clock.get();
+          }
+
+          @Override
+          public int getParallelism() {
+            return 1;
+          }
+        };
+    Case race =
+        createCase(
+            new ReplayCounts(10, 10, new ReplayCounts(4, 4)),
+            new Action.Preempt(1, "atomic:1", 1, true, List.of()),
+            new Action.ResumeThread(1));
+    return new Retest(race, build).decideVerdict();
+  }
+
+  private static int findRank(List<Step> steps) {
+    return Suspension.listSuspensions(steps).stream()
+        .mapToInt(each -> each.preempt().rank())
+        .max()
+        .orElse(0);
+  }
+
+  @Test
+  void raceIsRetestedAtEachLocationOfASlowBuild() throws Exception {
+    assertThat(retestRace(Duration.ofSeconds(2), 90).verdict())
+        .isEqualTo(CaseVerdict.STILL_FAILING);
+    assertThat(retestRace(Duration.ofSeconds(2), -1).verdict()).isEqualTo(CaseVerdict.ABSENT);
+  }
+
+  @Test
+  void raceWithUntriedLocationsIsNeverAbsent() throws Exception {
+    assertThat(retestRace(Duration.ofSeconds(30), 90).verdict())
+        .isEqualTo(CaseVerdict.INCONCLUSIVE);
   }
 
   @Test

@@ -34,6 +34,14 @@ public interface Preemptor {
    */
   Preemption armLocation(int node, String location, int hitCount, Duration maxDuration);
 
+  /** Whether the code may have breakpoints, because a preemption has been armed. */
+  boolean hasBreakpoints();
+
+  /**
+   * Makes later selectors learn from every plain access, which only a short schedule can afford.
+   */
+  void sampleAllAccesses();
+
   /** Whether {@code location} names only code that this instance has loaded. */
   boolean isOwnLocation(String location);
 

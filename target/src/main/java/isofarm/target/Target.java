@@ -137,7 +137,7 @@ public final class Target implements AutoCloseable {
     return startInstance(new StartSeed(seed));
   }
 
-  Instance startInstance(StartSeed seed) throws InterruptedException {
+  public Instance startInstance(StartSeed seed) throws InterruptedException {
     long startNanos = System.nanoTime();
     Instance instance = factories.apply(spec).startInstance(seed);
     startTimes.put(spec.usesSandbox(), Duration.ofNanos(System.nanoTime() - startNanos));

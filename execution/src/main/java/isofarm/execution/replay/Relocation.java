@@ -10,6 +10,7 @@ import isofarm.history.step.SandboxSteps;
 import isofarm.history.step.Step;
 import isofarm.history.step.Suspension;
 import isofarm.sandbox.preempt.Hit;
+import isofarm.sandbox.preempt.SiteKind;
 import isofarm.target.Instance;
 import isofarm.target.InstancePool;
 import isofarm.target.Preemptor;
@@ -17,6 +18,8 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +33,15 @@ public final class Relocation {
   /** The later hits of one location, as in a loop, add little to the first ones. */
   private static final int MAX_HIT_COUNT = 4;
 
+  /** Sampling every access takes up to a second for each step. */
+  private static final int MAX_SAMPLED_STEP_COUNT = 200;
+
+  private static final String ACCESS_PREFIX = "shared_access:";
+
   private final InstancePool pool;
+
+  /** The locations of other builds for whose schedule the racing accesses have been learned. */
+  private final Set<String> learnedLocations = ConcurrentHashMap.newKeySet();
 
   /** By the actions up to the surveyed step, without the seed; the oldest first. */
   private final Map<Long, Survey> surveys = new LinkedHashMap<>();
@@ -64,6 +75,15 @@ public final class Relocation {
         }
         continue;
       }
+      if (needsAccesses(instance, schedule, preempt)) {
+        try {
+          learnAccesses(instance, schedule);
+        } finally {
+          pool.discardInstance(instance);
+        }
+        learnedLocations.add(preempt.location());
+        instance = startSandbox(schedule);
+      }
       List<Step> prefix = relocated.subList(0, suspension.index() + 1);
       Survey survey = findSurvey(prefix);
       if (survey == null) {
@@ -84,6 +104,29 @@ public final class Relocation {
   private Instance startSandbox(List<Step> schedule) throws InterruptedException {
     Instance instance = LocalReplayer.startRequiredSandbox(pool, schedule);
     return instance != null ? instance : pool.startFreshInstance();
+  }
+
+  /**
+   * A survey offers only the plain accesses that are known to race, and no run may have sampled
+   * this build. A partial fix can move any window to such an access.
+   */
+  private boolean needsAccesses(Instance instance, List<Step> schedule, Action.Preempt preempt) {
+    return schedule.size() <= MAX_SAMPLED_STEP_COUNT
+        && !preempt.stack().isEmpty()
+        && !learnedLocations.contains(preempt.location())
+        && !getPreemptor(instance).isOwnLocation(preempt.location())
+        && (preempt.location().startsWith(ACCESS_PREFIX)
+            || preempt.move() == Action.Preempt.Move.SIMILAR);
+  }
+
+  private void learnAccesses(Instance instance, List<Step> schedule) throws InterruptedException {
+    getPreemptor(instance).sampleAllAccesses();
+    ScheduleSource source = new ScheduleSource(schedule, ReplayObserver.NONE, false);
+    source.observeAllSteps(Set.of(SiteKind.SHARED_ACCESS));
+    new Executor(instance, source).executeAllSteps();
+    synchronized (this) {
+      surveys.clear();
+    }
   }
 
   private static Preemptor getPreemptor(Instance instance) {

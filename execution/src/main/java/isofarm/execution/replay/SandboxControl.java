@@ -84,6 +84,7 @@ public final class SandboxControl {
     if (confirmed.contains(failure.signature()) || confirmed.size() >= MAX_CONFIRMED_COUNT) {
       return;
     }
+    PreemptionControl.checkBreakpoints(instance, steps, failure, progressListener);
     RefusedFeatures refused = instance.getRefusedFeatures();
     Cause cause = new SandboxControl(target, failure, refused, progressListener).findCause(steps);
     String message =

@@ -133,6 +133,7 @@ public final class ScheduleReplay {
     }
 
     executor.checkRefusedCommits();
+    PreemptionControl.checkDelayedCrash(instance, executor, schedule, () -> {});
     List<TargetFailure> failures = UnknownOutcomeCheck.checkReplay(instance, executor, schedule);
     return new Replay(
         steps,

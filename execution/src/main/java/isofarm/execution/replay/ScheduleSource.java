@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntUnaryOperator;
@@ -73,6 +74,7 @@ final class ScheduleSource implements StatementSource {
   private @Nullable ThreadControl threads;
   private final BitSet armedIndexes = new BitSet();
   private @Nullable Consumer<Hit> hitObserver;
+  private @Nullable Set<SiteKind> observedKinds;
   private int remainingRaceCount = Integer.MAX_VALUE;
 
   ScheduleSource(List<Step> schedule, ReplayObserver observer, boolean sendsBatches) {
@@ -115,16 +117,24 @@ final class ScheduleSource implements StatementSource {
     hitObserver = observer;
   }
 
+  /** Gives every step the breakpoints of {@code kinds}, and suspends no thread. */
+  void observeAllSteps(Set<SiteKind> kinds) {
+    observedKinds = kinds;
+  }
+
   @Override
   public boolean hasPreemptions() {
-    return PreemptionSteps.hasPreemption(schedule);
+    return observedKinds != null || PreemptionSteps.hasPreemption(schedule);
   }
 
   /** A step that had to wait for its session has been overtaken by its preemptions. */
   @Override
   public void armPreemptions(Release release, ThreadControl control) {
     threads = control;
-    if (releasedIndex == ADDED_STEP || releasedIndex != highestReleasedIndex) {
+    if (observedKinds != null) {
+      control.armSelector(0, observedKinds, hit -> false);
+      return;
+    } else if (releasedIndex == ADDED_STEP || releasedIndex != highestReleasedIndex) {
       return;
     }
     for (int index = releasedIndex + 1;

@@ -33,7 +33,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SandboxReplayTest {
   private static final String WRITE = "1 BEGIN; 1 PUT x 1; 1 COMMIT";
@@ -242,9 +241,11 @@ class SandboxReplayTest {
   }
 
   @Test
-  @ExpectedToFail(value = "sandbox-endless-loop", withExceptions = InvalidInputException.class)
   void endlessLoopWithACounterIsHang() throws Exception {
-    assertThat(replaySteps(createMirrorSpec(1, "count-forever"), "1 BEGIN; 1 GET x").failures())
+    // As in a native run, the loop uses statement_timeout of real time.
+    TargetSpec spec = TestTargets.createMirrorSpec(1, Duration.ofSeconds(2), "count-forever");
+
+    assertThat(replaySteps(spec, "1 BEGIN; 1 GET x").failures())
         .singleElement()
         .isInstanceOf(TargetFailure.Hang.class);
   }

@@ -225,6 +225,7 @@ final class ProcessCalls {
     long result = thread.executeCall();
     if (!Errno.isError(result)) {
       Path file = ProcFiles.getPath(thread.tracee.hostTid, "fd/" + thread.getIntArgument(4));
+      thread.process.forgetPatches(result, thread.getArgument(1));
       InstructionTraps.patchMapping(
           thread, file, result, thread.getArgument(1), thread.getArgument(5));
       CallRedirection.patchMapping(

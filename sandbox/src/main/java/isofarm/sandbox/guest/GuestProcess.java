@@ -98,6 +98,12 @@ public final class GuestProcess {
     releaseVforkParent();
   }
 
+  /** Called when new code replaces the {@code length} bytes at {@code start}. */
+  public void forgetPatches(long start, long length) {
+    breakpoints.keySet().removeIf(address -> address >= start && address < start + length);
+    patchedInstructions.keySet().removeIf(address -> address >= start && address < start + length);
+  }
+
   /** Must follow each call that may have created a shared mapping. */
   public void invalidateMappings() {
     sharedMappings = null;

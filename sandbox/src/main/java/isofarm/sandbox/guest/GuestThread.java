@@ -53,6 +53,9 @@ public final class GuestThread extends Task {
   /** Hashes of the registers at the yield points that were passed since the last other call. */
   public final Set<Integer> spinStates = new HashSet<>();
 
+  /** Whether the loop of {@link #spinStates} is known to be no computation. */
+  public boolean isInEndlessLoop;
+
   public boolean hasReadFromClient;
 
   /** The word whose stores stop this thread; 0 for none. */

@@ -11,6 +11,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDateTime;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -32,7 +33,11 @@ public final class AgentHost {
   /** The guest path of the agent. */
   public static final Path JAR = PrivateMounts.SUPERVISOR_DIRECTORY.resolve("agent.jar");
 
-  private static final String OPTION = "-javaagent:" + JAR;
+  /** Every class loader must leave the packages java.* to the boot loader, even one of OSGi. */
+  static final String BOOT_COPY_NAME = "java.isofarm.JavaAgent";
+
+  private static final String BOOT_COPY_CLASS = BOOT_COPY_NAME.replace('.', '/');
+  private static final String OPTION = "-javaagent:" + JAR + "=" + JAR;
 
   private static final int VERSION_OFFSET = 7;
   private static final int JAVA_8_VERSION = 52;
@@ -48,26 +53,33 @@ public final class AgentHost {
 
   /** Writes equal bytes on every machine. */
   public static void writeJar(Path hostPath) throws IOException {
-    String classFile = SiteInserter.AGENT_CLASS + ".class";
     try (InputStream input =
             Objects.requireNonNull(AgentHost.class.getResourceAsStream("JavaAgent.class"));
         ZipOutputStream output = new ZipOutputStream(Files.newOutputStream(hostPath))) {
       String manifest = "Premain-Class: " + SiteInserter.AGENT_CLASS.replace('/', '.') + "\n";
       writeEntry(output, JarFile.MANIFEST_NAME, manifest.getBytes(StandardCharsets.UTF_8));
-      ClassWriter writer = new ClassWriter(0);
-      Remapper remapper =
-          new SimpleRemapper(
-              Opcodes.ASM9,
-              Map.of(
-                  Type.getInternalName(Unsafe.class),
-                  "sun/misc/Unsafe",
-                  Type.getInternalName(JavaAgent.class),
-                  SiteInserter.AGENT_CLASS));
-      new ClassReader(input).accept(new ClassRemapper(writer, remapper), ClassReader.SKIP_DEBUG);
-      byte[] bytes = writer.toByteArray();
-      bytes[VERSION_OFFSET] = JAVA_8_VERSION;
-      writeEntry(output, classFile, bytes);
+      byte[] agent = input.readAllBytes();
+      for (String name : List.of(SiteInserter.AGENT_CLASS, BOOT_COPY_CLASS)) {
+        byte[] bytes =
+            renameClasses(
+                agent,
+                Map.of(
+                    Type.getInternalName(Unsafe.class),
+                    "sun/misc/Unsafe",
+                    Type.getInternalName(JavaAgent.class),
+                    name),
+                ClassReader.SKIP_DEBUG);
+        bytes[VERSION_OFFSET] = JAVA_8_VERSION;
+        writeEntry(output, name + ".class", bytes);
+      }
     }
+  }
+
+  private static byte[] renameClasses(byte[] bytes, Map<String, String> newNames, int readerFlags) {
+    ClassWriter writer = new ClassWriter(0);
+    Remapper remapper = new SimpleRemapper(Opcodes.ASM9, newNames);
+    new ClassReader(bytes).accept(new ClassRemapper(writer, remapper), readerFlags);
+    return writer.toByteArray();
   }
 
   private static void writeEntry(ZipOutputStream output, String name, byte[] bytes)
@@ -128,8 +140,15 @@ public final class AgentHost {
     byte[] original = new byte[thread.memory.readInt(request)];
     thread.memory.readBytes(request + JavaAgent.REQUEST_HEADER_SIZE, original, 0, original.length);
     InstrumentedClass result = InstrumentedClass.instrumentClass(original);
-    thread.memory.writeBytes(request + JavaAgent.REQUEST_HEADER_SIZE, result.bytes);
-    thread.memory.writeInt(request + Integer.BYTES, result.bytes.length);
+    byte[] bytes = result.bytes;
+    if (bytes.length > 0
+        && thread.memory.readInt(request + Integer.BYTES) == JavaAgent.PENDING_FOR_BOOT_COPY) {
+      bytes = renameClasses(bytes, Map.of(SiteInserter.AGENT_CLASS, BOOT_COPY_CLASS), 0);
+      // The request has no room for more.
+      bytes = bytes.length <= original.length * JavaAgent.MAX_GROWTH ? bytes : new byte[0];
+    }
+    thread.memory.writeBytes(request + JavaAgent.REQUEST_HEADER_SIZE, bytes);
+    thread.memory.writeInt(request + Integer.BYTES, bytes.length);
     return result;
   }
 }

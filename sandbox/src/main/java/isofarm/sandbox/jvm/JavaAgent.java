@@ -1,10 +1,12 @@
 package isofarm.sandbox.jvm;
 
 import isofarm.sandbox.guest.SharedPage;
+import java.io.IOException;
 import java.lang.instrument.ClassFileTransformer;
 import java.lang.instrument.Instrumentation;
 import java.lang.reflect.Field;
 import java.security.ProtectionDomain;
+import java.util.jar.JarFile;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +20,14 @@ public final class JavaAgent implements ClassFileTransformer {
 
   /** A request has room for a result this many times as long as the class. */
   static final int MAX_GROWTH = 6;
+
+  /** The length of the result until the supervisor answers. */
+  static final int PENDING = -1;
+
+  /**
+   * Like {@link #PENDING}, for a class that must call the copy of this class in the boot loader.
+   */
+  static final int PENDING_FOR_BOOT_COPY = -2;
 
   /** Null if the application's modules or the JVM's options forbid its use. */
   private static final Unsafe UNSAFE;
@@ -35,11 +45,18 @@ public final class JavaAgent implements ClassFileTransformer {
     UNSAFE = (Unsafe) unsafe;
   }
 
-  private JavaAgent() {}
+  private final Instrumentation instrumentation;
+  private final String jarPath;
+  private boolean hasBootCopy;
 
-  public static void premain(String arguments, Instrumentation instrumentation) {
+  private JavaAgent(Instrumentation instrumentation, String jarPath) {
+    this.instrumentation = instrumentation;
+    this.jarPath = jarPath;
+  }
+
+  public static void premain(String jarPath, Instrumentation instrumentation) {
     if (UNSAFE != null) {
-      instrumentation.addTransformer(new JavaAgent());
+      instrumentation.addTransformer(new JavaAgent(instrumentation, jarPath));
     }
   }
 
@@ -58,14 +75,18 @@ public final class JavaAgent implements ClassFileTransformer {
       @Nullable Class<?> redefinedClass,
       @Nullable ProtectionDomain domain,
       byte[] bytes) {
-    if (loader == null || domain == null || redefinedClass != null || !canReachAgent(loader)) {
+    if (loader == null || domain == null || redefinedClass != null) {
+      return null;
+    }
+    boolean needsBootCopy = !canReachClass(JavaAgent.class.getName(), loader);
+    if (needsBootCopy && !(addBootCopy() && canReachClass(AgentHost.BOOT_COPY_NAME, loader))) {
       return null;
     }
     long request = UNSAFE.allocateMemory(REQUEST_HEADER_SIZE + (long) bytes.length * MAX_GROWTH);
     long arrayOffset = UNSAFE.arrayBaseOffset(byte[].class);
     long content = request + REQUEST_HEADER_SIZE;
     UNSAFE.putInt(request, bytes.length);
-    UNSAFE.putInt(request + Integer.BYTES, -1);
+    UNSAFE.putInt(request + Integer.BYTES, needsBootCopy ? PENDING_FOR_BOOT_COPY : PENDING);
     UNSAFE.copyMemory(bytes, arrayOffset, null, content, bytes.length);
     UNSAFE.putLongVolatile(null, SharedPage.AGENT_REQUEST_ADDRESS, request);
     // The supervisor answers at this thread's next stop. A virtual thread's yield causes none, but
@@ -80,9 +101,23 @@ public final class JavaAgent implements ClassFileTransformer {
     return result.length == 0 ? null : result;
   }
 
-  private static boolean canReachAgent(ClassLoader loader) {
+  /** A longer boot class path ends the sharing of classes, so only a JVM that needs it gets it. */
+  private synchronized boolean addBootCopy() {
+    if (!hasBootCopy) {
+      try {
+        instrumentation.appendToBootstrapClassLoaderSearch(new JarFile(jarPath));
+        hasBootCopy = true;
+      } catch (IOException e) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static boolean canReachClass(String name, ClassLoader loader) {
     try {
-      return Class.forName(JavaAgent.class.getName(), false, loader) == JavaAgent.class;
+      Class.forName(name, false, loader);
+      return true;
     } catch (ClassNotFoundException e) {
       return false;
     }

@@ -31,6 +31,19 @@ final class AddressSpace {
     }
   }
 
+  /**
+   * Adds the binaries of {@code earlier} whose code is still at its address, but is no longer one
+   * mapping of a file, as after a move to huge pages. That code has kept its breakpoints.
+   */
+  void addRemappedCode(GuestThread thread, @Nullable AddressSpace earlier) {
+    for (CodeMapping mapping : earlier == null ? List.<CodeMapping>of() : earlier.mappings) {
+      if (findMapping(mapping.bias + mapping.binary.codeAddress) == null
+          && mapping.isLoaded(thread)) {
+        mappings.add(new CodeMapping(mapping.binary, mapping.bias));
+      }
+    }
+  }
+
   /** False for a JVM that has loaded no library of the application. */
   boolean hasApplication() {
     return mappings.stream().anyMatch(mapping -> mapping.binary.role == CodeRole.APPLICATION);

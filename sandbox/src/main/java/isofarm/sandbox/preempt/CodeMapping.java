@@ -22,6 +22,12 @@ final class CodeMapping {
   private static final int PAGE_SIZE = 4096;
   private static final byte INT3 = (byte) Tracee.INT3_OPCODE;
 
+  /** The bytes around a site that must equal the binary's before a breakpoint is written. */
+  private static final int COMPARED_SIZE = 32;
+
+  /** The bytes that a jump of {@code CallRedirection} or of the target's own patch replaces. */
+  private static final int MAX_DIFFERENCE_COUNT = 5;
+
   final Binary binary;
 
   /** The distance from link-time addresses to those of the process. */
@@ -83,12 +89,37 @@ final class CodeMapping {
     }
   }
 
-  /** Leaves an unexpected byte alone, since the library may have been unloaded. */
+  /** Whether the start of the code is still in the memory of {@code thread}. */
+  boolean isLoaded(GuestThread thread) {
+    long pageAddress = (bias + binary.codeAddress) & -PAGE_SIZE;
+    return hasOwnCode(thread.memory.readAvailableBytes(pageAddress, PAGE_SIZE), binary.codeAddress);
+  }
+
+  /** The sandbox does not see munmap, so {@code page} may have any other content by now. */
+  private boolean hasOwnCode(ByteBuffer page, int address) {
+    int pageAddress = address & -PAGE_SIZE;
+    int end = Math.min(pageAddress + PAGE_SIZE, binary.codeAddress + binary.codeSize);
+    int start =
+        Math.max(Math.min(address, end - COMPARED_SIZE), Math.max(pageAddress, binary.codeAddress));
+    int equalCount = 0;
+    int differenceCount = 0;
+    for (int next = start; next < Math.min(end, start + COMPARED_SIZE); next++) {
+      byte actual = page.get(next - pageAddress);
+      if (actual == binary.getCodeByte(next)) {
+        equalCount++;
+      } else if (actual != INT3) {
+        differenceCount++;
+      }
+    }
+    return differenceCount <= MAX_DIFFERENCE_COUNT && equalCount > 2 * differenceCount;
+  }
+
   private boolean patchPage(GuestThread thread, ByteBuffer page, int address, boolean isInserted) {
     byte original = binary.getCodeByte(address);
     int index = address % PAGE_SIZE;
     if (original == 0
         || page.get(index) != (isInserted ? original : INT3)
+        || !hasOwnCode(page, address)
         || (!isInserted && thread.process.breakpoints.containsKey(bias + address))) {
       return false;
     }

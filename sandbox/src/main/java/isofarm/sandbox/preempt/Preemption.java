@@ -25,6 +25,9 @@ public interface Preemption {
   /** Returns where the thread was suspended, or null if none has been. */
   @Nullable Hit getHit();
 
+  /** Returns the virtual nanoseconds for which the thread has been suspended. */
+  long getDuration();
+
   /** Disarms the preemption or resumes its thread. Does nothing in the other states. */
   void endPreemption();
 }

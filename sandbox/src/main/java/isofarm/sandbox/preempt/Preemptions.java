@@ -24,6 +24,8 @@ public final class Preemptions {
     private @Nullable Hit hit;
     private @Nullable GuestThread thread;
     private VirtualClock.@Nullable Timer timer;
+    private long startTime;
+    private long endTime;
 
     private Entry(Trigger trigger, long maxDuration) {
       this.trigger = trigger;
@@ -43,6 +45,11 @@ public final class Preemptions {
     }
 
     @Override
+    public long getDuration() {
+      return (state == State.SUSPENDED ? clock.getTime() : endTime) - startTime;
+    }
+
+    @Override
     public void endPreemption() {
       finishEntry(this, State.ENDED);
     }
@@ -55,6 +62,8 @@ public final class Preemptions {
   long armingVersion;
 
   long armingCount;
+
+  boolean samplesAllAccesses;
 
   private final Scheduler scheduler;
   private final VirtualClock clock;
@@ -83,6 +92,19 @@ public final class Preemptions {
   /** Suspends the thread that makes hit number {@code hitCount} of {@code location} from now. */
   public Preemption armLocation(int node, String location, int hitCount, long maxDuration) {
     return addEntry(Trigger.ofLocation(node, location, hitCount), maxDuration);
+  }
+
+  /** Whether the code may have breakpoints, because a preemption has been armed. */
+  public boolean hasBreakpoints() {
+    return armingCount > 0;
+  }
+
+  /**
+   * Makes each later selector of {@link SiteKind#SHARED_ACCESS} sample every plain access, instead
+   * of a few. A short schedule then teaches all of its racing accesses.
+   */
+  public void sampleAllAccesses() {
+    samplesAllAccesses = true;
   }
 
   private Entry addEntry(Trigger trigger, long maxDuration) {
@@ -168,6 +190,7 @@ public final class Preemptions {
     armingVersion++;
     entry.state = Preemption.State.SUSPENDED;
     entry.thread = thread;
+    entry.startTime = clock.getTime();
     long duration = Math.min(entry.maxDuration, Long.MAX_VALUE - 1 - clock.getTime());
     entry.timer =
         clock.addTimer(
@@ -182,6 +205,7 @@ public final class Preemptions {
       entry.state = state;
     } else if (suspendedEntries.remove(entry) && entry.thread != null) {
       entry.state = entry.thread.hasExited() ? Preemption.State.KILLED : state;
+      entry.endTime = clock.getTime();
       clock.cancelTimer(entry.timer);
       scheduler.setSuspended(entry.thread, false);
       parkedThreads.forEach(thread -> scheduler.setSuspended(thread, false));

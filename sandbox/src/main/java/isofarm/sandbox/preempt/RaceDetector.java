@@ -7,6 +7,7 @@ import isofarm.sandbox.binary.Binary;
 import isofarm.sandbox.binary.Site;
 import isofarm.sandbox.guest.GuestThread;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
@@ -26,6 +27,9 @@ final class RaceDetector {
    */
   private static final int BURST_LENGTH = 2;
 
+  /** The length of a burst under {@link Preemptions#sampleAllAccesses}. */
+  private static final int LONG_BURST_LENGTH = 16;
+
   private static final int MAX_ACCESS_COUNT = 12;
   private static final int MAX_ADDRESS_COUNT = 100_000;
 
@@ -41,6 +45,7 @@ final class RaceDetector {
   static final class Samples {
     final BitSet activeSites;
     private final byte[] counts;
+    private long armingCount;
 
     private Samples(Binary binary) {
       activeSites = binary.getAccessProfile().chooseSampledSites();
@@ -51,8 +56,20 @@ final class RaceDetector {
   private final Map<Binary, Samples> samplesByBinary = new HashMap<>();
   private final Map<Word, List<Access>> accessesByWord = new HashMap<>();
 
+  private final Preemptions preemptions;
+
+  RaceDetector(Preemptions preemptions) {
+    this.preemptions = preemptions;
+  }
+
   Samples getSamples(Binary binary) {
-    return samplesByBinary.computeIfAbsent(binary, Samples::new);
+    Samples samples = samplesByBinary.computeIfAbsent(binary, Samples::new);
+    if (preemptions.samplesAllAccesses && samples.armingCount != preemptions.armingCount) {
+      samples.armingCount = preemptions.armingCount;
+      samples.activeSites.set(0, samples.counts.length);
+      Arrays.fill(samples.counts, (byte) 0);
+    }
+    return samples;
   }
 
   /** Records a sample if one is due, and returns whether the next hit is one too. */
@@ -63,6 +80,10 @@ final class RaceDetector {
     }
     boolean isPrivate = !recordAccess(thread, actor, site, address);
     int count = ++samples.counts[site.index];
+    if (preemptions.samplesAllAccesses) {
+      samples.activeSites.set(site.index, count < LONG_BURST_LENGTH);
+      return count < LONG_BURST_LENGTH;
+    }
     boolean isActive =
         site.binary.getAccessProfile().recordSample(site, isPrivate)
             && count < AccessProfile.SAMPLE_COUNT;

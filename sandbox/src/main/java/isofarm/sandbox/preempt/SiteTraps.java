@@ -48,7 +48,7 @@ public final class SiteTraps {
   private final Locations locations;
   private final DisplacedInstruction displacedInstruction;
   private final JavaTraps javaTraps;
-  private final RaceDetector raceDetector = new RaceDetector();
+  private final RaceDetector raceDetector;
   private final Unwinder unwinder = new Unwinder();
   private final Map<GuestProcess, AddressSpace> spaces = new HashMap<>();
   private final Map<Long, Actor> actors = new HashMap<>();
@@ -66,6 +66,7 @@ public final class SiteTraps {
   public SiteTraps(Machine machine, Preemptions preemptions, Locations locations) {
     this.preemptions = preemptions;
     this.locations = locations;
+    raceDetector = new RaceDetector(preemptions);
     javaTraps = new JavaTraps(machine.sharedPage, preemptions, locations);
     displacedInstruction = new DisplacedInstruction(machine.sharedPage);
   }
@@ -139,8 +140,12 @@ public final class SiteTraps {
     }
     AddressSpace space = spaces.get(thread.process);
     if (space == null || space.codeVersion != thread.process.codeVersion) {
-      spaces.keySet().removeIf(process -> process.threads.isEmpty());
       space = new AddressSpace(thread, locations);
+      // A forked process has inherited the breakpoints of its ancestors.
+      for (GuestProcess process = thread.process; process != null; process = process.parent) {
+        space.addRemappedCode(thread, spaces.get(process));
+      }
+      spaces.keySet().removeIf(process -> process.threads.isEmpty());
       spaces.put(thread.process, space);
     }
     return space;

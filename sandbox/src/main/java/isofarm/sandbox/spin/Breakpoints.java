@@ -130,7 +130,7 @@ public final class Breakpoints {
     if (originalByte == null && !thread.process.hardwareBreakpoints.contains(address + 1)) {
       return false;
     }
-    requireSpin(thread);
+    recordState(thread);
     if (originalByte != null) {
       tracee.replaceCodeByte(address, originalByte);
       tracee.registers.setValue(RIP, address);
@@ -141,16 +141,37 @@ public final class Breakpoints {
     return true;
   }
 
-  /** Each yield takes virtual time, so a long computation would otherwise look like a hang. */
-  private static void requireSpin(GuestThread thread) {
+  private static void recordState(GuestThread thread) {
     if (!thread.hasYielded()) {
       thread.spinStates.clear();
+      thread.isInEndlessLoop = false;
     }
-    thread.spinStates.add(thread.tracee.registers.copyValues().hashCode());
-    if (thread.spinStates.size() > MAX_STATE_COUNT) {
-      throw new UnsupportedTargetException(
-          "a loop without system calls that neither ends nor repeats its state, in "
-              + ProcFiles.readProgramName(thread.tracee.hostTid));
+    if (!hasManyStates(thread)) {
+      // ByteBuffer.hashCode gives eight values of a counter the same hash.
+      CRC32C checksum = new CRC32C();
+      checksum.update(thread.tracee.registers.copyValues());
+      thread.spinStates.add((int) checksum.getValue());
+    }
+  }
+
+  /**
+   * Whether the loop of {@code thread}, which has just passed a yield point, may be a computation.
+   */
+  public static boolean hasManyStates(GuestThread thread) {
+    return thread.spinStates.size() > MAX_STATE_COUNT;
+  }
+
+  /**
+   * Removes the yield points of {@code thread}, or restores them. No other thread may run between.
+   */
+  static void setEnabled(GuestThread thread, boolean isEnabled) {
+    thread.process.breakpoints.forEach(
+        (address, originalByte) ->
+            thread.tracee.replaceCodeByte(address, isEnabled ? Tracee.INT3_OPCODE : originalByte));
+    if (isEnabled) {
+      prepareThread(thread);
+    } else {
+      thread.tracee.setDebugRegister(DEBUG_CONTROL_REGISTER, 0);
     }
   }
 

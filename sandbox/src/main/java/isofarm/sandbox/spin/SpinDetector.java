@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A loop is a spin if three consecutive probes find the same sign of one: a PAUSE instruction,
  * or a cycle of equal registers. One probe is not enough, because a finite loop may keep its
  * counter in memory. Any other code is taken for a spin after {@link #MAX_PROBE_COUNT} probes;
- * {@link Breakpoints#passBreakpoint} ends the run if that was wrong.
+ * {@link EndlessLoops} ends the run if that was wrong.
  */
 public final class SpinDetector {
   private static final int SHORT_STEP_COUNT = 100;

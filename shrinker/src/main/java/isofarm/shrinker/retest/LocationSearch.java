@@ -1,5 +1,6 @@
 package isofarm.shrinker.retest;
 
+import isofarm.base.Durations;
 import isofarm.execution.replay.Replayer;
 import isofarm.history.step.Action.Preempt;
 import isofarm.history.step.PreemptionSteps;
@@ -15,10 +16,11 @@ import java.util.Optional;
  * fix can move a race's window to any other function of that statement.
  */
 final class LocationSearch {
-  /** Bounds the search on a target that starts slowly, after the ranks of {@link #MIN_RANK}. */
-  private static final Duration TIME_LIMIT = Duration.ofSeconds(30);
+  /** Bounds the search on a target that starts slowly. The retest is then inconclusive. */
+  private static final Duration TIME_LIMIT = Duration.ofMinutes(10);
 
-  private static final int MIN_RANK = 16;
+  /** This many consecutive ranks without a suspension show that no location is left. */
+  private static final int MAX_MISS_COUNT = 8;
 
   /** Decides whether a variant shows the case's bug. */
   interface VariantTest {
@@ -33,10 +35,14 @@ final class LocationSearch {
       throws InterruptedException {
     for (Suspension suspension : Suspension.listSuspensions(stored.getSteps())) {
       long deadlineNanos = build.getNanos() + TIME_LIMIT.toNanos();
-      hasMissed = false;
-      for (int rank = 1;
-          !hasMissed && (rank <= MIN_RANK || build.getNanos() < deadlineNanos);
-          rank++) {
+      int missCount = 0;
+      for (int rank = 1; missCount < MAX_MISS_COUNT; rank++) {
+        if (build.getNanos() - deadlineNanos > 0) {
+          search.recordDoubt(
+              "only %d locations of the suspended statement were tried within %s"
+                  .formatted(rank - 1, Durations.formatDuration(TIME_LIMIT)));
+          return Optional.empty();
+        }
         Preempt moved = suspension.preempt().withMove(Preempt.Move.SIMILAR, rank);
         Variant plain =
             search.createVariant(
@@ -60,7 +66,7 @@ final class LocationSearch {
         if (test.showsOwnBug(variant)) {
           return Optional.of(variant);
         }
-        hasMissed &= rank >= MIN_RANK;
+        missCount = hasMissed ? missCount + 1 : 0;
       }
     }
     return Optional.empty();

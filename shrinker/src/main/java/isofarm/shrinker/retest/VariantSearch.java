@@ -60,7 +60,7 @@ final class VariantSearch {
   private final IdentityHashMap<Variant, Trial> decidedTrials = new IdentityHashMap<>();
   private int hitCount;
   private boolean wasRefused;
-  private boolean hasUntriedCalls;
+  private @Nullable String doubt;
   private int timeBoundFactor = Integer.MAX_VALUE;
 
   VariantSearch(Case storedCase, Replayer build, double floor) {
@@ -85,7 +85,11 @@ final class VariantSearch {
           createVariants(
               "the schedule with another loss", DiskFaultEdits.listOtherLosses(stored.schedule())));
       CallSweep sweep = CallSweep.measureSweep(stored.schedule(), this::replaySteps);
-      hasUntriedCalls = !sweep.isComplete();
+      if (!sweep.isComplete()) {
+        recordDoubt(
+            "a fault of the case can fall at more than %d calls of this build"
+                .formatted(CallSweep.MAX_COUNT));
+      }
       variants.addAll(
           createVariants("the schedule with a fault at another call", sweep.schedules()));
     }
@@ -94,10 +98,11 @@ final class VariantSearch {
 
   /** Returns why passes of all variants do not show absence, or else null. */
   @Nullable String findDoubt() {
-    return hasUntriedCalls
-        ? "a fault of the case can fall at more than %d calls of this build"
-            .formatted(CallSweep.MAX_COUNT)
-        : null;
+    return doubt;
+  }
+
+  void recordDoubt(String reason) {
+    doubt = reason;
   }
 
   private List<Step> replaySteps(Schedule schedule) throws InterruptedException {

@@ -7,6 +7,7 @@ import isofarm.config.TargetSpec;
 import isofarm.sandbox.Sandbox;
 import isofarm.sandbox.SandboxOptions;
 import isofarm.sandbox.error.SandboxException;
+import isofarm.sandbox.spin.EndlessLoops;
 import isofarm.sandbox.spin.YieldPoint;
 import isofarm.target.DeploymentConnector;
 import isofarm.target.Launcher;
@@ -30,6 +31,7 @@ public final class SandboxLauncher implements Launcher, AutoCloseable {
   private static final int MAX_START_ATTEMPTS = 5;
 
   private final ProcessLauncher processLauncher;
+  private final EndlessLoops endlessLoops;
   private final GuestPaths paths;
   private final Set<SandboxHost> hosts = ConcurrentHashMap.newKeySet();
 
@@ -47,6 +49,7 @@ public final class SandboxLauncher implements Launcher, AutoCloseable {
   /** Takes over {@code processLauncher}, which supplies the directories and the secrets. */
   public SandboxLauncher(ProcessLauncher processLauncher) {
     this.processLauncher = processLauncher;
+    endlessLoops = new EndlessLoops(processLauncher.getSpec().statementTimeout());
     paths = new GuestPaths(processLauncher.getSpec(), processLauncher.getWorkingDirectory());
   }
 
@@ -80,7 +83,9 @@ public final class SandboxLauncher implements Launcher, AutoCloseable {
       Optional<T> result =
           runOnNewHost(
               command.words(),
-              SandboxOptions.ofSeed(seed.value()).withYieldPoints(points),
+              SandboxOptions.ofSeed(seed.value())
+                  .withYieldPoints(points)
+                  .withEndlessLoops(endlessLoops),
               host -> {
                 T connected =
                     connector.connectToDeployment(

@@ -25,6 +25,16 @@ record SandboxPreemptor(Sandbox sandbox) implements Preemptor {
   }
 
   @Override
+  public boolean hasBreakpoints() {
+    return sandbox.getPreemptions().hasBreakpoints();
+  }
+
+  @Override
+  public void sampleAllAccesses() {
+    sandbox.getPreemptions().sampleAllAccesses();
+  }
+
+  @Override
   public boolean isOwnLocation(String location) {
     return sandbox.getLocations().isOwnLocation(location);
   }

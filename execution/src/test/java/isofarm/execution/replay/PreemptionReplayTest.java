@@ -1,0 +1,127 @@
+package isofarm.execution.replay;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assumptions.assumeThat;
+
+import isofarm.base.UnattributedFailureException;
+import isofarm.config.ExecutionMode;
+import isofarm.config.TargetSpec;
+import isofarm.execution.TestTargets;
+import isofarm.history.proof.TargetFailure;
+import isofarm.history.run.ReplayMode;
+import isofarm.history.step.Action;
+import isofarm.history.step.Action.Preempt;
+import isofarm.history.step.Reply;
+import isofarm.history.step.SourceFrame;
+import isofarm.history.step.Step;
+import isofarm.history.step.Suspension;
+import isofarm.sandbox.Sandbox;
+import isofarm.target.InstancePool;
+import isofarm.target.Target;
+import isofarm.target.Targets;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Replays that suspend the GET of session 1 in window_server.c. */
+class PreemptionReplayTest {
+  private static final String LONG_WINDOW = "0 sleep 1100; 2 GET x -> nil";
+
+  /** A location of another build, at the last atomic instruction of enter_window. */
+  private static final Preempt WINDOW_END =
+      new Preempt(
+          1,
+          "atomic:00000000+1",
+          1,
+          false,
+          List.of(new SourceFrame("enter_window", "", 28, false)));
+
+  @TempDir private Path directory;
+
+  @BeforeAll
+  static void requireSandbox() {
+    assumeThat(Sandbox.findUnavailabilityCause()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"watchdog", "late-watchdog"})
+  void exitThatNeedsALongSuspensionIsNoCrash(String behavior) throws Exception {
+    Replay replay = replayWindow(behavior, WINDOW_END, LONG_WINDOW);
+
+    assertThat(replay.isComplete()).isFalse();
+    assertThat(replay.failures()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"client-race", "timer-race"})
+  void silentAbortOfARaceDuringALongSuspensionIsCrash(String behavior) throws Exception {
+    assertThat(replayWindow(behavior, WINDOW_END, LONG_WINDOW).failures())
+        .singleElement()
+        .isInstanceOf(TargetFailure.Crash.class);
+  }
+
+  @Test
+  void checksumThatSeesTheBreakpointsIsAnErrorOfTheSandbox() {
+    assertThatThrownBy(() -> replayWindow("checksum", WINDOW_END, "0 sleep 60"))
+        .isInstanceOf(UnattributedFailureException.class)
+        .hasMessageContaining("breakpoints");
+  }
+
+  @Test
+  void plainAccessOfAnotherBuildIsLearnedAgain() throws Exception {
+    Preempt foreign =
+        new Preempt(
+            1,
+            "shared_access:00000000+1",
+            1,
+            false,
+            List.of(new SourceFrame("count_read", "", 0, false)));
+
+    Replay replay = replayWindow("none", foreign, "2 GET x -> nil");
+
+    Preempt relocated = Suspension.listSuspensions(replay.steps()).get(0).preempt();
+    assertThat(relocated.isMissed()).isFalse();
+    assertThat(relocated.stack().get(0).function()).isEqualTo("count_read");
+  }
+
+  private Replay replayWindow(String behavior, Preempt preempt, String window) throws Exception {
+    List<Step> steps = new ArrayList<>(parseSteps("0 seed 1; 1 BEGIN; 2 BEGIN; 1 GET x -> nil"));
+    steps.add(new Step(0, preempt, Reply.OK, 0));
+    steps.addAll(parseSteps(window));
+    steps.add(new Step(0, new Action.ResumeThread(1), Reply.OK, 0));
+    steps.addAll(parseSteps("1 COMMIT; 2 COMMIT"));
+    TargetSpec spec =
+        TestTargets.createSpec(
+                List.of(compileServer().toString(), "{port}", behavior), TestTargets.LONG_TIMEOUT)
+            .withExecution(ExecutionMode.SANDBOX);
+    try (Target target = Targets.openTarget(spec, directory);
+        InstancePool pool = new InstancePool(target, 0);
+        LocalReplayer replayer = new LocalReplayer(pool, 1)) {
+      return replayer.runReplay(steps, ReplayMode.FRESH);
+    }
+  }
+
+  private static List<Step> parseSteps(String text) {
+    return TestTargets.parseSteps(text.replace(';', '\n'));
+  }
+
+  private Path compileServer() throws Exception {
+    Path source =
+        Path.of(Objects.requireNonNull(getClass().getResource("/window_server.c")).toURI());
+    Path program = directory.resolve("server");
+    Process compiler =
+        new ProcessBuilder(
+                "gcc", "-g", "-w", "-pthread", "-o", program.toString(), source.toString())
+            .inheritIO()
+            .start();
+    assertThat(compiler.waitFor()).isZero();
+    return program;
+  }
+}
