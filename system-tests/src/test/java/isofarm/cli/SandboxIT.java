@@ -59,6 +59,30 @@ class SandboxIT {
   }
 
   @Test
+  void runInWhichAThreadSpinsIsRepeatedWithItsYieldPoint() throws Exception {
+    Path spin =
+        Files.writeString(
+            directory.resolve("spin.py"),
+            """
+            import ctypes, threading
+            libc, lock = ctypes.CDLL(None), ctypes.byref(ctypes.c_int())
+            libc.pthread_spin_init(lock, 0)
+            libc.pthread_spin_lock(lock)
+            threading.Timer(0.001, libc.pthread_spin_unlock, [lock]).start()
+            libc.pthread_spin_lock(lock)
+            """);
+    String script = "test -e \"$6/marker\" && python3 -S \"$0\"; : >\"$6/marker\"; exec \"$@\"";
+    String wrapper = Json.MAPPER.writeValueAsString(List.of("sh", "-c", script, spin.toString()));
+    Path campaign = writeKillCampaign("sandbox");
+    Files.writeString(
+        campaign,
+        Files.readString(campaign).replace("command: [", "command: " + wrapper.replace(']', ',')));
+
+    assertThat(computeTraceHash(campaign, 1, "out").asText()).matches("\\p{XDigit}{16}");
+    assertThat(directory.resolve("out/schedule.jsonl")).content().contains("libc.so");
+  }
+
+  @Test
   void sandboxedTargetInheritsTheEnvironmentLikeANativeOne() throws Exception {
     List<String> command =
         new ArrayList<>(List.of("sh", "-c", "exec \"$@\" $STANDIN_OPTIONS", "sh"));

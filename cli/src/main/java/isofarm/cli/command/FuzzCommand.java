@@ -38,6 +38,7 @@ import picocli.CommandLine.Parameters;
       "Writes schedule.jsonl, history.jsonl, run.json and a finding for each signature."
     })
 public final class FuzzCommand implements Callable<Integer> {
+  private static final int MAX_ATTEMPT_COUNT = 4;
 
   @Parameters(paramLabel = "CAMPAIGN", description = "The campaign file.")
   private Path campaignFile = Path.of("");
@@ -95,22 +96,33 @@ public final class FuzzCommand implements Callable<Integer> {
       throws InterruptedException {
     TargetSpec spec = parameters.mode().selectExecution(campaign.target());
     Target target = opened.withSettingsOf(spec);
-    try (Instance instance = target.startInstance(SandboxSteps.deriveSeed(seed))) {
-      RunOutput output =
-          new RunOutput(
-              outputDirectory,
-              campaign.withTarget(spec),
-              seed,
-              parameters,
-              instance.getInfo().build());
-      FindingWriter findings = output.createFindingWriter();
-      writers.add(findings);
-      return output.reportRun(
-          SeedRunner.runSeed(
-              instance, target.getStartTime(), campaign, seed, selectLimits(parameters), findings),
-          instance.getTraceHash());
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+    for (int attempt = 1; ; attempt++) {
+      try (Instance instance = target.startInstance(SandboxSteps.deriveSeed(seed))) {
+        RunOutput output =
+            new RunOutput(
+                outputDirectory,
+                campaign.withTarget(spec),
+                seed,
+                parameters,
+                instance.getInfo().build());
+        FindingWriter findings = output.createFindingWriter();
+        writers.add(findings);
+        var result =
+            SeedRunner.runSeed(
+                instance,
+                target.getStartTime(),
+                campaign,
+                seed,
+                selectLimits(parameters),
+                findings);
+        // The next instance knows the yield points that this one has learned, and can be exact.
+        boolean hasLearnedPoint = instance.getSeed().isPresent() && instance.getTraceHash() == null;
+        if (!hasLearnedPoint || findings.hasFindings() || attempt == MAX_ATTEMPT_COUNT) {
+          return output.reportRun(result, instance.getTraceHash());
+        }
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
     }
   }
 
