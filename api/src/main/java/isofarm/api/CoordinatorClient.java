@@ -19,6 +19,8 @@ import isofarm.api.report.SeedLedgerReport;
 import isofarm.api.status.ClusterStatus;
 import isofarm.api.status.Member;
 import isofarm.api.status.ReplicaSummary;
+import isofarm.api.work.Exchange;
+import isofarm.api.work.ExchangeReply;
 import isofarm.api.work.Heartbeat;
 import isofarm.api.work.HeartbeatReply;
 import isofarm.api.work.LeaseReply;
@@ -111,13 +113,16 @@ public final class CoordinatorClient implements WorkerApi, ReportSource {
   }
 
   @Override
+  public ExchangeReply exchangeTasks(Exchange exchange) throws InterruptedException {
+    return post("/v1/exchanges", exchange, ExchangeReply.class);
+  }
+
   public LeaseReply leaseTask(LeaseRequest request) throws InterruptedException {
     // A request with a result is held only briefly, so a late reply means a silent leader.
     Duration maxWait = request.previous() == null ? request.maxWait() : Duration.ZERO;
     return send(Call.postJson("/v1/leases", request, maxWait), LeaseReply.class);
   }
 
-  @Override
   public ResultStatus reportResult(TaskReport report) throws InterruptedException {
     return post("/v1/results", report, ResultStatus.class);
   }

@@ -6,15 +6,13 @@ import isofarm.api.finding.FindingUpload;
 import isofarm.api.finding.Offer;
 import isofarm.api.finding.OfferReply;
 import isofarm.api.finding.ScheduleSize;
+import isofarm.api.work.Exchange;
+import isofarm.api.work.ExchangeReply;
 import isofarm.api.work.Heartbeat;
 import isofarm.api.work.HeartbeatReply;
-import isofarm.api.work.LeaseReply;
-import isofarm.api.work.LeaseRequest;
 import isofarm.api.work.OfflineResult;
 import isofarm.api.work.ReplayBatch;
 import isofarm.api.work.ReplayBatchReply;
-import isofarm.api.work.ResultStatus;
-import isofarm.api.work.TaskReport;
 import isofarm.history.finding.Case;
 import isofarm.history.finding.Counterexample;
 
@@ -25,9 +23,7 @@ import isofarm.history.finding.Counterexample;
 public interface WorkerApi {
   HeartbeatReply sendHeartbeat(Heartbeat heartbeat) throws InterruptedException;
 
-  LeaseReply leaseTask(LeaseRequest request) throws InterruptedException;
-
-  ResultStatus reportResult(TaskReport report) throws InterruptedException;
+  ExchangeReply exchangeTasks(Exchange exchange) throws InterruptedException;
 
   void reportOfflineResult(String campaignId, OfflineResult result) throws InterruptedException;
 

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  *     duration}
  * @param seedCount if not null, fuzzing ends after this many seeds, and {@code duration} bounds
  *     each run
+ * @param priority the weight of its share of the slots against other campaigns
  */
 public record Campaign(
     String name,
@@ -33,10 +34,36 @@ public record Campaign(
     @Nullable String webhook,
     @Nullable TargetSpec baseline,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Duration coreTime,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer seedCount) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer seedCount,
+    @JsonInclude(value = JsonInclude.Include.CUSTOM, valueFilter = DefaultPriority.class)
+        int priority) {
+  public static final int DEFAULT_PRIORITY = 1;
+  public static final int MAX_PRIORITY = 1_000_000;
   public static final Duration DEFAULT_DURATION = Duration.ofMinutes(10);
   public static final Duration DEFAULT_DRAIN_TIMEOUT = Duration.ofMinutes(30);
   private static final Duration CLOCK_TOLERANCE = Duration.ofSeconds(10);
+
+  /** Omits the default from the JSON form, which therefore stays that of earlier versions. */
+  static final class DefaultPriority {
+    @Override
+    public boolean equals(@Nullable Object value) {
+      return value instanceof Integer number && number == DEFAULT_PRIORITY;
+    }
+
+    @Override
+    public int hashCode() {
+      return DEFAULT_PRIORITY;
+    }
+  }
+
+  public Campaign {
+    // The JSON form omits the default.
+    priority = priority == 0 ? DEFAULT_PRIORITY : priority;
+    if (priority < 0 || priority > MAX_PRIORITY) {
+      throw new InvalidInputException(
+          "expected a priority from 1 to " + MAX_PRIORITY + ", got " + priority);
+    }
+  }
 
   /** Returns a campaign with default settings. */
   public static Campaign forTarget(
@@ -53,7 +80,8 @@ public record Campaign(
         null,
         null,
         null,
-        null);
+        null,
+        DEFAULT_PRIORITY);
   }
 
   /** Returns a URL that the HTTP client accepts. It is often a secret, so no error quotes it. */
@@ -77,7 +105,7 @@ public record Campaign(
 
   /**
    * Returns whether {@code other} searches the same target in the same way, whatever its time
-   * limits.
+   * limits and its priority.
    */
   public boolean hasSameSubject(Campaign other) {
     return equals(
@@ -93,7 +121,8 @@ public record Campaign(
             webhook,
             other.baseline,
             other.coreTime,
-            other.seedCount));
+            other.seedCount,
+            priority));
   }
 
   public Campaign withTarget(TargetSpec newTarget) {
@@ -109,7 +138,8 @@ public record Campaign(
         webhook,
         baseline,
         coreTime,
-        seedCount);
+        seedCount,
+        priority);
   }
 
   public Campaign withSearch(SearchSettings newSearch) {
@@ -125,7 +155,8 @@ public record Campaign(
         webhook,
         baseline,
         coreTime,
-        seedCount);
+        seedCount,
+        priority);
   }
 
   public Campaign withDuration(Duration newDuration) {
@@ -141,7 +172,8 @@ public record Campaign(
         webhook,
         baseline,
         coreTime,
-        seedCount);
+        seedCount,
+        priority);
   }
 
   public Campaign withWebhook(@Nullable String newWebhook) {
@@ -157,7 +189,8 @@ public record Campaign(
         newWebhook,
         baseline,
         coreTime,
-        seedCount);
+        seedCount,
+        priority);
   }
 
   public Campaign withBaseline(@Nullable TargetSpec newBaseline) {
@@ -173,7 +206,8 @@ public record Campaign(
         webhook,
         newBaseline,
         coreTime,
-        seedCount);
+        seedCount,
+        priority);
   }
 
   public Campaign withFloor(@Nullable Duration newCoreTime, @Nullable Integer newSeedCount) {
@@ -189,6 +223,24 @@ public record Campaign(
         webhook,
         baseline,
         newCoreTime,
-        newSeedCount);
+        newSeedCount,
+        priority);
+  }
+
+  public Campaign withNameAndPriority(String newName, int newPriority) {
+    return new Campaign(
+        newName,
+        target,
+        isolation,
+        model,
+        search,
+        duration,
+        drainTimeout,
+        deadline,
+        webhook,
+        baseline,
+        coreTime,
+        seedCount,
+        newPriority);
   }
 }

@@ -30,6 +30,7 @@ public final class CampaignFile {
           "duration",
           "core_time",
           "seeds",
+          "priority",
           "drain_timeout",
           "deadline",
           "strategy",
@@ -101,7 +102,8 @@ public final class CampaignFile {
         root.findValue("baseline", text -> readBaseline(directory.resolve(text), target))
             .orElse(null),
         coreTime.orElse(null),
-        seedCount.orElse(null));
+        seedCount.orElse(null),
+        root.findValue("priority", ScalarParsers::parsePriority).orElse(Campaign.DEFAULT_PRIORITY));
   }
 
   /** Returns the file that the key {@code baseline} of {@code file} names. */

@@ -15,7 +15,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Parsers of the campaign file's scalar values. Each throws {@link InvalidInputException}. */
-final class ScalarParsers {
+public final class ScalarParsers {
   private static final Pattern NAME = Pattern.compile("[^\\p{Cntrl}]{1,100}");
   private static final Pattern COUNT = Pattern.compile("[1-9]\\d{0,8}");
   private static final Pattern BYTE_COUNT =
@@ -39,12 +39,21 @@ final class ScalarParsers {
 
   private ScalarParsers() {}
 
-  static String parseCampaignName(String text) {
+  public static String parseCampaignName(String text) {
     return requireMatch(NAME, text, "a name of 1 to 100 printable characters");
   }
 
   static int parseCount(String text) {
     return Integer.parseInt(requireMatch(COUNT, text, "a positive integer"));
+  }
+
+  public static int parsePriority(String text) {
+    int priority = COUNT.matcher(text.strip()).matches() ? parseCount(text) : 0;
+    if (priority == 0 || priority > Campaign.MAX_PRIORITY) {
+      throw new InvalidInputException(
+          "expected a priority from 1 to " + Campaign.MAX_PRIORITY + ", got '" + text + "'");
+    }
+    return priority;
   }
 
   /** Parses {@code 4096}, {@code 64KiB} or {@code 1.5 MB}. */

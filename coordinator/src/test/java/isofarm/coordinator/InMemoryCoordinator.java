@@ -12,6 +12,8 @@ import isofarm.api.finding.OfferReply;
 import isofarm.api.finding.ScheduleSize;
 import isofarm.api.report.CampaignReport;
 import isofarm.api.report.FindingSummary;
+import isofarm.api.work.Exchange;
+import isofarm.api.work.ExchangeReply;
 import isofarm.api.work.Heartbeat;
 import isofarm.api.work.HeartbeatReply;
 import isofarm.api.work.LeaseReply;
@@ -194,6 +196,10 @@ public final class InMemoryCoordinator implements WorkerApi, TimeSource {
   }
 
   @Override
+  public ExchangeReply exchangeTasks(Exchange exchange) {
+    return callService(() -> services.dispatcher().exchangeTasks(exchange).join());
+  }
+
   public LeaseReply leaseTask(LeaseRequest request) {
     LeaseRequest immediate =
         new LeaseRequest(
@@ -205,7 +211,6 @@ public final class InMemoryCoordinator implements WorkerApi, TimeSource {
     return callService(() -> services.dispatcher().leaseTask(immediate).join());
   }
 
-  @Override
   public ResultStatus reportResult(TaskReport report) {
     return callService(() -> services.dispatcher().reportResult(report).join());
   }

@@ -63,7 +63,8 @@ public final class Samples {
         webhook,
         null,
         base.coreTime(),
-        null);
+        null,
+        base.priority());
   }
 
   public static RunOrigin createOrigin(long seed) {

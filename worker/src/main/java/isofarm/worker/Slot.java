@@ -1,9 +1,9 @@
 package isofarm.worker;
 
 import isofarm.api.ApiException;
+import isofarm.api.work.Exchange;
+import isofarm.api.work.ExchangeReply;
 import isofarm.api.work.FailureKind;
-import isofarm.api.work.LeaseReply;
-import isofarm.api.work.LeaseRequest;
 import isofarm.api.work.Task;
 import isofarm.api.work.TaskReport;
 import isofarm.api.work.TaskResult;
@@ -29,7 +29,10 @@ import org.slf4j.LoggerFactory;
 /** Leases and runs one task at a time. One thread uses a slot. */
 final class Slot implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(Slot.class);
-  private static final Duration LEASE_WAIT = Duration.ofSeconds(5);
+
+  /** The workers of one machine share a clock, so each derives its own phase from its id. */
+  private static final long PHASE_UNIT_NANOS = 1_000_000;
+
   private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
   private static final Duration FAILURE_BACKOFF = Duration.ofSeconds(1);
 
@@ -49,6 +52,7 @@ final class Slot implements AutoCloseable {
   private @Nullable TaskReport unreported;
 
   private long lastWorkNanos;
+  private boolean wasLastTaskReplay;
 
   Slot(int index, WorkerContext context, StartConcurrency startConcurrency, SlotCores cores) {
     this.cores = cores;
@@ -62,13 +66,16 @@ final class Slot implements AutoCloseable {
     lastWorkNanos = clock.getNanos();
   }
 
-  /** Runs at most one task, and returns the delay before the next call. */
+  /** Runs at most one task, and returns the delay before the next call, unless a job appears. */
   Duration runNextTask() throws InterruptedException {
     if (index >= state.countUsableSlots() || context.outbox().isFull()) {
       return enterIdleState(POLL_INTERVAL);
     }
     String requestId = state.createRequestId();
-    LeaseReply reply = requestLease(requestId).orElse(null);
+    boolean isHelper =
+        wasLastTaskReplay && !clock.hasElapsed(lastWorkNanos, Exchange.HELPER_TIMEOUT);
+    ExchangeReply reply =
+        requestLease(new Exchange.SlotRequest(index, requestId, isHelper)).orElse(null);
     if (reply == null) {
       queueUnreported();
       if (!offlineFuzzer.runOwnSeed()) {
@@ -77,19 +84,32 @@ final class Slot implements AutoCloseable {
       lastWorkNanos = clock.getNanos();
       return Duration.ZERO;
     }
-    return reply.task() == null
-        ? enterIdleState(reply.retryAfter())
-        : completeTask(reply.task(), reply.qualifiedIds(), requestId);
+    ExchangeReply.Grant grant = reply.findGrant(requestId).orElse(null);
+    return grant == null
+        ? enterIdleState(computeIdleDelay(isHelper))
+        : completeTask(grant.task(), grant.qualifiedIds(), requestId);
+  }
+
+  /** The idle slots of a worker ask again at the same time, so that they share an exchange. */
+  private Duration computeIdleDelay(boolean isHelper) {
+    long nowNanos = clock.getNanos();
+    long periodNanos = Exchange.IDLE_TIMEOUT.toNanos();
+    return Duration.ofNanos(
+        isHelper
+            ? Math.max(0, lastWorkNanos + Exchange.HELPER_TIMEOUT.toNanos() - nowNanos)
+            : periodNanos
+                - Math.floorMod(
+                    nowNanos + state.getIdentity().id().hashCode() * PHASE_UNIT_NANOS,
+                    periodNanos));
   }
 
   /** Returns nothing during an outage. */
-  private Optional<LeaseReply> requestLease(String requestId) throws InterruptedException {
+  private Optional<ExchangeReply> requestLease(Exchange.SlotRequest request)
+      throws InterruptedException {
     TaskReport previous = unreported;
-    LeaseRequest request =
-        new LeaseRequest(state.getIdentity(), index, requestId, previous, LEASE_WAIT);
-    Optional<LeaseReply> reply;
+    Optional<ExchangeReply> reply;
     try {
-      reply = context.link().tryCall(api -> api.leaseTask(request));
+      reply = context.exchange().requestTask(request, previous);
     } catch (ApiException e) {
       CoordinatorLink.rethrowIfAccessDenied(e);
       if (previous == null) {
@@ -100,7 +120,7 @@ final class Slot implements AutoCloseable {
               ? null
               : new TaskReport(
                   previous.workerId(), previous.taskId(), describeFailure(e), previous.requestId());
-      return requestLease(requestId);
+      return requestLease(request);
     }
     if (reply.isPresent() && previous != null) {
       state.forgetTask(previous);
@@ -119,6 +139,7 @@ final class Slot implements AutoCloseable {
     }
     TaskResult result = runTask(task, state.holdTask(task, requestId));
     lastWorkNanos = clock.getNanos();
+    wasLastTaskReplay = result instanceof TaskResult.ReplayOutput;
     LOGGER.debug(
         "slot {}: {} ended as {} after {} ms",
         index,

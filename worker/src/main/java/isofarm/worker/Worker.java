@@ -12,6 +12,7 @@ import isofarm.worker.load.MachineLoad;
 import isofarm.worker.load.SlotCores;
 import isofarm.worker.load.SlotScaler;
 import isofarm.worker.load.StartConcurrency;
+import isofarm.worker.outbox.Outbox;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -30,6 +31,10 @@ import org.slf4j.LoggerFactory;
 public final class Worker implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(Worker.class);
   private static final Duration RETRY_DELAY = Duration.ofMillis(200);
+
+  /** With this many slots, the exchange of another one soon carries a result at no cost. */
+  private static final int MIN_SLOTS_FOR_REPORT_DELAY = 16;
+
   private static final Duration LOAD_INTERVAL = Duration.ofSeconds(2);
   private static final int LOAD_INTERVALS_PER_DISK_SCAN = 5;
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
@@ -107,10 +112,13 @@ public final class Worker implements AutoCloseable {
 
   private void flushOutbox() throws InterruptedException {
     while (!state.isStopping()) {
-      context.outbox().flushOutbox();
-      context
-          .outbox()
-          .awaitUrgentItem(Collections.max(List.of(RETRY_DELAY, state.getHeartbeatInterval())));
+      Outbox outbox = context.outbox();
+      outbox.flushOutbox(
+          state.countUsableSlots() >= MIN_SLOTS_FOR_REPORT_DELAY ? RETRY_DELAY : Duration.ZERO);
+      outbox.awaitUrgentItem(
+          outbox.hasQueuedReports()
+              ? RETRY_DELAY
+              : Collections.max(List.of(RETRY_DELAY, state.getHeartbeatInterval())));
     }
   }
 
@@ -167,7 +175,7 @@ public final class Worker implements AutoCloseable {
             : StartConcurrency.createSerial();
     try (Slot slot = new Slot(index, context, starts, new SlotCores(coreAllocator, cores))) {
       while (!state.isStopping()) {
-        Thread.sleep(slot.runNextTask().toMillis());
+        state.awaitReadySlot(index, slot.runNextTask());
       }
     }
   }

@@ -6,6 +6,7 @@ import isofarm.worker.build.Builds;
 import isofarm.worker.load.MachineLoad;
 import isofarm.worker.outbox.CoordinatorLink;
 import isofarm.worker.outbox.Outbox;
+import isofarm.worker.outbox.TaskExchange;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,6 +22,7 @@ record WorkerContext(
     WorkerState state,
     CoordinatorLink link,
     Outbox outbox,
+    TaskExchange exchange,
     Builds builds) {
   private static final Logger LOGGER = LoggerFactory.getLogger(WorkerContext.class);
 
@@ -35,11 +37,13 @@ record WorkerContext(
             config.host(),
             config.slotCount());
     CoordinatorLink link = new CoordinatorLink(environment.api(), environment.trafficLog());
+    Outbox outbox = new Outbox(link, id, config.directory().resolve("spool"), config.spoolLimit());
     return new WorkerContext(
         environment,
         state,
         link,
-        new Outbox(link, id, config.directory().resolve("spool"), config.spoolLimit()),
+        outbox,
+        new TaskExchange(link, outbox, state::getIdentity),
         new Builds(
             link,
             environment.transfer(),

@@ -17,6 +17,8 @@ import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +36,10 @@ final class WorkerState {
   private final Map<String, String> campaignIdsByRequestId = new ConcurrentHashMap<>();
   private final Map<HeldTask, String> campaignIdsByOfflineRun = new ConcurrentHashMap<>();
   private final Set<Integer> openSlotIndexes = new ConcurrentSkipListSet<>();
+
+  /** By slot index. A permit means that the leader has a job for the slot. */
+  private final Map<Integer, Semaphore> readySignals = new ConcurrentHashMap<>();
+
   private final AtomicLong requestCount = new AtomicLong();
   private volatile HeartbeatReply instructions =
       new HeartbeatReply(List.of(), List.of(), List.of(), Integer.MAX_VALUE, Duration.ZERO, "");
@@ -144,9 +150,26 @@ final class WorkerState {
   }
 
   void applyReply(HeartbeatReply reply) {
+    if (!reply.cacheEpoch().equals(instructions.cacheEpoch())) {
+      // A new leader does not know the idle slots.
+      readySignals.values().forEach(Semaphore::release);
+    }
     instructions = reply;
+    reply.readySlotIndexes().forEach(index -> getReadySignal(index).release());
     campaignIdsByOfflineRun.keySet().forEach(HeldTask::requestEnd);
     endTasks();
+  }
+
+  /** Waits until the leader has a job for the slot {@code index}, but at most {@code timeout}. */
+  void awaitReadySlot(int index, Duration timeout) throws InterruptedException {
+    Semaphore signal = getReadySignal(index);
+    if (signal.tryAcquire(timeout.toNanos(), TimeUnit.NANOSECONDS)) {
+      signal.drainPermits();
+    }
+  }
+
+  private Semaphore getReadySignal(int index) {
+    return readySignals.computeIfAbsent(index, unused -> new Semaphore(0));
   }
 
   private void endTasks() {

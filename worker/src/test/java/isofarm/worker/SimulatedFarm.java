@@ -10,7 +10,8 @@ import isofarm.api.campaign.Submission;
 import isofarm.api.finding.FindingUpload;
 import isofarm.api.report.CampaignReport;
 import isofarm.api.report.FindingSummary;
-import isofarm.api.work.LeaseReply;
+import isofarm.api.work.Exchange;
+import isofarm.api.work.ExchangeReply;
 import isofarm.api.work.LeaseRequest;
 import isofarm.api.work.OfflineResult;
 import isofarm.api.work.ReplayBatch;
@@ -335,11 +336,11 @@ final class SimulatedFarm implements TimeSource, AutoCloseable {
       if (reply == ResultStatus.RECORDED && report.result() instanceof TaskResult.Fuzzed run) {
         checkResult(((Task.Fuzz) tasks.get(report.taskId())).seed(), run);
       }
-    } else if (request instanceof LeaseRequest lease && reply instanceof LeaseReply grant) {
-      checkExchange(lease.previous(), grant.previousStatus());
-      if (grant.task() != null) {
-        tasks.put(grant.task().taskId(), grant.task());
+    } else if (request instanceof Exchange exchange && reply instanceof ExchangeReply answer) {
+      for (int index = 0; index < exchange.reports().size(); index++) {
+        checkExchange(exchange.reports().get(index), answer.statuses().get(index));
       }
+      answer.grants().forEach(grant -> tasks.put(grant.task().taskId(), grant.task()));
     }
   }
 

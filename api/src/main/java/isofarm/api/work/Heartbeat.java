@@ -38,6 +38,20 @@ public record Heartbeat(
     this(worker, tasks, spooledFindingCount, diskBytes, maxWait, null, null, null, null);
   }
 
+  /** Returns the part of this heartbeat that the leader logs. */
+  public Heartbeat withoutTasks() {
+    return new Heartbeat(
+        worker,
+        List.of(),
+        spooledFindingCount,
+        diskBytes,
+        maxWait,
+        unsentCampaignIds,
+        openSlotIndexes,
+        sightingCampaignIds,
+        predecessorId);
+  }
+
   /**
    * One held task.
    *

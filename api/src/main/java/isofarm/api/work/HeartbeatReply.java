@@ -1,5 +1,8 @@
 package isofarm.api.work;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import java.time.Duration;
 import java.util.List;
 
@@ -14,6 +17,7 @@ import java.util.List;
  * @param interval the longest time between two heartbeats
  * @param cacheEpoch changes whenever earlier replies to offers and uploads may no longer hold:
  *     after a deletion, a restore or a change of the leader
+ * @param readySlotIndexes the slots that got no task from an {@link Exchange}, and should ask again
  */
 public record HeartbeatReply(
     List<Long> droppedTaskIds,
@@ -21,4 +25,30 @@ public record HeartbeatReply(
     List<String> fuzzingCampaignIds,
     int slotLimit,
     Duration interval,
-    String cacheEpoch) {}
+    String cacheEpoch,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<Integer> readySlotIndexes) {
+  public HeartbeatReply(
+      List<Long> droppedTaskIds,
+      List<Long> expiringTaskIds,
+      List<String> fuzzingCampaignIds,
+      int slotLimit,
+      Duration interval,
+      String cacheEpoch) {
+    this(
+        droppedTaskIds,
+        expiringTaskIds,
+        fuzzingCampaignIds,
+        slotLimit,
+        interval,
+        cacheEpoch,
+        List.of());
+  }
+
+  /** Returns this reply with the instructions for one worker. */
+  public HeartbeatReply withInstructions(
+      List<Long> droppedIds, List<Long> expiringIds, List<Integer> readyIndexes) {
+    return new HeartbeatReply(
+        droppedIds, expiringIds, fuzzingCampaignIds, slotLimit, interval, cacheEpoch, readyIndexes);
+  }
+}

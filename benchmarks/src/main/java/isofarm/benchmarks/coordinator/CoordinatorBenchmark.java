@@ -1,9 +1,12 @@
 package isofarm.benchmarks.coordinator;
 
 import isofarm.api.campaign.Submission;
+import isofarm.api.report.CampaignSummary;
 import isofarm.api.report.SeedCounts;
 import isofarm.base.InconclusiveException;
 import isofarm.base.InvalidInputException;
+import isofarm.base.TimeSource;
+import isofarm.config.Campaign;
 import isofarm.coordinator.setup.Role;
 import isofarm.history.finding.Counterexample;
 import java.io.IOException;
@@ -12,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.LongAdder;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -25,16 +29,18 @@ import picocli.CommandLine.Parameters;
     description = "Measure coordinator processes under protocol-level workers.")
 public final class CoordinatorBenchmark implements Callable<Integer> {
   private static final Duration IN_FLIGHT_MARGIN = Duration.ofMillis(200);
+  private static final Duration SAMPLE_INTERVAL = Duration.ofMillis(100);
 
   private enum Scenario {
     STEADY,
     FLOOD,
     FAILOVER,
+    SHARES,
     NIGHT,
     YEAR
   }
 
-  @Parameters(description = "steady, flood, failover, night or year.")
+  @Parameters(description = "steady, flood, failover, shares, night or year.")
   private Scenario scenario = Scenario.STEADY;
 
   @Option(names = "--replicas", description = "Default: ${DEFAULT-VALUE}.")
@@ -43,18 +49,23 @@ public final class CoordinatorBenchmark implements Callable<Integer> {
   @Option(names = "--workers", description = "Default: ${DEFAULT-VALUE}.")
   private int workerCount = 400;
 
+  @Option(names = "--slots", description = "The slots of each worker (default: ${DEFAULT-VALUE}).")
+  private int slotCount = 1;
+
   @Option(
       names = "--run-time",
       description = "The mean time that a worker spends on a seed (default: 1s).")
   private Duration runTime = Duration.ofSeconds(1);
 
-  @Option(names = "--duration", description = "steady and flood: the measured time (default: 30s).")
+  @Option(
+      names = "--duration",
+      description = "steady, flood and shares: the measured time (default: 30s).")
   private Duration duration = Duration.ofSeconds(30);
 
   @Option(
       names = "--repeats",
       description =
-          "The rare findings of flood, or the failovers of each kind (default: ${DEFAULT-VALUE}).")
+          "The rare findings of flood, the failovers of each kind, or the new pull requests of shares (default: ${DEFAULT-VALUE}).")
   private int repeatCount = 5;
 
   @Option(
@@ -110,16 +121,23 @@ public final class CoordinatorBenchmark implements Callable<Integer> {
         new YearScenario(cluster, findingsPerNight).runNights(nightCount);
         return 0;
       }
+      Campaign night =
+          SyntheticData.CAMPAIGN.withNameAndPriority("night", SharesScenario.NIGHT_PRIORITY);
       String campaignId =
-          cluster.admin.submitCampaign(
-              new Submission("key", SyntheticData.CAMPAIGN, 1, null, false, false));
+          cluster.admin.submitCampaign(new Submission("key", night, 1, null, false, false));
       long acknowledgedCount =
           scenario == Scenario.NIGHT
               ? new NightScenario(cluster, workerCount).reportResults(resultCount)
               : runFleet(cluster, campaignId);
-      SeedCounts seeds = cluster.admin.getSeeds(campaignId).counts();
-      System.out.println("acknowledged " + acknowledgedCount + " results; " + seeds);
-      if (seeds.completed() != acknowledgedCount || seeds.issued() != acknowledgedCount) {
+      List<SeedCounts> seeds =
+          cluster.admin.listCampaigns().stream().map(CampaignSummary::seeds).toList();
+      long completedCount = seeds.stream().mapToLong(SeedCounts::completed).sum();
+      // Only a cancellation abandons seeds.
+      long issuedCount = seeds.stream().mapToLong(each -> each.issued() - each.abandoned()).sum();
+      System.out.printf(
+          "acknowledged %d results; completed %d of %d seeds%n",
+          acknowledgedCount, completedCount, issuedCount);
+      if (completedCount != acknowledgedCount || issuedCount != acknowledgedCount) {
         throw new InconclusiveException("the seed accounting differs from the acknowledgements");
       }
       return 0;
@@ -134,7 +152,7 @@ public final class CoordinatorBenchmark implements Callable<Integer> {
             ? FloodScenario.recordRareHistory(seed)
             : null;
     try (WorkerFleet fleet =
-        new WorkerFleet(cluster.directory, workerCount, runTime, flood::offerCommonSightings)) {
+        new WorkerFleet(cluster.directory, workerCount, slotCount, runTime, flood)) {
       System.out.println("start to first lease: " + fleet.startWorkers().formatQuantiles());
       System.out.println(
           "after the start: "
@@ -144,6 +162,9 @@ public final class CoordinatorBenchmark implements Callable<Integer> {
       if (scenario == Scenario.FAILOVER) {
         flood.startFlood();
         measureFailovers(cluster, fleet);
+      } else if (scenario == Scenario.SHARES) {
+        new SharesScenario(cluster.admin, fleet, workerCount * slotCount)
+            .measureShares(campaignId, warmUp, duration, repeatCount);
       } else {
         measureLoad(cluster, fleet, flood, campaignId);
       }
@@ -172,6 +193,19 @@ public final class CoordinatorBenchmark implements Callable<Integer> {
     fleet.leaseLatencies.clearSamples();
     double startCpuSeconds = cluster.readCpuSeconds(leaderId);
     long startNanos = System.nanoTime();
+    fleet.leaseCount.reset();
+    long startCallCount = fleet.callCount.sum();
+    LongAdder busyCount = new LongAdder();
+    LongAdder sampleCount = new LongAdder();
+    fleet.startThread(
+        () -> {
+          while (!TimeSource.SYSTEM.hasElapsed(startNanos, duration)) {
+            fleet.countBusySlots().values().forEach(busyCount::add);
+            sampleCount.increment();
+            Thread.sleep(SAMPLE_INTERVAL.toMillis());
+          }
+          return true;
+        });
     if (scenario == Scenario.FLOOD) {
       flood.startFlood();
       flood.measureFlood(cluster.admin, campaignId, duration);
@@ -180,8 +214,11 @@ public final class CoordinatorBenchmark implements Callable<Integer> {
     }
     double seconds = (System.nanoTime() - startNanos) / 1e9;
     System.out.printf(
-        "%.0f results/s; leader %.2f cores, resident %.0f MB; result and next lease: %s%n",
-        fleet.leaseLatencies.getCount() / seconds,
+        "%.0f leases/s in %.0f calls/s; %.1f%% of the slots busy; leader %.2f cores, resident %.0f MB;"
+            + " end of a task to the next lease: %s%n",
+        fleet.leaseCount.sum() / seconds,
+        (fleet.callCount.sum() - startCallCount) / seconds,
+        100.0 * busyCount.sum() / sampleCount.sum() / (workerCount * slotCount),
         (cluster.readCpuSeconds(leaderId) - startCpuSeconds) / seconds,
         cluster.readResidentMegabytes(leaderId),
         fleet.leaseLatencies.formatQuantiles());

@@ -66,6 +66,10 @@ final class FloodScenario {
     return recording.get();
   }
 
+  boolean isFlooding() {
+    return isFlooding;
+  }
+
   void startFlood() {
     isFlooding = true;
   }

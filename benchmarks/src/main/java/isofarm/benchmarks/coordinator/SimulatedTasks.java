@@ -17,25 +17,23 @@ import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.stream.LongStream;
 
-/** Makes the calls of the tasks other than seeds, and sleeps instead of running their replays. */
+/** Makes the calls of the tasks on findings, and sleeps instead of running their replays. */
 record SimulatedTasks(CoordinatorClient client, String workerId) {
   /** The start of a minimal JVM and one short replay. */
-  private static final Duration REPLAY_TIME = Duration.ofMillis(150);
+  static final Duration REPLAY_TIME = Duration.ofMillis(150);
 
   /** A case needs about 40 starts for its label, and as many for each check of its minimality. */
   private static final int REPLAYS_PER_ROUND = 40;
 
   private static final int ROUND_COUNT = 3;
   private static final byte[] REPLAY_CONTENT = new byte[1024];
+  static final TaskResult REPLAY_RESULT = new TaskResult.ReplayOutput(REPLAY_CONTENT);
 
   TaskResult runTask(Task task) throws InterruptedException {
     if (task instanceof Task.FindingTask findingTask) {
       client.downloadFinding(findingTask.findingId());
     }
     Thread.sleep(REPLAY_TIME.toMillis());
-    if (task instanceof Task.Replay) {
-      return new TaskResult.ReplayOutput(REPLAY_CONTENT);
-    }
     if (task instanceof Task.Reduce reduce) {
       return new TaskResult.Reduced(
           SyntheticData.createHistory(0), SyntheticData.createCause(reduce.findingId()));

@@ -15,6 +15,7 @@ import isofarm.cli.Installation;
 import isofarm.cli.campaign.BundleUpload;
 import isofarm.cli.campaign.CampaignFollower;
 import isofarm.config.Campaign;
+import isofarm.config.ScalarParsers;
 import isofarm.coordinator.setup.Role;
 import isofarm.report.ReportWriter;
 import isofarm.report.table.ReplayCommand;
@@ -69,6 +70,18 @@ public final class SubmitCommand implements Callable<Integer> {
       description = "Start after all earlier campaigns end, instead of sharing the workers.")
   private boolean isQueued;
 
+  @Option(
+      names = "--name",
+      paramLabel = "NAME",
+      description = "The campaign's name, instead of that in its file.")
+  private @Nullable String name;
+
+  @Option(
+      names = "--priority",
+      paramLabel = "N",
+      description = "The weight of the campaign's share of the slots, instead of that in its file.")
+  private @Nullable String priority;
+
   @Mixin private CampaignOptions campaignOptions = new CampaignOptions();
 
   @Mixin private FailOnOption failOn = new FailOnOption();
@@ -84,13 +97,16 @@ public final class SubmitCommand implements Callable<Integer> {
       ReportWriter.checkDirectory(outputDirectory);
     }
     if (campaignFile == null) {
+      if (name != null || priority != null) {
+        throw new InvalidInputException("--name and --priority need CAMPAIGN, not --attach");
+      }
       CoordinatorClient client = clusterOptions.openClient(Role.READ);
       return followCampaign(client, client.getReport(requireNonNull(attachedId)).summary().id());
     }
     if (outputDirectory != null && !isWaiting) {
       throw new InvalidInputException("--out needs --wait, without which no report is written");
     }
-    Campaign campaign = campaignOptions.readCampaign(campaignFile);
+    Campaign campaign = overrideKeys(campaignOptions.readCampaign(campaignFile));
     CoordinatorClient client = clusterOptions.openClient(Role.ADMIN);
     String campaignId = submitCampaign(client, campaign);
     if (!isWaiting) {
@@ -106,6 +122,12 @@ public final class SubmitCommand implements Callable<Integer> {
             + campaignId
             + "`");
     return followCampaign(client, campaignId);
+  }
+
+  private Campaign overrideKeys(Campaign campaign) {
+    return campaign.withNameAndPriority(
+        name == null ? campaign.name() : ScalarParsers.parseCampaignName(name),
+        priority == null ? campaign.priority() : ScalarParsers.parsePriority(priority));
   }
 
   private String submitCampaign(CoordinatorClient client, Campaign campaign)

@@ -32,6 +32,8 @@ import org.jspecify.annotations.Nullable;
 @JsonSubTypes({
   @JsonSubTypes.Type(value = Command.Tick.class, name = "tick"),
   @JsonSubTypes.Type(value = Command.GrantLease.class, name = "grant-lease"),
+  @JsonSubTypes.Type(value = Command.GrantLeases.class, name = "grant-leases"),
+  @JsonSubTypes.Type(value = Command.RecordResults.class, name = "record-results"),
   @JsonSubTypes.Type(value = Command.RevokeLease.class, name = "revoke-lease"),
   @JsonSubTypes.Type(value = Command.AbandonJob.class, name = "abandon-job"),
   @JsonSubTypes.Type(value = Command.ExpireWorker.class, name = "expire-worker"),
@@ -70,6 +72,7 @@ public sealed interface Command {
   /**
    * The leader's periodic batch of what it has heard since its previous tick.
    *
+   * @param heartbeats without their tasks since format 5
    * @param offeredKeys by campaign id, the offered fingerprint keys that had no finding
    * @param patternCounts the leader's coverage count, by campaign id
    * @param agreedTime the time on which the cluster's clocks agree, if the leader knows it
@@ -96,6 +99,9 @@ public sealed interface Command {
       @JsonAlias("priority") JobClass jobClass,
       int coreCount)
       implements Command {}
+
+  /** Applies {@code grants} in order. The result is an array of their task ids, with 0 for none. */
+  record GrantLeases(List<GrantLease> grants) implements Command {}
 
   /** Ends a lease without a result. With a {@code failureCause} it counts as a failed attempt. */
   record RevokeLease(long taskId, @Nullable String failureCause) implements Command {}
@@ -164,6 +170,12 @@ public sealed interface Command {
 
   /** The result is a {@code ResultStatus}. */
   record RecordResult(String workerId, long taskId, Outcome outcome) implements Command {}
+
+  /**
+   * Applies {@code results} in order, up to one that is refused. The result is an array of {@code
+   * ResultStatus}.
+   */
+  record RecordResults(List<RecordResult> results) implements Command {}
 
   /** Counts a self-issued seed. The result is a {@code ResultStatus}. */
   record RecordOffline(

@@ -12,10 +12,13 @@ import isofarm.history.step.Step;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.lang.reflect.Method;
 import java.lang.reflect.RecordComponent;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,13 +30,29 @@ final class RequestBodies {
   /** The limit for bodies that hold no schedule. */
   static final long MAX_SMALL_BYTES = 1 << 20;
 
-  private static final ClassValue<RecordComponent[]> COMPONENTS =
+  private static final ClassValue<List<Component>> COMPONENTS =
       new ClassValue<>() {
         @Override
-        protected RecordComponent[] computeValue(Class<?> type) {
-          return type.getRecordComponents();
+        protected List<Component> computeValue(Class<?> type) {
+          return Stream.of(type.getRecordComponents())
+              .filter(component -> !component.getType().isPrimitive())
+              .map(Component::fromReflection)
+              .toList();
         }
       };
+
+  /** A record component that can be null. Reflection would parse its annotations at each call. */
+  private record Component(String name, Method accessor, boolean isNullable) {
+    static Component fromReflection(RecordComponent component) {
+      Method accessor = component.getAccessor();
+      // This skips the access check of each call.
+      accessor.setAccessible(true);
+      return new Component(
+          component.getName(),
+          accessor,
+          component.getAnnotatedType().isAnnotationPresent(Nullable.class));
+    }
+  }
 
   private RequestBodies() {}
 
@@ -105,18 +124,18 @@ final class RequestBodies {
     } else if (value instanceof Map<?, ?> entries) {
       requireComplete(entries.values(), name);
     } else if (value instanceof Record && !(value instanceof Step)) {
-      for (RecordComponent component : COMPONENTS.get(value.getClass())) {
+      for (Component component : COMPONENTS.get(value.getClass())) {
         Object child = readComponent(value, component);
-        if (child != null || !component.getAnnotatedType().isAnnotationPresent(Nullable.class)) {
-          requireComplete(child, component.getName());
+        if (child != null || !component.isNullable) {
+          requireComplete(child, component.name);
         }
       }
     }
   }
 
-  private static @Nullable Object readComponent(Object owner, RecordComponent component) {
+  private static @Nullable Object readComponent(Object owner, Component component) {
     try {
-      return component.getAccessor().invoke(owner);
+      return component.accessor.invoke(owner);
     } catch (ReflectiveOperationException e) {
       throw new LinkageError("a wire record is not public: " + owner.getClass(), e);
     }

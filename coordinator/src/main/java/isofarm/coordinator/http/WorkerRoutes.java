@@ -12,6 +12,7 @@ import isofarm.api.campaign.CampaignDefinition;
 import isofarm.api.finding.Checkpoint;
 import isofarm.api.finding.FindingUpload;
 import isofarm.api.finding.Offer;
+import isofarm.api.work.Exchange;
 import isofarm.api.work.Heartbeat;
 import isofarm.api.work.LeaseRequest;
 import isofarm.api.work.OfflineResult;
@@ -64,6 +65,9 @@ final class WorkerRoutes {
           router.recordClock(context, "host " + heartbeat.worker().host());
           return services.heartbeats().acceptHeartbeat(heartbeat);
         });
+    addMessageRoute(
+        "/v1/exchanges",
+        context -> dispatcher.exchangeTasks(readLargeJson(context, Exchange.class)));
     addMessageRoute(
         "/v1/leases", context -> dispatcher.leaseTask(readLargeJson(context, LeaseRequest.class)));
     addMessageRoute(

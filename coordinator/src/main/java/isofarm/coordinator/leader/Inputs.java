@@ -14,7 +14,7 @@ final class Inputs {
   static final int MAX_NAME_LENGTH = 256;
   static final int MAX_TEXT_LENGTH = 4096;
   static final int MAX_LOG_LENGTH = 16_384;
-  private static final int MAX_SLOT_COUNT = 4096;
+  static final int MAX_SLOT_COUNT = 4096;
   private static final int MAX_FEATURE_COUNT = 1024;
   private static final int MAX_PARAMETER_DEPTH = 32;
 

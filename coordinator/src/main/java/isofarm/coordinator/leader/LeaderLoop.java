@@ -1,5 +1,6 @@
 package isofarm.coordinator.leader;
 
+import isofarm.api.work.Heartbeat;
 import isofarm.coordinator.command.Command;
 import isofarm.coordinator.state.StateView;
 import isofarm.coordinator.state.TimeoutPolicy;
@@ -7,6 +8,7 @@ import isofarm.replication.ReplicaStatus;
 import isofarm.replication.ReplicationException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
@@ -59,6 +61,7 @@ public final class LeaderLoop {
   private void changeTerm(long term) {
     leaderTerm = term;
     timeoutPolicy = new TimeoutPolicy(state.getTimeouts());
+    services.heartbeats().startTerm();
     // The time before this term is not cluster time.
     long unused = state.takeElapsedMillis();
     services.clocks().startTerm(state.readLocal(StateView::getLoggedTime));
@@ -81,9 +84,11 @@ public final class LeaderLoop {
     return lastTick.isDone() && state.getClock().getNanos() - lastTickNanos >= interval.toNanos();
   }
 
-  private CompletableFuture<Void> submitDecisions(TimeoutPolicy policy) {
+  private CompletableFuture<Void> submitDecisions(
+      TimeoutPolicy policy, List<Heartbeat> heartbeats) {
     Instant agreedTime = services.clocks().computeTime().orElse(null);
-    List<Command> decisions = state.readLocal(view -> policy.listDecisions(view, agreedTime));
+    List<Command> decisions = new ArrayList<>(services.heartbeats().observeHeartbeats(heartbeats));
+    decisions.addAll(state.readLocal(view -> policy.listDecisions(view, agreedTime)));
     return services.heartbeats().commitAndDeliver(decisions);
   }
 
@@ -93,9 +98,10 @@ public final class LeaderLoop {
     TimeoutPolicy policy = timeoutPolicy;
     lastTickNanos = nanos;
     state.updateMembersHeader();
+    List<Heartbeat> heartbeats = services.heartbeats().drainHeartbeats();
     Command.Tick tick =
         new Command.Tick(
-            services.heartbeats().drainHeartbeats(),
+            heartbeats.stream().map(Heartbeat::withoutTasks).toList(),
             services.offers().drainOfferedKeys(),
             services.steering().countPatterns(),
             services.clocks().computeTime().orElse(null));
@@ -104,7 +110,7 @@ public final class LeaderLoop {
             .submitCommand(tick, Boolean.class)
             .thenRun(services.heartbeats()::deliverInstructions)
             .thenRun(() -> state.confirmLeadership(term, nanos))
-            .thenCompose(unused -> submitDecisions(policy))
+            .thenCompose(unused -> submitDecisions(policy, heartbeats))
             .whenComplete(
                 (unused, failure) -> {
                   if (failure != null && !(failure.getCause() instanceof ReplicationException)) {

@@ -19,13 +19,16 @@ import isofarm.history.finding.RunOrigin;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
+import java.util.function.BiConsumer;
 
 /** Verifies task results, moves their schedules into blobs, and commits them. */
 public final class ResultIntake {
   /** A worker keeps 32 KiB of the log of each node; this holds those of 15 nodes. */
   private static final int MAX_CASE_LOG_LENGTH = 512 << 10;
+
+  private static final Outcome RELEASED = new Outcome.Plain(new TaskResult.Released());
 
   private final ReplicatedState state;
   private final ScheduleStore schedules;
@@ -55,36 +58,59 @@ public final class ResultIntake {
   }
 
   /**
-   * Commits a result. One that fails verification counts as a failed attempt, so that a task cannot
-   * repeat without bound, and is then refused.
+   * Commits {@code reports} as one command, and returns their statuses. A result that fails
+   * verification counts as a failed attempt, so that a task cannot repeat without bound, and all
+   * reports are then refused.
    *
-   * @param task null if the lease has ended, in which case only the state machine's answer matters
+   * @param observer gets each result whose lease has not ended, before its commit
    */
-  CompletableFuture<ResultStatus> recordResult(TaskReport report, @Nullable Task task)
-      throws IOException {
+  CompletableFuture<List<ResultStatus>> recordResults(
+      List<TaskReport> reports, BiConsumer<Task, TaskResult> observer) throws IOException {
+    if (reports.isEmpty()) {
+      return CompletableFuture.completedFuture(List.of());
+    }
+    List<Optional<Command.GrantLease>> grants =
+        state.readLocal(
+            view -> reports.stream().map(each -> view.findGrant(each.taskId())).toList());
     List<String> blobs = new ArrayList<>();
+    List<Command.RecordResult> commands = new ArrayList<>();
+    for (int index = 0; index < reports.size(); index++) {
+      TaskReport report = reports.get(index);
+      Command.GrantLease grant = grants.get(index).orElse(null);
+      if (grant == null || !grant.slot().worker().id().equals(report.workerId())) {
+        // Only the state machine's answer matters.
+        commands.add(new Command.RecordResult(report.workerId(), report.taskId(), RELEASED));
+      } else if (report.requestId() != null && !report.requestId().equals(grant.requestId())) {
+        // A restored cluster has issued the task id again. No lease has the id 0.
+        commands.add(new Command.RecordResult(report.workerId(), 0, RELEASED));
+      } else {
+        observer.accept(grant.task(), report.result());
+        commands.add(verifyResult(grant.task(), report, blobs));
+      }
+    }
+    return state
+        .submitCommand(new Command.RecordResults(commands), blobs, ResultStatus[].class)
+        .thenApply(List::of);
+  }
+
+  private Command.RecordResult verifyResult(Task task, TaskReport report, List<String> blobs)
+      throws IOException {
     try {
-      Outcome outcome =
-          task == null
-              ? new Outcome.Plain(new TaskResult.Released())
-              : convertResult(task, report, blobs);
-      return submitOutcome(report, outcome, blobs);
+      return new Command.RecordResult(
+          report.workerId(), report.taskId(), convertResult(task, report, blobs));
     } catch (ApiException e) {
       if (e.getCode() == ErrorCode.INVALID) {
         TaskResult.Failed failure =
             new TaskResult.Failed(FailureKind.ERROR, "invalid result: " + e.getMessage());
-        submitOutcome(report, new Outcome.Failed(failure, true), List.of()).join();
+        Outcome outcome = new Outcome.Failed(failure, true);
+        state
+            .submitCommand(
+                new Command.RecordResult(report.workerId(), report.taskId(), outcome),
+                ResultStatus.class)
+            .join();
       }
       throw e;
     }
-  }
-
-  private CompletableFuture<ResultStatus> submitOutcome(
-      TaskReport report, Outcome outcome, List<String> blobs) {
-    return state.submitCommand(
-        new Command.RecordResult(report.workerId(), report.taskId(), outcome),
-        blobs,
-        ResultStatus.class);
   }
 
   private static Outcome.Seed convertSeed(TaskResult.Fuzzed result) {

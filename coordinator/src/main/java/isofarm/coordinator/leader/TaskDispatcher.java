@@ -1,6 +1,8 @@
 package isofarm.coordinator.leader;
 
 import isofarm.api.campaign.Identifier;
+import isofarm.api.work.Exchange;
+import isofarm.api.work.ExchangeReply;
 import isofarm.api.work.LeaseReply;
 import isofarm.api.work.LeaseRequest;
 import isofarm.api.work.ReplayBatch;
@@ -9,94 +11,59 @@ import isofarm.api.work.ResultStatus;
 import isofarm.api.work.Task;
 import isofarm.api.work.TaskReport;
 import isofarm.api.work.TaskResult;
+import isofarm.api.work.WorkerIdentity;
 import isofarm.coordinator.command.Command;
-import isofarm.coordinator.queue.Assignment;
-import isofarm.coordinator.queue.Job;
-import isofarm.coordinator.queue.JobClass;
 import isofarm.coordinator.queue.JobQueue;
 import isofarm.coordinator.queue.RunningJob;
 import isofarm.coordinator.queue.Slot;
+import isofarm.coordinator.queue.VictimSelection;
 import isofarm.coordinator.state.SchedulingPolicy;
-import isofarm.coordinator.state.StateView;
-import isofarm.history.run.RunParameters;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.HashSet;
-import java.util.IdentityHashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs the {@link JobQueue} for lease requests, and logs its decisions. A request that changes
- * nothing stays out of the log.
+ * Answers the requests of slots, wakes idle slots for new jobs, and preempts running ones.
  *
  * <p>The public methods hand their work to the scheduler thread, which owns the fields and calls
- * all other methods. It decides the requests that have accumulated as one batch, with one read of
- * the state.
+ * all other methods.
  */
 public final class TaskDispatcher {
   /** The delay before the next request of a slot that does not use long polls. */
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
 
   /**
-   * After a replay, a slot waits this long for the owner's next batch. A run that it started
-   * instead would be preempted at once, which wastes the start of an instance.
+   * A search for slots can read all of them without a result, as when {@code max_instances} holds
+   * back a campaign. The next search waits for this multiple of its time.
    */
-  private static final Duration HELPER_WAIT = Duration.ofMillis(500);
+  private static final int SEARCH_PAUSE_FACTOR = 5;
 
-  /**
-   * Bounds the time for which a batch holds the state's lock and delays other work, to about 1 ms.
-   */
-  private static final int MAX_BATCH_SIZE = 64;
+  private static final Duration MAX_SEARCH_PAUSE = Duration.ofMillis(500);
 
   private final ReplicatedState state;
   private final ResultIntake results;
   private final SearchSteering steering;
   private final Heartbeats heartbeats;
   private final ReplayExchange replays;
-  private final WaitQueue<IdleSlot> idleSlots;
+  private final LeaseGranter granter;
+  private final IdleSlots idleSlots;
 
-  /** The slots whose requests have arrived but are not decided. Any thread adds to it. */
-  private final Set<IdleSlot> arrivingSlots = ConcurrentHashMap.newKeySet();
+  /** The slots of the requests whose results are being committed. Any thread adds to it. */
+  private final Map<Object, List<SlotRequest>> arrivals = new ConcurrentHashMap<>();
 
-  private final Queue<Decision> undecided = new ArrayDeque<>();
-
-  /** The grants that are submitted but not committed. */
-  private final Set<Assignment> pendingGrants = Collections.newSetFromMap(new IdentityHashMap<>());
-
-  private CompletableFuture<Void> pendingStarts = CompletableFuture.completedFuture(null);
   private CompletableFuture<Void> pendingRevocations = CompletableFuture.completedFuture(null);
-  private boolean isBatchScheduled;
-
-  /**
-   * A slot that asks for work. A helper has just run a replay, and takes no run or optional job.
-   */
-  private record IdleSlot(Slot slot, String requestId, boolean isHelper) {
-    Optional<Assignment> takeJob(JobQueue queue) {
-      return queue.takeJob(
-          slot,
-          job ->
-              !isHelper
-                  || job.task() instanceof Task.Replay
-                  || (job.isRequired() && job.jobClass() != JobClass.FUZZING));
-    }
-  }
-
-  /** A request for the next batch. {@code choice} completes when it is decided. */
-  private record Decision(IdleSlot slot, CompletableFuture<Choice> choice) {}
-
-  /** The task that an earlier copy of the request was granted, or else a new job, or neither. */
-  private record Choice(@Nullable Task grantedTask, @Nullable Assignment assignment) {}
+  private long nextSearchNanos;
 
   TaskDispatcher(
       ReplicatedState state, ResultIntake results, SearchSteering steering, Heartbeats heartbeats) {
@@ -105,49 +72,51 @@ public final class TaskDispatcher {
     this.steering = steering;
     this.heartbeats = heartbeats;
     this.replays = new ReplayExchange(state.getClock());
-    this.idleSlots = new WaitQueue<>(state.getClock());
+    this.granter = new LeaseGranter(state, steering, heartbeats, replays);
+    this.idleSlots = new IdleSlots(state.getClock());
+    this.nextSearchNanos = state.getClock().getNanos();
   }
 
+  public CompletableFuture<ExchangeReply> exchangeTasks(Exchange exchange) throws IOException {
+    List<SlotRequest> slots = readSlots(exchange);
+    return recordAndGrant(
+        exchange.reports(),
+        slots,
+        reply -> {
+          if (reply.grants().size() < slots.size()) {
+            Set<String> grantedIds = new HashSet<>();
+            reply.grants().forEach(grant -> grantedIds.add(grant.requestId()));
+            slots.stream()
+                .filter(slot -> !grantedIds.contains(slot.requestId()))
+                .forEach(this::announceNextJob);
+          }
+          return CompletableFuture.completedFuture(reply);
+        });
+  }
+
+  /** Answers the request of one slot, which can be a long poll. */
   public CompletableFuture<LeaseReply> leaseTask(LeaseRequest request) throws IOException {
-    Inputs.validateWorker(request.worker());
-    Inputs.requireName("request_id", request.requestId(), Inputs.MAX_NAME_LENGTH);
     TaskReport previous = request.previous();
-    IdleSlot slot =
-        new IdleSlot(
-            new Slot(request.worker(), request.slotIndex()),
-            request.requestId(),
-            previous != null && previous.result() instanceof TaskResult.ReplayOutput);
-    // The result is committed first, because it can create the slot's next job.
-    CompletableFuture<Optional<ResultStatus>> status =
-        previous == null
-            ? CompletableFuture.completedFuture(Optional.empty())
-            : reportResult(previous).thenApply(Optional::of);
-    arrivingSlots.add(slot);
-    return status
-        .thenComposeAsync(
-            recorded ->
-                startCampaigns()
-                    .thenCompose(unused -> answerRequest(request, slot, recorded.orElse(null))),
-            state.getScheduler())
-        .whenComplete((unusedReply, unusedFailure) -> arrivingSlots.remove(slot));
+    boolean isHelper = previous != null && previous.result() instanceof TaskResult.ReplayOutput;
+    Exchange exchange =
+        new Exchange(
+            request.worker(),
+            Stream.ofNullable(previous).toList(),
+            List.of(new Exchange.SlotRequest(request.slotIndex(), request.requestId(), isHelper)));
+    List<SlotRequest> slots = readSlots(exchange);
+    return recordAndGrant(
+        exchange.reports(),
+        slots,
+        reply -> {
+          ResultStatus status = previous == null ? null : reply.statuses().get(0);
+          return reply.grants().isEmpty()
+              ? holdPoll(request, slots.get(0), status)
+              : CompletableFuture.completedFuture(createReply(status, reply.grants()));
+        });
   }
 
   public CompletableFuture<ResultStatus> reportResult(TaskReport report) throws IOException {
-    String requestId = report.requestId();
-    if (requestId != null
-        && state.readLocal(view -> view.isLeasedToOtherRequest(report.taskId(), requestId))) {
-      return CompletableFuture.completedFuture(ResultStatus.FENCED);
-    }
-    Task task =
-        state
-            .readLocal(view -> view.findLeasedTask(report.workerId(), report.taskId()))
-            .orElse(null);
-    if (task instanceof Task.Fuzz fuzz && report.result() instanceof TaskResult.Fuzzed fuzzed) {
-      steering.acceptFeedback(fuzz, fuzzed.feedback());
-    } else if (task instanceof Task.Replay replay) {
-      state.getScheduler().execute(() -> replays.settleReplay(replay, report.result()));
-    }
-    return results.recordResult(report, task);
+    return recordResults(List.of(report)).thenApply(statuses -> statuses.get(0));
   }
 
   public CompletableFuture<ReplayBatchReply> exchangeReplays(ReplayBatch batch) {
@@ -166,49 +135,157 @@ public final class TaskDispatcher {
    * Wakes one idle slot for each job that may start, and preempts others for the remaining jobs.
    */
   void dispatchJobs() {
-    List<IdleSlot> idle = idleSlots.listRequests();
-    Set<IdleSlot> woken = new HashSet<>();
-    preemptJobs(
-        state.readScheduling(
-            policy -> {
-              JobQueue queue = policy.createQueue(pendingGrants, replays.listJobs());
-              if (idle.isEmpty() && !queue.hasPreemptingJob()) {
-                return List.of();
-              }
-              selectSlots(queue, arrivingSlots);
-              woken.addAll(selectSlots(queue, idle));
-              return queue.selectVictims(
-                  minAgeMillis ->
-                      policy.streamPreemptibleJobs(minAgeMillis, heartbeats.getPreemptionMillis()));
-            }));
-    if (!woken.isEmpty()) {
-      idleSlots.wakeWaiters(woken::contains);
+    if (state.getClock().getNanos() - nextSearchNanos >= 0) {
+      List<SlotRequest> woken = new ArrayList<>();
+      preemptJobs(state.readScheduling(policy -> searchSlots(policy, woken)));
+      wakeSlots(woken);
     }
-    idleSlots.expireWaiters();
+    heartbeats.expirePolls();
+    idleSlots.expireSlots();
     replays.retainOwners(taskId -> state.readLocal(view -> view.isLeased(taskId)));
-  }
-
-  /** Starts the campaigns that wait for no earlier one. Concurrent requests share one decision. */
-  private CompletableFuture<Void> startCampaigns() {
-    if (pendingStarts.isDone()) {
-      pendingStarts = commitStarts();
-    }
-    return pendingStarts;
-  }
-
-  /** A start depends on the recorded verdicts of earlier campaigns, so it is planned after them. */
-  private CompletableFuture<Void> commitStarts() {
-    List<Command> commands = state.readScheduling(SchedulingPolicy::planStarts);
-    CompletableFuture<Void> commit = heartbeats.commitAndDeliver(commands);
-    return commands.stream().anyMatch(Command.RecordVerdict.class::isInstance)
-        ? commit.thenComposeAsync(unused -> commitStarts(), state.getScheduler())
-        : commit;
   }
 
   /** Ends every long poll and forgets the replays, because the leader has changed. */
   void answerAllPolls() {
-    idleSlots.wakeWaiters(slot -> true);
+    idleSlots.wakeAllSlots();
     replays.retainOwners(taskId -> false);
+  }
+
+  private static List<SlotRequest> readSlots(Exchange exchange) {
+    Inputs.require(
+        Math.max(exchange.reports().size(), exchange.slots().size()) <= Inputs.MAX_SLOT_COUNT,
+        "reports and slots must each have at most " + Inputs.MAX_SLOT_COUNT + " elements");
+    WorkerIdentity worker = exchange.worker();
+    if (worker == null) {
+      Inputs.require(exchange.slots().isEmpty(), "an exchange with slots needs a worker");
+      return List.of();
+    }
+    Inputs.validateWorker(worker);
+    List<SlotRequest> slots = new ArrayList<>();
+    for (Exchange.SlotRequest slot : exchange.slots()) {
+      Inputs.requireName("request_id", slot.requestId(), Inputs.MAX_NAME_LENGTH);
+      slots.add(
+          new SlotRequest(new Slot(worker, slot.slotIndex()), slot.requestId(), slot.isHelper()));
+    }
+    return slots;
+  }
+
+  /**
+   * The results are committed first, because they can create the slots' next jobs.
+   *
+   * @param continuation runs on the scheduler thread
+   */
+  private <T> CompletableFuture<T> recordAndGrant(
+      List<TaskReport> reports,
+      List<SlotRequest> slots,
+      Function<ExchangeReply, CompletableFuture<T>> continuation)
+      throws IOException {
+    CompletableFuture<List<ResultStatus>> recorded = recordResults(reports);
+    Object arrivalKey = new Object();
+    arrivals.put(arrivalKey, slots);
+    return recorded
+        .whenComplete(
+            (statuses, failure) -> {
+              if (failure != null) {
+                arrivals.remove(arrivalKey);
+              }
+            })
+        .thenComposeAsync(
+            statuses -> {
+              arrivals.remove(arrivalKey);
+              slots.forEach(slot -> idleSlots.endWait(slot, false));
+              return granter
+                  .requestGrants(slots)
+                  .thenCompose(grants -> continuation.apply(new ExchangeReply(statuses, grants)));
+            },
+            state.getScheduler());
+  }
+
+  private CompletableFuture<List<ResultStatus>> recordResults(List<TaskReport> reports)
+      throws IOException {
+    return results.recordResults(
+        reports,
+        (task, result) -> {
+          if (task instanceof Task.Fuzz fuzz && result instanceof TaskResult.Fuzzed fuzzed) {
+            steering.acceptFeedback(fuzz, fuzzed.feedback());
+          } else if (task instanceof Task.Replay replay) {
+            state.getScheduler().execute(() -> replays.settleReplay(replay, result));
+          }
+        });
+  }
+
+  /** Lets a heartbeat's reply name {@code slot} once there is a job for it. */
+  private void announceNextJob(SlotRequest slot) {
+    CompletableFuture<?> unused =
+        idleSlots
+            .addSlot(slot, slot.isHelper() ? Exchange.HELPER_TIMEOUT : Exchange.IDLE_TIMEOUT)
+            .thenAccept(
+                isWoken -> {
+                  if (isWoken) {
+                    heartbeats.markReady(slot.slot());
+                  }
+                });
+  }
+
+  private CompletableFuture<LeaseReply> holdPoll(
+      LeaseRequest request, SlotRequest slot, @Nullable ResultStatus status) {
+    Duration limit =
+        status == null
+            ? WaitQueue.MAX_WAIT
+            : slot.isHelper() ? Exchange.HELPER_TIMEOUT : Duration.ZERO;
+    Duration remainder = POLL_INTERVAL.minus(request.maxWait());
+    return idleSlots
+        .addSlot(slot, Collections.min(List.of(request.maxWait(), limit)))
+        .thenCompose(
+            isWoken -> {
+              if (isWoken && slot.isHelper()) {
+                return granter
+                    .requestGrants(List.of(slot))
+                    .thenApply(grants -> createReply(status, grants));
+              }
+              // Any other slot is told to ask again, because a long poll can outlive its worker,
+              // and a seed leased to it would wait for the lease timeout.
+              boolean asksAtOnce = isWoken || status != null || remainder.isNegative();
+              return CompletableFuture.completedFuture(
+                  new LeaseReply(status, null, asksAtOnce ? Duration.ZERO : remainder));
+            });
+  }
+
+  private static LeaseReply createReply(
+      @Nullable ResultStatus status, List<ExchangeReply.Grant> grants) {
+    return grants.isEmpty()
+        ? new LeaseReply(status, null, Duration.ZERO)
+        : new LeaseReply(status, grants.get(0).task(), Duration.ZERO, grants.get(0).qualifiedIds());
+  }
+
+  /** Appends to {@code woken} the idle slots that have a job, and returns the jobs to preempt. */
+  private List<RunningJob> searchSlots(SchedulingPolicy policy, List<SlotRequest> woken) {
+    long startNanos = state.getClock().getNanos();
+    JobQueue queue = granter.createQueue(policy);
+    VictimSelection selection = new VictimSelection(queue);
+    List<RunningJob> victims = List.of();
+    if (selection.hasPreemptingJob() || (!idleSlots.isEmpty() && queue.hasStartableJob())) {
+      List<SlotRequest> arriving = granter.listUndecidedSlots();
+      arrivals.values().forEach(arriving::addAll);
+      selectSlots(queue, arriving.iterator());
+      woken.addAll(selectSlots(queue, idleSlots.iterateRequests()));
+      victims =
+          selection.selectVictims(
+              minAgeMillis ->
+                  policy.streamPreemptibleJobs(minAgeMillis, heartbeats.getPreemptionMillis()));
+    }
+    long endNanos = state.getClock().getNanos();
+    nextSearchNanos =
+        endNanos
+            + Math.min(MAX_SEARCH_PAUSE.toNanos(), SEARCH_PAUSE_FACTOR * (endNanos - startNanos));
+    return victims;
+  }
+
+  private void wakeSlots(List<SlotRequest> slots) {
+    if (!slots.isEmpty()) {
+      slots.forEach(slot -> idleSlots.endWait(slot, true));
+      heartbeats.deliverReadySlots();
+    }
   }
 
   private void preemptJobs(List<RunningJob> victims) {
@@ -225,9 +302,10 @@ public final class TaskDispatcher {
   }
 
   /** Takes a job for as many of {@code slots} as possible, and returns those slots. */
-  private static Set<IdleSlot> selectSlots(JobQueue queue, Collection<IdleSlot> slots) {
-    Set<IdleSlot> selected = new HashSet<>();
-    for (IdleSlot slot : slots) {
+  private static List<SlotRequest> selectSlots(JobQueue queue, Iterator<SlotRequest> slots) {
+    List<SlotRequest> selected = new ArrayList<>();
+    while (slots.hasNext()) {
+      SlotRequest slot = slots.next();
       if (slot.takeJob(queue).isPresent()) {
         selected.add(slot);
       } else if (!queue.hasStartableJob()) {
@@ -241,12 +319,10 @@ public final class TaskDispatcher {
     state
         .readLocal(view -> view.findLeasedTask(batch.workerId(), batch.taskId()))
         .ifPresent(owner -> replays.applyChanges(owner.campaignId(), batch));
-    List<IdleSlot> idle = batch.added().isEmpty() ? List.of() : idleSlots.listRequests();
-    if (!idle.isEmpty()) {
-      Set<IdleSlot> woken =
+    if (!batch.added().isEmpty() && !idleSlots.isEmpty()) {
+      wakeSlots(
           state.readScheduling(
-              policy -> selectSlots(policy.createQueue(pendingGrants, replays.listJobs()), idle));
-      idleSlots.wakeWaiters(woken::contains);
+              policy -> selectSlots(granter.createQueue(policy), idleSlots.iterateRequests())));
     }
     return replays
         .awaitResults(batch)
@@ -254,139 +330,5 @@ public final class TaskDispatcher {
             unused ->
                 replays.takeResults(
                     batch, state.readScheduling(policy -> policy.countHelpers(batch.taskId()))));
-  }
-
-  private CompletableFuture<LeaseReply> answerRequest(
-      LeaseRequest request, IdleSlot slot, @Nullable ResultStatus status) {
-    return requestChoice(slot)
-        .thenCompose(
-            choice ->
-                choice.grantedTask == null && choice.assignment == null
-                    ? awaitJob(request, slot, status)
-                    : deliverChoice(slot, choice, status));
-  }
-
-  private CompletableFuture<LeaseReply> awaitJob(
-      LeaseRequest request, IdleSlot slot, @Nullable ResultStatus status) {
-    Duration maxWait =
-        status == null
-            ? request.maxWait()
-            : Collections.min(
-                List.of(request.maxWait(), slot.isHelper ? HELPER_WAIT : Duration.ZERO));
-    Duration remainder = POLL_INTERVAL.minus(request.maxWait());
-    return idleSlots
-        .addWaiter(slot, maxWait)
-        .thenCompose(
-            isWoken -> {
-              if (isWoken && slot.isHelper) {
-                return requestChoice(slot)
-                    .thenCompose(choice -> deliverChoice(slot, choice, status));
-              }
-              // Any other slot is told to ask again, because a long poll can outlive its worker,
-              // and a seed leased to it would wait for the lease timeout.
-              boolean asksAtOnce = isWoken || status != null || remainder.isNegative();
-              return CompletableFuture.completedFuture(
-                  new LeaseReply(status, null, asksAtOnce ? Duration.ZERO : remainder));
-            });
-  }
-
-  private CompletableFuture<Choice> requestChoice(IdleSlot slot) {
-    Decision decision = new Decision(slot, new CompletableFuture<>());
-    arrivingSlots.add(slot);
-    undecided.add(decision);
-    scheduleBatch();
-    return decision.choice;
-  }
-
-  /** The batch runs after the scheduler's queued tasks, which can add further requests to it. */
-  private void scheduleBatch() {
-    if (!isBatchScheduled && !undecided.isEmpty()) {
-      isBatchScheduled = true;
-      state.getScheduler().execute(this::decideBatch);
-    }
-  }
-
-  private void decideBatch() {
-    List<Decision> batch = new ArrayList<>();
-    while (batch.size() < MAX_BATCH_SIZE && !undecided.isEmpty()) {
-      batch.add(undecided.remove());
-    }
-    isBatchScheduled = false;
-    scheduleBatch();
-    try {
-      List<Choice> choices = state.readLocal(view -> chooseJobs(view, batch));
-      for (int index = 0; index < batch.size(); index++) {
-        arrivingSlots.remove(batch.get(index).slot);
-        batch.get(index).choice.complete(choices.get(index));
-      }
-    } catch (RuntimeException e) {
-      batch.forEach(decision -> decision.choice.completeExceptionally(e));
-    }
-  }
-
-  private List<Choice> chooseJobs(StateView view, List<Decision> batch) {
-    JobQueue queue =
-        view.getScheduling(state.getTimeouts()).createQueue(pendingGrants, replays.listJobs());
-    List<Choice> choices = new ArrayList<>();
-    for (Decision decision : batch) {
-      IdleSlot slot = decision.slot;
-      choices.add(
-          view.findGrantedTask(slot.slot.worker().id(), slot.requestId)
-              .map(task -> new Choice(task, null))
-              .orElseGet(() -> new Choice(null, slot.takeJob(queue).orElse(null))));
-    }
-    return choices;
-  }
-
-  private CompletableFuture<LeaseReply> deliverChoice(
-      IdleSlot slot, Choice choice, @Nullable ResultStatus status) {
-    Assignment assignment = choice.assignment;
-    if (assignment == null) {
-      return deliverTask(choice.grantedTask, status);
-    }
-    Job job = assignment.job();
-    CompletableFuture<LeaseReply> granted =
-        state.submitCommand(
-            new Command.GrantLease(
-                slot.slot,
-                slot.requestId,
-                createLoggedTask(job, slot.slot),
-                job.task() == null,
-                job.jobClass(),
-                assignment.coreCount()),
-            LeaseReply.class);
-    pendingGrants.add(assignment);
-    return granted
-        .whenComplete((unusedReply, unusedFailure) -> pendingGrants.remove(assignment))
-        .thenCompose(reply -> deliverTask(reply.task(), status));
-  }
-
-  private Task createLoggedTask(Job job, Slot slot) {
-    if (job.task() instanceof Task.Replay replay) {
-      return new Task.Replay(
-          0, replay.campaignId(), replay.ownerTaskId(), replay.replayId(), new byte[0]);
-    }
-    if (job.task() != null) {
-      return job.task();
-    }
-    boolean hasSandbox =
-        state.readScheduling(policy -> policy.permitsSandbox(job.campaignId(), slot.worker().id()));
-    RunParameters parameters = steering.chooseParameters(job.campaignId(), hasSandbox);
-    return state.readScheduling(policy -> policy.createFuzzTask(job.campaignId(), 0, parameters));
-  }
-
-  private CompletableFuture<LeaseReply> deliverTask(
-      @Nullable Task task, @Nullable ResultStatus status) {
-    Task delivered =
-        task instanceof Task.Replay replay ? replays.restoreContent(replay).orElse(null) : task;
-    List<Command> revocations =
-        task != null && delivered == null
-            ? List.of(new Command.RevokeLease(task.taskId(), null))
-            : List.of();
-    Map<String, String> qualifiedIds =
-        delivered == null ? Map.of() : state.readLocal(view -> view.listQualifiedIds(delivered));
-    return state
-        .submitCommands(revocations)
-        .thenApply(unused -> new LeaseReply(status, delivered, Duration.ZERO, qualifiedIds));
   }
 }

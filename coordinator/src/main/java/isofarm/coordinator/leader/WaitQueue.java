@@ -4,7 +4,6 @@ import isofarm.base.TimeSource;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.Iterator;
-import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListSet;
@@ -13,7 +12,7 @@ import java.util.function.Predicate;
 
 /** Long polls, which hold no thread and no lock. They time out when {@link #expireWaiters} runs. */
 final class WaitQueue<T> {
-  private static final Duration MAX_WAIT = Duration.ofSeconds(30);
+  static final Duration MAX_WAIT = Duration.ofSeconds(30);
 
   private final TimeSource clock;
   private final AtomicLong nextWaiterId = new AtomicLong();
@@ -40,10 +39,6 @@ final class WaitQueue<T> {
         new Waiter<>(
             nextWaiterId.getAndIncrement(), request, clock.getNanos() + timeout.toNanos(), wakeUp));
     return wakeUp;
-  }
-
-  List<T> listRequests() {
-    return waiters.stream().map(Waiter::request).toList();
   }
 
   /** Ends the waits whose request satisfies {@code condition}. */

@@ -7,6 +7,7 @@ import isofarm.api.work.Task;
  * the first of its fingerprint key.
  *
  * @param isEnding whether its worker has been told to end it
+ * @param isLate whether it is ending, but too slowly for any job other than a seed to wait for it
  */
 public record RunningJob(
-    Task task, boolean isOptional, Slot slot, long ageMillis, boolean isEnding) {}
+    Task task, boolean isOptional, Slot slot, long ageMillis, boolean isEnding, boolean isLate) {}

@@ -34,7 +34,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** One campaign. Times that end in {@code Millis} are {@link ClusterClock} milliseconds. */
@@ -49,9 +48,10 @@ import org.jspecify.annotations.Nullable;
   "archived_failures"
 })
 final class CampaignRecord {
-  private static final Pattern ID_FORMAT = Pattern.compile("c[1-9]\\d{0,8}");
+  private static final int MAX_ID_LENGTH = 10;
 
   final Header header;
+  @JsonIgnore private final String id;
 
   /** See {@link isofarm.api.campaign.CampaignDefinition#baselineId}. */
   @Nullable String baselineId;
@@ -210,6 +210,7 @@ final class CampaignRecord {
   @JsonCreator
   CampaignRecord(@JsonProperty("header") Header header) {
     this.header = header;
+    this.id = "c" + (header.index() + 1);
   }
 
   /** Adds up the priorities of format 2 that have become one class. */
@@ -229,11 +230,26 @@ final class CampaignRecord {
 
   /** Returns the index of the campaign with this id, or -1 if the text is not an id. */
   static int parseIndex(String id) {
-    return ID_FORMAT.matcher(id).matches() ? Integer.parseInt(id.substring(1)) - 1 : -1;
+    // This is the pattern c[1-9][0-9]{0,8}. A lease parses its campaign's id about twenty times.
+    if (id.length() < 2
+        || id.length() > MAX_ID_LENGTH
+        || id.charAt(0) != 'c'
+        || id.charAt(1) == '0') {
+      return -1;
+    }
+    int number = 0;
+    for (int index = 1; index < id.length(); index++) {
+      char digit = id.charAt(index);
+      if (digit < '0' || digit > '9') {
+        return -1;
+      }
+      number = 10 * number + digit - '0';
+    }
+    return number - 1;
   }
 
   String getId() {
-    return "c" + (header.index() + 1);
+    return id;
   }
 
   /** Returns the uid of {@link QualifiedIds}, from fields that every stored format has. */

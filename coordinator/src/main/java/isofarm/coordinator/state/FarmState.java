@@ -46,6 +46,10 @@ final class FarmState {
 
   final NavigableMap<String, WorkerRecord> workers = new TreeMap<>();
   final NavigableMap<Long, Lease> leases = new TreeMap<>();
+
+  /** The cache of {@link #getLeaseIndex}. */
+  @JsonIgnore private @Nullable LeaseIndex leaseIndex;
+
   final NavigableMap<String, FindingRecord> findings = new TreeMap<>();
 
   /** The findings that an administrator has deleted, and that an archive may still mention. */
@@ -211,6 +215,9 @@ final class FarmState {
    * Returns the following lease of the same slot. With one, {@code lease} only awaits its result.
    */
   Optional<Lease> findNextLease(Lease lease) {
+    if (getLeaseIndex().isLatest(lease)) {
+      return Optional.empty();
+    }
     return getHolder(lease).taskIds.tailSet(lease.getTask().taskId(), false).stream()
         .map(this::getLease)
         .filter(next -> next.grant.slot().index() == lease.grant.slot().index())
@@ -222,9 +229,17 @@ final class FarmState {
   }
 
   List<Lease> listLeases(CampaignRecord campaign) {
-    return leases.values().stream()
-        .filter(lease -> lease.getTask().campaignId().equals(campaign.getId()))
-        .toList();
+    return List.copyOf(getLeaseIndex().getLeases(campaign));
+  }
+
+  LeaseIndex getLeaseIndex() {
+    if (leaseIndex == null) {
+      leaseIndex = new LeaseIndex();
+      for (Lease lease : leases.values()) {
+        leaseIndex.addLease(lease, getNow());
+      }
+    }
+    return leaseIndex;
   }
 
   static ApiException describeMissing(String kind, String id) {

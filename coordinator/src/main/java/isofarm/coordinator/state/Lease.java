@@ -1,24 +1,32 @@
 package isofarm.coordinator.state;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import isofarm.api.work.Task;
 import isofarm.coordinator.command.Command;
 
 /** A job that a worker holds. Times are {@link ClusterClock} milliseconds. */
 @Stored
+// Stored by formats 2 to 4.
+@JsonIgnoreProperties({"progress_millis", "transaction_count", "listed_millis", "omission_count"})
 final class Lease {
   /** The leader's decision, with the task's id and seed filled in. */
   final Command.GrantLease grant;
 
   final long startMillis;
-  long progress;
-  long progressMillis;
-  long transactionCount;
-  long listedMillis;
+
+  // The leader's LeaseMonitor sets the next fields. They are not replicated, and no rule reads
+  // them.
+
+  @JsonIgnore long progress;
+  @JsonIgnore long progressMillis;
+  @JsonIgnore long transactionCount;
+  @JsonIgnore long listedMillis;
 
   /** The number of consecutive heartbeats that did not list this lease. */
-  int omissionCount;
+  @JsonIgnore int omissionCount;
 
   @JsonCreator
   Lease(

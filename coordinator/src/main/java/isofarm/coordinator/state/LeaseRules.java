@@ -1,41 +1,30 @@
 package isofarm.coordinator.state;
 
 import isofarm.api.campaign.CampaignState;
-import isofarm.api.work.Heartbeat;
 import isofarm.api.work.Task;
 import isofarm.api.work.WorkerIdentity;
 import isofarm.coordinator.command.Command;
 import isofarm.coordinator.queue.CoreUsage;
 import isofarm.coordinator.queue.JobClass;
 import isofarm.history.finding.ReplayCounts;
-import java.util.HashSet;
-import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Records the start, the renewal and the end of leases (P4). */
+/** Records the start and the end of leases (P4). */
 final class LeaseRules {
   private LeaseRules() {}
 
   static Optional<Task> findGrantedTask(FarmState state, String workerId, String requestId) {
-    return Stream.ofNullable(state.workers.get(workerId))
-        .flatMap(worker -> worker.taskIds.stream())
-        .map(state::getLease)
-        .filter(lease -> lease.grant.requestId().equals(requestId))
-        .map(Lease::getTask)
-        .findFirst();
+    return state.getLeaseIndex().findLease(workerId, requestId).map(Lease::getTask);
   }
 
   /** Returns no task if the job has ended since the leader's decision. */
   static Optional<Task> grantLease(FarmState state, Command.GrantLease grant) {
     CampaignRecord campaign = state.getCampaign(grant.task().campaignId());
     WorkerIdentity identity = grant.slot().worker();
-    WorkerRecord worker = recordContact(state, identity);
+    WorkerRecord worker = WorkerRules.recordContact(state, identity);
     Optional<Task> granted = findGrantedTask(state, identity.id(), grant.requestId());
     if (granted.isPresent() || campaign.state.hasEnded() || !isUnfinished(state, campaign, grant)) {
       return granted;
@@ -56,6 +45,7 @@ final class LeaseRules {
                 grant.jobClass(),
                 grant.coreCount()),
             state.getNow());
+    state.getLeaseIndex().addLease(lease, state.getNow());
     state.leases.put(task.taskId(), lease);
     worker.taskIds.add(task.taskId());
     campaign
@@ -75,79 +65,6 @@ final class LeaseRules {
     }
     addCores(state, lease, grant.coreCount());
     return Optional.of(task);
-  }
-
-  static void recordHeartbeat(FarmState state, Heartbeat heartbeat) {
-    WorkerRecord worker = recordContact(state, heartbeat.worker());
-    if (heartbeat.predecessorId() != null) {
-      LostWorkers.recordRestart(state, heartbeat.predecessorId(), worker);
-    }
-    worker.spooledFindingCount = heartbeat.spooledFindingCount();
-    worker.diskBytes = heartbeat.diskBytes();
-    worker.unsentCampaignIds = heartbeat.unsentCampaignIds();
-    for (CampaignRecord campaign : state.listActiveCampaigns()) {
-      if (!worker.hasUnsentData(campaign.getId())) {
-        campaign.spoolingWorkerIds.remove(worker.identity.id());
-      } else if (!state.isEntryBeforeFormat4() && announcesSighting(heartbeat, campaign.getId())) {
-        campaign.spoolingWorkerIds.add(worker.identity.id());
-      }
-    }
-    Set<Integer> openIndexes =
-        new HashSet<>(Objects.requireNonNullElse(heartbeat.openSlotIndexes(), List.of()));
-    worker.taskIds.forEach(taskId -> openIndexes.add(state.getLease(taskId).grant.slot().index()));
-    worker.instanceLimits.keySet().retainAll(openIndexes);
-    worker.taskIds.forEach(taskId -> state.getLease(taskId).omissionCount++);
-    for (Heartbeat.HeldTask held : heartbeat.tasks()) {
-      if (worker.taskIds.contains(held.taskId())) {
-        Lease lease = state.getLease(held.taskId());
-        lease.omissionCount = 0;
-        lease.transactionCount = held.transactionCount();
-        lease.listedMillis = state.getNow();
-        if (held.progress() != lease.progress) {
-          lease.progress = held.progress();
-          lease.progressMillis = state.getNow();
-        }
-      }
-    }
-  }
-
-  private static boolean announcesSighting(Heartbeat heartbeat, String campaignId) {
-    List<String> sightingIds = heartbeat.sightingCampaignIds();
-    return sightingIds != null
-        ? sightingIds.contains(campaignId)
-        : heartbeat.spooledFindingCount() > 0
-            && List.of(campaignId).equals(heartbeat.unsentCampaignIds());
-  }
-
-  /** Marks a worker as lost, and revokes its leases with {@code failureCause}. */
-  static void expireWorker(FarmState state, String workerId, @Nullable String failureCause) {
-    WorkerRecord worker = state.workers.get(workerId);
-    if (worker == null) {
-      return;
-    }
-    for (long taskId : List.copyOf(worker.taskIds)) {
-      Lease lease = state.getLease(taskId);
-      Task task = lease.getTask();
-      boolean delaysShrink =
-          failureCause != null && !state.isEntryBeforeFormat4() && isShrinkTask(task);
-      if (delaysShrink) {
-        JobRecord job = state.getCampaign(task.campaignId()).getJob(task.getJobId());
-        job.lostWorkerCount++;
-        job.lastLossMillis = state.getNow();
-      }
-      revokeLease(state, lease, delaysShrink ? null : failureCause);
-    }
-    setLive(state, worker, false);
-    for (CampaignRecord campaign : state.listActiveCampaigns()) {
-      Optional.ofNullable(campaign.usedSlots.get(worker.identity.host()))
-          .ifPresent(slots -> slots.remove(workerId));
-    }
-  }
-
-  static void removeWorker(FarmState state, String workerId) {
-    expireWorker(state, workerId, null);
-    state.workers.remove(workerId);
-    state.listActiveCampaigns().forEach(campaign -> campaign.setupFailures.remove(workerId));
   }
 
   /**
@@ -243,8 +160,11 @@ final class LeaseRules {
   }
 
   private static void removeLease(FarmState state, Lease lease) {
+    state.getLeaseIndex().removeLease(lease, state.getNow());
     state.leases.remove(lease.getTask().taskId());
-    state.getHolder(lease).taskIds.remove(lease.getTask().taskId());
+    WorkerRecord holder = state.getHolder(lease);
+    holder.taskIds.remove(lease.getTask().taskId());
+    holder.revokedLeaseCount++;
     addCores(state, lease, -lease.grant.coreCount());
   }
 
@@ -260,28 +180,6 @@ final class LeaseRules {
     if (isShrinkTask(lease.getTask())) {
       // The leases decide which findings are duplicates.
       state.invalidateGates(campaign);
-    }
-  }
-
-  /** Registers a worker or marks it live. */
-  private static WorkerRecord recordContact(FarmState state, WorkerIdentity identity) {
-    boolean isNew = !state.workers.containsKey(identity.id());
-    WorkerRecord worker =
-        state.workers.computeIfAbsent(identity.id(), unused -> new WorkerRecord(identity));
-    if (isNew && !state.isEntryBeforeFormat4()) {
-      worker.joinedMillis = state.getNow();
-    }
-    setLive(state, worker, false);
-    worker.identity = identity;
-    setLive(state, worker, true);
-    worker.heardMillis = state.getNow();
-    return worker;
-  }
-
-  private static void setLive(FarmState state, WorkerRecord worker, boolean isLive) {
-    if (worker.live != isLive) {
-      worker.live = isLive;
-      state.liveSlotCount += isLive ? worker.identity.slotCount() : -worker.identity.slotCount();
     }
   }
 

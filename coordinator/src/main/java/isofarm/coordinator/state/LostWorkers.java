@@ -47,9 +47,9 @@ final class LostWorkers {
         return;
       }
       recordStop(state, predecessorId);
-      LeaseRules.expireWorker(
+      WorkerRules.expireWorker(
           state, predecessorId, "the worker on " + predecessor.identity.host() + " was restarted");
-      LeaseRules.removeWorker(state, predecessorId);
+      WorkerRules.removeWorker(state, predecessorId);
     }
     // The successor announces the spool, and the seeds of the other sightings run again. A campaign
     // without any sighting must still not pass.

@@ -2,7 +2,6 @@ package isofarm.coordinator.state;
 
 import isofarm.api.work.Task;
 import isofarm.api.work.WorkerIdentity;
-import isofarm.coordinator.command.Command;
 import isofarm.coordinator.queue.Assignment;
 import isofarm.coordinator.queue.Job;
 import isofarm.coordinator.queue.Placement;
@@ -13,6 +12,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -28,26 +28,33 @@ final class PlacementPolicy implements Placement {
   /** By host, the assignments that have no lease yet. */
   private final Map<String, List<Assignment>> pendingByHost = new HashMap<>();
 
+  private final Map<String, CoreCounts> coreCountsByWorkerId = new HashMap<>();
   private final Map<String, Boolean> hasSandboxByCampaignId = new HashMap<>();
 
   private @Nullable Map<String, List<WorkerRecord>> liveWorkersByHost;
 
   /** A lease or an assignment of one worker. */
-  private record HeldJob(int slotIndex, int coreCount, String campaignId, String jobId) {
+  private record HeldJob(String campaignId, String jobId) {
     static HeldJob fromAssignment(Assignment assignment) {
-      Job job = assignment.job();
-      return new HeldJob(
-          assignment.slot().index(), assignment.coreCount(), job.campaignId(), job.getId());
+      return new HeldJob(assignment.job().campaignId(), assignment.job().getId());
     }
 
-    static HeldJob fromGrant(Command.GrantLease grant) {
-      Task task = grant.task();
-      return new HeldJob(
-          grant.slot().index(), grant.coreCount(), task.campaignId(), task.getJobId());
+    static HeldJob fromLease(Lease lease) {
+      return new HeldJob(lease.getTask().campaignId(), lease.getTask().getJobId());
     }
 
     boolean isSameJob(HeldJob other) {
       return !jobId.isEmpty() && jobId.equals(other.jobId) && campaignId.equals(other.campaignId);
+    }
+  }
+
+  /** The cores that the newest jobs of one worker's slots occupy. */
+  private static final class CoreCounts {
+    final Map<Integer, Integer> countsBySlotIndex = new HashMap<>();
+    int sum;
+
+    void setCount(int slotIndex, int coreCount) {
+      sum += coreCount - Objects.requireNonNullElse(countsBySlotIndex.put(slotIndex, coreCount), 0);
     }
   }
 
@@ -60,6 +67,8 @@ final class PlacementPolicy implements Placement {
     pendingByHost
         .computeIfAbsent(assignment.slot().worker().host(), unused -> new ArrayList<>())
         .add(assignment);
+    getCoreCounts(assignment.slot().worker())
+        .setCount(assignment.slot().index(), assignment.coreCount());
   }
 
   @Override
@@ -74,6 +83,9 @@ final class PlacementPolicy implements Placement {
     }
     if (job.task() instanceof Task.Retest && isReservedForFuzzing(slot, campaign)) {
       return false;
+    }
+    if (job.task() == null) {
+      return true;
     }
     HeldJob added = HeldJob.fromAssignment(assignment);
     List<HeldJob> held = listHeldJobs(slot.worker());
@@ -171,18 +183,28 @@ final class PlacementPolicy implements Placement {
   @Override
   public boolean hasFreeCores(Assignment assignment) {
     WorkerIdentity worker = assignment.slot().worker();
-    Map<Integer, Integer> coreCounts = new HashMap<>();
-    listHeldJobs(worker).forEach(job -> coreCounts.put(job.slotIndex, job.coreCount));
-    coreCounts.put(assignment.slot().index(), assignment.coreCount());
-    return coreCounts.size() == 1
-        || coreCounts.values().stream().mapToInt(count -> count).sum() <= worker.slotCount();
+    CoreCounts counts = getCoreCounts(worker);
+    int otherCount =
+        counts.sum - counts.countsBySlotIndex.getOrDefault(assignment.slot().index(), 0);
+    return otherCount == 0 || otherCount + assignment.coreCount() <= worker.slotCount();
+  }
+
+  private CoreCounts getCoreCounts(WorkerIdentity worker) {
+    return coreCountsByWorkerId.computeIfAbsent(
+        worker.id(),
+        workerId -> {
+          CoreCounts counts = new CoreCounts();
+          state
+              .getLeaseIndex()
+              .visitRunningLeases(
+                  workerId, grant -> counts.setCount(grant.slot().index(), grant.coreCount()));
+          return counts;
+        });
   }
 
   private List<HeldJob> listHeldJobs(WorkerIdentity worker) {
     return Stream.concat(
-            Stream.ofNullable(state.workers.get(worker.id()))
-                .flatMap(holder -> holder.taskIds.stream())
-                .map(taskId -> HeldJob.fromGrant(state.getLease(taskId).grant)),
+            state.getLeaseIndex().getLeases(worker.id()).stream().map(HeldJob::fromLease),
             pendingByHost.getOrDefault(worker.host(), List.of()).stream()
                 .filter(assignment -> assignment.slot().worker().id().equals(worker.id()))
                 .map(HeldJob::fromAssignment))

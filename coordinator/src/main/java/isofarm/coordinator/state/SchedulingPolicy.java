@@ -1,8 +1,6 @@
 package isofarm.coordinator.state;
 
 import isofarm.api.campaign.CampaignState;
-import isofarm.api.work.Heartbeat;
-import isofarm.api.work.HeartbeatReply;
 import isofarm.api.work.Task;
 import isofarm.config.ExecutionRules;
 import isofarm.coordinator.command.Command;
@@ -10,6 +8,7 @@ import isofarm.coordinator.command.Timeouts;
 import isofarm.coordinator.queue.Assignment;
 import isofarm.coordinator.queue.CampaignQueue;
 import isofarm.coordinator.queue.CoreBudget;
+import isofarm.coordinator.queue.FairShares;
 import isofarm.coordinator.queue.Job;
 import isofarm.coordinator.queue.JobClass;
 import isofarm.coordinator.queue.JobQueue;
@@ -20,7 +19,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -47,22 +45,20 @@ public final class SchedulingPolicy {
   /** A job other than a seed gets a second worker once its holder's heartbeat is this late. */
   private static final long BACKUP_DELAY_MILLIS = 3_000;
 
-  /** A run that has not ended this long after it was told to is no longer expected to end soon. */
-  private static final long PREEMPTION_TIMEOUT_MILLIS = 5_000;
+  /** A campaign without a slot for this long precedes all others, whatever their priorities. */
+  private static final long STARVATION_TIMEOUT_MILLIS = 30_000;
 
   /** A campaign waits this long for the client of an earlier one to print its verdict. */
   private static final long ACKNOWLEDGEMENT_TIMEOUT_MILLIS = 15_000;
 
   private final FarmState state;
   private final long heartbeatMillis;
-  private final Map<String, CampaignRecord> drainingCampaigns;
+
+  /** The cache of {@link #sumPriorities}, or 0. */
+  private long prioritySum;
 
   SchedulingPolicy(FarmState state, Timeouts timeouts) {
     this.state = state;
-    this.drainingCampaigns =
-        state.listActiveCampaigns().stream()
-            .filter(campaign -> campaign.state == CampaignState.DRAINING)
-            .collect(Collectors.toMap(CampaignRecord::getId, campaign -> campaign));
     this.heartbeatMillis =
         Math.min(
             Math.max(
@@ -105,13 +101,26 @@ public final class SchedulingPolicy {
   public JobQueue createQueue(
       Collection<Assignment> pendingGrants, Map<Long, Collection<Task.Replay>> replays) {
     PlacementPolicy placement = new PlacementPolicy(state);
-    pendingGrants.forEach(placement::addAssignment);
-    return new JobQueue(
+    FairShares shares = new FairShares(state.getLeaseIndex()::findOccupant);
+    Map<String, List<Assignment>> grantsByCampaignId =
+        pendingGrants.stream().collect(Collectors.groupingBy(grant -> grant.job().campaignId()));
+    List<CampaignQueue> queues = new ArrayList<>();
+    for (CampaignRecord campaign :
         streamStartedCampaigns()
             .sorted(Comparator.comparingLong(campaign -> campaign.lastTaskId))
-            .map(campaign -> createCampaignQueue(campaign, pendingGrants, replays))
-            .toList(),
-        placement);
+            .toList()) {
+      shares.addCampaign(
+          campaign.getId(),
+          campaign.getCampaign().priority(),
+          state.getLeaseIndex().countOccupiedCores(campaign, state.getNow()),
+          isStarved(campaign));
+      queues.add(
+          createCampaignQueue(
+              campaign, grantsByCampaignId.getOrDefault(campaign.getId(), List.of()), replays));
+    }
+    pendingGrants.forEach(placement::addAssignment);
+    pendingGrants.forEach(shares::addAssignment);
+    return new JobQueue(queues, shares, placement);
   }
 
   /** Returns how many other slots may run the replays of the lease {@code taskId}. */
@@ -135,46 +144,7 @@ public final class SchedulingPolicy {
    */
   public Stream<RunningJob> streamPreemptibleJobs(
       long minAgeMillis, Map<Long, Long> preemptionMillis) {
-    List<Lease> ending = new ArrayList<>();
-    List<Lease> runs = new ArrayList<>();
-    List<Lease> findingLeases = new ArrayList<>();
-    for (Lease lease : state.leases.values()) {
-      Long endMillis =
-          hasFuzzingEnded(lease)
-              ? Long.valueOf(state.getCampaign(lease.getTask().campaignId()).fuzzEndMillis)
-              : preemptionMillis.get(lease.getTask().taskId());
-      boolean isOldEnough = endMillis == null && state.getNow() - lease.startMillis >= minAgeMillis;
-      if (endMillis != null && state.getNow() - endMillis < PREEMPTION_TIMEOUT_MILLIS) {
-        ending.add(lease);
-      } else if (isOldEnough && lease.getTask() instanceof Task.Fuzz) {
-        runs.add(lease);
-      } else if (isOldEnough && lease.getTask() instanceof Task.FindingTask) {
-        findingLeases.add(lease);
-      }
-    }
-    Stream<Lease> revocable =
-        findingLeases.stream()
-            .filter(
-                lease ->
-                    !getJob(lease).isRequired()
-                        || (lease.getTask() instanceof Task.Reduce
-                            && getJob(lease).urgency() == Urgency.REQUIRED));
-    return Stream.concat(
-        streamRunningJobs(ending.stream(), true),
-        streamRunningJobs(Stream.concat(runs.stream(), revocable), false));
-  }
-
-  private Stream<RunningJob> streamRunningJobs(Stream<Lease> leases, boolean isEnding) {
-    return leases
-        .filter(lease -> !isSilent(lease) && state.findNextLease(lease).isEmpty())
-        .map(
-            lease ->
-                new RunningJob(
-                    lease.getTask(),
-                    lease.getTask() instanceof Task.FindingTask && !getJob(lease).isRequired(),
-                    lease.grant.slot(),
-                    state.getNow() - lease.startMillis,
-                    isEnding));
+    return new PreemptionPolicy(state, this).streamJobs(minAgeMillis, preemptionMillis);
   }
 
   /** Returns whether {@code execution: auto} may give a sandboxed run to {@code workerId}. */
@@ -184,83 +154,25 @@ public final class SchedulingPolicy {
         && !campaign.counters.nativeWorkerIds.contains(workerId);
   }
 
-  /** Returns the task for a new seed that is leased now. */
-  public Task.Fuzz createFuzzTask(String campaignId, long seed, RunParameters parameters) {
-    return createFuzzTask(state.getCampaign(campaignId), seed, parameters, true);
+  /** Returns the time limit of a new seed that is leased now. */
+  public Duration computeRunLimit(String campaignId) {
+    return WorkPolicy.computeRunLimit(state, state.getCampaign(campaignId), true);
   }
 
-  private Task.Fuzz createFuzzTask(
-      CampaignRecord campaign, long seed, RunParameters parameters, boolean isNewSeed) {
+  private Task.Fuzz createRerunTask(CampaignRecord campaign, long seed, RunParameters parameters) {
     return new Task.Fuzz(
-        0,
-        campaign.getId(),
-        seed,
-        parameters,
-        WorkPolicy.computeRunLimit(state, campaign, isNewSeed));
+        0, campaign.getId(), seed, parameters, WorkPolicy.computeRunLimit(state, campaign, false));
   }
 
-  /** Returns the replies to the workers' latest {@code heartbeats}. */
+  /**
+   * Returns the replies to heartbeats.
+   *
+   * @param droppedIds by worker id, the listed tasks without a lease
+   */
   public WorkerInstructions createInstructions(
-      Collection<Heartbeat> heartbeats, Set<Long> preemptedIds) {
-    List<CampaignRecord> active = state.listActiveCampaigns();
-    List<String> fuzzingIds =
-        active.stream()
-            .filter(campaign -> campaign.state == CampaignState.FUZZING)
-            .map(CampaignRecord::getId)
-            .toList();
-    int slotLimit =
-        active.stream()
-            .mapToInt(campaign -> campaign.getCampaign().target().getMaxInstanceCount())
-            .max()
-            .orElse(Integer.MAX_VALUE);
-    Duration interval = Duration.ofMillis(heartbeatMillis);
-    Map<String, List<Long>> expiringIds =
-        state.leases.values().stream()
-            .filter(
-                lease -> preemptedIds.contains(lease.getTask().taskId()) || hasFuzzingEnded(lease))
-            .collect(
-                Collectors.groupingBy(
-                    Lease::getWorkerId,
-                    Collectors.mapping(
-                        lease -> lease.getTask().taskId(), Collectors.toUnmodifiableList())));
-    Map<String, HeartbeatReply> replies = new HashMap<>();
-    expiringIds.forEach(
-        (workerId, ids) ->
-            replies.put(
-                workerId,
-                new HeartbeatReply(
-                    List.of(), ids, fuzzingIds, slotLimit, interval, state.cacheEpoch)));
-    for (Heartbeat heartbeat : heartbeats) {
-      String workerId = heartbeat.worker().id();
-      List<Long> droppedIds = listDroppedIds(heartbeat);
-      if (!droppedIds.isEmpty()) {
-        replies.put(
-            workerId,
-            new HeartbeatReply(
-                droppedIds,
-                expiringIds.getOrDefault(workerId, List.of()),
-                fuzzingIds,
-                slotLimit,
-                interval,
-                state.cacheEpoch));
-      }
-    }
-    return new WorkerInstructions(
-        new HeartbeatReply(List.of(), List.of(), fuzzingIds, slotLimit, interval, state.cacheEpoch),
-        Map.copyOf(replies));
-  }
-
-  private List<Long> listDroppedIds(Heartbeat heartbeat) {
-    List<Long> droppedIds = new ArrayList<>();
-    for (Heartbeat.HeldTask held : heartbeat.tasks()) {
-      // After a restore, the id can be unissued, or belong to another worker's lease.
-      WorkerRecord worker = state.workers.get(heartbeat.worker().id());
-      if (worker == null
-          || !(worker.taskIds.contains(held.taskId()) || worker.wasRecorded(held.taskId()))) {
-        droppedIds.add(held.taskId());
-      }
-    }
-    return droppedIds;
+      Map<String, List<Long>> droppedIds, Set<Long> preemptedIds) {
+    return WorkerInstructions.fromState(
+        state, Duration.ofMillis(heartbeatMillis), droppedIds, preemptedIds);
   }
 
   /** Returns the number of slots that may run the tasks of {@code campaign}. */
@@ -295,11 +207,27 @@ public final class SchedulingPolicy {
     return WorkPolicy.issuesSeeds(state, campaign) || isStartable(campaign);
   }
 
+  /** Returns the slots that the campaign's priority gives it if every campaign has work. */
+  private double computeSlotShare(CampaignRecord campaign) {
+    return (double) state.liveSlotCount * campaign.getCampaign().priority() / sumPriorities();
+  }
+
+  private long sumPriorities() {
+    if (prioritySum == 0) {
+      prioritySum = streamStartedCampaigns().mapToLong(each -> each.getCampaign().priority()).sum();
+    }
+    return prioritySum;
+  }
+
+  /** A campaign whose share is below one slot waits proportionally longer for its turn. */
+  private boolean isStarved(CampaignRecord campaign) {
+    double timeoutMillis = STARVATION_TIMEOUT_MILLIS / Math.min(1, computeSlotShare(campaign));
+    return (double) state.getLeaseIndex().getLastEndMillis(campaign)
+        <= (double) state.getNow() - timeoutMillis;
+  }
+
   private CoreBudget createBudget(CampaignRecord campaign) {
-    int slotCount =
-        Math.min(
-            countUsableSlots(state, campaign),
-            state.liveSlotCount / (int) streamStartedCampaigns().count());
+    int slotCount = Math.min(countUsableSlots(state, campaign), (int) computeSlotShare(campaign));
     return new CoreBudget(
         new CoreBudget.Progress(
             isFuzzing(campaign),
@@ -319,10 +247,8 @@ public final class SchedulingPolicy {
     CoreBudget budget = createBudget(campaign);
     Set<String> grantedIds = new HashSet<>();
     for (Assignment grant : pendingGrants) {
-      if (grant.job().campaignId().equals(id)) {
-        budget.addAssignment(grant);
-        grantedIds.add(grant.job().getId());
-      }
+      budget.addAssignment(grant);
+      grantedIds.add(grant.job().getId());
     }
     Backlog backlog = state.getBacklog(campaign);
     List<Job> silentJobs = new ArrayList<>();
@@ -363,7 +289,7 @@ public final class SchedulingPolicy {
   Stream<Job> streamSeeds(CampaignRecord campaign) {
     return Stream.concat(
         campaign.seeds.pending.entrySet().stream()
-            .map(seed -> createFuzzTask(campaign, seed.getKey(), seed.getValue(), false))
+            .map(seed -> createRerunTask(campaign, seed.getKey(), seed.getValue()))
             .map(task -> Job.forTask(task, JobClass.FUZZING, Urgency.REQUIRED, Job.Rank.DEFAULT)),
         isFuzzing(campaign) ? Stream.of(Job.forNewSeed(campaign.getId())) : Stream.empty());
   }
@@ -389,7 +315,7 @@ public final class SchedulingPolicy {
   }
 
   /** A job's class can change during its lease, for example when its cause gets a case. */
-  private Job getJob(Lease lease) {
+  Job getJob(Lease lease) {
     return state
         .getBacklog(state.getCampaign(lease.getTask().campaignId()))
         .getJob(lease.getTask());
@@ -421,15 +347,8 @@ public final class SchedulingPolicy {
     return !job.taskIds.stream().map(state::getLease).allMatch(this::isSilent);
   }
 
-  private boolean isSilent(Lease lease) {
+  boolean isSilent(Lease lease) {
     return state.getNow() - state.getHolder(lease).heardMillis
         >= heartbeatMillis + BACKUP_DELAY_MILLIS;
-  }
-
-  private boolean hasFuzzingEnded(Lease lease) {
-    CampaignRecord campaign = drainingCampaigns.get(lease.getTask().campaignId());
-    return campaign != null
-        && lease.getTask() instanceof Task.Fuzz
-        && WorkPolicy.isOverdue(state, campaign, lease);
   }
 }

@@ -7,6 +7,7 @@ import isofarm.api.ApiException;
 import isofarm.api.ErrorCode;
 import isofarm.api.campaign.Identifier;
 import isofarm.api.work.LeaseReply;
+import isofarm.api.work.Task;
 import isofarm.base.InvalidInputException;
 import isofarm.base.Json;
 import isofarm.coordinator.command.Command;
@@ -147,7 +148,13 @@ public final class StateMachine implements Application {
   }
 
   private Object dispatchCommand(Command command) {
-    if (command instanceof Command.GrantLease grant) {
+    if (command instanceof Command.GrantLeases batch) {
+      return batch.grants().stream()
+          .mapToLong(grant -> LeaseRules.grantLease(state, grant).map(Task::taskId).orElse(0L))
+          .toArray();
+    } else if (command instanceof Command.RecordResults batch) {
+      return batch.results().stream().map(each -> ResultRules.recordResult(state, each)).toList();
+    } else if (command instanceof Command.GrantLease grant) {
       return new LeaseReply(null, LeaseRules.grantLease(state, grant).orElse(null), Duration.ZERO);
     } else if (command instanceof Command.Tick tick) {
       applyTick(tick);
@@ -167,11 +174,11 @@ public final class StateMachine implements Application {
           .ifPresent(lease -> LeaseRules.revokeLease(state, lease, revoke.failureCause()));
       return true;
     } else if (command instanceof Command.ExpireWorker expire) {
-      LeaseRules.expireWorker(state, expire.workerId(), expire.cause());
+      WorkerRules.expireWorker(state, expire.workerId(), expire.cause());
       return true;
     } else if (command instanceof Command.RemoveWorker remove) {
       LostWorkers.recordStop(state, remove.workerId());
-      LeaseRules.removeWorker(state, remove.workerId());
+      WorkerRules.removeWorker(state, remove.workerId());
       return true;
     }
     // The frequent commands above mark the findings that they change.
@@ -239,7 +246,7 @@ public final class StateMachine implements Application {
   }
 
   private void applyTick(Command.Tick tick) {
-    tick.heartbeats().forEach(heartbeat -> LeaseRules.recordHeartbeat(state, heartbeat));
+    tick.heartbeats().forEach(heartbeat -> WorkerRules.recordHeartbeat(state, heartbeat));
     tick.offeredKeys()
         .forEach(
             (campaignId, keys) ->
@@ -280,7 +287,7 @@ public final class StateMachine implements Application {
     if (!restored.isEntryBeforeFormat5()) {
       restored.listActiveCampaigns().forEach(campaign -> campaign.work.restoreCount++);
     }
-    List.copyOf(restored.workers.keySet()).forEach(id -> LeaseRules.removeWorker(restored, id));
+    List.copyOf(restored.workers.keySet()).forEach(id -> WorkerRules.removeWorker(restored, id));
     restored.endpoints.clear();
     restored.endpoints.putAll(state.endpoints);
     state = restored;

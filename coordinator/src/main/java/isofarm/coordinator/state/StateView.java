@@ -112,13 +112,8 @@ public final class StateView {
     return Definitions.listQualifiedIds(state, task);
   }
 
-  /**
-   * Returns whether the lease {@code taskId} exists and answered a request other than {@code
-   * requestId}.
-   */
-  public boolean isLeasedToOtherRequest(long taskId, String requestId) {
-    Lease lease = state.leases.get(taskId);
-    return lease != null && !lease.grant.requestId().equals(requestId);
+  public Optional<Command.GrantLease> findGrant(long taskId) {
+    return Optional.ofNullable(state.leases.get(taskId)).map(lease -> lease.grant);
   }
 
   public boolean isLeased(long taskId) {

@@ -1,12 +1,9 @@
 package isofarm.coordinator.state;
 
 import isofarm.api.campaign.CampaignState;
-import isofarm.base.Durations;
-import isofarm.config.TargetSpec;
 import isofarm.coordinator.command.Command;
 import isofarm.coordinator.command.Timeouts;
 import isofarm.coordinator.queue.Job;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -20,7 +17,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The decisions that the passage of time causes. An instance serves one leader's term. */
 public final class TimeoutPolicy {
-  private static final long OMISSION_TIMEOUT_MILLIS = 15_000;
   private static final long LOST_WORKER_RETENTION_MILLIS = 3_600_000;
 
   private final Timeouts timeouts;
@@ -62,7 +58,6 @@ public final class TimeoutPolicy {
         decisions.add(new Command.RemoveWorker(worker.identity.id()));
       }
     }
-    state.leases.values().forEach(lease -> findRevocation(state, lease).ifPresent(decisions::add));
     decisions.addAll(WaiverPolicy.planVerdicts(state));
     settledGates.keySet().retainAll(view.listActiveCampaignIds());
     Set<String> regroupedIds = new HashSet<>();
@@ -128,23 +123,5 @@ public final class TimeoutPolicy {
     return Optional.ofNullable(job.task())
         .filter(unused -> Backlog.isAbandoned(job, attempts))
         .map(task -> new Command.AbandonJob(task, attempts.describeFailures()));
-  }
-
-  private Optional<Command> findRevocation(FarmState state, Lease lease) {
-    long taskId = lease.getTask().taskId();
-    // One omission proves nothing: that heartbeat may have been built before the lease.
-    if (lease.omissionCount >= 2
-        && state.getHolder(lease).heardMillis - lease.listedMillis
-            >= Math.min(OMISSION_TIMEOUT_MILLIS, timeouts.lease().toMillis())) {
-      return Optional.of(new Command.RevokeLease(taskId, null));
-    }
-    TargetSpec target = state.getCampaign(lease.getTask().campaignId()).getCampaign().target();
-    Duration timeout =
-        timeouts.progress().plus(target.startTimeout()).plus(target.statementTimeout());
-    return lease.listedMillis - lease.progressMillis < timeout.toMillis()
-        ? Optional.empty()
-        : Optional.of(
-            new Command.RevokeLease(
-                taskId, "the task made no progress for " + Durations.formatDuration(timeout)));
   }
 }

@@ -1,6 +1,7 @@
 package isofarm.coordinator.state;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import isofarm.api.work.WorkerIdentity;
@@ -43,6 +44,9 @@ final class WorkerRecord {
   /** The most recently recorded leases, so that a repeated report gets the first one's answer. */
   private final ArrayDeque<Long> recordedTaskIds = new ArrayDeque<>();
 
+  /** The leases that have ended without their own result, since this replica read the record. */
+  @JsonIgnore long revokedLeaseCount;
+
   @JsonCreator
   WorkerRecord(@JsonProperty("identity") WorkerIdentity identity) {
     this.identity = identity;
@@ -54,7 +58,9 @@ final class WorkerRecord {
         : unsentCampaignIds.contains(campaignId);
   }
 
+  /** Notes that the lease {@code taskId}, which has just ended, did so with its result. */
   void markRecorded(long taskId) {
+    revokedLeaseCount--;
     recordedTaskIds.addLast(taskId);
     if (recordedTaskIds.size() > RECORDED_IDS_PER_SLOT * identity.slotCount()) {
       recordedTaskIds.removeFirst();

@@ -413,14 +413,17 @@ class CampaignRulesTest {
   }
 
   @Test
-  void campaignWithoutSlotTakesOneFromAnotherAfterThirtySeconds() {
+  void campaignWithoutSlotTakesOneFromAnotherOnceItsRunIsOneSecondOld() {
     String first = farm.submitCampaign(Duration.ofHours(1));
     List<Task> runs = farm.leaseTasks("a", 2);
     String second = farm.submitCampaign(Duration.ofHours(1));
 
-    farm.advanceSeconds(29, "a");
+    farm.coordinator.advanceTime(Duration.ofMillis(900));
     assertThat(farm.sendHeartbeat("a").expiringTaskIds()).isEmpty();
-    farm.advanceSeconds(2, "a");
+    farm.advanceSeconds(1, "a");
+    assertThat(farm.sendHeartbeat("a").expiringTaskIds()).containsExactly(runs.get(0).taskId());
+    // A run that is slow to end, as during its target's start, causes no second preemption.
+    farm.advanceSeconds(29, "a");
     assertThat(farm.sendHeartbeat("a").expiringTaskIds()).containsExactly(runs.get(0).taskId());
 
     farm.reportOutcome("a", runs.get(0), SEED_OUTCOME);

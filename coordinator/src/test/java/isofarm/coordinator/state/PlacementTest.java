@@ -109,7 +109,6 @@ class PlacementTest {
     farm.submitCampaign(Duration.ofHours(8));
     List<Task> runs = farm.leaseTasks("a", 4);
     String wideId = submitWithSetting("cores", 2);
-    farm.advanceSeconds(29, "a");
 
     for (Task run : runs.subList(0, 2)) {
       farm.advanceSeconds(2, "a");

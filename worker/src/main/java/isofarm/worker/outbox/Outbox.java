@@ -21,7 +21,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -45,13 +44,14 @@ public final class Outbox {
   private final long spoolLimit;
   private final Map<String, SightingSender> senders = new ConcurrentSkipListMap<>();
   private final Queue<FinishedRun> finishedRuns = new LinkedBlockingQueue<>();
-  private final Queue<QueuedResult> results = new LinkedBlockingQueue<>();
+  private final ReportQueue reports;
+  private final Queue<OfflineResultSpool.Entry> offlineResults = new LinkedBlockingQueue<>();
   private final Semaphore urgentItems = new Semaphore(0);
 
   /**
    * The offline results of campaigns that the cluster lacks. Only the flushing thread uses them.
    */
-  private final List<QueuedResult> deferredResults = new ArrayList<>();
+  private final List<OfflineResultSpool.Entry> deferredResults = new ArrayList<>();
 
   private final OfflineResultSpool resultSpool;
 
@@ -65,14 +65,11 @@ public final class Outbox {
 
   private record FinishedRun(String campaignId, TaskResult.Fuzzed result, Runnable onSettled) {}
 
-  /** {@code offlineCampaignId} is null for the result of a lease. */
-  private record QueuedResult(
-      CoordinatorLink.Command command, Runnable onDelivered, @Nullable String offlineCampaignId) {}
-
   public Outbox(CoordinatorLink link, String workerId, Path spoolDirectory, long spoolLimit)
       throws IOException {
     this.link = link;
     this.workerId = workerId;
+    reports = new ReportQueue(link);
     this.spoolLimit = spoolLimit;
     spool = new Spool(spoolDirectory);
     spool.listEntries().forEach(entry -> getSender(entry.campaignId()));
@@ -90,16 +87,17 @@ public final class Outbox {
   }
 
   public void queueReport(TaskReport report, Runnable onDelivered) {
-    results.add(new QueuedResult(api -> api.reportResult(report), onDelivered, null));
+    reports.addReport(report, onDelivered);
     urgentItems.release();
   }
 
   /** Queues the {@code report} of a run behind its sightings. */
   public void queueRunReport(String campaignId, TaskReport report, Runnable onDelivered) {
-    QueuedResult queued = new QueuedResult(api -> api.reportResult(report), onDelivered, null);
     finishedRuns.add(
         new FinishedRun(
-            campaignId, (TaskResult.Fuzzed) report.result(), () -> results.add(queued)));
+            campaignId,
+            (TaskResult.Fuzzed) report.result(),
+            () -> reports.addReport(report, onDelivered)));
     urgentItems.release();
   }
 
@@ -114,13 +112,9 @@ public final class Outbox {
   }
 
   private void queueOfflineResult(OfflineResultSpool.Entry entry) {
-    QueuedResult queued =
-        new QueuedResult(
-            api -> api.reportOfflineResult(entry.campaignId(), entry.result()),
-            () -> resultSpool.deleteEntry(entry),
-            entry.campaignId());
     finishedRuns.add(
-        new FinishedRun(entry.campaignId(), entry.result().result(), () -> results.add(queued)));
+        new FinishedRun(
+            entry.campaignId(), entry.result().result(), () -> offlineResults.add(entry)));
   }
 
   private void saveOfflineResults(int count) {
@@ -138,7 +132,8 @@ public final class Outbox {
             .mapToLong(Spool.Entry::size)
             .sum();
     return spool.measureSize() - deferredBytes >= spoolLimit
-        || finishedRuns.size() + results.size() >= QUEUED_RESULT_LIMIT;
+        || finishedRuns.size() + reports.countReports() + offlineResults.size()
+            >= QUEUED_RESULT_LIMIT;
   }
 
   public int countUnsentSightings() {
@@ -159,7 +154,7 @@ public final class Outbox {
     return Stream.of(
             streamSightingCampaignIds(),
             finishedRuns.stream().map(FinishedRun::campaignId),
-            results.stream().flatMap(result -> Stream.ofNullable(result.offlineCampaignId())))
+            offlineResults.stream().map(OfflineResultSpool.Entry::campaignId))
         .flatMap(ids -> ids)
         .filter(id -> !getSender(id).isCampaignMissing())
         .map(QualifiedIds::removeUids)
@@ -193,11 +188,16 @@ public final class Outbox {
 
   /** Sends as much as the coordinator takes now. */
   public void flushOutbox() throws InterruptedException {
+    flushOutbox(Duration.ZERO);
+  }
+
+  /** Like {@link #flushOutbox()}, but results wait {@code reportDelay} for a slot's exchange. */
+  public void flushOutbox(Duration reportDelay) throws InterruptedException {
     String epoch = cacheEpoch;
     if (!epoch.equals(flushedCacheEpoch)) {
       flushedCacheEpoch = epoch;
       senders.values().forEach(SightingSender::clearCachedReplies);
-      results.addAll(deferredResults);
+      offlineResults.addAll(deferredResults);
       deferredResults.clear();
     }
     // A run that finishes later can have sightings that this flush does not offer.
@@ -229,26 +229,34 @@ public final class Outbox {
         run.onSettled().run();
       }
     }
-    while (!results.isEmpty() && deliverResult(results.element())) {
-      results.remove().onDelivered().run();
+    reports.sendReports(reportDelay);
+    while (!offlineResults.isEmpty() && deliverOfflineResult(offlineResults.element())) {
+      OfflineResultSpool.Entry entry = offlineResults.remove();
+      if (getSender(entry.campaignId()).isCampaignMissing()) {
+        deferredResults.add(entry);
+      } else {
+        resultSpool.deleteEntry(entry);
+      }
     }
   }
 
-  private boolean deliverResult(QueuedResult result) throws InterruptedException {
-    String campaignId = result.offlineCampaignId();
-    if (campaignId != null && getSender(campaignId).isCampaignMissing()) {
-      deferredResults.add(result);
-      return true;
-    }
+  public boolean hasQueuedReports() {
+    return reports.countReports() > 0;
+  }
+
+  ReportQueue getReports() {
+    return reports;
+  }
+
+  private boolean deliverOfflineResult(OfflineResultSpool.Entry entry) throws InterruptedException {
+    SightingSender sender = getSender(entry.campaignId());
     try {
-      return link.tryCommand(result.command());
+      return sender.isCampaignMissing()
+          || link.tryCommand(api -> api.reportOfflineResult(entry.campaignId(), entry.result()));
     } catch (ApiException e) {
-      if (campaignId != null && getSender(campaignId).detectMissingCampaign(e)) {
-        deferredResults.add(result);
-        return true;
+      if (!sender.detectMissingCampaign(e)) {
+        LOGGER.warn("the coordinator refused an offline result: {}", e.getMessage());
       }
-      // A task that heartbeats no longer list is leased again.
-      LOGGER.warn("the coordinator refused a result: {}", e.getMessage());
       return true;
     }
   }

@@ -73,7 +73,8 @@ final class Latencies {
     }
     for (RecordedCall result : record.listReplies(RecordedCall.RESULT)) {
       verdict.addTime(
-          "result to its reply, which is one commit", result.repliedMicros() - result.sentMicros());
+          "result to its reply, which is one commit, or two with a lease",
+          result.repliedMicros() - result.sentMicros());
     }
     measureFirstCases(record, verdict);
   }

@@ -53,6 +53,12 @@ final class LeaseCheck {
         .streamDurations()
         .forEach(
             micros -> verdict.addTime("period of over 1 s without a reply to any worker", micros));
+    for (RecordedCall exchange : record.listReplies(RecordedCall.EXCHANGE)) {
+      verdict.checkRule(
+          "P4 an exchange answers each report, and grants only what it asked for",
+          exchange.hasMatchingReply(),
+          exchange);
+    }
     Map<Long, RecordedLease> byTaskId = new HashMap<>();
     Map<String, RecordedLease> byJob = new HashMap<>();
     for (RecordedLease lease : leases) {

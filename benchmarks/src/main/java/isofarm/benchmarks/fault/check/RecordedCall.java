@@ -2,6 +2,9 @@ package isofarm.benchmarks.fault.check;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 
@@ -26,6 +29,7 @@ record RecordedCall(
   static final long NEVER = Long.MAX_VALUE / 2;
 
   static final String HEARTBEAT = "POST /v1/heartbeats";
+  static final String EXCHANGE = "POST /v1/exchanges";
   static final String LEASE = "POST /v1/leases";
   static final String RESULT = "POST /v1/results";
   static final String OFFLINE_RESULT = "POST /v1/campaigns/ID/offline-results";
@@ -80,6 +84,45 @@ record RecordedCall(
         reply,
         repliedMicros,
         line.at("/body/code").asText());
+  }
+
+  /**
+   * Returns the calls that are equivalent to this exchange: a {@link #RESULT} for each report and a
+   * {@link #LEASE} for each slot, with the exchange's times and errors.
+   */
+  List<RecordedCall> splitExchange() {
+    List<RecordedCall> calls = new ArrayList<>();
+    for (int index = 0; index < request.path("reports").size(); index++) {
+      calls.add(
+          withBodies(
+              RESULT, request.path("reports").get(index), reply.path("statuses").path(index)));
+    }
+    for (JsonNode slot : request.path("slots")) {
+      ObjectNode lease = slot.deepCopy();
+      JsonNode grant =
+          reply
+              .path("grants")
+              .valueStream()
+              .filter(each -> each.path("request_id").equals(slot.path("request_id")))
+              .findFirst()
+              .orElse(MissingNode.getInstance());
+      calls.add(withBodies(LEASE, lease.set("worker", request.path("worker")), grant));
+    }
+    return calls;
+  }
+
+  /**
+   * Returns whether an exchange's reply answers each report, and grants each request at most once.
+   */
+  boolean hasMatchingReply() {
+    long grantCount = splitExchange().stream().filter(call -> call.reply.has("task")).count();
+    return reply.path("statuses").size() == request.path("reports").size()
+        && reply.path("grants").size() == grantCount;
+  }
+
+  private RecordedCall withBodies(String newRoute, JsonNode newRequest, JsonNode newReply) {
+    return new RecordedCall(
+        process, newRoute, id, newRequest, sentMicros, newReply, repliedMicros, errorCode);
   }
 
   boolean hasReply() {

@@ -24,6 +24,11 @@ final class TrafficRecord {
     callsByRoute =
         logs.stream()
             .flatMap(log -> log.calls().stream())
+            .flatMap(
+                call ->
+                    call.route().equals(RecordedCall.EXCHANGE)
+                        ? Stream.concat(Stream.of(call), call.splitExchange().stream())
+                        : Stream.of(call))
             .sorted(Comparator.comparingLong(RecordedCall::sentMicros))
             .collect(Collectors.groupingBy(RecordedCall::route));
   }

@@ -53,6 +53,35 @@ class RecordCheckerTest {
   @Test
   void acceptsCorrectRecord() throws IOException {
     assertThat(findViolations(CALLS)).isEmpty();
+    assertThat(findViolations(convertToExchanges(CALLS))).isEmpty();
+  }
+
+  @ParameterizedTest(name = "{2}")
+  @CsvSource(
+      delimiterString = " => ",
+      quoteCharacter = '"',
+      textBlock =
+          """
+      'fenced','recorded'] => 'recorded','recorded'] => P4 at most one result of a seed is recorded
+      'fenced','recorded'] => 'fenced'] => P4 an exchange answers each report
+      request_id:'y',task => request_id:'z',task => P4 an exchange answers each report
+      task_id:9,campaign_id:'c2' => task_id:8,campaign_id:'c2' => P4 a task id is leased once
+      seed:2 => seed:1 => P4 a seed is reassigned only after the lease timeout
+      """)
+  void checksEachReportAndGrantOfAnExchange(
+      String correctText, String wrongText, String expectedRule) throws IOException {
+    String calls =
+        CALLS.replaceAll("a \\| 72 .*\n", "")
+            + "a | 72 | POST /v1/exchanges"
+            + " | {reports:[{task_id:1,result:{type:'fuzzed'}},{task_id:99,result:{type:'released'}}],"
+            + "slots:[{slot_index:0,request_id:'x'},{slot_index:1,request_id:'y'}]}"
+            + " | {statuses:['fenced','recorded'],grants:["
+            + "{request_id:'x',task:{type:'fuzz',task_id:8,campaign_id:'c2',seed:1}},"
+            + "{request_id:'y',task:{type:'fuzz',task_id:9,campaign_id:'c2',seed:2}}]}\n";
+
+    assertThat(findViolations(calls)).noneMatch(violation -> violation.startsWith("P4"));
+    assertThat(findViolations(calls.replace(correctText, wrongText)))
+        .anyMatch(violation -> violation.startsWith(expectedRule));
   }
 
   @ParameterizedTest
@@ -159,8 +188,22 @@ class RecordCheckerTest {
       """)
   void reportsViolation(String correctText, String wrongText, String expectedRule)
       throws IOException {
-    assertThat(findViolations(CALLS.replace(correctText, wrongText)))
+    String calls = CALLS.replace(correctText, wrongText);
+    assertThat(findViolations(calls)).anyMatch(violation -> violation.startsWith(expectedRule));
+    assertThat(findViolations(convertToExchanges(calls)))
         .anyMatch(violation -> violation.startsWith(expectedRule));
+  }
+
+  /** Replaces each lease request and each report by the equivalent exchange. */
+  private static String convertToExchanges(String calls) {
+    return calls
+        .replaceAll(
+            "POST /v1/leases \\| \\{(.*)} \\| \\{(.*)}",
+            "POST /v1/exchanges | {slots:[{request_id:'r',$1}]} | {grants:[{request_id:'r',$2}]}")
+        .replace("'r',}", "'r'}")
+        .replaceAll(
+            "POST /v1/results \\| (.*) \\| (.*)",
+            "POST /v1/exchanges | {reports:[$1]} | {statuses:[$2]}");
   }
 
   private List<String> findViolations(String calls) throws IOException {

@@ -1,0 +1,86 @@
+package isofarm.coordinator.leader;
+
+import isofarm.base.TimeSource;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+
+/** The slots that got no task, and wait for one. Only the scheduler thread uses an instance. */
+final class IdleSlots {
+  private final TimeSource clock;
+  private final Map<SlotKey, Waiter> waitersBySlot = new HashMap<>();
+
+  /** In the order of their timeouts, so that helpers are first. */
+  private final NavigableSet<Waiter> waiters =
+      new TreeSet<>(Comparator.comparingLong(Waiter::endNanos).thenComparingLong(Waiter::id));
+
+  private long nextWaiterId;
+
+  private record SlotKey(String workerId, int index) {
+    static SlotKey fromRequest(SlotRequest request) {
+      return new SlotKey(request.slot().worker().id(), request.slot().index());
+    }
+  }
+
+  private record Waiter(
+      long id, SlotRequest request, long endNanos, CompletableFuture<Boolean> wakeUp) {}
+
+  IdleSlots(TimeSource clock) {
+    this.clock = clock;
+  }
+
+  /**
+   * Returns a future that is true if the slot was woken, and false after {@code timeout} or the
+   * slot's next request.
+   */
+  CompletableFuture<Boolean> addSlot(SlotRequest request, Duration timeout) {
+    if (timeout.isNegative() || timeout.isZero()) {
+      return CompletableFuture.completedFuture(false);
+    }
+    endWait(request, false);
+    Waiter waiter =
+        new Waiter(
+            nextWaiterId++,
+            request,
+            clock.getNanos() + timeout.toNanos(),
+            new CompletableFuture<>());
+    waitersBySlot.put(SlotKey.fromRequest(request), waiter);
+    waiters.add(waiter);
+    return waiter.wakeUp;
+  }
+
+  boolean isEmpty() {
+    return waiters.isEmpty();
+  }
+
+  /** Returns a view that is read on demand. */
+  Iterator<SlotRequest> iterateRequests() {
+    return waiters.stream().map(Waiter::request).iterator();
+  }
+
+  /** Ends the wait of the slot of {@code request}, if there is one. */
+  void endWait(SlotRequest request, boolean isWoken) {
+    Waiter waiter = isEmpty() ? null : waitersBySlot.remove(SlotKey.fromRequest(request));
+    if (waiter != null) {
+      waiters.remove(waiter);
+      waiter.wakeUp.complete(isWoken);
+    }
+  }
+
+  void wakeAllSlots() {
+    List.copyOf(waiters).forEach(waiter -> endWait(waiter.request, true));
+  }
+
+  void expireSlots() {
+    long nowNanos = clock.getNanos();
+    while (!isEmpty() && waiters.first().endNanos <= nowNanos) {
+      endWait(waiters.first().request, false);
+    }
+  }
+}
