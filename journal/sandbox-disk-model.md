@@ -71,6 +71,9 @@ times, also inside the recovery.
   `OutsideFiles` keeps one number for each file, its size at the first write after its last sync. The rename logs the rest as an append, and can itself be lost.
 - **Stores to a mapping that `mprotect` had made writable always survived.** Comparing every shared mapping of a writable descriptor would read all of bbolt's
   and LMDB's files at each sync. `mprotect` with `PROT_WRITE` is now traced instead, and reads the mappings only on a disk that has had a read-only shared one.
+- **Badger lost a commit after a kill and a power loss.** The kill fell between an `O_DSYNC` write and its sync. The restarted process read that record from the page cache
+  and appended the next one, whose sync covers only its own pages. The power loss then tore the first record, and the recovery truncated the log there. Linux cannot do this: the write calls
+  `generic_write_sync` for whatever it has written, and waits uninterruptibly (from knowledge of the kernel, not from an experiment). A kill now completes such a sync. A separate `fsync` can still be lost, since the kill could have preceded it.
 - **`chmod` was never undone.** It is now an entry of the journal, which `fsync` commits and `fdatasync` does not.
 
 ## Real failures

@@ -3,6 +3,7 @@ package isofarm.sandbox;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import isofarm.sandbox.disk.DiskFault;
 import isofarm.sandbox.disk.LossPattern;
 import isofarm.sandbox.guest.Output;
 import java.nio.file.Path;
@@ -188,6 +189,34 @@ class PowerLossTest {
 
     assertThat(script.describeFiles()).isEqualTo("a=x1,a4095");
     assertThat(script.losePower(LossPattern.ALL)).isEqualTo("a=a b=b");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          open a 1000; write a x 1 0 | false | false | a=x1,a4095 b=b
+          open a 1000; write a x 1 0 | true  | false | a=x1,a4095 b=b
+          open a 1000; write a x 1 0 | false | true  | a=a b=b
+          write a x 1 0; fdatasync a | false | false | a=a b=b
+          """)
+  void onlyAPowerLossSeparatesASynchronousWriteFromItsSync(
+      String text, boolean isHeld, boolean losesPower, String expectedFiles) throws Exception {
+    DiskScript script = new DiskScript(sandbox, program, text + "; print end");
+    script.node.start();
+    if (isHeld) {
+      script.disk.setFault(new DiskFault(DiskFault.Kind.HOLD_SYNC, 0, 1, effect -> {}));
+    } else {
+      script.node.killAfterOutputs(1, Set.of(Output.SYNC));
+    }
+    assertThat(script.runScript()).isEmpty();
+    script.node.kill();
+    if (!losesPower) {
+      script.disk.recoverFiles();
+    }
+
+    assertThat(script.losePower(LossPattern.ALL)).isEqualTo(expectedFiles);
   }
 
   /** MariaDB takes a log on the device of /dev/shm for persistent memory, and never syncs it. */

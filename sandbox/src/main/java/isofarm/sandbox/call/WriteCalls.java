@@ -18,11 +18,13 @@ import static isofarm.sandbox.linux.Syscall.WRITEV;
 
 import isofarm.sandbox.disk.DiskFault;
 import isofarm.sandbox.disk.DiskFile;
+import isofarm.sandbox.disk.Sync;
 import isofarm.sandbox.guest.Output;
 import isofarm.sandbox.linux.ProcFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The calls that change the content or the size of an open file on a disk. */
@@ -116,23 +118,23 @@ final class WriteCalls {
     if (result <= 0 || !write.syncsData()) {
       return call.recordOutput(result, Output.OTHER, description);
     }
+    long end = write.offset() + result;
+    boolean isDataOnly = !write.syncsMetadata();
+    List<Sync> syncs =
+        SyncCalls.startFileSync(call, write.descriptorIndex(), write.offset(), end, isDataOnly);
+    syncs.forEach(call.disk::addInseparableSync);
     return SyncCalls.executeSync(
         call,
         "the sync of " + description,
         call.thread.getIntArgument(write.descriptorIndex()),
         isSynced -> {
+          syncs.forEach(call.disk::removeInseparableSync);
           if (!isSynced) {
             write.restorePosition(call.thread);
           }
           return isSynced ? result : -EIO;
         },
-        () ->
-            SyncCalls.startFileSync(
-                call,
-                write.descriptorIndex(),
-                write.offset(),
-                write.offset() + result,
-                /* isDataOnly= */ !write.syncsMetadata()));
+        () -> syncs);
   }
 
   /** Returns how many bytes of {@code write} the disk's fault lets pass. */

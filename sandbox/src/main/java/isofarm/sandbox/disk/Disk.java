@@ -24,6 +24,7 @@ public final class Disk {
   public final OutsideFiles outsideFiles = new OutsideFiles();
   private final ChangeLog log = new ChangeLog();
   private final InodeTable inodes;
+  private final List<Sync> inseparableSyncs = new ArrayList<>();
   private @Nullable DiskFault fault;
   private @Nullable PowerLoss pendingLoss;
   private boolean hasFailedCall;
@@ -98,6 +99,18 @@ public final class Disk {
     return new Sync(log, file, start, end, isDataOnly);
   }
 
+  /**
+   * Records the sync of a write with O_SYNC or O_DSYNC until {@link #removeInseparableSync}. No
+   * signal ends that call between the write and its sync, so a kill completes {@code sync}.
+   */
+  public void addInseparableSync(Sync sync) {
+    inseparableSyncs.add(sync);
+  }
+
+  public void removeInseparableSync(Sync sync) {
+    inseparableSyncs.remove(sync);
+  }
+
   /** Starts a sync of the whole file system. */
   public Sync startSync() throws IOException {
     outsideFiles.markAllDurable();
@@ -163,7 +176,12 @@ public final class Disk {
       pendingLoss.applyLoss(log, inodes);
       pendingLoss = null;
       outsideFiles.markAllDurable();
+    } else {
+      for (Sync sync : inseparableSyncs) {
+        sync.finishSync();
+      }
     }
+    inseparableSyncs.clear();
     evictDiscardedPages();
   }
 
