@@ -16,6 +16,7 @@
         <include>README.md</include>
         <include>docs/**</include>
         <include>examples/**</include>
+        <include>shims/**</include>
         <!-- What the examples need to build. -->
         <include>pom.xml</include>
         <include>.mvn/**</include>
@@ -24,6 +25,7 @@
       </includes>
       <excludes>
         <exclude>examples/*/build/**</exclude>
+        <exclude>shims/*/target/**</exclude>
       </excludes>
     </fileSet>
   </fileSets>

@@ -39,6 +39,9 @@ import picocli.CommandLine.Parameters;
 public final class ExportCommand implements Callable<Integer> {
   private enum Format {
     PYTHON,
+    GO,
+    RUST,
+    CPP,
     JAVA,
     SQL,
     SPEC,
@@ -53,9 +56,9 @@ public final class ExportCommand implements Callable<Integer> {
 
   @Option(
       names = "--format",
-      paramLabel = "python|java|sql|spec|edn",
+      paramLabel = "python|go|rust|cpp|java|sql|spec|edn",
       description =
-          "A Python script, a JDBC program, an annotated SQL script, a PostgreSQL isolationtester spec or a Jepsen history (default: python for a RESP case, java for a JDBC case, sql for a SQL case, edn for a finding).")
+          "A Python script, a regression test in Go, Rust or C++, a JDBC program, an annotated SQL script, a PostgreSQL isolationtester spec or a Jepsen history (default: python for a RESP case, java for a JDBC case, sql for a SQL case, edn for a finding).")
   private @Nullable Format format;
 
   @Option(

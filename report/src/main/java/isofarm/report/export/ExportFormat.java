@@ -12,7 +12,10 @@ public enum ExportFormat {
   PYTHON("py", "Python script"),
   JAVA("java", "Java program"),
   SQL("sql", "SQL script"),
-  SPEC("spec", "isolationtester spec");
+  SPEC("spec", "isolationtester spec"),
+  GO("go", "Go test"),
+  RUST("rs", "Rust test"),
+  CPP("cpp", "C++ test");
 
   private final String extension;
   private final String description;
@@ -22,7 +25,7 @@ public enum ExportFormat {
     this.description = description;
   }
 
-  /** Returns the formats that suit {@code protocol}, the default first. */
+  /** Returns the formats that a report has for {@code protocol}, the default first. */
   public static List<ExportFormat> listFormats(Protocol protocol) {
     return switch (protocol) {
       case RESP -> List.of(PYTHON);
@@ -34,14 +37,16 @@ public enum ExportFormat {
 
   public String exportCase(Case exportedCase) {
     Protocol protocol = exportedCase.origin().target().protocol();
-    if (!listFormats(protocol).contains(this)) {
+    List<ExportFormat> formats =
+        protocol == Protocol.RESP ? List.of(PYTHON, GO, RUST, CPP) : listFormats(protocol);
+    if (!formats.contains(this)) {
       throw new InvalidInputException(
           "format "
               + this
               + " does not apply to a case with protocol "
               + protocol
               + "; expected one of "
-              + listFormats(protocol));
+              + formats);
     }
     return switch (this) {
       case PYTHON ->
@@ -50,6 +55,7 @@ public enum ExportFormat {
               : PythonScript.renderScript(exportedCase);
       case JAVA -> JdbcProgram.renderProgram(exportedCase);
       case SQL -> SqlScript.renderScript(exportedCase);
+      case GO, RUST, CPP -> RegressionTest.renderTest(exportedCase, extension);
       case SPEC -> IsolationSpec.renderSpec(exportedCase);
     };
   }

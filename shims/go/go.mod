@@ -1,0 +1,3 @@
+module isofarm
+
+go 1.19
