@@ -74,6 +74,7 @@ of its writing; [the manual](../README.md#manual) describes the product as it is
 - [sandbox-disk-model](sandbox-disk-model.md): The disk model of the sandbox
 - [sandbox-faults](sandbox-faults.md): Deferred kills, delayed messages, dense outages and long timers
 - [sandbox-instructions](sandbox-instructions.md): Patching rdtsc, cpuid and rdrand instead of trapping them
+- [sandbox-snapshots](sandbox-snapshots.md): Snapshots of sandboxed instances
 - [sandbox-socket-buffer](sandbox-socket-buffer.md): Socket calls without a stop
 - [sandbox-spin-loops](sandbox-spin-loops.md): Learning yield points
 - [sandbox-supervisor](sandbox-supervisor.md): The deterministic supervisor

@@ -72,12 +72,6 @@ Not tested: another processor model, another kernel than 7.3, and a C library ot
 
 ## How the later parts fit
 
-**Snapshots.** All emulated state is reachable from `Machine`, and timers are objects in one queue, so the prototype's copy of the
-reachable heap applies. Native state is confined to `Tracee` (a host id and a register buffer), `SharedPage` and `StateFile`. A restore
-must replace `GuestThread.tracee`, `GuestThread.memory` and `GuestProcess.hostPid`, which are final now. Patched code and stubs are
-private memory, so a fork keeps them. A restored child's parent is init, so `ProcessCalls.waitForStatus` and `getppid` will need the
-prototype's emulation again. Snapshots are taken between runs, when the socket buffer is empty.
-
 **Preemptions.** `ElfFile` already walks the functions of each mapped file with an instruction decoder, and atomic instructions are one
 more kind of site. `Breakpoints.passBreakpoint` shows the step over an int3. A preemption is `Scheduler.blockTask` with a deadline, at the
 place in `Supervisor.runToSchedulingPoint` where a yield point yields. A buffered send is not a scheduling point, so a search that wants one

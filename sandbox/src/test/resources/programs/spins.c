@@ -21,7 +21,7 @@ static void *set_flag(void *unused) {
 SPIN_CASE(plain_loop, while (!flag) continue)
 SPIN_CASE(counting_loop, for (volatile long count = 0; !flag; count++) continue)
 SPIN_CASE(pause_loop, for (volatile long count = 0; !flag; count++) _mm_pause())
-SPIN_CASE(untraced_call_loop, while (!flag) getppid())
+SPIN_CASE(untraced_call_loop, while (!flag) getuid())
 SPIN_CASE(time_stamp_loop, while (!flag) __rdtsc())
 SPIN_CASE(clock_loop, while (!flag) get_time(CLOCK_MONOTONIC))
 SPIN_CASE(yield_loop, while (!flag) sched_yield())

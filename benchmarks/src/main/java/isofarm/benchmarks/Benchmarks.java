@@ -7,6 +7,7 @@ import isofarm.benchmarks.databases.AnomalyTableBenchmark;
 import isofarm.benchmarks.databases.SqlSpeedBenchmark;
 import isofarm.benchmarks.execution.CommandsBenchmark;
 import isofarm.benchmarks.execution.OneCoreBenchmark;
+import isofarm.benchmarks.execution.SnapshotBenchmark;
 import isofarm.benchmarks.fault.CheckRecordCommand;
 import isofarm.benchmarks.fault.ObserveCommand;
 import isofarm.benchmarks.fault.UploadCommand;
@@ -40,6 +41,7 @@ public final class Benchmarks {
     // Execution.
     commandLine.addSubcommand(new OneCoreBenchmark());
     commandLine.addSubcommand(new CommandsBenchmark());
+    commandLine.addSubcommand(new SnapshotBenchmark());
     // Search.
     commandLine.addSubcommand(new SearchBenchmark());
     commandLine.addSubcommand(new BaselineCommand());

@@ -532,6 +532,13 @@ public final class Executor {
       return;
     } else if (action instanceof Action.Sleep sleep && preemptions != null && !release.raced()) {
       steps.setStep(stepIndex, new Step(0, preemptions.sleepUntilHit(sleep), Reply.OK, 0));
+    } else if (action instanceof Action.Sleep sleep
+        && faults != null
+        && faults.isSandboxed()
+        && !release.raced()) {
+      steps.setStep(
+          stepIndex,
+          new Step(0, new Action.Sleep(faults.sleepWithinBudget(sleep.millis())), Reply.OK, 0));
     } else if (action instanceof Action.Delay delay) {
       long startEventCount = clock.getEventCount();
       clock.sleepRunningMillis(release.raced() ? 0 : delay.millis());

@@ -11,13 +11,22 @@ import java.io.IOException;
 import java.net.ConnectException;
 import java.net.SocketException;
 import java.nio.ByteBuffer;
+import java.util.function.BooleanSupplier;
 
 /** The caller's end of a TCP connection to a node. No method blocks, or lets a node run. */
 public final class Connection implements AutoCloseable {
   private final StreamSocket socket;
+
+  /**
+   * False once all nodes have been killed for a restore, after which the socket belongs to no
+   * network.
+   */
+  private final BooleanSupplier isValid;
+
   private boolean isClosed;
 
-  Connection(Network network, int port) throws ConnectException {
+  Connection(Network network, int port, BooleanSupplier isValid) throws ConnectException {
+    this.isValid = isValid;
     socket = new StreamSocket(network, Network.CLIENT_NODE, Address.AF_INET, false, 0);
     socket.connectTo(Address.Inet.createIpv4Loopback(port));
     if (socket.takeError() != 0) {
@@ -49,19 +58,21 @@ public final class Connection implements AutoCloseable {
   }
 
   public void shutdownOutput() {
-    socket.shutDown(false, true);
+    if (isValid.getAsBoolean()) {
+      socket.shutDown(false, true);
+    }
   }
 
   @Override
   public void close() {
-    if (!isClosed) {
+    if (!isClosed && isValid.getAsBoolean()) {
       isClosed = true;
       socket.closeFile();
     }
   }
 
   private void requireOpen() throws SocketException {
-    if (isClosed) {
+    if (isClosed || !isValid.getAsBoolean()) {
       throw new SocketException("Socket closed");
     }
   }

@@ -15,6 +15,7 @@ import isofarm.sandbox.namespace.PrivateMounts;
 import isofarm.sandbox.network.Link;
 import isofarm.sandbox.preempt.Locations;
 import isofarm.sandbox.preempt.Preemptions;
+import isofarm.sandbox.snapshot.Snapshot;
 import isofarm.sandbox.spin.YieldPoint;
 import isofarm.sandbox.time.VirtualClock;
 import java.io.File;
@@ -24,6 +25,7 @@ import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -31,6 +33,7 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
@@ -53,7 +56,11 @@ public final class Sandbox implements AutoCloseable {
   private final Supervisor supervisor;
   private final Machine machine;
   private final AtomicBoolean isClosed = new AtomicBoolean();
-  private int nodeCount;
+
+  /** Increases whenever the existing connections become invalid. */
+  private final AtomicInteger generationCount = new AtomicInteger();
+
+  private @Nullable Snapshot snapshot;
 
   private Sandbox(TracerThread tracerThread, Supervisor supervisor) {
     this.tracerThread = tracerThread;
@@ -146,8 +153,8 @@ public final class Sandbox implements AutoCloseable {
 
   /** Adds a node without starting it. Nodes are numbered from 1. */
   public Node addNode(NodeOptions options) {
-    nodeCount++;
-    return new Node(supervisor, tracerThread, new GuestNode(machine, nodeCount), options);
+    return new Node(
+        supervisor, tracerThread, new GuestNode(machine, machine.nodes.size() + 1), options);
   }
 
   public Link getLink(Node source, Node destination) {
@@ -156,7 +163,8 @@ public final class Sandbox implements AutoCloseable {
 
   /** Connects to 127.0.0.1:{@code port}. The connection crosses no link. */
   public Connection openConnection(int port) throws ConnectException {
-    return new Connection(machine.network, port);
+    int generation = generationCount.get();
+    return new Connection(machine.network, port, () -> generationCount.get() == generation);
   }
 
   /** See {@link isofarm.sandbox.network.Network#listExternalPorts}. */
@@ -227,6 +235,42 @@ public final class Sandbox implements AutoCloseable {
    */
   public void setSeed(long seed) {
     machine.choices.setSeed(seed);
+  }
+
+  /**
+   * Saves the whole instance, which can continue afterwards, and returns the bytes that this
+   * occupies. A sandbox has at most one snapshot.
+   *
+   * @throws SnapshotException if the instance has state that cannot be saved
+   */
+  public long takeSnapshot() {
+    if (snapshot != null) {
+      throw new IllegalStateException("the sandbox has a snapshot already");
+    }
+    tracerThread.runUnchecked(() -> snapshot = supervisor.takeSnapshot());
+    return Objects.requireNonNull(snapshot).getByteCount();
+  }
+
+  /**
+   * Kills all nodes, so that a sandbox that waits for {@link #restoreSnapshot} holds little but its
+   * snapshot.
+   */
+  public void killNodes() {
+    generationCount.incrementAndGet();
+    tracerThread.runUnchecked(supervisor::killNodes);
+  }
+
+  /**
+   * Returns to the state of {@link #takeSnapshot}, on a core that the caller may use. The nodes and
+   * disks of that time are valid again, and all connections are closed.
+   *
+   * @throws SnapshotException if the nodes have made a change that cannot be undone
+   */
+  public void restoreSnapshot() {
+    Snapshot saved = Objects.requireNonNull(snapshot, "the sandbox has no snapshot");
+    generationCount.incrementAndGet();
+    BitSet allowedCores = supervisor.affinity.readAllowedCores();
+    tracerThread.runUnchecked(() -> supervisor.restoreSnapshot(saved, allowedCores));
   }
 
   public Preemptions getPreemptions() {

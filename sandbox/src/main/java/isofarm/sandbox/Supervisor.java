@@ -5,13 +5,13 @@ import static isofarm.sandbox.linux.Signals.SIGKILL;
 import static isofarm.sandbox.linux.Signals.SIGSEGV;
 import static isofarm.sandbox.linux.Signals.SIGSTOP;
 import static isofarm.sandbox.linux.Signals.SIGTRAP;
-import static isofarm.sandbox.linux.Syscall.PRCTL;
 import static isofarm.sandbox.time.Nanos.MILLISECOND;
 import static isofarm.sandbox.time.Nanos.NO_DEADLINE;
 
 import isofarm.sandbox.call.CallDispatcher;
 import isofarm.sandbox.code.InstructionTraps;
 import isofarm.sandbox.error.SandboxException;
+import isofarm.sandbox.error.SnapshotException;
 import isofarm.sandbox.error.UnsupportedTargetException;
 import isofarm.sandbox.file.OutputFile;
 import isofarm.sandbox.file.VirtualFile;
@@ -30,12 +30,18 @@ import isofarm.sandbox.namespace.InitProcess;
 import isofarm.sandbox.preempt.Locations;
 import isofarm.sandbox.preempt.Preemptions;
 import isofarm.sandbox.preempt.SiteTraps;
+import isofarm.sandbox.snapshot.Snapshot;
 import isofarm.sandbox.spin.Breakpoints;
 import isofarm.sandbox.spin.EndlessLoops;
 import isofarm.sandbox.spin.SpinDetector;
 import isofarm.sandbox.time.VirtualClock;
 import java.io.IOException;
-import java.util.ArrayDeque;
+import java.util.BitSet;
+import java.util.Deque;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -46,9 +52,6 @@ final class Supervisor implements AutoCloseable {
 
   /** A thread yields after this many emulated instructions, since a spin loop may contain one. */
   private static final int MAX_EMULATION_COUNT = 200;
-
-  private static final int PR_FUTEX_HASH = 78;
-  private static final int PR_FUTEX_HASH_SET_SLOTS = 1;
 
   final Machine machine;
   final Breakpoints breakpoints;
@@ -61,8 +64,12 @@ final class Supervisor implements AutoCloseable {
   private final InstructionTraps instructionTraps;
   private final BooleanSupplier isCancelled;
 
-  /** What {@link #close} does, in reverse order. */
-  private final ArrayDeque<Runnable> cleanups = new ArrayDeque<>();
+  final CoreAffinity affinity = new CoreAffinity();
+
+  /**
+   * What {@link #close} does, in reverse order. A restore leaves this kind of collection unchanged.
+   */
+  private final Deque<Runnable> cleanups = new ConcurrentLinkedDeque<>();
 
   private @Nullable SandboxException failure;
 
@@ -73,7 +80,8 @@ final class Supervisor implements AutoCloseable {
     try {
       Tracer tracer = new Tracer();
       cleanups.push(tracer::killTracees);
-      cleanups.push(new CoreAffinity()::close);
+      cleanups.push(affinity::releaseCore);
+      affinity.pinThreads(affinity.readAllowedCores(), List.of());
       InitProcess init = new InitProcess(tracer, options.mounts());
 
       Trace trace = new Trace(options.traceFile());
@@ -126,6 +134,44 @@ final class Supervisor implements AutoCloseable {
         () -> {
           if (!node.processes.isEmpty() && node.processes.get(0).parent == null) {
             machine.processes.sendSignal(node.processes.get(0), signal);
+          }
+        });
+  }
+
+  Snapshot takeSnapshot() throws IOException {
+    AtomicReference<Snapshot> snapshot = new AtomicReference<>();
+    runSnapshotAction(
+        () -> {
+          if (dispatcher.hasSuspendedCall()) {
+            throw new SnapshotException("a write or a sync is in progress");
+          }
+          dispatcher.finishChanges();
+          snapshot.set(new Snapshot(machine, this, cleanups::push));
+        });
+    return Objects.requireNonNull(snapshot.get());
+  }
+
+  void killNodes() throws IOException {
+    runGuarded(() -> machine.nodes.forEach(this::killProcesses));
+    affinity.releaseCore();
+  }
+
+  void restoreSnapshot(Snapshot snapshot, BitSet allowedCores) throws IOException {
+    killNodes();
+    affinity.pinThreads(allowedCores, machine.tracer.listTracees());
+    runSnapshotAction(snapshot::restoreInstance);
+  }
+
+  /** After a failure, a guest may have an invalid context or the host id of an earlier process. */
+  private void runSnapshotAction(TracerThread.Action action) throws IOException {
+    runGuarded(
+        () -> {
+          try {
+            action.run();
+          } catch (IOException | RuntimeException | LinkageError e) {
+            throw e instanceof SnapshotException known
+                ? known
+                : new SnapshotException(e.toString(), e);
           }
         });
   }
@@ -272,9 +318,7 @@ final class Supervisor implements AutoCloseable {
     SharedPage.prepareProgram(thread);
     AgentHost.prepareProgram(thread);
     instructionTraps.prepareProgram(thread);
-    // Resizing the private futex hash, which clone does, keeps the address space alive for a real
-    // time. A killed process would then keep the flock of a mapped file. Old kernels have no hash.
-    thread.executeCall(PRCTL, PR_FUTEX_HASH, PR_FUTEX_HASH_SET_SLOTS, 0, 0, 0);
+    thread.disablePrivateFutexHash();
     thread.tracee.storeRegisters();
     breakpoints.updateProcess(thread.process);
   }

@@ -8,6 +8,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /** The one thread from which the kernel accepts the ptrace requests of an instance. */
@@ -22,7 +23,9 @@ final class TracerThread {
 
   private final ExecutorService executor = Executors.newSingleThreadExecutor(this::createThread);
   private volatile @Nullable Thread thread;
-  private volatile boolean isCancelled;
+
+  /** The restore of a snapshot leaves an atomic unchanged. */
+  private final AtomicBoolean isCancelled = new AtomicBoolean();
 
   private Thread createThread(Runnable runnable) {
     Thread created = new Thread(runnable, "sandbox-tracer");
@@ -33,7 +36,7 @@ final class TracerThread {
 
   /** Whether the instance's runs must end, because of an interrupt or a close. */
   boolean isCancelled() {
-    return isCancelled;
+    return isCancelled.get();
   }
 
   /** An interrupt of the caller cancels this and all later runs. */
@@ -46,7 +49,7 @@ final class TracerThread {
     try {
       return result.get();
     } catch (InterruptedException e) {
-      isCancelled = true;
+      isCancelled.set(true);
       result.handle((value, error) -> true).join();
       throw e;
     } catch (ExecutionException e) {
@@ -85,7 +88,7 @@ final class TracerThread {
 
   /** Cancels the current run, runs {@code lastAction}, and ends the thread. */
   void stopThread(Action lastAction) {
-    isCancelled = true;
+    isCancelled.set(true);
     try {
       runUnchecked(lastAction);
     } finally {

@@ -24,7 +24,10 @@ public final class ChildJvm {
     return command;
   }
 
-  /** The arguments are {@code hold}, {@code probe}, or {@code run} and cases of the C programs. */
+  /**
+   * The arguments are {@code hold}, {@code probe}, or {@code run} or {@code restore} and cases of
+   * the C programs.
+   */
   public static void main(String[] arguments) throws Exception {
     switch (arguments[0]) {
       case "hold" -> {
@@ -38,6 +41,8 @@ public final class ChildJvm {
         System.out.println(Sandbox.findUnavailabilityCause().orElse("available"));
         System.out.println(ProcessHandle.current().descendants().count() + " processes remain");
       }
+      case "restore" ->
+          System.out.print(restoreCases(List.of(arguments).subList(1, arguments.length)));
       default -> System.out.print(runCases(List.of(arguments).subList(1, arguments.length)));
     }
   }
@@ -50,6 +55,19 @@ public final class ChildJvm {
           Sandbox.create(SandboxOptions.ofSeed(1).withSharedPaths(List.of(Path.of(command[0]))))) {
         results.append(Programs.runCommand(sandbox, command)).append('\n');
       }
+    }
+    return results.toString();
+  }
+
+  /** Returns the output of each case after the second restore of its snapshot. */
+  static String restoreCases(List<String> cases) throws Exception {
+    StringBuilder results = new StringBuilder();
+    for (String testCase : cases) {
+      List<String> command = List.of(testCase.split(" ", -1));
+      SandboxOptions options =
+          SandboxOptions.ofSeed(1).withSharedPaths(List.of(Path.of(command.get(0))));
+      results.append(
+          new SnapshotScript(options, command).runWithSnapshot(SECOND, 1, 1, 1).get(2).output());
     }
     return results.toString();
   }

@@ -87,6 +87,15 @@ class PlatformTest {
   }
 
   @Test
+  void userWithoutPrivilegesRestoresSnapshotsUnderTheShippedProfile() throws Exception {
+    List<String> cases = SnapshotTest.listCases(directory);
+    List<String> arguments = new ArrayList<>(List.of("restore"));
+    arguments.addAll(cases);
+
+    assertThat(runUnderProfile("no rule", arguments)).isEqualTo(ChildJvm.restoreCases(cases));
+  }
+
+  @Test
   void profileWithoutTheRulesOfTheSandboxIsNamedAsACause() throws Exception {
     assertThat(runUnderProfile("sandbox", List.of("probe")))
         .startsWith("the sandbox cannot create the user, PID, mount and network namespaces")

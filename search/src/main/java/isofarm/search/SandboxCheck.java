@@ -110,7 +110,8 @@ public final class SandboxCheck {
 
   private void runProbe() {
     try (InstancePool pool = new InstancePool(target, 0)) {
-      Instance instance = pool.startSandboxedInstance(new StartSeed(SandboxProbe.SEED));
+      Instance instance =
+          pool.startSandboxedInstance(new StartSeed(SandboxProbe.SEED).withRealStart(true));
       try {
         recordProbe(SandboxProbe.runProbe(instance, campaign));
       } finally {

@@ -36,7 +36,7 @@ final class SeededBuild implements Replayer {
 
   @Override
   public CompletableFuture<Replay> replaySchedule(List<Step> schedule, ReplayMode mode) {
-    boolean isExact = mode == ReplayMode.FRESH && SandboxSteps.findSeed(schedule).isPresent();
+    boolean isExact = mode != ReplayMode.ACCELERATED && SandboxSteps.findSeed(schedule).isPresent();
     long hash = buildNumber;
     for (Step step : schedule) {
       hash = Traces.hashAction(hash, step.action());

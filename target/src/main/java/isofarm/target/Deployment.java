@@ -129,6 +129,16 @@ public interface Deployment extends FaultController, AutoCloseable {
     return false;
   }
 
+  /** Returns whether each node of a cluster has yet to commit the probe that ends its start. */
+  default boolean needsProbes() {
+    return true;
+  }
+
+  /** Returns whether the nodes come from a snapshot. */
+  default boolean isRestored() {
+    return false;
+  }
+
   default RefusedFeatures getRefusedFeatures() {
     return RefusedFeatures.NONE;
   }

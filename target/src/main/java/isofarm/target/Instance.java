@@ -110,6 +110,11 @@ public final class Instance implements AutoCloseable {
     return deployment != null && getSeed().isPresent() && deployment.isIdle();
   }
 
+  /** See {@link Deployment#isRestored}. */
+  public boolean isRestored() {
+    return deployment != null && deployment.isRestored();
+  }
+
   /** See {@link Deployment#getTraceHash}. */
   public @Nullable String getTraceHash() {
     return deployment == null ? null : deployment.getTraceHash();

@@ -158,8 +158,19 @@ public final class InstancePool implements AutoCloseable {
     return isReset;
   }
 
-  /** Gives back a working instance, which {@link #acquireResetInstance} may return later. */
-  public synchronized void releaseInstance(Instance instance) {
+  /**
+   * Gives back a working instance, which {@link #acquireResetInstance} may return later if it is
+   * native.
+   */
+  public void releaseInstance(Instance instance) {
+    if (instance.getSeed().isPresent()) {
+      discardInstance(instance);
+    } else {
+      keepInstance(instance);
+    }
+  }
+
+  private synchronized void keepInstance(Instance instance) {
     if (isClosed || limit.hasWaiters()) {
       discardInstance(instance);
       return;
@@ -171,8 +182,19 @@ public final class InstancePool implements AutoCloseable {
     usedInstances.push(instance);
   }
 
-  /** Stops {@code instance} in the background. */
-  public synchronized void discardInstance(Instance instance) {
+  /**
+   * Stops a native {@code instance} in the background. A sandboxed one stops at once, so that the
+   * next start finds its snapshot.
+   */
+  public void discardInstance(Instance instance) {
+    if (instance.getSeed().isPresent()) {
+      stopInstance(instance);
+    } else {
+      stopInBackground(instance);
+    }
+  }
+
+  private synchronized void stopInBackground(Instance instance) {
 
     if (isClosed) {
       stopInstance(instance);
@@ -258,7 +280,7 @@ public final class InstancePool implements AutoCloseable {
   }
 
   private void discardWhenStarted(CompletableFuture<Instance> spare) {
-    var unused = spare.thenAccept(this::discardInstance);
+    var unused = spare.thenAccept(this::stopInBackground);
   }
 
   private void stopInstance(Instance instance) {

@@ -3,6 +3,7 @@ package isofarm.target;
 import isofarm.base.InconclusiveException;
 import isofarm.config.ExecutionMode;
 import isofarm.config.TargetSpec;
+import isofarm.history.step.SandboxSteps;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
@@ -124,17 +125,22 @@ public final class Target implements AutoCloseable {
    * @throws InconclusiveException if the database does not start
    */
   public Instance startInstance() throws InterruptedException {
-    return startInstance(drawSeed());
+    return startInstance(new StartSeed(drawSeed()));
   }
 
   /** Instances without a given seed must be independent trials, as native ones are. */
   private static int drawSeed() {
-    return ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE);
+    ThreadLocalRandom random = ThreadLocalRandom.current();
+    return SandboxSteps.combineSeeds(
+        random.nextInt(SandboxSteps.VARIED_START_COUNT), random.nextInt());
   }
 
-  /** Like {@link #startInstance()}. A sandboxed instance gets {@code seed}. */
+  /**
+   * Like {@link #startInstance()}. A sandboxed instance gets {@code seed}, and is no restored
+   * snapshot.
+   */
   public Instance startInstance(int seed) throws InterruptedException {
-    return startInstance(new StartSeed(seed));
+    return startInstance(new StartSeed(seed).withRealStart(true));
   }
 
   public Instance startInstance(StartSeed seed) throws InterruptedException {

@@ -36,7 +36,8 @@ public final class SteppingReplayer implements Replayer, ReplayObserver {
     isFirstReplay = false;
     try {
       Relocation.PreparedReplay sandboxed =
-          new Relocation(target.getPool()).startRequiredSandbox(schedule);
+          new Relocation(target.getPool())
+              .startRequiredSandbox(schedule, /* needsRealStart= */ true);
       Instance instance =
           sandboxed != null ? sandboxed.instance() : target.getPool().acquireFreshInstance();
       try {

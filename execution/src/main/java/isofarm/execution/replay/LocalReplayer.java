@@ -93,11 +93,14 @@ public final class LocalReplayer implements Replayer, AutoCloseable {
    * Returns a new sandbox if {@code schedule} has a seed, or a step that no instance of {@code
    * pool} can execute.
    */
-  static @Nullable Instance startRequiredSandbox(InstancePool pool, List<Step> schedule)
-      throws InterruptedException {
+  static @Nullable Instance startRequiredSandbox(
+      InstancePool pool, List<Step> schedule, boolean needsRealStart) throws InterruptedException {
     StartSeed seed =
         SandboxSteps.findSeedAction(schedule)
-            .map(action -> new StartSeed(action.seed(), action.yieldPoints(), action.skipsProbes()))
+            .map(
+                action ->
+                    new StartSeed(
+                        action.seed(), action.yieldPoints(), action.skipsProbes(), needsRealStart))
             .orElse(null);
     return seed != null || (!pool.usesSandbox() && SandboxSteps.needsSandbox(schedule))
         ? pool.startSandboxedInstance(seed)
@@ -106,14 +109,13 @@ public final class LocalReplayer implements Replayer, AutoCloseable {
 
   /** Replays on the calling thread. */
   public Replay runReplay(List<Step> schedule, ReplayMode mode) throws InterruptedException {
-
-    Relocation.PreparedReplay sandboxed =
-        mode == ReplayMode.ACCELERATED && canReuseSandbox(schedule)
-            ? null
-            : relocation.startRequiredSandbox(schedule);
+    boolean needsRealStart = mode == ReplayMode.REAL_START;
+    Relocation.PreparedReplay sandboxed = relocation.startRequiredSandbox(schedule, needsRealStart);
     if (sandboxed != null) {
-      // A used instance, or a skipped wait, would give another execution.
-      return replayExactly(sandboxed, MAX_LEARNING_REPLAY_COUNT);
+      // A skipped wait would give another execution.
+      return replayExactly(sandboxed, MAX_LEARNING_REPLAY_COUNT, needsRealStart);
+    } else if (needsRealStart) {
+      return runReplay(schedule, ReplayMode.FRESH);
     }
     // Every published result rests on fresh replays, so only those wait through a quiet period.
     if (mode == ReplayMode.ACCELERATED && schedule.stream().anyMatch(QuietPeriods::isQuietPeriod)) {
@@ -134,7 +136,8 @@ public final class LocalReplayer implements Replayer, AutoCloseable {
    * Repeats a replay in which a thread spun, because the sandbox then interrupted it at a real
    * time. The seed step of the result has the yield points that its execution needs.
    */
-  private Replay replayExactly(Relocation.PreparedReplay prepared, int attemptCount)
+  private Replay replayExactly(
+      Relocation.PreparedReplay prepared, int attemptCount, boolean needsRealStart)
       throws InterruptedException {
     Instance instance = prepared.instance();
     Action.Seed initial = Objects.requireNonNull(instance.createSeedAction());
@@ -154,15 +157,10 @@ public final class LocalReplayer implements Replayer, AutoCloseable {
     }
     return replayExactly(
         Objects.requireNonNull(
-            relocation.startRequiredSandbox(SandboxSteps.replaceSeed(steps, learned))),
-        attemptCount - 1);
-  }
-
-  /** A preemption names a hit of one execution, and a used instance has committed probes. */
-  private boolean canReuseSandbox(List<Step> schedule) {
-    return pool.usesSandbox()
-        && !SandboxSteps.skipsProbes(schedule)
-        && schedule.stream().noneMatch(step -> step.action() instanceof Action.Preempt);
+            relocation.startRequiredSandbox(
+                SandboxSteps.replaceSeed(steps, learned), needsRealStart)),
+        attemptCount - 1,
+        needsRealStart);
   }
 
   /**
@@ -197,11 +195,7 @@ public final class LocalReplayer implements Replayer, AutoCloseable {
         return null;
       }
       onReplayed.run();
-      isReusable =
-          !RaceBlock.isRepeated(schedule)
-              && replay.isComplete()
-              && !SandboxSteps.skipsProbes(schedule)
-              && instance.getSeed().isPresent() == pool.usesSandbox();
+      isReusable = !RaceBlock.isRepeated(schedule) && replay.isComplete();
       if (mode == ReplayMode.FRESH && ScheduleReplay.isExact(instance, schedule)) {
         replay = replay.withTraceHash(instance.getTraceHash());
       }

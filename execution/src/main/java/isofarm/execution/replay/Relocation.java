@@ -54,14 +54,14 @@ public final class Relocation {
   public record PreparedReplay(Instance instance, List<Step> schedule) {}
 
   /** Returns null if an ordinary instance of the pool can replay {@code schedule}. */
-  public @Nullable PreparedReplay startRequiredSandbox(List<Step> schedule)
+  public @Nullable PreparedReplay startRequiredSandbox(List<Step> schedule, boolean needsRealStart)
       throws InterruptedException {
     if (!PreemptionSteps.hasPreemption(schedule)) {
-      Instance instance = LocalReplayer.startRequiredSandbox(pool, schedule);
+      Instance instance = LocalReplayer.startRequiredSandbox(pool, schedule, needsRealStart);
       return instance == null ? null : new PreparedReplay(instance, schedule);
     }
     List<Step> relocated = schedule;
-    Instance instance = startSandbox(schedule);
+    Instance instance = startSandbox(schedule, needsRealStart);
     for (Suspension suspension : Suspension.listSuspensions(schedule)) {
       Action.Preempt preempt = suspension.preempt();
       if (preempt.move() == Action.Preempt.Move.NONE
@@ -82,7 +82,7 @@ public final class Relocation {
           pool.discardInstance(instance);
         }
         learnedLocations.add(preempt.location());
-        instance = startSandbox(schedule);
+        instance = startSandbox(schedule, needsRealStart);
       }
       List<Step> prefix = relocated.subList(0, suspension.index() + 1);
       Survey survey = findSurvey(prefix);
@@ -92,7 +92,7 @@ public final class Relocation {
         } finally {
           pool.discardInstance(instance);
         }
-        instance = startSandbox(schedule);
+        instance = startSandbox(schedule, needsRealStart);
       }
       relocated =
           PreemptionSteps.replacePreemption(
@@ -101,8 +101,9 @@ public final class Relocation {
     return new PreparedReplay(instance, relocated);
   }
 
-  private Instance startSandbox(List<Step> schedule) throws InterruptedException {
-    Instance instance = LocalReplayer.startRequiredSandbox(pool, schedule);
+  private Instance startSandbox(List<Step> schedule, boolean needsRealStart)
+      throws InterruptedException {
+    Instance instance = LocalReplayer.startRequiredSandbox(pool, schedule, needsRealStart);
     return instance != null ? instance : pool.startFreshInstance();
   }
 

@@ -6,11 +6,34 @@ import java.util.OptionalInt;
 
 /** Finds the steps of a schedule that need the sandbox. */
 public final class SandboxSteps {
+  /**
+   * Trials that must be independent use this many start seeds, since a bug may need one kind of
+   * start.
+   */
+  public static final int VARIED_START_COUNT = 8;
+
+  private static final int START_SHIFT = 24;
+  private static final int RUNS_PER_START_BITS = 12;
+
   private SandboxSteps() {}
 
-  /** Returns the sandbox seed of the run of {@code runSeed}, which is not negative. */
+  /**
+   * Returns the sandbox seed of the run of {@code runSeed}, which is not negative. Consecutive runs
+   * share a start, and so a snapshot, and a long campaign still has many.
+   */
   public static int deriveSeed(long runSeed) {
-    return Math.floorMod(runSeed, Integer.MAX_VALUE);
+    return combineSeeds((int) (runSeed >>> RUNS_PER_START_BITS), runSeed);
+  }
+
+  /** Returns the high bits of {@code seed}. The others apply only once the nodes are ready. */
+  public static int getStartSeed(int seed) {
+    return seed >>> START_SHIFT;
+  }
+
+  /** Returns a seed that is not negative, with the low bits of both arguments. */
+  public static int combineSeeds(int startSeed, long runSeed) {
+    return (startSeed << START_SHIFT | (int) (runSeed & ((1 << START_SHIFT) - 1)))
+        & Integer.MAX_VALUE;
   }
 
   /** Returns whether no native instance can execute one of {@code steps}. */

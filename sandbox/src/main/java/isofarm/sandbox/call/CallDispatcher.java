@@ -66,6 +66,7 @@ public final class CallDispatcher {
   private final Machine machine;
   private final CallTable table = new CallTable();
   private final FileChanges fileChanges;
+  private final DiskCalls diskCalls;
 
   public CallDispatcher(Machine machine, Breakpoints breakpoints) {
     this.machine = machine;
@@ -78,16 +79,31 @@ public final class CallDispatcher {
     HostFiles hostFiles = new HostFiles(machine);
     fileChanges = new FileChanges(machine, times);
     new PathCalls(machine, hostFiles).registerHandlers(table);
-    new StatusCalls(hostFiles, times).registerHandlers(table);
+    new StatusCalls(hostFiles, times, machine.inodeNumbers).registerHandlers(table);
     new WatchCalls(machine).registerHandlers(table);
     AbsentCalls.registerHandlers(table);
     new ProcessCalls(machine, breakpoints).registerHandlers(table);
+    WaitCalls.registerHandlers(table);
+    new SegmentCalls(machine).registerHandlers(table);
     new SignalCalls(machine).registerHandlers(table);
     new SocketCalls(machine).registerHandlers(table);
     new TimeCalls(machine).registerHandlers(table);
     new TransferCalls(machine).registerHandlers(table);
-    DiskCalls.registerHandlers(table);
+    diskCalls = DiskCalls.registerHandlers(table);
     PollCalls.registerHandlers(table);
+  }
+
+  /** Whether a call that changes a modeled disk has begun and not ended. */
+  public boolean hasSuspendedCall() {
+    return diskCalls.hasSuspendedCall();
+  }
+
+  /**
+   * Completes what the previous call has left for the next one, which refers to threads by their
+   * host ids.
+   */
+  public void finishChanges() {
+    fileChanges.finishChanges();
   }
 
   /** Returns true if the thread must be resumed before the next scheduling point. */

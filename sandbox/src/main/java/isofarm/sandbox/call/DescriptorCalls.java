@@ -28,6 +28,7 @@ import isofarm.sandbox.schedule.WaitQueue;
 final class DescriptorCalls {
   private static final int F_DUPFD = 0;
   private static final int F_SETFD = 2;
+  private static final int F_GETFL = 3;
   private static final int F_SETFL = 4;
   private static final int F_DUPFD_CLOEXEC = 1030;
   private static final int O_ASYNC = 0x2000;
@@ -132,6 +133,9 @@ final class DescriptorCalls {
       return duplicateDescriptor(thread, command == F_DUPFD_CLOEXEC);
     } else if (command == F_SETFL && (argument & O_ASYNC) != 0) {
       throw new UnsupportedTargetException("O_ASYNC");
+    } else if (command == F_GETFL) {
+      // A restored process shares the placeholder, and so its flags, with earlier ones.
+      return (thread.executeCall() & ~O_NONBLOCK) | (file.isNonblocking ? O_NONBLOCK : 0);
     } else if (command == F_SETFL) {
       file.isNonblocking = (argument & O_NONBLOCK) != 0;
     } else if (command == F_SETFD) {

@@ -62,7 +62,7 @@ final class DiskCalls {
   }
 
   /** Must follow the registration of all other handlers. */
-  static void registerHandlers(CallTable table) {
+  static DiskCalls registerHandlers(CallTable table) {
     table.addKernelCalls(
         PWRITE64,
         PWRITEV,
@@ -108,6 +108,11 @@ final class DiskCalls {
     SyncCalls.registerHandlers(table, calls);
     WriteCalls.registerHandlers(calls);
     DirectoryCalls.registerHandlers(calls);
+    return calls;
+  }
+
+  boolean hasSuspendedCall() {
+    return suspendedCalls.keySet().stream().anyMatch(thread -> !thread.hasExited());
   }
 
   /** Puts {@code handler} before the handler of each of {@code calls}, for nodes with a disk. */

@@ -33,8 +33,7 @@ final class HostFiles {
 
   /** The entries of a process's directory whose content is deterministic. */
   private static final Pattern KERNEL_ENTRY =
-      Pattern.compile(
-          "|maps|exe|cmdline|environ|comm|limits|mem|coredump_filter|(fd|cwd|root)(/.*)?");
+      Pattern.compile("|exe|cmdline|environ|comm|limits|mem|coredump_filter|(fd|cwd|root)(/.*)?");
 
   private static final int MAX_PATH_LENGTH = 2048;
 

@@ -48,7 +48,12 @@ final class LockCalls {
     table.addHandler(this::lockFile, FLOCK);
     table.addHandler(this::changeSemaphores, SEMOP, SEMTIMEDOP);
     table.addHandler(thread -> finishAttempt(thread, PASS_THROUGH, false), SEMCTL);
-    table.addKernelCalls(SEMGET);
+    table.addHandler(
+        thread -> {
+          machine.ipcObjects.hasSemaphores = true;
+          return PASS_THROUGH;
+        },
+        SEMGET);
   }
 
   static boolean isLockCommand(int command) {

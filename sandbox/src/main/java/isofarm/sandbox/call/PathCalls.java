@@ -9,8 +9,6 @@ import static isofarm.sandbox.linux.Syscall.FACCESSAT2;
 import static isofarm.sandbox.linux.Syscall.FCHDIR;
 import static isofarm.sandbox.linux.Syscall.FGETXATTR;
 import static isofarm.sandbox.linux.Syscall.FLISTXATTR;
-import static isofarm.sandbox.linux.Syscall.GETDENTS;
-import static isofarm.sandbox.linux.Syscall.GETDENTS64;
 import static isofarm.sandbox.linux.Syscall.GETXATTR;
 import static isofarm.sandbox.linux.Syscall.LGETXATTR;
 import static isofarm.sandbox.linux.Syscall.LISTXATTR;
@@ -51,16 +49,7 @@ final class PathCalls {
     table.addHandler(thread -> checkAccess(thread, 0), ACCESS);
     table.addHandler(thread -> checkAccess(thread, 1), FACCESSAT, FACCESSAT2);
     table.addKernelCalls(
-        GETDENTS,
-        GETDENTS64,
-        CHDIR,
-        FCHDIR,
-        GETXATTR,
-        LGETXATTR,
-        FGETXATTR,
-        LISTXATTR,
-        LLISTXATTR,
-        FLISTXATTR);
+        CHDIR, FCHDIR, GETXATTR, LGETXATTR, FGETXATTR, LISTXATTR, LLISTXATTR, FLISTXATTR);
   }
 
   private long openFile(GuestThread thread, int pathIndex) {

@@ -7,9 +7,7 @@ import isofarm.sandbox.guest.GuestThread;
 import isofarm.sandbox.guest.Machine;
 import isofarm.sandbox.linux.ProcFiles;
 import isofarm.sandbox.time.NodeClock;
-import java.io.IOException;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
+import java.util.List;
 import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -145,8 +143,7 @@ final class ProcContents {
         .collect(Collectors.joining());
   }
 
-  static @Nullable String findProcessContent(Machine machine, GuestThread thread, String entry)
-      throws IOException {
+  static @Nullable String findProcessContent(Machine machine, GuestThread thread, String entry) {
     GuestProcess process = thread.process;
     return switch (entry) {
       case "statm" -> "32768 4096 0 1 0 4096 0\n";
@@ -159,15 +156,52 @@ final class ProcContents {
               machine.cpuCount - 1);
       case "io" ->
           "rchar: 0\nwchar: 0\nsyscr: 0\nsyscw: 0\nread_bytes: 0\nwrite_bytes: 0\ncancelled_write_bytes: 0\n";
-      case "smaps" ->
-          Files.readString(
-                  ProcFiles.getPath(thread.tracee.hostTid, "maps"), StandardCharsets.ISO_8859_1)
-              .replace("\n", "\n" + MAPPING_COUNTERS);
+      case "maps" -> formatMappings(thread);
+      case "smaps" -> formatMappings(thread).replace("\n", "\n" + MAPPING_COUNTERS);
       case "mounts" -> MOUNTS;
       case "mountinfo" -> MOUNT_INFORMATION;
       case "cgroup" -> "0::/\n";
       case "net/dev" -> NETWORK_DEVICES;
       default -> null;
     };
+  }
+
+  /**
+   * Merges all adjacent mappings that can be, since the kernel merges fewer in a restored process.
+   */
+  private static String formatMappings(GuestThread thread) {
+    List<ProcFiles.Mapping> mappings = ProcFiles.readMappings(thread.tracee.hostTid);
+    StringBuilder text = new StringBuilder();
+    for (int index = 0; index < mappings.size(); index++) {
+      ProcFiles.Mapping first = mappings.get(index);
+      while (index + 1 < mappings.size()
+          && isContinuation(mappings.get(index), mappings.get(index + 1))) {
+        index++;
+      }
+      String file =
+          first.path().startsWith("/")
+              ? "00:01 " + Integer.toUnsignedString(first.path().hashCode())
+              : "00:00 0";
+      String fields =
+          "%08x-%08x %s %08x %s "
+              .formatted(
+                  first.start(),
+                  mappings.get(index).end(),
+                  first.permissions(),
+                  first.offset(),
+                  file);
+      text.append(first.path().isEmpty() ? fields : "%-73s%s".formatted(fields, first.path()))
+          .append('\n');
+    }
+    return text.toString();
+  }
+
+  private static boolean isContinuation(ProcFiles.Mapping first, ProcFiles.Mapping second) {
+    return first.end() == second.start()
+        && first.permissions().equals(second.permissions())
+        && first.path().equals(second.path())
+        && first.fileId().equals(second.fileId())
+        && (!first.path().startsWith("/")
+            || second.offset() - first.offset() == second.start() - first.start());
   }
 }

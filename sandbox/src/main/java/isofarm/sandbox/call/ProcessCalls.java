@@ -1,6 +1,5 @@
 package isofarm.sandbox.call;
 
-import static isofarm.sandbox.call.CallHandler.BLOCKED;
 import static isofarm.sandbox.call.CallHandler.DETACHED;
 import static isofarm.sandbox.call.CallHandler.PASS_THROUGH;
 import static isofarm.sandbox.linux.Errno.EAGAIN;
@@ -14,6 +13,10 @@ import static isofarm.sandbox.linux.Syscall.EXIT;
 import static isofarm.sandbox.linux.Syscall.EXIT_GROUP;
 import static isofarm.sandbox.linux.Syscall.FORK;
 import static isofarm.sandbox.linux.Syscall.GETGROUPS;
+import static isofarm.sandbox.linux.Syscall.GETPGID;
+import static isofarm.sandbox.linux.Syscall.GETPGRP;
+import static isofarm.sandbox.linux.Syscall.GETPPID;
+import static isofarm.sandbox.linux.Syscall.GETSID;
 import static isofarm.sandbox.linux.Syscall.MEMFD_CREATE;
 import static isofarm.sandbox.linux.Syscall.MMAP;
 import static isofarm.sandbox.linux.Syscall.PERSONALITY;
@@ -31,12 +34,7 @@ import static isofarm.sandbox.linux.Syscall.SETREUID;
 import static isofarm.sandbox.linux.Syscall.SETSID;
 import static isofarm.sandbox.linux.Syscall.SETUID;
 import static isofarm.sandbox.linux.Syscall.SHMAT;
-import static isofarm.sandbox.linux.Syscall.SHMCTL;
-import static isofarm.sandbox.linux.Syscall.SHMDT;
-import static isofarm.sandbox.linux.Syscall.SHMGET;
 import static isofarm.sandbox.linux.Syscall.VFORK;
-import static isofarm.sandbox.linux.Syscall.WAIT4;
-import static isofarm.sandbox.linux.Syscall.WAITID;
 import static isofarm.sandbox.time.Nanos.NO_DEADLINE;
 
 import isofarm.sandbox.code.CallRedirection;
@@ -47,8 +45,8 @@ import isofarm.sandbox.guest.GuestProcess;
 import isofarm.sandbox.guest.GuestThread;
 import isofarm.sandbox.guest.Machine;
 import isofarm.sandbox.guest.ProcessTable;
-import isofarm.sandbox.guest.SharedPage;
 import isofarm.sandbox.linux.Errno;
+import isofarm.sandbox.linux.FileStatus;
 import isofarm.sandbox.linux.Libc;
 import isofarm.sandbox.linux.ProcFiles;
 import isofarm.sandbox.spin.Breakpoints;
@@ -64,7 +62,7 @@ final class ProcessCalls {
   private static final long UNSUPPORTED_CLONE_FLAGS = 0x7e828000;
 
   private static final long CLONE_PIDFD = 0x1000;
-  private static final int WNOHANG = 1;
+
   private static final int PR_SET_PDEATHSIG = 1;
   private static final int PR_SET_TSC = 26;
   private static final int PR_FUTEX_HASH = 78;
@@ -87,8 +85,9 @@ final class ProcessCalls {
     table.addHandler(thread -> cloneThread(thread, CLONE_VFORK), VFORK);
     table.addHandler(ProcessCalls::executeProgram, EXECVE, EXECVEAT);
     table.addHandler(this::exitThread, EXIT);
-    table.addHandler(ProcessCalls::waitForStatus, WAIT4);
-    table.addHandler(ProcessCalls::waitForInformation, WAITID);
+    table.addHandler(ProcessCalls::getParentPid, GETPPID);
+    table.addHandler(thread -> thread.process.groupId, GETPGRP);
+    table.addHandler(this::getGroupOrSession, GETPGID, GETSID);
     table.addHandler(thread -> setGroup(thread, 0, 0), SETSID);
     table.addHandler(
         thread -> setGroup(thread, thread.getIntArgument(0), thread.getIntArgument(1)), SETPGID);
@@ -97,9 +96,6 @@ final class ProcessCalls {
     table.addHandler(thread -> 0, GETGROUPS);
     table.addKernelCalls(
         EXIT_GROUP,
-        SHMGET,
-        SHMDT,
-        SHMCTL,
         MEMFD_CREATE,
         SETUID,
         SETGID,
@@ -157,49 +153,29 @@ final class ProcessCalls {
     return DETACHED;
   }
 
-  private static long waitForStatus(GuestThread thread) {
-    int options = thread.getIntArgument(2);
-    long pid =
-        thread.executeCall(
-            WAIT4, thread.getArgument(0), thread.getArgument(1), options | WNOHANG, 0);
-    thread.memory.writeZeros(pid > 0 ? thread.getArgument(3) : 0, MachineCalls.RUSAGE_SIZE);
-    return pid == 0 && (options & WNOHANG) == 0 ? waitForChild(thread) : pid;
-  }
-
-  private static long waitForInformation(GuestThread thread) {
-    int options = thread.getIntArgument(3);
-    long information =
-        thread.getArgument(2) == 0 ? SharedPage.SCRATCH_ADDRESS : thread.getArgument(2);
-    long result =
-        thread.executeCall(
-            WAITID,
-            thread.getArgument(0),
-            thread.getArgument(1),
-            information,
-            options | WNOHANG,
-            0);
-    if (result == 0
-        && (options & WNOHANG) == 0
-        && thread.memory.readInt(information + 16 /* si_pid */) == 0) {
-      return waitForChild(thread);
-    }
-    thread.memory.writeZeros(thread.getArgument(4), MachineCalls.RUSAGE_SIZE);
-    return result;
-  }
-
-  private static long waitForChild(GuestThread thread) {
-    thread.process.childWaiters.addTask(thread);
-    return BLOCKED;
-  }
-
   /** 0 stands for the caller in {@code pid}, and for that process's own id in {@code groupId}. */
   private long setGroup(GuestThread thread, int pid, int groupId) {
     long result = thread.executeCall();
     GuestProcess process = pid == 0 ? thread.process : processes.findProcess(pid);
     if (result >= 0 && process != null) {
       process.groupId = groupId == 0 ? process.pid : groupId;
+      process.sessionId = thread.isInCall(SETSID) ? process.pid : process.sessionId;
     }
     return result;
+  }
+
+  private static long getParentPid(GuestThread thread) {
+    GuestProcess parent = thread.process.parent;
+    return parent != null && !parent.threads.isEmpty() ? parent.pid : thread.executeCall();
+  }
+
+  /** In the kernel, a restored process that leads no group has that of its template. */
+  private long getGroupOrSession(GuestThread thread) {
+    int pid = thread.getIntArgument(0);
+    GuestProcess process = pid == 0 ? thread.process : processes.findProcess(pid);
+    return process == null
+        ? thread.executeCall()
+        : thread.isInCall(GETSID) ? process.sessionId : process.groupId;
   }
 
   private static long controlProcess(GuestThread thread) {
@@ -217,6 +193,10 @@ final class ProcessCalls {
 
   private long mapMemory(GuestThread thread) {
     thread.process.invalidateMappings();
+    if (thread.isInCall(MMAP) && (thread.getIntArgument(3) & MAP_SHARED) != 0) {
+      FileStatus.findStatus(PathArgument.fromDescriptor(thread, 4).getBaseLink(thread))
+          .ifPresent(status -> machine.mappedInodes.add(status.inode()));
+    }
     if (!thread.isInCall(MMAP)
         || (thread.getIntArgument(2) & PROT_EXEC) == 0
         || (thread.getIntArgument(3) & MAP_SHARED) != 0) {

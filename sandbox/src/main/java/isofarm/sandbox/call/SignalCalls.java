@@ -6,6 +6,7 @@ import static isofarm.sandbox.call.CallHandler.PASS_THROUGH;
 import static isofarm.sandbox.file.PollEvents.POLLIN;
 import static isofarm.sandbox.linux.Errno.EAGAIN;
 import static isofarm.sandbox.linux.Errno.EINVAL;
+import static isofarm.sandbox.linux.Errno.ESRCH;
 import static isofarm.sandbox.linux.Signals.SIGKILL;
 import static isofarm.sandbox.linux.Signals.SIGRTMAX;
 import static isofarm.sandbox.linux.Syscall.KILL;
@@ -83,11 +84,25 @@ final class SignalCalls {
     if (signal == SIGKILL && !receivers.isEmpty()) {
       return killProcesses(thread, receivers);
     }
-    long result = thread.executeCall();
+    int pid = thread.getIntArgument(0);
+    long result = 0;
+    if (pid <= 0 && !receivers.isEmpty() && thread.isInCall(KILL)) {
+      // The kernel's groups lack restored processes, and -1 would include their templates.
+      receivers.forEach(receiver -> thread.executeCall(KILL, receiver.pid, signal));
+    } else if (!receivers.isEmpty() || !hasExitedReceiver(pid, thread.process)) {
+      result = pid == -1 ? -ESRCH : thread.executeCall();
+    }
     if (result == 0 && signal != 0) {
       receivers.forEach(receiver -> receiver.signals.recordSignal(signal));
     }
     return result;
+  }
+
+  /** A signal to a zombie succeeds, also to one that only the supervisor knows. */
+  private boolean hasExitedReceiver(int pid, GuestProcess sender) {
+    return processes.getProcesses().stream()
+        .flatMap(process -> process.exitedChildren.keySet().stream())
+        .anyMatch(child -> isReceiver(child, pid, sender));
   }
 
   private boolean isReceiver(GuestProcess process, int pid, GuestProcess sender) {

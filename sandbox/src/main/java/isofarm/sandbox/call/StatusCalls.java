@@ -2,6 +2,8 @@ package isofarm.sandbox.call;
 
 import static isofarm.sandbox.linux.Syscall.FSTAT;
 import static isofarm.sandbox.linux.Syscall.FSTATFS;
+import static isofarm.sandbox.linux.Syscall.GETDENTS;
+import static isofarm.sandbox.linux.Syscall.GETDENTS64;
 import static isofarm.sandbox.linux.Syscall.LSTAT;
 import static isofarm.sandbox.linux.Syscall.NEWFSTATAT;
 import static isofarm.sandbox.linux.Syscall.STAT;
@@ -11,11 +13,12 @@ import static isofarm.sandbox.time.Nanos.SECOND;
 
 import isofarm.sandbox.disk.Disk;
 import isofarm.sandbox.guest.GuestThread;
+import isofarm.sandbox.guest.InodeNumbers;
 import isofarm.sandbox.guest.SharedPage;
+import isofarm.sandbox.linux.FileStatus;
 import isofarm.sandbox.linux.Libc;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 
 /** The calls that read the metadata of files, without what would show the host. */
@@ -39,9 +42,6 @@ final class StatusCalls {
   private static final int TYPE_REGULAR = 8;
   private static final int AT_STATX_SYNC_TYPE = 0x6000;
 
-  /** Above the numbers of the regular files on the same device. */
-  private static final long FIRST_SPECIAL_INODE = 1L << 48;
-
   private static final int STATX_SIZE = 256;
   private static final int STATX_BASIC_STATS_AND_BTIME = 0xfff;
 
@@ -55,10 +55,10 @@ final class StatusCalls {
   /** The host numbers the devices of overlays, so guests see them in the order of first use. */
   private final Map<Long, Integer> deviceNumbers = new HashMap<>();
 
-  /** Likewise for pipes, sockets, links and devices, by device and inode number. */
-  private final Map<List<Long>, Long> specialInodeNumbers = new HashMap<>();
+  private final InodeNumbers inodeNumbers;
 
-  StatusCalls(HostFiles hostFiles, FileTimes times) {
+  StatusCalls(HostFiles hostFiles, FileTimes times, InodeNumbers inodeNumbers) {
+    this.inodeNumbers = inodeNumbers;
     this.hostFiles = hostFiles;
     this.times = times;
     deviceNumbers.put(times.privateDevice, 1);
@@ -73,6 +73,7 @@ final class StatusCalls {
         thread -> getStatus(thread, PathArgument.fromDescriptorAndPath(thread, 0), 1, 2),
         NEWFSTATAT);
     table.addHandler(this::getExtendedStatus, STATX);
+    table.addHandler(this::listEntries, GETDENTS, GETDENTS64);
     table.addHandler(StatusCalls::getFileSystemStatus, STATFS, FSTATFS);
   }
 
@@ -88,6 +89,23 @@ final class StatusCalls {
       thread.memory.writeBytes(address, Libc.getBytes(readStatus(thread, file, address)));
     }
     return result;
+  }
+
+  /** Both kinds of entry start with the inode number, and have their length at offset 16. */
+  private long listEntries(GuestThread thread) {
+    long length = thread.executeCall();
+    if (length > 0) {
+      long device =
+          FileStatus.findStatus(PathArgument.fromDescriptor(thread, 0).getBaseLink(thread))
+              .map(FileStatus::device)
+              .orElse(0L);
+      ByteBuffer entries = thread.memory.readStructure(thread.getArgument(1), (int) length);
+      for (int offset = 0; offset < length; offset += entries.getShort(offset + 16)) {
+        entries.putLong(offset, inodeNumbers.getGuestNumber(device, entries.getLong(offset)));
+      }
+      thread.memory.writeBytes(thread.getArgument(1), Libc.getBytes(entries));
+    }
+    return length;
   }
 
   private long getExtendedStatus(GuestThread thread) {
@@ -149,6 +167,9 @@ final class StatusCalls {
           status.getLong(LINK_COUNT_OFFSET)
               - disk.countRetainedLinks(status.getLong(INODE_OFFSET)));
     }
+    status.putLong(
+        INODE_OFFSET,
+        inodeNumbers.getGuestNumber(status.getLong(DEVICE_OFFSET), status.getLong(INODE_OFFSET)));
     putTime(status, MODIFICATION_TIME_OFFSET, time);
     putTime(status, CHANGE_TIME_OFFSET, time);
     putTime(status, ACCESS_TIME_OFFSET, FileTimes.DEFAULT_TIME);
@@ -166,12 +187,9 @@ final class StatusCalls {
           .putLong(LINK_COUNT_OFFSET, 1)
           .putLong(SIZE_OFFSET, 4096)
           .putLong(BLOCK_COUNT_OFFSET, 8);
-    } else if (type != TYPE_REGULAR) {
-      status.putLong(
-          INODE_OFFSET,
-          specialInodeNumbers.computeIfAbsent(
-              List.of(status.getLong(DEVICE_OFFSET), status.getLong(INODE_OFFSET)),
-              unused -> FIRST_SPECIAL_INODE + specialInodeNumbers.size()));
+    } else if (type == TYPE_REGULAR) {
+      // As on a file system without holes. A restore does not repeat preallocations.
+      status.putLong(BLOCK_COUNT_OFFSET, (status.getLong(SIZE_OFFSET) + 4095) / 4096 * 8);
     }
     return status;
   }

@@ -13,7 +13,7 @@ import static isofarm.sandbox.linux.Syscall.OPEN;
 import isofarm.sandbox.file.WatchFile;
 import isofarm.sandbox.guest.GuestThread;
 import isofarm.sandbox.guest.Machine;
-import isofarm.sandbox.linux.ProcFiles;
+import java.nio.file.Path;
 
 /** inotify. */
 final class WatchCalls {
@@ -58,9 +58,12 @@ final class WatchCalls {
     if (descriptor < 0) {
       return descriptor;
     }
+    PathArgument opened = new PathArgument((int) descriptor, "");
     int watch =
         file.addWatch(
-            ProcFiles.getPath(thread.tracee.hostTid, "fd/" + descriptor), mask & ~IN_DONT_FOLLOW);
+            opened.getBaseLink(thread),
+            opened.findGuestPath(thread).orElse(Path.of("/")),
+            mask & ~IN_DONT_FOLLOW);
     thread.executeCall(CLOSE, descriptor);
     return watch;
   }

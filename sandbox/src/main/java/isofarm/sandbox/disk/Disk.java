@@ -86,6 +86,16 @@ public final class Disk {
     return hasProtectedMapping;
   }
 
+  /**
+   * Follows the restore of a snapshot, which has recreated the files whose numbers are the keys of
+   * {@code newNumbers}.
+   */
+  public void renumberInodes(long device, Map<Long, Long> newNumbers) {
+    newNumbers.forEach(
+        (oldNumber, newNumber) -> outsideFiles.renumberInode(device, oldNumber, newNumber));
+    inodes.renumberInodes(newNumbers);
+  }
+
   /** Returns how many links of an inode belong to the model, and not to the guest. */
   public int countRetainedLinks(long inodeNumber) {
     Inode inode = inodes.findInode(inodeNumber);

@@ -16,7 +16,8 @@ final class Inode {
   /** The longest tick of the clock for timestamps, at HZ=100. */
   private static final long TIMESTAMP_RESOLUTION = 10 * MILLISECOND;
 
-  final long number;
+  /** The host's number, which changes when a restore recreates the file. */
+  long number;
 
   /** The host path under which the inode was last seen. */
   Path path;

@@ -94,6 +94,15 @@ final class InodeTable {
     inodes.remove(inode.number);
   }
 
+  void renumberInodes(Map<Long, Long> newNumbers) {
+    List<Inode> previous = List.copyOf(inodes.values());
+    inodes.clear();
+    for (Inode inode : previous) {
+      inode.number = newNumbers.getOrDefault(inode.number, inode.number);
+      inodes.put(inode.number, inode);
+    }
+  }
+
   void clearWritebackErrors() {
     inodes.values().forEach(inode -> inode.errorSequence = 0);
   }

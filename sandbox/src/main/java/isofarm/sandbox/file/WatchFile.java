@@ -12,11 +12,15 @@ import static isofarm.sandbox.linux.Syscall.INOTIFY_RM_WATCH;
 import com.sun.jna.Native;
 import isofarm.sandbox.error.SandboxException;
 import isofarm.sandbox.linux.Libc;
+import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 
 /**
  * An inotify descriptor. The supervisor owns the kernel's instance, and moves its events to a queue
@@ -33,29 +37,51 @@ public final class WatchFile extends VirtualFile {
   private final ArrayDeque<byte[]> events = new ArrayDeque<>();
   private final ByteBuffer buffer = Libc.createStructure(4096);
   private final Set<WatchFile> openFiles;
-  private final int hostDescriptor;
+
+  /** The guest path with which each watch, current or not, was added. */
+  private final NavigableMap<Integer, Path> pathsByWatch = new TreeMap<>();
+
+  private int hostDescriptor;
   private int latestHostCookie;
   private int cookieCount;
 
   /** The file is a member of {@code openFiles} until it is closed. */
   public WatchFile(Set<WatchFile> openFiles) {
+    openHostInstance();
+    this.openFiles = openFiles;
+    openFiles.add(this);
+  }
+
+  /** Also follows the restore of a snapshot, which revives the number of a closed descriptor. */
+  public void openHostInstance() {
     hostDescriptor = (int) Libc.callKernel(INOTIFY_INIT1, O_NONBLOCK | O_CLOEXEC, 0, 0, 0);
     if (hostDescriptor < 0) {
       throw new SandboxException(
           "the host cannot create an inotify instance: " + Libc.strerror(-hostDescriptor));
     }
-    this.openFiles = openFiles;
-    openFiles.add(this);
+  }
+
+  public NavigableMap<Integer, Path> getPathsByWatch() {
+    return new TreeMap<>(pathsByWatch);
+  }
+
+  /** Returns the kernel's list of the current watches; see proc_pid_fdinfo(5). */
+  public String describeWatches() throws IOException {
+    return Files.readString(Path.of("/proc/self/fdinfo/" + hostDescriptor));
   }
 
   /** Returns the watch descriptor or a negated errno. */
-  public int addWatch(Path hostPath, int mask) {
+  public int addWatch(Path hostPath, Path guestPath, int mask) {
     int watch = Libc.inotify_add_watch(hostDescriptor, hostPath.toString(), mask);
     int errno = Native.getLastError();
     if (watch < 0 && errno == ENOSPC) {
       throw new SandboxException("the host has reached its limit of inotify watches");
     }
-    return watch < 0 ? -errno : watch;
+    if (watch < 0) {
+      return -errno;
+    }
+    pathsByWatch.put(watch, guestPath);
+    return watch;
   }
 
   public long removeWatch(int watch) {

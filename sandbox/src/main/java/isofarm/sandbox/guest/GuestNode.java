@@ -37,6 +37,7 @@ public final class GuestNode {
     clock = new NodeClock(machine.clock);
     group = machine.scheduler.createGroup();
     choices = machine.choices;
+    machine.nodes.add(this);
     nodesToKill = machine.nodesToKill;
     machine.network.setSendListener(number, () -> recordOutput(Output.OTHER));
   }

@@ -9,17 +9,21 @@ import isofarm.sandbox.schedule.WaitQueue;
 import isofarm.sandbox.time.IntervalTimer;
 import isofarm.sandbox.time.NodeClock;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The emulated state of one thread group. */
 public final class GuestProcess {
   public final GuestNode node;
-  public final int hostPid;
+
+  /** Changes when a snapshot is restored. */
+  public int hostPid;
 
   /** The PID in the instance's namespace. */
   public final int pid;
@@ -54,6 +58,17 @@ public final class GuestProcess {
   /** Increases when the process maps code from a file. */
   public int codeVersion;
 
+  /**
+   * The kernel's parent of a restored process is init, so the supervisor emulates its relation to
+   * {@link #parent}.
+   */
+  public boolean isRestored;
+
+  /** The wait status of each restored child that has exited and has not been waited for. */
+  public final Map<GuestProcess, Integer> exitedChildren =
+      new TreeMap<>(Comparator.comparingInt(child -> child.pid));
+
+  public int sessionId;
   public int groupId;
   public int timerCount;
 
@@ -78,6 +93,7 @@ public final class GuestProcess {
     alarmTimer =
         new IntervalTimer(node.clock, NodeClock.CLOCK_MONOTONIC, () -> signals.sendSignal(SIGALRM));
     groupId = parent == null ? pid : parent.groupId;
+    sessionId = parent == null ? pid : parent.sessionId;
     if (parent != null) {
       breakpoints.putAll(parent.breakpoints);
       patchedInstructions.putAll(parent.patchedInstructions);
@@ -102,6 +118,13 @@ public final class GuestProcess {
   public void forgetPatches(long start, long length) {
     breakpoints.keySet().removeIf(address -> address >= start && address < start + length);
     patchedInstructions.keySet().removeIf(address -> address >= start && address < start + length);
+  }
+
+  /** Returns the restored children that have not been waited for, running or not. */
+  public Stream<GuestProcess> listRestoredChildren() {
+    return Stream.concat(
+        exitedChildren.keySet().stream(),
+        node.processes.stream().filter(child -> child.parent == this && child.isRestored));
   }
 
   /** Must follow each call that may have created a shared mapping. */

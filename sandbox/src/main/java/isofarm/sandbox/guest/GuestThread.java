@@ -124,6 +124,14 @@ public final class GuestThread extends Task {
     return tracee.executeCall(SharedPage.SYSCALL_ADDRESS, call, arguments);
   }
 
+  /**
+   * Resizing the private futex hash, which clone does, keeps the address space alive for a real
+   * time. A killed process would then keep the flock of a mapped file. Old kernels have no hash.
+   */
+  public void disablePrivateFutexHash() {
+    executeCall(Syscall.PRCTL, 78 /* PR_FUTEX_HASH */, 1 /* PR_FUTEX_HASH_SET_SLOTS */, 0, 0, 0);
+  }
+
   /** Returns the monotonic time. */
   public long getTime() {
     return process.node.clock.monotonic.getTime();
@@ -158,6 +166,19 @@ public final class GuestThread extends Task {
     this.isSleeping = isSleeping;
     if (stateFile != null) {
       stateFile.setState(isSleeping ? 'S' : 'R');
+    }
+  }
+
+  /** Follows the restore of a snapshot, and precedes {@link #remapStateFile}. */
+  public synchronized void forgetStateMapping() {
+    if (stateFile != null) {
+      stateFile.forgetMapping();
+    }
+  }
+
+  public synchronized void remapStateFile() throws IOException {
+    if (stateFile != null) {
+      stateFile.remapFile();
     }
   }
 

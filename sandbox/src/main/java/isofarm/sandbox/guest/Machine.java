@@ -9,6 +9,8 @@ import isofarm.sandbox.schedule.Scheduler;
 import isofarm.sandbox.time.VirtualClock;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Queue;
@@ -32,6 +34,16 @@ public final class Machine {
   public final ProcessTable processes = new ProcessTable(scheduler, futexes);
   public final Set<WatchFile> watchFiles = new LinkedHashSet<>();
   public final Refusals refusals = new Refusals();
+  public final List<GuestNode> nodes = new ArrayList<>();
+  public final InodeNumbers inodeNumbers = new InodeNumbers();
+  public final IpcObjects ipcObjects = new IpcObjects();
+
+  /**
+   * The host's inode numbers of the files that have had a shared mapping, whose stores change no
+   * timestamp.
+   */
+  public final Set<Long> mappedInodes = new HashSet<>();
+
   public final Network network;
 
   /** The nodes whose deferred kill is due. The supervisor kills them before any thread runs. */

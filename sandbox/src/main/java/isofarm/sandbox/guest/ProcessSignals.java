@@ -13,6 +13,8 @@ import static isofarm.sandbox.linux.Syscall.TGKILL;
 import isofarm.sandbox.linux.Libc;
 import isofarm.sandbox.linux.ProcFiles;
 import isofarm.sandbox.linux.Signals;
+import isofarm.sandbox.linux.WaitStatus;
+import isofarm.sandbox.namespace.InitProcess;
 import isofarm.sandbox.schedule.WaitQueue;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -40,6 +42,7 @@ public final class ProcessSignals {
 
   private static final long SIG_DFL = 0;
   private static final long SIG_IGN = 1;
+  private static final long SA_NOCLDWAIT = 2;
   private static final long SA_RESTART = 0x10000000;
   private static final long SA_RESETHAND = 0x80000000L;
   private static final Set<Integer> IGNORED_BY_DEFAULT = Set.of(SIGCHLD, SIGCONT, SIGURG, SIGWINCH);
@@ -52,6 +55,9 @@ public final class ProcessSignals {
   private final Action[] actions = new Action[SIGRTMAX + 1];
   private final long[] removalCounts = new long[SIGRTMAX + 1];
   private long pendingSignals;
+
+  /** The siginfo_t of a pending SIGCHLD for a restored child. Only the kernel can queue one. */
+  private byte @Nullable [] childInformation;
 
   ProcessSignals(GuestProcess process, @Nullable ProcessSignals inherited) {
     this.process = process;
@@ -107,15 +113,26 @@ public final class ProcessSignals {
     wakeReceiver(thread);
   }
 
-  void recordChildExit() {
-    if (actions[SIGCHLD].handler() != SIG_IGN) {
-      recordSignal(SIGCHLD);
+  void recordChildExit(GuestProcess child, int status) {
+    if (actions[SIGCHLD].handler() == SIG_IGN) {
+      return;
+    } else if (child.isRestored) {
+      if ((actions[SIGCHLD].flags() & SA_NOCLDWAIT) == 0) {
+        process.exitedChildren.put(child, status);
+      }
+      if ((pendingSignals & Signals.getBit(SIGCHLD)) == 0) {
+        childInformation =
+            WaitStatus.encodeInformation(child.pid, InitProcess.GUEST_USER_ID, status);
+      }
+      Libc.callKernel(KILL, process.hostPid, SIGCHLD, 0, 0);
     }
+    recordSignal(SIGCHLD);
   }
 
   /** Records that the kernel has removed {@code signal} from the queues of {@code thread}. */
   public void recordRemoval(GuestThread thread, int signal) {
     removalCounts[signal]++;
+    childInformation = signal == SIGCHLD ? null : childInformation;
     if (signal >= SIGRTMIN) {
       // Several instances of a real-time signal may be queued.
       thread.pendingSignals = ProcFiles.readSignalSet(thread.tracee.hostTid, "SigPnd");
@@ -133,6 +150,9 @@ public final class ProcessSignals {
 
   /** Records a signal-delivery stop. */
   public void recordDelivery(GuestThread thread, int signal) {
+    if (signal == SIGCHLD && childInformation != null) {
+      thread.tracee.setSignalInformation(childInformation);
+    }
     recordRemoval(thread, signal);
     if (actions[signal].hasHandler() && (actions[signal].flags() & SA_RESETHAND) != 0) {
       actions[signal] = Action.DEFAULT;

@@ -142,7 +142,7 @@ public final class ProcessTable {
       process.node.exitCode = OptionalInt.of(WaitStatus.getExitCode(status));
     } else if (!parent.threads.isEmpty()) {
       parent.childWaiters.wakeTasks();
-      parent.signals.recordChildExit();
+      parent.signals.recordChildExit(process, status);
     }
     for (GuestProcess child : List.copyOf(process.node.processes)) {
       if (child.parent == process && child.parentDeathSignal != 0) {

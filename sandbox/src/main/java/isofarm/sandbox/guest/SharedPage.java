@@ -59,7 +59,7 @@ public final class SharedPage {
   public static final long WATCHED_SITE_WORD_ADDRESS = SITE_WORD_ADDRESS + WATCHED_WORD_DISTANCE;
 
   /** A syscall instruction in every guest. */
-  static final long SYSCALL_ADDRESS = GUEST_ADDRESS + CODE_OFFSET + 0x4e;
+  public static final long SYSCALL_ADDRESS = GUEST_ADDRESS + CODE_OFFSET + 0x4e;
 
   /** A cpuid instruction in every guest. */
   public static final long CPUID_ADDRESS = GUEST_ADDRESS + CODE_OFFSET + 0xad;
@@ -98,7 +98,7 @@ public final class SharedPage {
   private static final Map<String, Integer> FUNCTION_OFFSETS =
       Map.of("clock_gettime", 0, "gettimeofday", 0x51, "time", 0x81, "getcpu", 0x9c);
 
-  private static final Path FILE = PrivateMounts.SUPERVISOR_DIRECTORY.resolve("clock");
+  public static final Path FILE = PrivateMounts.SUPERVISOR_DIRECTORY.resolve("clock");
   private static final int AT_RANDOM = 25;
   private static final int AT_SYSINFO_EHDR = 33;
   private static final int SECTION_HEADER_SIZE = 64;

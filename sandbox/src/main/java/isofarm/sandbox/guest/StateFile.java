@@ -6,6 +6,7 @@ import isofarm.sandbox.namespace.PrivateMounts;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The replacement of one thread's /proc/PID/task/TID/stat. A program may keep it open and read it
@@ -14,7 +15,7 @@ import java.nio.file.Path;
 final class StateFile {
   final Path guestPath;
   private final Path hostPath;
-  private final MappedFile mapping;
+  private @Nullable MappedFile mapping;
   private final int stateOffset;
 
   StateFile(InitProcess init, int tid) throws IOException {
@@ -25,14 +26,27 @@ final class StateFile {
     mapping = new MappedFile(Files.writeString(hostPath, content), content.length(), true);
   }
 
+  /** Maps the file again, which a restore has recreated. */
+  void remapFile() throws IOException {
+    mapping = new MappedFile(hostPath, stateOffset + 1, true);
+  }
+
+  void forgetMapping() {
+    mapping = null;
+  }
+
   void setState(char state) {
-    mapping.bytes.put(stateOffset, (byte) state);
+    if (mapping != null) {
+      mapping.bytes.put(stateOffset, (byte) state);
+    }
   }
 
   /** Descriptors that remain open show a dead thread. */
   void deleteFile() {
     setState('X');
-    mapping.close();
+    if (mapping != null) {
+      mapping.close();
+    }
     // A failure leaves a small file in a tmpfs that ends with the instance.
     hostPath.toFile().delete();
   }

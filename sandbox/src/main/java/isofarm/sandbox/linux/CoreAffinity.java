@@ -1,32 +1,41 @@
 package isofarm.sandbox.linux;
 
-import static isofarm.sandbox.linux.Syscall.SCHED_GETAFFINITY;
-import static isofarm.sandbox.linux.Syscall.SCHED_SETAFFINITY;
-
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Keeps a tracer and its tracees on one core. A stop costs twice as much across two. */
-public final class CoreAffinity implements AutoCloseable {
+public final class CoreAffinity {
   private static final int MASK_SIZE = 1024;
 
   /** The cores of the JVM's tracers, one entry for each. */
   private static final List<Integer> USED_CORES = new ArrayList<>();
 
   private final ByteBuffer mask = Libc.allocateBuffer(MASK_SIZE);
-  private final int core;
+  private int core = -1;
+  private boolean isCounted;
 
-  /** Pins this thread to the allowed core with the fewest tracers, preferring its current one. */
-  public CoreAffinity() {
-    Libc.callKernel(SCHED_GETAFFINITY, 0, MASK_SIZE, Libc.getAddress(mask), 0);
+  /** Returns the cores that the calling thread may use. */
+  public BitSet readAllowedCores() {
+    Libc.callKernel(Syscall.SCHED_GETAFFINITY, 0, MASK_SIZE, Libc.getAddress(mask), 0);
+    return BitSet.valueOf(mask);
+  }
+
+  /**
+   * Pins this thread and {@code hostTids} to the one of {@code allowedCores} with the fewest
+   * tracers, preferring its current one.
+   */
+  public void pinThreads(BitSet allowedCores, List<Integer> hostTids) {
     int currentCore = Libc.sched_getcpu();
+    int previousCore = core;
     synchronized (USED_CORES) {
+      releaseCore();
       core =
-          BitSet.valueOf(mask).stream()
+          allowedCores.stream()
               .boxed()
               .min(
                   Comparator.<Integer>comparingInt(
@@ -34,15 +43,25 @@ public final class CoreAffinity implements AutoCloseable {
                       .thenComparing(allowed -> allowed != currentCore))
               .orElse(currentCore);
       USED_CORES.add(core);
+      isCounted = true;
     }
-    mask.put(0, new byte[MASK_SIZE]).put(core / Byte.SIZE, (byte) (1 << (core % Byte.SIZE)));
-    Libc.callKernel(SCHED_SETAFFINITY, 0, MASK_SIZE, Libc.getAddress(mask), 0);
+    if (core != previousCore) {
+      mask.put(0, new byte[MASK_SIZE]).put(core / Byte.SIZE, (byte) (1 << (core % Byte.SIZE)));
+      Stream.concat(Stream.of(0), hostTids.stream())
+          .forEach(
+              tid ->
+                  Libc.callKernel(
+                      Syscall.SCHED_SETAFFINITY, tid, MASK_SIZE, Libc.getAddress(mask), 0));
+    }
   }
 
-  @Override
-  public void close() {
+  /** Lets other tracers choose the core as if this one did not exist. */
+  public void releaseCore() {
     synchronized (USED_CORES) {
-      USED_CORES.remove((Integer) core);
+      if (isCounted) {
+        USED_CORES.remove((Integer) core);
+        isCounted = false;
+      }
     }
   }
 }

@@ -3,6 +3,7 @@ package isofarm.sandbox.linux;
 import com.sun.jna.Native;
 import com.sun.jna.Platform;
 import com.sun.jna.Pointer;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.file.Path;
@@ -16,6 +17,19 @@ public final class Libc {
   private Libc() {}
 
   private static native long syscall(long number, long first, long second, long third, long fourth);
+
+  private static native long syscall(
+      long number, long first, long second, long third, long fourth, long fifth);
+
+  private static native long syscall(
+      long number, long directory, byte[] path, byte[] result, long flags);
+
+  private static native long syscall(
+      long number, long directory, byte[] path, long mode, long device);
+
+  public static native int memcmp(long first, long second, long length);
+
+  public static native long memcpy(long target, long source, long length);
 
   static native long process_vm_readv(
       int pid, long local, long localCount, long remote, long remoteCount, long flags);
@@ -73,5 +87,33 @@ public final class Libc {
 
   public static long getAddress(ByteBuffer directBuffer) {
     return Pointer.nativeValue(Native.getDirectBufferPointer(directBuffer));
+  }
+
+  /** Like {@link #callKernel}, but throws for an error. */
+  public static long requireCall(Syscall call, long first, long second, long third, long fourth)
+      throws IOException {
+    long result = callKernel(call, first, second, third, fourth);
+    if (Errno.isError(result)) {
+      throw new IOException(call + ": " + strerror((int) -result));
+    }
+    return result;
+  }
+
+  /**
+   * Like {@link #readFileStatus}, for a C string relative to {@code directory}. Follows no link.
+   */
+  public static long readEntryStatus(int directory, byte[] path, byte[] status) {
+    return syscall(
+        Syscall.NEWFSTATAT.number, directory, path, status, 0x100 /* AT_SYMLINK_NOFOLLOW */);
+  }
+
+  /** Returns false if the kernel confirms that two descriptors have different file descriptions. */
+  public static boolean mayShareDescription(int firstPid, int first, int secondPid, int second) {
+    return syscall(Syscall.KCMP.number, firstPid, secondPid, 0 /* KCMP_FILE */, first, second) <= 0;
+  }
+
+  /** mknodat, for a C string relative to {@code directory}. Returns 0 or -1. */
+  public static long createNode(int directory, byte[] path, int mode) {
+    return syscall(Syscall.MKNODAT.number, directory, path, mode, 0L);
   }
 }

@@ -14,11 +14,11 @@ public final class Memory {
   private static final int PATH_MAX = 4096;
 
   private final Tracer tracer;
-  private final int hostTid;
+  private final Tracee tracee;
 
-  Memory(Tracer tracer, int hostTid) {
+  Memory(Tracer tracer, Tracee tracee) {
     this.tracer = tracer;
-    this.hostTid = hostTid;
+    this.tracee = tracee;
   }
 
   public int readInt(long address) {
@@ -105,6 +105,13 @@ public final class Memory {
     }
   }
 
+  /** Copies between the tracee's {@code address} and this process's {@code localAddress}. */
+  public void copyBytes(long address, long localAddress, int length, boolean isWrite) {
+    if (transferBytes(address, localAddress, length, isWrite) != length) {
+      throw new ErrnoException(EFAULT);
+    }
+  }
+
   private void transferAll(long address, int length, boolean isWrite) {
     if (transferBytes(address, length, isWrite) != length) {
       throw new ErrnoException(EFAULT);
@@ -113,7 +120,12 @@ public final class Memory {
 
   /** Returns the number of bytes before the first invalid page. */
   private int transferBytes(long address, int length, boolean isWrite) {
-    tracer.control.putLong(16, tracer.dataAddress).putLong(24, length);
+    return transferBytes(address, tracer.dataAddress, length, isWrite);
+  }
+
+  private int transferBytes(long address, long localAddress, int length, boolean isWrite) {
+    int hostTid = tracee.hostTid;
+    tracer.control.putLong(16, localAddress).putLong(24, length);
     tracer.control.putLong(32, address).putLong(40, length);
     long local = tracer.controlAddress + 16;
     long remote = tracer.controlAddress + 32;

@@ -103,7 +103,7 @@ public final class ProcFiles {
     return Path.of("/proc/" + hostTid + "/" + name);
   }
 
-  private static Mapping parseMapping(String line) {
+  public static Mapping parseMapping(String line) {
     String[] fields = line.split(" ", 6);
     int separatorIndex = fields[0].indexOf('-');
     return new Mapping(
@@ -115,7 +115,7 @@ public final class ProcFiles {
         fields.length > 5 ? fields[5].strip() : "");
   }
 
-  private static String readFile(int hostTid, String name) {
+  public static String readFile(int hostTid, String name) {
     try {
       return Files.readString(getPath(hostTid, name), StandardCharsets.ISO_8859_1);
     } catch (IOException e) {

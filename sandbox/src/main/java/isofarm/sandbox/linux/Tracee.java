@@ -28,10 +28,11 @@ public final class Tracee {
   private static final int PTRACE_POKETEXT = 4;
   private static final int PTRACE_POKEUSER = 6;
   private static final int PTRACE_SINGLESTEP = 9;
-  private static final int PTRACE_GETREGS = 12;
-  private static final int PTRACE_SETREGS = 13;
+  static final int PTRACE_GETREGS = 12;
+  static final int PTRACE_SETREGS = 13;
   private static final int PTRACE_SYSCALL = 24;
   private static final int PTRACE_GETEVENTMSG = 0x4201;
+  private static final int PTRACE_SETSIGINFO = 0x4203;
   private static final int PTRACE_SEIZE = 0x4206;
   private static final int PTRACE_INTERRUPT = 0x4207;
   private static final int PTRACE_GETSIGMASK = 0x420a;
@@ -42,19 +43,19 @@ public final class Tracee {
   /** TRACESYSGOOD, FORK, VFORK, CLONE, EXEC, EXIT, SECCOMP and EXITKILL. Children inherit them. */
   private static final long OPTIONS = 0x1000df;
 
-  /** The thread id in the tracer's PID namespace. */
-  public final int hostTid;
+  /** The thread id in the tracer's PID namespace. Only {@link #adoptChild} changes it. */
+  public int hostTid;
 
   public final Registers registers = new Registers();
   public final Memory memory;
-  private final Tracer tracer;
-  private boolean isAtSeccompStop;
+  final Tracer tracer;
+  boolean isAtSeccompStop;
   private int childHostTid;
 
   private Tracee(Tracer tracer, int hostTid) {
     this.tracer = tracer;
     this.hostTid = hostTid;
-    memory = new Memory(tracer, hostTid);
+    memory = new Memory(tracer, this);
     tracer.liveTids.add(hostTid);
   }
 
@@ -77,6 +78,17 @@ public final class Tracee {
     child.waitForStatus();
     child.loadRegisters();
     return child;
+  }
+
+  /**
+   * Like {@link #takeChild} of {@code parent}, but the child replaces this thread, which has ended.
+   */
+  public void adoptChild(Tracee parent) {
+    hostTid = parent.childHostTid;
+    isAtSeccompStop = false;
+    tracer.liveTids.add(hostTid);
+    waitForStatus();
+    loadRegisters();
   }
 
   /** Delivers {@code signal} unless it is 0, runs to the next stop, and returns its status. */
@@ -221,6 +233,12 @@ public final class Tracee {
     return replaceCodeByte(address, opcode & 0xff) | replaceCodeByte(address + 1, opcode >> 8) << 8;
   }
 
+  /** At a signal-delivery stop, replaces the signal's siginfo_t. */
+  public void setSignalInformation(byte[] information) {
+    tracer.control.put(0, information);
+    callPtrace(PTRACE_SETSIGINFO, 0, tracer.controlAddress);
+  }
+
   public long getSignalMask() {
     callPtrace(PTRACE_GETSIGMASK, Long.BYTES, tracer.controlAddress);
     return tracer.control.getLong(0);
@@ -254,7 +272,7 @@ public final class Tracee {
     childHostTid = tracer.control.getInt(0);
   }
 
-  private int runToStop(int request) {
+  int runToStop(int request) {
     tracer.watchdog.startInterval(this, false);
     callPtrace(request, 0, 0);
     int status = waitForStatus();
@@ -281,11 +299,12 @@ public final class Tracee {
     return status;
   }
 
-  private void callPtrace(int request, long address, long data) {
+  long callPtrace(int request, long address, long data) {
     long result = Libc.callKernel(PTRACE, request, hostTid, address, data);
     if (result < 0) {
       throw new SandboxException(
           "ptrace(" + request + ", " + hostTid + "): " + Libc.strerror((int) -result));
     }
+    return result;
   }
 }

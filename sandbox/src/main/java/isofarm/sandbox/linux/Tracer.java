@@ -50,6 +50,11 @@ public final class Tracer {
     }
   }
 
+  /** Returns the threads that have not been reaped. */
+  public List<Integer> listTracees() {
+    return List.copyOf(liveTids);
+  }
+
   /** Kills all tracees and waits for them: the first one last, because it reaps the second. */
   public void killTracees() {
     watchdog.stopThread();

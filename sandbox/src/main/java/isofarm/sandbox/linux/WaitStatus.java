@@ -27,6 +27,19 @@ public final class WaitStatus {
     return signal == 0 ? getStopSignal(status) : 128 + signal;
   }
 
+  /** Returns the siginfo_t that reports the termination of a child with {@code status}. */
+  public static byte[] encodeInformation(int pid, int userId, int status) {
+    int signal = getTerminationSignal(status);
+    return Libc.getBytes(
+        Libc.createStructure(128)
+            .putInt(0, Signals.SIGCHLD)
+            .putInt(
+                8, signal == 0 ? 1 /* CLD_EXITED */ : (status & 0x80) == 0 ? 2 /* CLD_KILLED */ : 3)
+            .putInt(16, pid)
+            .putInt(20, userId)
+            .putInt(24, signal == 0 ? getStopSignal(status) : signal));
+  }
+
   public static int getEvent(int status) {
     return status >>> 16;
   }

@@ -38,6 +38,7 @@ public final class HostOverlays {
   private static final int MOUNT_ATTR_RDONLY = 1;
   private static final int MOUNT_ATTR_SIZE = 32;
   private static final Path ROOT = Path.of("/");
+  private static final String LAYER_PREFIX = PrivateMounts.SUPERVISOR_DIRECTORY + "/layer";
 
   private final CallInjector init;
 
@@ -170,8 +171,17 @@ public final class HostOverlays {
         && privatePaths.add(guestPath);
   }
 
+  public int getLayerCount() {
+    return layerCount;
+  }
+
+  /** Whether {@code guestPath} is the storage of a layer, or lies in that. */
+  public static boolean isLayerStorage(Path guestPath) {
+    return guestPath.toString().startsWith(LAYER_PREFIX);
+  }
+
   private Path allocateLayer() {
-    return PrivateMounts.SUPERVISOR_DIRECTORY.resolve("layer" + layerCount++);
+    return Path.of(LAYER_PREFIX + layerCount++);
   }
 
   private Path getHostPath(Path guestPath) {

@@ -33,6 +33,7 @@ import com.sun.jna.StringArray;
 import isofarm.sandbox.error.SandboxException;
 import isofarm.sandbox.error.SandboxUnavailableException;
 import isofarm.sandbox.linux.Libc;
+import isofarm.sandbox.linux.Memory;
 import isofarm.sandbox.linux.ProcFiles;
 import isofarm.sandbox.linux.Signals;
 import isofarm.sandbox.linux.Syscall;
@@ -64,6 +65,7 @@ public final class InitProcess {
   private static final String DEFAULT_SEARCH_PATH = "/usr/local/bin:/usr/bin:/bin";
 
   public final HostOverlays overlays;
+  public final NamespaceIds ids;
   private final CallInjector init;
 
   /**
@@ -89,6 +91,7 @@ public final class InitProcess {
       PrivateMounts.createMounts(init, overlays, getHostPath(Path.of("/")), new TreeMap<>(mounts));
       step = "configure its namespaces";
       configureNamespaces();
+      ids = new NamespaceIds(init);
       step = "disable address space randomization";
       init.requireCall(PERSONALITY, ADDR_NO_RANDOMIZE);
       step = "install its seccomp filter";
@@ -183,6 +186,15 @@ public final class InitProcess {
   /** Returns the path through which the host reaches the absolute {@code guestPath}. */
   public Path getHostPath(Path guestPath) {
     return ProcFiles.getPath(init.tracee.hostTid, "root" + guestPath);
+  }
+
+  /** Makes init execute {@code call}, and throws if that fails. */
+  public long requireCall(Syscall call, long... arguments) {
+    return init.requireCall(call, arguments);
+  }
+
+  public Memory getMemory() {
+    return init.tracee.memory;
   }
 
   /** Returns a new process that is stopped before the first instruction of {@code command}. */

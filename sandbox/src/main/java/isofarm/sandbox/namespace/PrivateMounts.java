@@ -24,7 +24,7 @@ public final class PrivateMounts {
   public static final Path SUPERVISOR_DIRECTORY = Path.of("/dev/shm/.sandbox");
 
   /** The last one is also the mount point of the tmpfs, and so must be replaced last. */
-  private static final List<Path> PRIVATE_DIRECTORIES =
+  public static final List<Path> PRIVATE_DIRECTORIES =
       List.of(Path.of("/tmp"), Path.of("/var/tmp"), Path.of("/dev/shm"));
 
   private static final int MS_BIND = 0x1000;

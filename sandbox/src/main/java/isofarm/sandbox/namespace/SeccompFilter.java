@@ -10,14 +10,10 @@ import static isofarm.sandbox.linux.Syscall.GETCWD;
 import static isofarm.sandbox.linux.Syscall.GETEGID;
 import static isofarm.sandbox.linux.Syscall.GETEUID;
 import static isofarm.sandbox.linux.Syscall.GETGID;
-import static isofarm.sandbox.linux.Syscall.GETPGID;
-import static isofarm.sandbox.linux.Syscall.GETPGRP;
 import static isofarm.sandbox.linux.Syscall.GETPID;
-import static isofarm.sandbox.linux.Syscall.GETPPID;
 import static isofarm.sandbox.linux.Syscall.GETRESGID;
 import static isofarm.sandbox.linux.Syscall.GETRESUID;
 import static isofarm.sandbox.linux.Syscall.GETRLIMIT;
-import static isofarm.sandbox.linux.Syscall.GETSID;
 import static isofarm.sandbox.linux.Syscall.GETTID;
 import static isofarm.sandbox.linux.Syscall.GETUID;
 import static isofarm.sandbox.linux.Syscall.GET_ROBUST_LIST;
@@ -72,7 +68,6 @@ final class SeccompFilter {
           RT_SIGPENDING,
           SIGALTSTACK,
           GETPID,
-          GETPPID,
           GETTID,
           GETUID,
           GETGID,
@@ -80,9 +75,6 @@ final class SeccompFilter {
           GETEGID,
           GETRESUID,
           GETRESGID,
-          GETPGRP,
-          GETPGID,
-          GETSID,
           GETCWD,
           GETRLIMIT,
           UMASK,

@@ -43,13 +43,18 @@ public final class Neighborhood {
     boolean isStored = scope == Scope.STORED || (scope == Scope.ALL && earlierCount == 0);
     return isStored || !hasMembers(schedule)
         ? schedule
-        : createMember(schedule, memberCounts.addTo(schedule.hashActions(), 1) + 1);
+        : createMember(schedule, scope, memberCounts.addTo(schedule.hashActions(), 1) + 1);
   }
 
   /** Returns member {@code number}, from 1. Each step keeps its index and its identifier. */
-  private Schedule createMember(Schedule schedule, int number) {
+  private Schedule createMember(Schedule schedule, Scope scope, int number) {
     Action.Seed stored = SandboxSteps.findSeedAction(schedule.getSteps()).orElseThrow();
     long hash = HashCommon.murmurHash3(HashCommon.mix((long) salt << 32 | stored.seed()) + number);
+    // A rate must hold for other starts too. A search is faster on the stored one's snapshot.
+    int startSeed =
+        scope == Scope.OTHERS
+            ? number % SandboxSteps.VARIED_START_COUNT
+            : SandboxSteps.getStartSeed(stored.seed());
     // Another build has other locations. Every second member uses the most similar one there.
     int rank = number % 2 == 1 ? 0 : 1 + number / 2;
     return schedule.withSteps(
@@ -63,6 +68,8 @@ public final class Neighborhood {
                             : preempt)
                 : schedule.getSteps(),
             new Action.Seed(
-                SandboxSteps.deriveSeed(hash), stored.yieldPoints(), stored.skipsProbes())));
+                SandboxSteps.combineSeeds(startSeed, hash),
+                stored.yieldPoints(),
+                stored.skipsProbes())));
   }
 }

@@ -253,6 +253,7 @@ public final class ReplayEvaluator {
       Schedule schedule, Scope scope, int count, Predicate<Replay> consumer)
       throws InterruptedException {
     try (ReplayQueue<Schedule> queue = new ReplayQueue<>(ReplayMode.FRESH)) {
+      queue.needsRealStarts = scope == Scope.STORED && Neighborhood.hasMembers(schedule);
       for (int index = 0; index < count; index++) {
         queue.submitReplay(neighborhood.chooseSchedule(schedule, scope, index), schedule);
       }
@@ -317,6 +318,9 @@ public final class ReplayEvaluator {
         new IdentityHashMap<>();
     private final ReplayMode mode;
 
+    /** A label must not rest on a restored snapshot. */
+    boolean needsRealStarts;
+
     ReplayQueue(ReplayMode mode) {
       this.mode = mode;
     }
@@ -349,7 +353,7 @@ public final class ReplayEvaluator {
               ? replayer
                   .replaySchedule(QuietPeriods.removeWaits(steps), mode)
                   .thenApply(replay -> QuietPeriods.restoreWaits(steps, replay))
-              : replayer.replaySchedule(steps, mode);
+              : replayer.replaySchedule(steps, needsRealStarts ? ReplayMode.REAL_START : mode);
       owners.put(future, owner);
       var unused = future.whenComplete((replay, exception) -> completed.add(future));
     }

@@ -98,7 +98,7 @@ public final class RoutingDriver implements Driver {
       }
       RoutingDriver driver = new RoutingDriver(deployment, connector, drivers);
       Duration timeout = deployment.getSpec().startTimeout();
-      boolean commitsProbes = drivers.size() > 1 && !deployment.skipsProbes();
+      boolean commitsProbes = drivers.size() > 1 && deployment.needsProbes();
       for (int node = 1; commitsProbes && node <= drivers.size(); node++) {
         if (!driver.awaitService(node, timeout)) {
           throw new InconclusiveException(

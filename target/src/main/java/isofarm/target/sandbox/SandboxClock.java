@@ -7,6 +7,7 @@ import isofarm.sandbox.error.SandboxException;
 import isofarm.sandbox.error.SandboxUnavailableException;
 import isofarm.sandbox.error.UnsupportedTargetException;
 import isofarm.target.TargetClock;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SandboxClock implements TargetClock {
   private final Sandbox sandbox;
+  private final AtomicInteger activeCallCount = new AtomicInteger();
   private @Nullable RuntimeException failure;
 
   /** A sandbox cannot continue after an interrupt. */
@@ -77,8 +79,9 @@ final class SandboxClock implements TargetClock {
   }
 
   <T> T executeCall(SandboxCall<T> call) throws InterruptedException {
-    checkRunning();
+    activeCallCount.incrementAndGet();
     try {
+      checkRunning();
       return call.callSandbox();
     } catch (InterruptedException e) {
       isStopped = true;
@@ -87,12 +90,19 @@ final class SandboxClock implements TargetClock {
       checkRunning();
       failure = translateError(e);
       throw failure;
+    } finally {
+      activeCallCount.decrementAndGet();
     }
   }
 
-  /** Makes every later call throw {@link InterruptedException}. Any thread may call it. */
-  void stopClock() {
+  /**
+   * Makes every later call throw {@link InterruptedException}, and returns whether every earlier
+   * one has returned normally. Any thread may call it.
+   */
+  boolean stopClock() {
+    boolean wasStopped = isStopped;
     isStopped = true;
+    return !wasStopped && failure == null && activeCallCount.get() == 0;
   }
 
   void checkRunning() throws InterruptedException {

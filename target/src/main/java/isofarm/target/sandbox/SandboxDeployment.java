@@ -3,7 +3,6 @@ package isofarm.target.sandbox;
 import isofarm.base.Durations;
 import isofarm.base.InconclusiveException;
 import isofarm.base.InvalidInputException;
-import isofarm.config.FaultType;
 import isofarm.config.TargetSpec;
 import isofarm.history.proof.TargetFailure;
 import isofarm.history.step.Action;
@@ -18,9 +17,7 @@ import isofarm.target.ServerConnector;
 import isofarm.target.StartSeed;
 import isofarm.target.TargetClock;
 import isofarm.target.TargetFailureException;
-import isofarm.target.crash.CrashScanner;
 import isofarm.target.process.ProcessLauncher;
-import isofarm.target.process.TemporaryDirectory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -28,10 +25,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalInt;
-import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -54,70 +49,38 @@ final class SandboxDeployment implements Deployment {
   private final SandboxClock clock;
   private final int seed;
   private final boolean skipsProbes;
+
+  /** Whether this deployment only brings the nodes to the point of the snapshot. */
+  private final boolean isStart;
+
+  private final boolean isRestored;
+
   private final List<SandboxNode> nodes = new ArrayList<>();
   private final SandboxLinks links;
   private boolean hasRestarted;
   private boolean isClosed;
   private String latestError = "";
 
-  /** Takes over {@code host}, and starts the nodes without waiting for them. */
+  /**
+   * Takes over {@code host}. Starts the nodes without waiting for them, unless an earlier
+   * deployment has done so.
+   */
   SandboxDeployment(
-      ProcessLauncher launcher,
-      SandboxHost host,
-      SandboxCommand command,
-      GuestPaths paths,
-      StartSeed seed)
-      throws IOException, InterruptedException {
+      ProcessLauncher launcher, SandboxHost host, StartedSandbox started, StartSeed seed)
+      throws InterruptedException {
     this.launcher = launcher;
     this.host = host;
     this.seed = seed.value();
     skipsProbes = seed.skipsProbes();
+    isStart = !started.isReady();
+    isRestored = started.isRestored();
     spec = launcher.getSpec();
     clock = host.getClock();
-    host.writeFiles(command.files());
-    SandboxPlaceholders placeholders = new SandboxPlaceholders(spec.nodes());
-    for (int node = 1; node <= spec.nodes(); node++) {
-      nodes.add(createNode(node, command, paths, placeholders));
-    }
-    for (int node = 1; hasDisks() && node <= spec.nodes(); node++) {
-      getNode(node).attachDisk(SandboxPlaceholders.getDataDirectory(node));
-    }
+    started.nodes.forEach(setup -> nodes.add(new SandboxNode(host, setup)));
     links = new SandboxLinks(host.getSandbox(), nodes.stream().map(SandboxNode::getNode).toList());
-    for (SandboxNode node : nodes) {
-      node.startCommand();
+    for (int index = 0; isStart && index < nodes.size(); index++) {
+      nodes.get(index).startCommand();
     }
-  }
-
-  private SandboxNode createNode(
-      int node, SandboxCommand command, GuestPaths paths, SandboxPlaceholders placeholders)
-      throws IOException {
-    Path dataDirectory = SandboxPlaceholders.getDataDirectory(node);
-    host.createDirectory(dataDirectory);
-    if (command.template() != null) {
-      host.getSandbox().copyDirectory(command.template(), dataDirectory);
-    }
-    List<String> words =
-        paths.relocateWords(command.words()).stream()
-            .map(word -> placeholders.substituteValues(word, node))
-            .toList();
-    Map<String, String> variables = new TreeMap<>(spec.env());
-    variables.putAll(command.environment());
-    Map<String, String> environment = SandboxHost.createEnvironment();
-    variables.forEach(
-        (name, value) -> environment.put(name, placeholders.substituteValues(value, node)));
-    if (!environment.containsKey("TMPDIR")) {
-      host.createDirectory(SandboxPlaceholders.getTemporaryDirectory(node));
-      new TemporaryDirectory(SandboxPlaceholders.getTemporaryDirectory(node))
-          .addToEnvironment(environment);
-    }
-    CrashScanner.addToEnvironment(environment);
-    return new SandboxNode(
-        host, words, environment, paths.getWorkingDirectory(), placeholders.getClientPort(node));
-  }
-
-  /** A deferred kill also needs the model, to fall between the changes of files. */
-  private boolean hasDisks() {
-    return spec.faults().stream().anyMatch(fault -> fault.isDiskFault() || fault == FaultType.KILL);
   }
 
   private Stream<SandboxDisk> listDisks() {
@@ -146,6 +109,16 @@ final class SandboxDeployment implements Deployment {
   @Override
   public boolean skipsProbes() {
     return skipsProbes;
+  }
+
+  @Override
+  public boolean isRestored() {
+    return isRestored;
+  }
+
+  @Override
+  public boolean needsProbes() {
+    return isStart && !skipsProbes;
   }
 
   @Override
@@ -189,7 +162,10 @@ final class SandboxDeployment implements Deployment {
   @Override
   public <T> T connectNode(int node, ServerConnector<T> connector) throws InterruptedException {
     T connection =
-        awaitConnection(getNode(node), connector, spec.startTimeout().minus(getUptime(node)));
+        awaitConnection(
+            getNode(node),
+            connector,
+            spec.startTimeout().minus(isStart ? getUptime(node) : Duration.ZERO));
     if (connection != null) {
       return connection;
     }
@@ -473,7 +449,7 @@ final class SandboxDeployment implements Deployment {
     }
     isClosed = true;
     try (host) {
-      for (int node = 1; launcher.keepsData() && node <= nodes.size(); node++) {
+      for (int node = 1; !isStart && launcher.keepsData() && node <= nodes.size(); node++) {
         Path directory = Files.createDirectory(launcher.allocateDirectory());
         Files.writeString(directory.resolve("target.log"), readNodeLog(node));
         host.exportDirectory(SandboxPlaceholders.getDataDirectory(node), directory.resolve("data"));

@@ -3,16 +3,19 @@ package isofarm.target.sandbox;
 import isofarm.sandbox.Sandbox;
 import isofarm.target.Transport;
 import isofarm.target.process.DirectoryCopy;
+import isofarm.target.process.ProcessLauncher;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 
-/** One sandbox, with what its nodes and their clients share. */
+/** One use of a sandbox, with what its nodes and their clients share. */
 final class SandboxHost implements AutoCloseable {
   /**
    * These identify a shell, a login, a machine or its temporary directory. They configure no
@@ -23,12 +26,16 @@ final class SandboxHost implements AutoCloseable {
           "_|(OLD)?PWD|SHLVL|TMPDIR|TERM|LS_COLORS|LC_.*|HOSTNAME|SSH_.*|XDG_SESSION_.*"
               + "|INVOCATION_ID|JOURNAL_STREAM|SYSTEMD_EXEC_PID|ISOFARM_(PROGRAM|CONFIG|TRIAGE_LOG)");
 
-  private final SandboxLauncher launcher;
+  private final ProcessLauncher launcher;
+  private final Consumer<Boolean> closeAction;
+  private final AtomicBoolean isClosed = new AtomicBoolean();
   private final Sandbox sandbox;
   private final SandboxClock clock;
   private final ChannelSet channels;
 
-  SandboxHost(SandboxLauncher launcher, Sandbox sandbox) {
+  /** {@code closeAction} learns whether the sandbox can run again. */
+  SandboxHost(ProcessLauncher launcher, Sandbox sandbox, Consumer<Boolean> closeAction) {
+    this.closeAction = closeAction;
     this.launcher = launcher;
     this.sandbox = sandbox;
     clock = new SandboxClock(sandbox);
@@ -63,21 +70,21 @@ final class SandboxHost implements AutoCloseable {
   }
 
   UnaryOperator<String> getSecretMask() {
-    return launcher.getProcessLauncher().getSecretMask();
+    return launcher.getSecretMask();
   }
 
   String maskSecrets(String text) {
-    return launcher.getProcessLauncher().maskSecrets(text);
+    return launcher.maskSecrets(text);
   }
 
   /** Creates {@code guestDirectory}, which only its owner may enter, as PostgreSQL requires. */
-  void createDirectory(Path guestDirectory) throws IOException {
+  static void createDirectory(Sandbox sandbox, Path guestDirectory) throws IOException {
     Files.setPosixFilePermissions(
         Files.createDirectories(sandbox.getHostPath(guestDirectory)),
         PosixFilePermissions.fromString("rwx------"));
   }
 
-  void writeFiles(Map<Path, String> textsByGuestPath) throws IOException {
+  static void writeFiles(Sandbox sandbox, Map<Path, String> textsByGuestPath) throws IOException {
     for (Map.Entry<Path, String> file : new TreeMap<>(textsByGuestPath).entrySet()) {
       Files.writeString(sandbox.getHostPath(file.getKey()), file.getValue());
     }
@@ -94,8 +101,8 @@ final class SandboxHost implements AutoCloseable {
 
   @Override
   public void close() {
-    clock.stopClock();
-    sandbox.close();
-    launcher.forgetHost(this);
+    if (!isClosed.getAndSet(true)) {
+      closeAction.accept(clock.stopClock());
+    }
   }
 }

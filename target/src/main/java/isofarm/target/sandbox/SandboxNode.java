@@ -4,7 +4,6 @@ import isofarm.base.InconclusiveException;
 import isofarm.history.proof.TargetFailure;
 import isofarm.history.step.Action;
 import isofarm.sandbox.Node;
-import isofarm.sandbox.NodeOptions;
 import isofarm.sandbox.guest.Output;
 import isofarm.sandbox.guest.Refusals;
 import isofarm.target.Deployment;
@@ -17,10 +16,8 @@ import isofarm.target.process.ProcessText;
 import isofarm.target.process.TemporaryDirectory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -41,44 +38,30 @@ final class SandboxNode implements Server {
   private final LogTail log = new LogTail(this::maskSecrets);
   private final Node node;
   private final Refusals refusals;
+  private final @Nullable SandboxDisk disk;
   private NodeState state = NodeState.RUNNING;
   private boolean isReady;
   private long startNanos;
   private int clockOffsetMillis;
   private boolean hasDeferredKill;
-  private @Nullable SandboxDisk disk;
 
-  SandboxNode(
-      SandboxHost host,
-      List<String> command,
-      Map<String, String> environment,
-      Path workingDirectory,
-      int port) {
+  SandboxNode(SandboxHost host, NodeSetup setup) {
     clock = host.getClock();
     transports = host::openTransport;
     secretMask = host::maskSecrets;
-    this.command = command;
-    this.port = port;
+    command = setup.command;
+    port = setup.port;
     refusals = host.getSandbox().getRefusals();
-    node =
-        host.getSandbox()
-            .addNode(
-                new NodeOptions(
-                    command,
-                    environment,
-                    workingDirectory,
-                    bytes -> log.appendOutput(bytes, bytes.length)));
+    node = setup.node;
+    disk = setup.getDisk() == null ? null : new SandboxDisk(setup.getDisk());
+    setup.attachLog(log);
   }
 
   Node getNode() {
     return node;
   }
 
-  void attachDisk(Path dataDirectory) throws IOException {
-    disk = new SandboxDisk(node.attachDisk(dataDirectory));
-  }
-
-  /** Returns null without {@link #attachDisk}. */
+  /** Returns null if the node has no modeled disk. */
   @Nullable SandboxDisk getDisk() {
     return disk;
   }

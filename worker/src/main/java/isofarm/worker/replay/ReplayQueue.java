@@ -184,7 +184,7 @@ final class ReplayQueue {
   /** One slow accelerated replay is no evidence, because it may have started an instance. */
   private boolean isSpread(ReplayMode mode) {
     Deque<Duration> durations = getDurations(mode);
-    return mode == ReplayMode.FRESH
+    return mode != ReplayMode.ACCELERATED
         || durations.stream()
                 .filter(duration -> duration.compareTo(MIN_REMOTE_DURATION) >= 0)
                 .count()
