@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ExactSource implements StatementSource {
   private final StatementSource source;
+  private final StatementSource armingSource;
   private final Queue<Release> releases = new ArrayDeque<>();
   private final BitSet outstandingSessions = new BitSet();
   private @Nullable FaultState faultState;
@@ -27,7 +28,9 @@ final class ExactSource implements StatementSource {
    */
   private boolean isStalled;
 
-  ExactSource(StatementSource source, Action.Seed seed) {
+  /** {@code armingSource} is {@code source}, or the source inside it that suspends threads. */
+  ExactSource(StatementSource source, StatementSource armingSource, Action.Seed seed) {
+    this.armingSource = armingSource;
     this.source = source;
     addStep(seed);
   }
@@ -72,6 +75,9 @@ final class ExactSource implements StatementSource {
   public void acceptFaultState(FaultState state) {
     faultState = state;
     source.acceptFaultState(state);
+    if (armingSource != source) {
+      armingSource.acceptFaultState(state);
+    }
   }
 
   /** See {@link FaultState#reserveSleepMillis}. */
@@ -81,12 +87,12 @@ final class ExactSource implements StatementSource {
 
   @Override
   public boolean hasPreemptions() {
-    return source.hasPreemptions();
+    return armingSource.hasPreemptions();
   }
 
   @Override
   public void armPreemptions(Release release, ThreadControl threads) {
-    source.armPreemptions(release, threads);
+    armingSource.armPreemptions(release, threads);
   }
 
   @Override

@@ -5,7 +5,6 @@ import isofarm.config.SearchSettings;
 import isofarm.history.run.RaceMode;
 import isofarm.history.run.RunFeedback;
 import isofarm.search.strategy.StrategyName;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses which runs of a campaign race. */
@@ -13,11 +12,25 @@ final class RacePolicy {
   /** The default of {@code race_share} (journal/races.md). */
   private static final double DEFAULT_SHARE = 0.15;
 
-  /** The same where runs can use the sandbox (journal/preemption-search.md). */
-  private static final double SANDBOX_SHARE = 0.36;
+  /** Where runs can use the sandbox, the share of the others that race natively. */
+  private static final double NATIVE_SHARE = 0.08;
 
-  /** There, one race run in this many is native. The sandbox never runs two threads at once. */
+  /** Of a requested {@code race_share}, one part in this many is native. */
   private static final int NATIVE_PERIOD = 6;
+
+  /** The default shares of the slot time that preemptions get (journal/race-scenarios.md). */
+  private static final double PREEMPTION_SHARE = 0.3;
+
+  private static final double PREEMPTION_SHARE_WITH_FAULTS = 0.15;
+
+  /** The same at the start on one node, and once a race is known, since races come in numbers. */
+  private static final double RAISED_SHARE = 0.7;
+
+  private static final double RAISED_SHARE_WITH_FAULTS = 0.5;
+  private static final double INITIAL_PREEMPTION_SECONDS = 40;
+
+  /** On one node, one preemption run in this many has the ordinary rounds instead of scenarios. */
+  private static final int ROUNDS_PERIOD = 16;
 
   /** One thread can still interleave statements, in an event loop. Such runs also end early. */
   private static final double SERIAL_TARGET_SHARE = 0.01;
@@ -40,7 +53,12 @@ final class RacePolicy {
   private final boolean hasDefaultShare;
   private final boolean isFarm;
   private final boolean isAlwaysSandboxed;
+  private final boolean hasOneNode;
+  private final boolean hasFaults;
   private long runCount;
+  private long preemptionRunCount;
+  private boolean hasKnownRace;
+  final PreemptionShare timeShare = new PreemptionShare();
 
   /** Some runtimes start one thread for each core, so this makes every race run use several. */
   private boolean isSerialOnOneCore;
@@ -50,6 +68,8 @@ final class RacePolicy {
   RacePolicy(Campaign campaign, boolean isFarm) {
     this.isFarm = isFarm;
     isAlwaysSandboxed = campaign.target().usesSandbox();
+    hasOneNode = campaign.target().nodes() == 1;
+    hasFaults = !campaign.target().faults().isEmpty();
     SearchSettings settings = campaign.search();
     requestedShare = settings.raceShare();
     hasDefaultShare =
@@ -58,25 +78,49 @@ final class RacePolicy {
             && settings.clientCommand().isEmpty();
   }
 
-  boolean canPreempt(boolean hasSandbox) {
-    return hasSandbox || isAlwaysSandboxed;
+  /** Returns the share of the time that preemption runs should get. */
+  private double choosePreemptionShare(boolean hasSandbox) {
+    if (!hasSandbox && !isAlwaysSandboxed) {
+      return 0;
+    } else if (requestedShare != null) {
+      return isAlwaysSandboxed ? requestedShare : requestedShare - requestedShare / NATIVE_PERIOD;
+    } else if (!hasDefaultShare || isTargetSerial) {
+      return hasDefaultShare ? SERIAL_TARGET_SHARE : 0;
+    } else if (hasKnownRace
+        || (hasOneNode && timeShare.getPreemptionSeconds() < INITIAL_PREEMPTION_SECONDS)) {
+      return hasFaults ? RAISED_SHARE_WITH_FAULTS : RAISED_SHARE;
+    }
+    return hasFaults ? PREEMPTION_SHARE_WITH_FAULTS : PREEMPTION_SHARE;
+  }
+
+  void recordKnownRace() {
+    hasKnownRace = true;
   }
 
   /** Spaces the racing runs evenly, so that a short campaign gets its share too. */
   RaceMode chooseMode(long seed, boolean hasSandbox) {
-    boolean canPreempt = canPreempt(hasSandbox);
+    double preemptionShare = choosePreemptionShare(hasSandbox);
+    boolean canPreempt = hasSandbox || isAlwaysSandboxed;
     // A lone run has no position in a campaign.
-    long index = isFarm ? runCount++ : Math.floorMod(seed, Integer.MAX_VALUE);
+    long loneIndex = Math.floorMod(seed, Integer.MAX_VALUE);
+    if (preemptionShare > 0
+        && (isFarm
+            ? timeShare.isPreemptionDue(preemptionShare)
+            : isSelected(loneIndex, preemptionShare))) {
+      return hasOneNode && (isFarm ? ++preemptionRunCount : loneIndex) % ROUNDS_PERIOD != 0
+          ? RaceMode.SCENARIOS
+          : RaceMode.PREEMPTIONS;
+    }
+    long index = isFarm ? runCount++ : loneIndex;
     double defaultShare =
-        isTargetSerial ? SERIAL_TARGET_SHARE : canPreempt ? SANDBOX_SHARE : DEFAULT_SHARE;
-    double share = Objects.requireNonNullElse(requestedShare, hasDefaultShare ? defaultShare : 0);
-    if (isSelected(index, share) && canPreempt) {
-      long count = countSelected(index, share);
-      if (isAlwaysSandboxed || count % NATIVE_PERIOD != 3) {
-        return RaceMode.PREEMPTIONS;
-      }
-      return count / NATIVE_PERIOD % 2 == 0 ? RaceMode.STRESS : RaceMode.MULTICORE;
-    } else if (isSelected(index, share)) {
+        isTargetSerial ? SERIAL_TARGET_SHARE : canPreempt ? NATIVE_SHARE : DEFAULT_SHARE;
+    double share =
+        requestedShare != null
+            ? (requestedShare - preemptionShare) / (1 - preemptionShare)
+            : hasDefaultShare ? defaultShare : 0;
+    if (isSelected(index, share) && canPreempt && !isAlwaysSandboxed) {
+      return countSelected(index, share) % 2 == 1 ? RaceMode.STRESS : RaceMode.MULTICORE;
+    } else if (isSelected(index, share) && !canPreempt) {
       return isSerialOnOneCore || countSelected(index, share) % MULTICORE_PERIOD == 3
           ? RaceMode.MULTICORE
           : RaceMode.STATEMENTS;
@@ -87,7 +131,7 @@ final class RacePolicy {
         && index % STRESS_PERIOD == STRESS_PHASE) {
       return RaceMode.STRESS;
     }
-    return share > 0 && isSelected(index + 1, DISCONNECT_SHARE)
+    return share + preemptionShare > 0 && isSelected(index + 1, DISCONNECT_SHARE)
         ? RaceMode.DISCONNECTS
         : RaceMode.NONE;
   }
@@ -101,7 +145,7 @@ final class RacePolicy {
   }
 
   void acceptFeedback(RaceMode mode, RunFeedback feedback) {
-    if (mode == RaceMode.MULTICORE || mode == RaceMode.PREEMPTIONS) {
+    if (mode == RaceMode.MULTICORE || mode.needsSandbox()) {
       isTargetSerial = feedback.isTargetSerial();
     } else {
       isSerialOnOneCore = feedback.isTargetSerial();

@@ -67,7 +67,10 @@ final class RaceRunner {
   private final Set<String> serialSignatures = new HashSet<>();
   private long fastestRepetitionNanos = Long.MAX_VALUE;
   private final long runStartNanos = TimeSource.SYSTEM.getNanos();
-  private long progressNanos = runStartNanos;
+
+  /** The first report is due at once, since the run may have been ended during its start. */
+  private long progressNanos = runStartNanos - PROGRESS_INTERVAL.toNanos();
+
   private boolean isEnded;
   private int sightingCount;
   private final Set<ConsistencyModel> violatedModels = EnumSet.noneOf(ConsistencyModel.class);

@@ -29,6 +29,7 @@ import isofarm.search.plan.PlanLimits;
 import isofarm.search.plan.PlanListener;
 import isofarm.search.plan.RoundPlan;
 import isofarm.search.preempt.PreemptionSource;
+import isofarm.search.preempt.ScenarioSource;
 import isofarm.search.preempt.TriedLocations;
 import isofarm.search.proxy.ProxySource;
 import isofarm.search.strategy.StrategyName;
@@ -75,6 +76,7 @@ final class RunGenerator implements PlanListener {
   private final @Nullable FaultSource faults;
   private final RunTally tally;
   private final @Nullable PreemptionSource preemptions;
+  private final @Nullable ScenarioSource scenarios;
   private Supplier<List<Step>> history = List::of;
   private LongConsumer sleeper = millis -> {};
   private @Nullable ExactSource exactSource;
@@ -107,6 +109,19 @@ final class RunGenerator implements PlanListener {
                 ? RaceMode.STATEMENTS
                 : preempts ? RaceMode.NONE : parameters.races(),
             parameters.spanLimit());
+    List<Integer> triedFilter =
+        parameters.weights().getOrDefault(TriedLocations.WEIGHTS_KEY, List.of());
+    if (parameters.races() == RaceMode.SCENARIOS) {
+      scenarios =
+          new ScenarioSource(workload, sampler, campaign.target(), limits, this, seed, triedFilter);
+      tally = new RunTally(LimitGuard.guardSource(scenarios, campaign.target().limits()), coverage);
+      dispatcher = null;
+      lookahead = null;
+      faults = null;
+      preemptions = null;
+      return;
+    }
+    scenarios = null;
     Plan plan =
         strategy.usesRounds()
             ? new RoundPlan(
@@ -156,14 +171,7 @@ final class RunGenerator implements PlanListener {
     if (parameters.races() == RaceMode.STRESS) {
       tally.setFreeRunning();
     }
-    preemptions =
-        preempts
-            ? new PreemptionSource(
-                tally,
-                dispatcher,
-                seed,
-                parameters.weights().getOrDefault(TriedLocations.WEIGHTS_KEY, List.of()))
-            : null;
+    preemptions = preempts ? new PreemptionSource(tally, dispatcher, seed, triedFilter) : null;
   }
 
   /** Creates a run whose statements come from external clients. */
@@ -172,6 +180,7 @@ final class RunGenerator implements PlanListener {
     lookahead = null;
     faults = null;
     tally = new RunTally(proxy, coverage);
+    scenarios = null;
     preemptions = null;
   }
 
@@ -222,11 +231,19 @@ final class RunGenerator implements PlanListener {
   }
 
   boolean hasSlowSteps() {
-    return preemptions != null || hasOutages();
+    return preemptions != null || scenarios != null || hasOutages();
   }
 
   boolean hasOutages() {
     return faults != null && faults.hasOutages();
+  }
+
+  /** Asks the source to end soon. Returns false if the run can end at any step instead. */
+  boolean requestStop() {
+    if (scenarios != null) {
+      scenarios.stopScenarios();
+    }
+    return scenarios != null;
   }
 
   /** Continues the run with the statements of {@code newSource}, and without preemptions. */
@@ -243,7 +260,8 @@ final class RunGenerator implements PlanListener {
 
   /** Returns the source to execute instead of {@link #getSource} on a sandbox with {@code seed}. */
   ExactSource createExactSource(Action.Seed seed) {
-    exactSource = new ExactSource(preemptions == null ? tally : preemptions, seed);
+    StatementSource source = preemptions == null ? tally : preemptions;
+    exactSource = new ExactSource(source, scenarios == null ? source : scenarios, seed);
     return exactSource;
   }
 
@@ -272,9 +290,13 @@ final class RunGenerator implements PlanListener {
         (int) statistics.operationCount(),
         dispatcher == null ? 0 : dispatcher.getSpanLimit(),
         coverage.encodePatterns(),
-        preemptions != null && preemptions.isTargetSerial(),
+        scenarios != null
+            ? scenarios.isTargetSerial()
+            : preemptions != null && preemptions.isTargetSerial(),
         faults == null ? null : faults.getTimeouts(),
-        preemptions == null ? List.of() : preemptions.encodeCounts());
+        scenarios != null
+            ? scenarios.encodeCounts()
+            : preemptions == null ? List.of() : preemptions.encodeCounts());
   }
 
   /** A PostgreSQL connection is a process, which costs as much as 150 statements. */
@@ -292,7 +314,7 @@ final class RunGenerator implements PlanListener {
       weights.put(Parameter.LENGTH.toString(), List.of(1, 0, 0, 0));
       weights.put(Parameter.VALUE_SIZE.toString(), List.of(1, 0, 0, 0, 0, 0, 0));
       weights.put(Parameter.BLIND_WRITES.toString(), List.of(3, 1, 0));
-    } else if (parameters.races() == RaceMode.PREEMPTIONS) {
+    } else if (parameters.races().needsSandbox()) {
       // A preemption replaces a pause point, and would pass for a lock wait that can be cancelled.
       weights.put(Parameter.YIELDS.toString(), List.of(1, 0, 0));
       weights.put(Parameter.WAITER_DISCONNECT.toString(), List.of(1, 0));

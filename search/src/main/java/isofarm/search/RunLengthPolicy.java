@@ -23,7 +23,7 @@ final class RunLengthPolicy {
   private static final double MINIMUM_RUN_SECONDS = 10;
 
   /** A race can depend on the state of background work, so a short history helps its reduction. */
-  private static final double MINIMUM_PREEMPTION_SECONDS = 2;
+  private static final double MINIMUM_PREEMPTION_SECONDS = 3;
 
   private static final int FIRST_PREEMPTION_OPERATION_COUNT = 1_200;
 
@@ -84,11 +84,6 @@ final class RunLengthPolicy {
     operationCount = DECAY * operationCount + feedback.operationCount();
   }
 
-  /** Returns the time of the latest runs, with their starts; 0 before the first. */
-  double computeMeanSeconds() {
-    return runCount == 0 ? 0 : (startSeconds + runSeconds) / runWeight;
-  }
-
   Duration estimateTime(RunLength length) {
     double seconds =
         runCount == 0 ? FIRST_RUN_SECONDS : length.operationCount() * runSeconds / operationCount;
@@ -144,9 +139,13 @@ final class RunLengthPolicy {
       // Varied lengths keep the workers from restarting their instances in step.
       seconds *= 0.5 + random.drawFraction();
     }
-    double count = Math.min(seconds * operationCount / runSeconds, limit);
+    // The speed of preemption runs differs tenfold with their settings, so time ends most of them.
+    int countFactor = hasPreemptions ? TIME_LIMIT_FACTOR : 1;
+    double count = Math.min(countFactor * seconds * operationCount / runSeconds, limit);
     return new RunLength(
         (int) Math.max(MINIMUM_OPERATION_COUNT, Math.min(count, MAXIMUM_OPERATION_COUNT)),
-        Duration.ofSeconds((long) (TIME_LIMIT_FACTOR * seconds)));
+        hasPreemptions
+            ? Duration.ofMillis((long) (1e3 * seconds))
+            : Duration.ofSeconds((long) (TIME_LIMIT_FACTOR * seconds)));
   }
 }

@@ -33,7 +33,6 @@ public final class SearchGuide {
   /** The other runs keep the default weights, so that no setting is ever excluded. */
   private static final int AVOIDING_PERCENT = 80;
 
-  private static final int MAX_PREEMPTION_RUN_COUNT = 12;
   private static final int STRESS_OPERATION_COUNT = 40_000;
   private static final Duration STRESS_TIME_LIMIT = Duration.ofSeconds(5);
 
@@ -43,16 +42,14 @@ public final class SearchGuide {
   /** The modes differ in speed and in start time. */
   private final Map<RunMode, RunLengthPolicy> lengthPolicies = new EnumMap<>(RunMode.class);
 
-  private final RunLengthPolicy preemptionLengthPolicy;
+  private final Map<RaceMode, RunLengthPolicy> preemptionLengthPolicies =
+      new EnumMap<>(RaceMode.class);
   private final ModePolicy modePolicy;
   private final RacePolicy racePolicy;
   private final TriedLocations triedLocations = new TriedLocations();
 
   private final BitSet patterns = new BitSet();
   private int spanLimit;
-
-  /** The preemption runs that still belong to the latest choice of that mode. */
-  private int remainingPreemptionRunCount;
 
   /** The measurements of the runs that started before the first one arrived, by failover time. */
   private final List<TargetTimeouts> measuredTimeouts = new ArrayList<>();
@@ -71,7 +68,9 @@ public final class SearchGuide {
     racePolicy = new RacePolicy(campaign, allowsDefaultRaces);
     settings = campaign.search();
     duration = campaign.duration();
-    preemptionLengthPolicy = new RunLengthPolicy(campaign, true);
+    for (RaceMode races : List.of(RaceMode.PREEMPTIONS, RaceMode.SCENARIOS)) {
+      preemptionLengthPolicies.put(races, new RunLengthPolicy(campaign, true));
+    }
     modePolicy = new ModePolicy(campaign, allowsDefaultRaces);
     for (RunMode mode : RunMode.values()) {
       lengthPolicies.put(mode, new RunLengthPolicy(campaign));
@@ -102,7 +101,7 @@ public final class SearchGuide {
     StrategyName strategy = StrategyName.parseName(settings.strategy());
     int sessionCount =
         random.drawInteger(settings.sessions().minimum(), settings.sessions().maximum());
-    RaceMode races = chooseRaceMode(seed, hasSandbox);
+    RaceMode races = racePolicy.chooseMode(seed, hasSandbox);
     RunMode mode = modePolicy.chooseMode(races, hasSandbox);
     RunLengthPolicy lengthPolicy = getLengthPolicy(races, mode);
     boolean avoidsKnownBugs = random.drawChance(AVOIDING_PERCENT);
@@ -121,50 +120,44 @@ public final class SearchGuide {
               STRESS_TIME_LIMIT);
     }
     int sleepMillis =
-        races.racesStatements() || races == RaceMode.PREEMPTIONS || races == RaceMode.STRESS
+        races.racesStatements() || races.needsSandbox() || races == RaceMode.STRESS
             ? 0
             : SleepPolicy.drawSleepMillis(lengthPolicy.estimateTime(length), duration, random);
-    return new RunParameters(
-        RunParameters.FORMAT,
-        strategy.toString(),
-        sessionCount,
-        length.operationCount(),
-        length.timeLimit().plusMillis(sleepMillis),
-        races,
-        spanLimit,
-        addRaceWeights(
-            avoidsKnownBugs ? BugAvoidance.chooseWeights(knownGroups, random) : Map.of(),
+    RunParameters parameters =
+        new RunParameters(
+            RunParameters.FORMAT,
+            strategy.toString(),
+            sessionCount,
+            length.operationCount(),
+            length.timeLimit().plusMillis(sleepMillis),
             races,
-            seed),
-        sleepMillis,
-        measuredTimeouts.isEmpty() ? null : measuredTimeouts.get(measuredTimeouts.size() / 2),
-        mode);
+            spanLimit,
+            addRaceWeights(
+                avoidsKnownBugs ? BugAvoidance.chooseWeights(knownGroups, random) : Map.of(),
+                races,
+                seed),
+            sleepMillis,
+            measuredTimeouts.isEmpty() ? null : measuredTimeouts.get(measuredTimeouts.size() / 2),
+            mode);
+    if (hasSandbox || mode == RunMode.SANDBOX) {
+      racePolicy.timeShare.startRun(parameters);
+    }
+    return parameters;
   }
 
-  /** Preemption runs are short, so several of them take the turn of one other run. */
-  private RaceMode chooseRaceMode(long seed, boolean hasSandbox) {
-    if (remainingPreemptionRunCount > 0 && racePolicy.canPreempt(hasSandbox)) {
-      remainingPreemptionRunCount--;
-      return RaceMode.PREEMPTIONS;
-    }
-    RaceMode races = racePolicy.chooseMode(seed, hasSandbox);
-    double ownSeconds = preemptionLengthPolicy.computeMeanSeconds();
-    if (races == RaceMode.PREEMPTIONS && ownSeconds > 0) {
-      double otherSeconds =
-          lengthPolicies.values().stream()
-              .mapToDouble(RunLengthPolicy::computeMeanSeconds)
-              .max()
-              .orElseThrow();
-      remainingPreemptionRunCount =
-          (int) Math.min(MAX_PREEMPTION_RUN_COUNT, Math.round(otherSeconds / ownSeconds)) - 1;
-    }
-    return races;
+  /** Sets the time of the calls that follow, from any monotonic clock. */
+  public void advanceClock(long nanos) {
+    racePolicy.timeShare.advanceClock(nanos);
+  }
+
+  /** Reports that a sighting has been reduced to a case that needs a preemption. */
+  public void recordKnownRace() {
+    racePolicy.recordKnownRace();
   }
 
   private Map<String, List<Integer>> addRaceWeights(
       Map<String, List<Integer>> weights, RaceMode races, long seed) {
-    List<Integer> filter =
-        races == RaceMode.PREEMPTIONS ? triedLocations.createFilter(seed) : List.of();
+    List<Integer> filter = races.needsSandbox() ? triedLocations.createFilter(seed) : List.of();
     if (filter.isEmpty()) {
       return weights;
     }
@@ -174,12 +167,12 @@ public final class SearchGuide {
   }
 
   private RunLengthPolicy getLengthPolicy(RaceMode races, RunMode mode) {
-    return races == RaceMode.PREEMPTIONS
-        ? preemptionLengthPolicy
-        : Objects.requireNonNull(lengthPolicies.get(mode));
+    return Objects.requireNonNull(
+        races.needsSandbox() ? preemptionLengthPolicies.get(races) : lengthPolicies.get(mode));
   }
 
   public void acceptFeedback(RunParameters parameters, RunFeedback feedback) {
+    racePolicy.timeShare.finishRun(parameters);
     if (parameters.races().racesStatements()) {
       racePolicy.acceptFeedback(parameters.races(), feedback);
       return;
@@ -187,7 +180,7 @@ public final class SearchGuide {
       return; // Its speed says nothing about other runs.
     }
     getLengthPolicy(parameters.races(), parameters.mode()).acceptFeedback(feedback);
-    if (parameters.races() == RaceMode.PREEMPTIONS) {
+    if (parameters.races().needsSandbox()) {
       racePolicy.acceptFeedback(parameters.races(), feedback);
       triedLocations.addCounts(feedback.preemptionCounts());
     }

@@ -252,10 +252,11 @@ public final class SeedRunner {
       if (!listener.acceptProgress(generator.summarizeCounts())
           || Duration.ofNanos(TimeSource.SYSTEM.getNanos() - startNanos).compareTo(timeLimit)
               >= 0) {
-        if (proxy == null) {
+        if (proxy != null) {
+          proxy.stopClients();
+        } else if (!generator.requestStop()) {
           return;
         }
-        proxy.stopClients();
       }
     }
   }
@@ -360,9 +361,10 @@ public final class SeedRunner {
         .keySet()
         .forEach(failure -> violatedModels.addAll(HistorySurvey.listViolatedModels(failure)));
     Transactions transactions = Transactions.splitSteps(steps);
-    Fingerprinter fingerprinter = new Fingerprinter(steps, transactions, generator.getRounds());
+    List<Step> described = describePreemptions(steps);
+    Fingerprinter fingerprinter = new Fingerprinter(described, transactions, generator.getRounds());
     listener.acceptSightings(
-        describePreemptions(steps),
+        described,
         failures.keySet().stream()
             .map(
                 failure ->

@@ -40,11 +40,54 @@ class RacePolicyTest {
             .mapToObj(seed -> guide.chooseParameters(seed, List.of(), true).races())
             .toList();
 
-    assertThat(modes.get(1)).isEqualTo(RaceMode.PREEMPTIONS);
+    assertThat(modes.subList(0, 2)).containsExactly(RaceMode.NONE, RaceMode.SCENARIOS);
     assertThat(modes).doesNotContain(RaceMode.STATEMENTS);
-    assertThat(modes).filteredOn(RaceMode.PREEMPTIONS::equals).hasSize(300);
-    assertThat(modes).filteredOn(RaceMode.MULTICORE::equals).hasSize(30);
-    assertThat(modes).filteredOn(RaceMode.STRESS::equals).hasSize(30);
+    assertThat(modes).filteredOn(RaceMode::needsSandbox).hasSize(700);
+    assertThat(modes).filteredOn(RaceMode.PREEMPTIONS::equals).hasSize(43);
+    assertThat(modes).filteredOn(RaceMode.MULTICORE::equals).hasSize(12);
+    assertThat(modes).filteredOn(RaceMode.STRESS::equals).hasSize(12);
+  }
+
+  @Test
+  void preemptionsKeepTheirShareOfTheTimeBesideRunsWithLongTriage() {
+    assertThat(measurePreemptionShare(SearchGuide.forFarm(DEFAULTS))).isBetween(0.28, 0.33);
+  }
+
+  @Test
+  void knownRaceRaisesTheShareOfPreemptions() {
+    SearchGuide guide = SearchGuide.forFarm(DEFAULTS);
+    guide.recordKnownRace();
+
+    assertThat(measurePreemptionShare(guide)).isBetween(0.67, 0.73);
+  }
+
+  @Test
+  void runsThatNeverEndStopCounting() {
+    SearchGuide guide = SearchGuide.forFarm(DEFAULTS);
+    IntStream.range(0, 100).forEach(seed -> guide.chooseParameters(-seed, List.of(), true));
+
+    assertThat(measurePreemptionShare(guide)).isBetween(0.25, 0.35);
+  }
+
+  /** Four slots for an hour, on which a preemption run takes 3 s and any other 50 s. */
+  private static double measurePreemptionShare(SearchGuide guide) {
+    RunParameters[] runs = new RunParameters[4];
+    int[] endSeconds = new int[runs.length];
+    int preemptionSeconds = 0;
+    for (int second = 0; second < 3_600; second++) {
+      guide.advanceClock(Duration.ofSeconds(second).toNanos());
+      for (int slot = 0; slot < runs.length; slot++) {
+        if (endSeconds[slot] == second) {
+          if (runs[slot] != null) {
+            guide.acceptFeedback(runs[slot], RunFeedback.EMPTY);
+          }
+          runs[slot] = guide.chooseParameters(second * runs.length + slot, List.of(), true);
+          endSeconds[slot] = second + (runs[slot].races().needsSandbox() ? 3 : 50);
+        }
+        preemptionSeconds += runs[slot].races().needsSandbox() ? 1 : 0;
+      }
+    }
+    return preemptionSeconds / (3_600.0 * runs.length);
   }
 
   @Test

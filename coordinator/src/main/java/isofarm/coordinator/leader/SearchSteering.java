@@ -1,6 +1,7 @@
 package isofarm.coordinator.leader;
 
 import isofarm.api.work.Task;
+import isofarm.base.TimeSource;
 import isofarm.config.Campaign;
 import isofarm.coordinator.state.StateView;
 import isofarm.history.finding.Fingerprint;
@@ -46,6 +47,7 @@ public final class SearchSteering {
   synchronized RunParameters chooseParameters(String campaignId, boolean hasSandbox) {
     Steering steering = campaigns.computeIfAbsent(campaignId, this::createSteering);
 
+    steering.guide.advanceClock(TimeSource.SYSTEM.getNanos());
     return steering.guide.chooseParameters(
         steering.nextSeed++, steering.fatalGroups.values(), hasSandbox);
   }
@@ -58,6 +60,16 @@ public final class SearchSteering {
     if (TargetFailure.FATAL_NAMES.stream()
         .anyMatch(name -> fingerprint.key().startsWith(name + ":"))) {
       addFatalSighting(campaignId, fingerprint);
+    }
+    if (fingerprint.features().contains(Fingerprint.NEEDS_PREEMPTION)) {
+      recordKnownRace(campaignId);
+    }
+  }
+
+  private synchronized void recordKnownRace(String campaignId) {
+    Steering steering = campaigns.get(campaignId);
+    if (steering != null) {
+      steering.guide.recordKnownRace();
     }
   }
 
@@ -75,6 +87,7 @@ public final class SearchSteering {
   synchronized void acceptFeedback(Task.Fuzz task, RunFeedback feedback) {
     Steering steering = campaigns.get(task.campaignId());
     if (steering != null) {
+      steering.guide.advanceClock(TimeSource.SYSTEM.getNanos());
       steering.guide.acceptFeedback(task.parameters(), feedback);
     }
   }

@@ -1,6 +1,7 @@
 package isofarm.history.finding;
 
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * What is known about a sighting without a replay. It orders work and never excludes it.
@@ -16,6 +17,14 @@ public record Fingerprint(String key, List<String> features, int stepCount) {
 
   /** The feature of a retest's reproduction that has every reply of the retested schedule. */
   public static final String SAME_REPLIES = "same-replies";
+
+  /** The feature of a sighting whose reduced schedule has a preemption. */
+  public static final String NEEDS_PREEMPTION = "needs-preemption";
+
+  public Fingerprint withFeature(String feature) {
+    return new Fingerprint(
+        key, Stream.concat(features.stream(), Stream.of(feature)).sorted().toList(), stepCount);
+  }
 
   public Fingerprint(String key, List<String> features) {
     this(key, features, 0);

@@ -18,7 +18,10 @@ public enum RaceMode {
   STRESS,
 
   /** An otherwise ordinary run in the sandbox, whose threads are suspended at chosen locations. */
-  PREEMPTIONS;
+  PREEMPTIONS,
+
+  /** Such preemptions in short scenarios on new keys, which need a target with one node. */
+  SCENARIOS;
 
   private static final int MULTICORE_CORE_COUNT = 2;
 
@@ -28,7 +31,7 @@ public enum RaceMode {
 
   /** Returns whether only a sandboxed run can have this mode. */
   public boolean needsSandbox() {
-    return this == PREEMPTIONS;
+    return this == PREEMPTIONS || this == SCENARIOS;
   }
 
   /** Returns the number of cores that a run in this mode occupies. */

@@ -19,6 +19,13 @@ public final class VolumeFiller {
     return new Request(Verb.PUT, KEY_PREFIX + number % KEY_COUNT, VALUE);
   }
 
+  /** Returns whether {@code step} is the write of a filler, a task or a sleep. */
+  public static boolean startsBackgroundWork(Step step) {
+    return step.hasVerb(Verb.MAINTAIN)
+        || step.action() instanceof Action.Sleep
+        || (step.isRequest() && isFiller(step.request()));
+  }
+
   public static boolean isFiller(Request request) {
     return request.verb() == Verb.PUT && request.second().equals(VALUE);
   }

@@ -6,13 +6,13 @@ import isofarm.search.swarm.SeededRandom;
 import java.util.List;
 
 /** A kill that also drops or tears some unsynced changes, which only the sandbox can choose. */
-record PowerLossFault(FaultKind kills) implements FaultKind {
+public record PowerLossFault(FaultKind kills) implements FaultKind {
   /** The other losses drop every change whole. */
   private static final int PARTIAL_PERCENT = 80;
 
   private static final int MAX_LOSS_SEED = 99_999;
 
-  static DiskLoss drawLoss(SeededRandom random) {
+  public static DiskLoss drawLoss(SeededRandom random) {
     return random.drawChance(PARTIAL_PERCENT)
         ? new DiskLoss(random.drawInteger(1, MAX_LOSS_SEED), List.of())
         : DiskLoss.ALL;

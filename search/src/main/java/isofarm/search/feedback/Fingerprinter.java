@@ -7,10 +7,12 @@ import isofarm.history.proof.Failure;
 import isofarm.history.proof.Observation;
 import isofarm.history.proof.Proof;
 import isofarm.history.proof.TargetFailure;
+import isofarm.history.step.PreemptionSteps;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
 import isofarm.history.step.Statement;
 import isofarm.history.step.Step;
+import isofarm.history.step.Suspension;
 import isofarm.history.step.Transaction;
 import isofarm.history.step.Transactions;
 import isofarm.history.step.Verb;
@@ -20,6 +22,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Describes a sighting by features from a bounded set. A count gives one feature for each threshold
@@ -38,6 +41,9 @@ public final class Fingerprinter {
 
   /** Every key and value has about this many bytes, so lower thresholds say nothing. */
   private static final int FIRST_BYTE_THRESHOLD = 16;
+
+  /** Among more preemptions, most are incidental. */
+  private static final int PREEMPTION_LIMIT = 3;
 
   /** An operation and its transaction. */
   private record Access(Transaction transaction, Statement statement) {
@@ -61,6 +67,8 @@ public final class Fingerprinter {
   /** The transactions of the proof, and concurrent ones that access its keys. */
   private final Set<Long> involvedIds = new HashSet<>();
 
+  private @Nullable List<Suspension> suspensions;
+
   public Fingerprinter(List<Step> steps, Transactions transactions, RoundLog rounds) {
     this.steps = steps;
     this.rounds = rounds;
@@ -82,6 +90,7 @@ public final class Fingerprinter {
       features.addAll(rounds.listFeatures(steps.size() - 1));
     } else {
       addProof(failure.proof());
+      addPreemptions(failure.proof());
     }
     int stepCount =
         TargetFailure.FATAL_NAMES.contains(failure.anomaly())
@@ -113,6 +122,28 @@ public final class Fingerprinter {
     for (long id : coreIds) {
       addTransaction(transactions.getTransaction(id));
       addWindow(transactions.getTransaction(id), coreIds, keys);
+    }
+  }
+
+  /** The sightings of one race share the calls around its window, whatever their proofs. */
+  private void addPreemptions(Proof proof) {
+    List<Transaction> core =
+        proof.listCoreTransactions().stream().map(transactions::getTransaction).toList();
+    int startIndex = core.stream().mapToInt(Transaction::id).min().orElseThrow();
+    int endIndex = core.stream().mapToInt(Transaction::endIndex).max().orElseThrow();
+    if (suspensions == null) {
+      suspensions = Suspension.listSuspensions(steps);
+    }
+    List<Suspension> overlapping =
+        suspensions.stream()
+            .filter(each -> each.index() <= endIndex && each.endIndex() >= startIndex)
+            .limit(PREEMPTION_LIMIT + 1)
+            .toList();
+    if (overlapping.size() <= PREEMPTION_LIMIT) {
+      overlapping.stream()
+          .flatMap(each -> each.preempt().stack().stream())
+          .filter(frame -> !frame.isLibrary())
+          .forEach(frame -> features.add("suspended:" + PreemptionSteps.nameFrame(frame)));
     }
   }
 

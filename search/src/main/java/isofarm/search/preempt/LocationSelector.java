@@ -1,78 +1,142 @@
 package isofarm.search.preempt;
 
+import isofarm.history.step.Action;
 import isofarm.sandbox.preempt.Hit;
+import isofarm.sandbox.preempt.SiteKind;
 import isofarm.search.swarm.SeededRandom;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
- * Chooses the hits at which threads are suspended, without a profiling pass. The probability falls
- * with the preemptions that a location has had, so a rare location gets about as many as a frequent
- * one. A step has one preemption, so most steps must have none for their later code to be reached.
+ * Chooses the hits at which threads are suspended, without a profiling pass. Each point has a
+ * weight that falls with its preemptions. Its probability is its share of the total weight of the
+ * latest <em>attempt</em> that passed it without a preemption. An attempt is a series of steps,
+ * such as a transaction. So its late points get as many preemptions as its early ones, and a rare
+ * point gets about as many as a frequent one.
  */
 final class LocationSelector {
   /** The kinds of step, each of which reaches its own locations. */
   enum StepKind {
-    STATEMENT(0.3),
-    RESUMPTION(0.35),
-
+    STATEMENT,
+    RESUMPTION,
     /** A commit of a filler, which can start background work. */
-    FILLER(0.3),
-    SLEEP(0.45),
-
+    FILLER,
+    SLEEP,
     /** A sleep whose first seconds are skipped, so that only rare timers have first hits. */
-    LONG_SLEEP(0.5);
+    LONG_SLEEP;
 
-    /** The share of the armed steps that should suspend a thread. */
-    final double targetRate;
-
-    StepKind(double targetRate) {
-      this.targetRate = targetRate;
+    /** Returns the kind of a sleep or a resumption. */
+    static StepKind forAction(Action action) {
+      if (action instanceof Action.Sleep sleep) {
+        return SleepBudget.isLong(sleep.millis()) ? LONG_SLEEP : SLEEP;
+      }
+      return RESUMPTION;
     }
   }
 
-  /** The later hits of one location in a step, as in a loop, share their count. */
+  /** The later hits of one location in a step, as in a loop, are one point. */
   private static final int HIT_CLASS_COUNT = 3;
 
   /** The preemptions with which a location that earlier runs have tried most starts. */
   private static final int TRIED_COUNT = 6;
 
+  /** The runs that use plain accesses too, which cost up to ten times as many stops. */
+  private static final int PLAIN_ACCESS_PERCENT = 30;
+
+  private static final int SERIAL_TARGET_STEP_COUNT = 1_000;
   private static final int SKIPPED_MILLIS = 3_000;
-  private static final double SCALE_STEP = 0.15;
-  private static final double MIN_SCALE = 0.01;
-  private static final double MAX_SCALE = 1e6;
+  private static final double MAX_PROBABILITY = 0.7;
+
+  /** The range of a run's probability for a new point. Some are reached once by each process. */
+  private static final int MIN_FIRST_PERMILLE = 10;
+
+  private static final int MAX_FIRST_PERMILLE = 60;
 
   /** The locations of one critical section differ only for code that ignores its lock. */
-  private static final double LOCKED_COST = 3;
+  private static final double LOCKED_COST = 4;
 
-  /** Background work is rare, so each of its locations gets more preemptions when it runs. */
-  private static final double BACKGROUND_COST = 0.3;
+  /** These points differ from the next atomic instruction only if a plain access races. */
+  private static final double PLAIN_ACCESS_COST = 3;
+
+  /** Leaves most fillers to the background work that follows them. */
+  private static final double FILLER_CLIENT_FACTOR = 0.2;
+
+  /** The weight of the latest attempt in the mean of a kind's total weights. */
+  private static final double MEAN_GAIN = 0.2;
+
+  /** One location and one class of its hit counts. */
+  private static final class Point {
+    final int initialCount;
+    int preemptionCount;
+    boolean isNew = true;
+    boolean isInStatement;
+
+    /** The kind of the latest step that reached it. */
+    int attemptKind;
+
+    /** By kind of step; 0 before the first attempt without a preemption. */
+    final double[] totalWeights = new double[StepKind.values().length];
+
+    Point(int initialCount) {
+      this.initialCount = initialCount;
+    }
+  }
+
+  private static final class LockState {
+    int count;
+    boolean hasIncreased;
+  }
 
   private final SeededRandom random;
   private final LongSupplier clock;
   private final Predicate<String> isTried;
-  private final Map<String, int[]> countsByLocation = new HashMap<>();
+  private final double rate;
+  private final double firstProbability;
+  private final Map<String, List<Point>> pointsByLocation = new HashMap<>();
   private final Map<Integer, Long> firstThreadsByNode = new HashMap<>();
-  private final double[] scalesByKind = new double[StepKind.values().length];
+  private final double[] meanWeights = new double[StepKind.values().length];
+  private final Map<Long, LockState> locksByThread = new HashMap<>();
+  private final Set<Point> attemptPoints = new HashSet<>();
+  private final double[] attemptWeights = new double[StepKind.values().length];
   private boolean hasSeenSecondThread;
+  private boolean hasFillerWokenThread;
   private long stepSeed;
   private long stepStartMillis;
   private StepKind stepKind = StepKind.STATEMENT;
   private int stepHitCount;
 
-  /**
-   * {@code clock} reads the target time in milliseconds, and {@code isTried} names the locations
-   * that earlier runs have tried most.
-   */
   LocationSelector(SeededRandom random, LongSupplier clock, Predicate<String> isTried) {
+    this(random, clock, isTried, 0.5);
+  }
+
+  /**
+   * @param clock reads the target time in milliseconds
+   * @param isTried names the locations that earlier runs have tried most
+   * @param rate the sum of the probabilities in an attempt that has at least the mean weight
+   */
+  LocationSelector(
+      SeededRandom random, LongSupplier clock, Predicate<String> isTried, double rate) {
     this.isTried = isTried;
     this.clock = clock;
     this.random = random;
-    Arrays.fill(scalesByKind, 1);
+    this.rate = rate;
+    firstProbability = random.drawLogUniform(MIN_FIRST_PERMILLE, MAX_FIRST_PERMILLE) / 1e3;
+  }
+
+  /** Returns the kinds of site that one run uses. */
+  static Set<SiteKind> drawSiteKinds(SeededRandom random) {
+    return random.drawChance(PLAIN_ACCESS_PERCENT)
+        ? EnumSet.allOf(SiteKind.class)
+        : EnumSet.complementOf(EnumSet.of(SiteKind.SHARED_ACCESS));
   }
 
   void startStep(StepKind kind) {
@@ -80,6 +144,7 @@ final class LocationSelector {
     stepKind = kind;
     stepStartMillis = clock.getAsLong();
     stepHitCount = 0;
+    locksByThread.clear();
   }
 
   /**
@@ -93,59 +158,121 @@ final class LocationSelector {
           firstThreadsByNode.computeIfAbsent(hit.node(), unused -> hit.threadId())
               != hit.threadId();
     }
+    boolean isInCriticalSection = recordLockCount(hit);
     if (stepKind == StepKind.LONG_SLEEP
         && (hit.hitCount() > 1 || clock.getAsLong() - stepStartMillis < SKIPPED_MILLIS)) {
       return false;
     }
-    int[] counts = countsByLocation.get(hit.location());
-    double attempt =
-        1
-            + (counts == null ? 0 : counts[findHitClass(hit)])
-            + (isTried.test(hit.location()) ? TRIED_COUNT : 0);
-    double weight =
-        attempt
-            * (hit.lockCount() > 0 ? LOCKED_COST : 1)
-            * (hit.isClientThread() ? 1 : BACKGROUND_COST);
-    double probability =
-        Math.max(
-            Math.min(scalesByKind[stepKind.ordinal()] / (weight * weight), 1 / Math.sqrt(attempt)),
-            (hit.lockCount() > 0 ? 1 / LOCKED_COST : 1) / (attempt * attempt * attempt));
-    long key = ((long) hit.location().hashCode() << Integer.SIZE) + hit.hitCount();
+    hasFillerWokenThread |= stepKind == StepKind.FILLER && !hit.isClientThread();
+    Point point = getPoint(hit);
+    point.isInStatement |= stepKind == StepKind.STATEMENT && hit.isClientThread();
+    if (stepKind == StepKind.FILLER && point.isInStatement) {
+      return false; // No transaction conflicts with a filler.
+    }
+    double cost =
+        (isInCriticalSection ? LOCKED_COST : 1)
+            * (hit.kind() == SiteKind.SHARED_ACCESS || hit.kind() == SiteKind.AFTER_ATOMIC
+                ? PLAIN_ACCESS_COST
+                : 1);
     // The sum over the hits of a loop or of a periodic timer converges, so later code is reached.
-    return new SeededRandom(stepSeed ^ key).drawFraction() * hit.hitCount() * hit.hitCount()
-        < probability;
+    double share = 1 / (cost * hit.hitCount() * hit.hitCount());
+    double charge = 1 + cost * (point.initialCount + point.preemptionCount);
+    double weight = share / (charge * charge);
+    int kind = stepKind.ordinal();
+    attemptWeights[kind] += weight;
+    attemptPoints.add(point);
+    point.attemptKind = kind;
+    double probability = computeProbability(point, weight);
+    if (stepKind == StepKind.FILLER && hit.isClientThread()) {
+      probability *= FILLER_CLIENT_FACTOR;
+    }
+    point.isNew = false;
+    long key = ((long) hit.location().hashCode() << Integer.SIZE) + hit.hitCount();
+    return new SeededRandom(stepSeed ^ key).drawFraction() < probability;
   }
 
-  private static int findHitClass(Hit hit) {
-    return Math.min(hit.hitCount(), HIT_CLASS_COUNT) - 1;
+  /**
+   * Returns whether the thread has taken a lock, and released none since. An outer lock does not
+   * count, because it is often the session's own, or one that only some threads take.
+   */
+  private boolean recordLockCount(Hit hit) {
+    LockState state = locksByThread.computeIfAbsent(hit.threadId(), unused -> new LockState());
+    if (hit.lockCount() != state.count) {
+      state.hasIncreased = hit.lockCount() > state.count;
+      state.count = hit.lockCount();
+    }
+    return state.hasIncreased;
   }
 
+  /** A job whose length is unknown runs to its end once, so that its late points are known too. */
+  private double computeProbability(Point point, double weight) {
+    double meanWeight = meanWeights[stepKind.ordinal()];
+    double totalWeight = point.totalWeights[stepKind.ordinal()];
+    if (totalWeight > 0 || (stepKind == StepKind.STATEMENT && meanWeight > 0)) {
+      return Math.min(MAX_PROBABILITY, rate * weight / Math.max(totalWeight, meanWeight));
+    }
+    return point.isNew ? firstProbability * weight : 0;
+  }
+
+  private Point getPoint(Hit hit) {
+    List<Point> points =
+        pointsByLocation.computeIfAbsent(hit.location(), unused -> new ArrayList<>(1));
+    int hitClass = Math.min(hit.hitCount(), HIT_CLASS_COUNT) - 1;
+    while (points.size() <= hitClass) {
+      points.add(new Point(isTried.test(hit.location()) ? TRIED_COUNT : 0));
+    }
+    return points.get(hitClass);
+  }
+
+  /** Returns the preemptions of each location that has had any. */
   Map<String, Integer> countPreemptions() {
-    return countsByLocation.entrySet().stream()
-        .collect(Collectors.toMap(Map.Entry::getKey, each -> Arrays.stream(each.getValue()).sum()));
+    Map<String, Integer> counts =
+        pointsByLocation.entrySet().stream()
+            .collect(
+                Collectors.toMap(
+                    Map.Entry::getKey,
+                    each -> each.getValue().stream().mapToInt(point -> point.preemptionCount).sum(),
+                    Integer::sum,
+                    HashMap::new));
+    counts.values().removeIf(count -> count == 0);
+    return counts;
+  }
+
+  /** Returns whether a background thread has run during the commit of a filler. */
+  boolean hasFillerWokenThread() {
+    return hasFillerWokenThread;
   }
 
   int getStepHitCount() {
     return stepHitCount;
   }
 
-  boolean hasSeenSecondThread() {
-    return hasSeenSecondThread;
+  /** Returns whether the run has had many steps, and no node has run a second thread in them. */
+  boolean isTargetSerial(int stepCount) {
+    return stepCount >= SERIAL_TARGET_STEP_COUNT && !hasSeenSecondThread;
   }
 
+  /** Ends an attempt that has suspended no thread. */
   void recordMiss() {
-    multiplyScale(1 + SCALE_STEP * stepKind.targetRate);
+    attemptPoints.forEach(
+        point -> point.totalWeights[point.attemptKind] = attemptWeights[point.attemptKind]);
+    for (int kind = 0; kind < meanWeights.length; kind++) {
+      if (attemptWeights[kind] > 0) {
+        meanWeights[kind] +=
+            (meanWeights[kind] == 0 ? 1 : MEAN_GAIN) * (attemptWeights[kind] - meanWeights[kind]);
+      }
+    }
+    clearAttempt();
   }
 
-  /** Returns the number of earlier preemptions at the location of {@code hit}. */
+  /** Ends an attempt, and returns the number of earlier preemptions at the point of {@code hit}. */
   int recordPreemption(Hit hit) {
-    multiplyScale(1 - SCALE_STEP * (1 - stepKind.targetRate));
-    return countsByLocation
-        .computeIfAbsent(hit.location(), unused -> new int[HIT_CLASS_COUNT])[findHitClass(hit)]++;
+    clearAttempt();
+    return getPoint(hit).preemptionCount++;
   }
 
-  private void multiplyScale(double factor) {
-    scalesByKind[stepKind.ordinal()] =
-        Math.min(MAX_SCALE, Math.max(MIN_SCALE, scalesByKind[stepKind.ordinal()] * factor));
+  private void clearAttempt() {
+    attemptPoints.clear();
+    Arrays.fill(attemptWeights, 0);
   }
 }

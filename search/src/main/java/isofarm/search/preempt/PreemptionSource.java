@@ -16,7 +16,6 @@ import isofarm.search.swarm.SeededRandom;
 import isofarm.search.workload.Conflict;
 import isofarm.search.workload.ConflictGenerator.ConflictProgram;
 import java.util.ArrayList;
-import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.LongSupplier;
@@ -25,7 +24,6 @@ import org.jspecify.annotations.Nullable;
 /** Adds preemptions, and sleeps in which timers fire, to the steps of another source. */
 public final class PreemptionSource implements StatementSource {
   private static final int MAX_SUSPENDED_COUNT = 3;
-  private static final int SERIAL_TARGET_STEPS = 1_000;
   private static final int NOT_ARMED = 0;
   private static final int NO_SLEEP = Integer.MAX_VALUE;
 
@@ -41,20 +39,11 @@ public final class PreemptionSource implements StatementSource {
   /** The other stimuli of a suspension run their background work to its end. */
   private static final int NESTED_STIMULUS_PERCENT = 40;
 
-  /** The runs that use plain accesses too, which cost up to ten times as many stops. */
-  private static final int PLAIN_ACCESS_PERCENT = 40;
-
-  private static final Set<SiteKind> SYNCHRONIZATION_KINDS =
-      EnumSet.complementOf(EnumSet.of(SiteKind.SHARED_ACCESS));
-
   /** The most steps of the rounds that run during one suspension, without a conflict's own. */
   private static final int MAX_ROUND_STEPS = 48;
 
   private static final int MAX_BACKGROUND_STEPS = 300;
   private static final int MAX_BLOCKED_COUNT = 4;
-
-  /** Fires every timer of up to a second, whatever its phase. */
-  private static final int INNER_SLEEP_MILLIS = 1_100;
 
   private static final int MAX_DELAY_STEPS = 8;
 
@@ -122,10 +111,7 @@ public final class PreemptionSource implements StatementSource {
             () -> clock.getAsLong(),
             location -> TriedLocations.containsLocation(triedFilter, location, seed));
     sleeps = new SleepBudget(random);
-    kinds =
-        random.drawChance(PLAIN_ACCESS_PERCENT)
-            ? EnumSet.allOf(SiteKind.class)
-            : SYNCHRONIZATION_KINDS;
+    kinds = LocationSelector.drawSiteKinds(random);
     nestsPreemptions = random.drawChance(NESTING_RUN_PERCENT);
     random.shuffleElements(conflicts);
     conflictSalt = random.drawIndex(Integer.MAX_VALUE);
@@ -142,9 +128,8 @@ public final class PreemptionSource implements StatementSource {
     return addedCount;
   }
 
-  /** Returns whether the run has had many steps, and no node has run a second thread in them. */
   public boolean isTargetSerial() {
-    return stepCount >= SERIAL_TARGET_STEPS && !selector.hasSeenSecondThread();
+    return selector.isTargetSerial(stepCount);
   }
 
   /** Resumes the suspended threads with the next steps, and adds no others. */
@@ -192,10 +177,8 @@ public final class PreemptionSource implements StatementSource {
   }
 
   private StepKind classifyStep(Release release) {
-    if (release.action() instanceof Action.Sleep sleep) {
-      return SleepBudget.isLong(sleep.millis()) ? StepKind.LONG_SLEEP : StepKind.SLEEP;
-    } else if (!release.isRequest()) {
-      return StepKind.RESUMPTION;
+    if (!release.isRequest()) {
+      return StepKind.forAction(release.action());
     }
     return release.request().verb() == Verb.COMMIT && release.session() == fillerSession
         ? StepKind.FILLER
@@ -245,10 +228,8 @@ public final class PreemptionSource implements StatementSource {
     Hit hit = armedId == NOT_ARMED ? null : threads.findHit(armedId);
     int id = armedId;
     armedId = NOT_ARMED;
-    if (id != NOT_ARMED && candidate != null && candidate.action() instanceof Action.Sleep sleep) {
-      sleeps.recordSleep(hit == null ? sleep.millis() : 0, selector.getStepHitCount());
-    } else if (id != NOT_ARMED) {
-      sleeps.recordStatement(selector.getStepHitCount());
+    if (id != NOT_ARMED && candidate != null) {
+      sleeps.recordStep(candidate.action(), hit != null, selector.getStepHitCount());
     }
     if (hit != null) {
       suspensions.add(planSuspension(id, hit));
@@ -284,7 +265,7 @@ public final class PreemptionSource implements StatementSource {
       return endSuspension(suspension);
     }
     suspension.sleepStep = NO_SLEEP;
-    return new Action.Sleep(INNER_SLEEP_MILLIS);
+    return new Action.Sleep(Stimuli.SLEEP_MILLIS);
   }
 
   private Action endSuspension(Suspension suspension) {

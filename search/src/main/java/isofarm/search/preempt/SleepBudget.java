@@ -1,5 +1,6 @@
 package isofarm.search.preempt;
 
+import isofarm.history.step.Action;
 import isofarm.search.swarm.SeededRandom;
 
 /**
@@ -8,16 +9,16 @@ import isofarm.search.swarm.SeededRandom;
  */
 final class SleepBudget {
   private static final int STEPS_PER_SLEEP = 20;
-  private static final int MIN_MILLIS = 100;
+  private static final int MIN_MILLIS = 500;
   private static final int MAX_SHORT_MILLIS = 5_000;
   private static final int MAX_MILLIS = 310_000;
-  private static final int LONG_PERCENT = 20;
+  private static final int LONG_PERCENT = 12;
 
   /** The sleeps may have as many hits as the statements, and this many more. */
   private static final int INITIAL_HIT_COUNT = 10_000;
 
   /** Bounds the hits of one long sleep. */
-  private static final int MAX_HIT_COUNT = 10_000;
+  private static final int MAX_HIT_COUNT = 5_000;
 
   private static final int GROWTH_FACTOR = 4;
 
@@ -41,22 +42,30 @@ final class SleepBudget {
       return 0;
     }
     nextStepIndex = stepIndex + random.drawInteger(1, 2 * STEPS_PER_SLEEP);
+    return drawSleepMillis();
+  }
+
+  /** Returns the length of a sleep, or 0 if the run cannot afford one. */
+  int drawSleepMillis() {
+    if (remainingHitCount <= 0) {
+      return 0;
+    }
     return random.drawChance(LONG_PERCENT)
         ? longMillis
         : random.drawLogUniform(MIN_MILLIS, MAX_SHORT_MILLIS);
   }
 
-  void recordStatement(int hitCount) {
-    remainingHitCount += hitCount;
-  }
-
-  /** {@code completedMillis} is 0 if a preemption has ended the sleep. */
-  void recordSleep(int completedMillis, int hitCount) {
+  /** Records the hits of an armed step. {@code isPreempted} if one of them has ended it. */
+  void recordStep(Action action, boolean isPreempted, int hitCount) {
+    if (!(action instanceof Action.Sleep sleep)) {
+      remainingHitCount += hitCount;
+      return;
+    }
     remainingHitCount -= hitCount;
-    if (isLong(completedMillis)) {
+    if (!isPreempted && isLong(sleep.millis())) {
       double factor = Math.min(GROWTH_FACTOR, MAX_HIT_COUNT / (1.0 + hitCount));
       longMillis =
-          Math.min(MAX_MILLIS, Math.max(2 * MAX_SHORT_MILLIS, (int) (factor * completedMillis)));
+          Math.min(MAX_MILLIS, Math.max(2 * MAX_SHORT_MILLIS, (int) (factor * sleep.millis())));
     }
   }
 }

@@ -338,6 +338,9 @@ public final class CauseFormatter {
     List<TriggerCondition> selected = new ArrayList<>(byRank.getOrDefault(Rank.FAULT, List.of()));
     if (byRank.containsKey(Rank.STATE)) {
       selected.add(byRank.get(Rank.STATE).get(0));
+      conditions.stream()
+          .filter(each -> each.feature() == WorkloadFeature.BACKGROUND_WORK)
+          .forEach(selected::add);
     } else if (byRank.containsKey(Rank.EVENT)) {
       selected.addAll(byRank.get(Rank.EVENT));
     } else if (selected.isEmpty()) {

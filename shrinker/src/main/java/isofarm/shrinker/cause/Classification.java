@@ -52,7 +52,13 @@ record Classification(
     }
     if (reduced.schedule().hasPreemption()) {
       // The location names the bug, and an edit of the statements would move that location.
-      Explanation explanation = new Explanation(failure, listReducedConditions(failure));
+      Explanation explanation =
+          new Explanation(
+              failure,
+              Stream.concat(
+                      listReducedConditions(failure).stream(),
+                      PreemptionConditions.streamBackgroundWork(reduced.schedule()))
+                  .toList());
 
       return CauseFormatter.formatCause(
           explanation,

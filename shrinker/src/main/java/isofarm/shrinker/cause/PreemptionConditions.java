@@ -3,6 +3,7 @@ package isofarm.shrinker.cause;
 import isofarm.history.step.Action;
 import isofarm.history.step.PreemptionSteps;
 import isofarm.history.step.Suspension;
+import isofarm.history.step.VolumeFiller;
 import isofarm.shrinker.feature.TriggerCondition;
 import isofarm.shrinker.feature.WorkloadFeature;
 import isofarm.shrinker.schedule.Recording;
@@ -19,12 +20,30 @@ final class PreemptionConditions {
 
   private static final int MAX_PLAIN_FORM_COUNT = 3;
 
+  private static final TriggerCondition BACKGROUND_WORK =
+      new TriggerCondition(WorkloadFeature.BACKGROUND_WORK);
+
   private PreemptionConditions() {}
 
   /** Returns the names that a cause of {@code slice} could have for its preemptions. */
   static Stream<String> streamPossibleNames(Recording slice) {
-    return Suspension.listSuspensions(slice.schedule().getSteps()).stream()
-        .flatMap(suspension -> streamNames(suspension.preempt()));
+    return Stream.concat(
+        Suspension.listSuspensions(slice.schedule().getSteps()).stream()
+            .flatMap(suspension -> streamNames(suspension.preempt())),
+        Stream.of(BACKGROUND_WORK.formatName()).filter(unused -> slice.schedule().hasPreemption()));
+  }
+
+  /**
+   * Returns the condition that sets a statement's race with background work apart from its race
+   * with another statement, if {@code reduced} has it. The two can have one location.
+   */
+  static Stream<TriggerCondition> streamBackgroundWork(Schedule reduced) {
+    return Stream.of(BACKGROUND_WORK)
+        .filter(
+            unused ->
+                !reduced.hasAction(
+                        action -> action instanceof Action.Preempt each && each.background())
+                    && reduced.getSteps().stream().anyMatch(VolumeFiller::startsBackgroundWork));
   }
 
   private static Stream<String> streamNames(Action.Preempt preempt) {
@@ -42,7 +61,15 @@ final class PreemptionConditions {
     return SingleSuspension.listByRelevance(slice, Integer.MAX_VALUE).stream()
         .filter(single -> streamNames(single.kept().preempt()).anyMatch(names::contains))
         .limit(MAX_PLAIN_FORM_COUNT)
-        .map(single -> single.createSchedule(false, 0))
+        .map(
+            single ->
+                single
+                    .createSchedule(false, 0)
+                    .removeSteps(
+                        step ->
+                            !single.kept().preempt().background()
+                                && !names.contains(BACKGROUND_WORK.formatName())
+                                && VolumeFiller.startsBackgroundWork(step)))
         .toList();
   }
 }

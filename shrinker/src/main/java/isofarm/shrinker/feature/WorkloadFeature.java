@@ -106,6 +106,7 @@ public enum WorkloadFeature {
       "elapsed time",
       hasAction(Action.Sleep.class).and(Predicate.not(FaultSites::isOutageWait)),
       OperationEdits::removeStatement),
+  BACKGROUND_WORK(Rank.EVENT, "background work"),
   DISCONNECT(
       Rank.EVENT,
       "a disconnect",

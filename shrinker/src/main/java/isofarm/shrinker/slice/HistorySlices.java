@@ -148,8 +148,6 @@ public final class HistorySlices {
     Supplier<BitSet> narrow = () -> collectOwnSteps(writesInWindow());
     return history.hasPreemption()
         ? List.of(
-            // A bug that needs no preemption has sightings among them too.
-            this::sliceWithWriters,
             () -> extendSleeps(preemptions.addPreemptions(narrow.get(), false)),
             () -> extendSleeps(collectSteps(writesInWindow())),
             () -> sliceWithStimuli(writesInWindow(), 60),

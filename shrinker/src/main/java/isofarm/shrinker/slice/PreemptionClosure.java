@@ -65,10 +65,7 @@ final class PreemptionClosure {
   /** Adds the steps in the given range that start background work: tasks, sleeps and fillers. */
   void addStimuli(BitSet indexes, int firstIndex, int lastIndex) {
     for (int index = firstIndex; index <= Math.min(lastIndex, steps.size() - 1); index++) {
-      Step step = steps.get(index);
-      if (step.hasVerb(Verb.MAINTAIN)
-          || step.action() instanceof Action.Sleep
-          || (step.isRequest() && VolumeFiller.isFiller(step.request()))) {
+      if (VolumeFiller.startsBackgroundWork(steps.get(index))) {
         addUnit(indexes, index);
       }
     }

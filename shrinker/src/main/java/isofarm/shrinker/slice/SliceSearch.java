@@ -179,10 +179,28 @@ public final class SliceSearch {
   }
 
   private Optional<Recording> searchOwnProof(List<ReplayMode> modes) throws InterruptedException {
-    if (finding.schedule().hasFault()) {
+    Optional<Recording> result =
+        finding.schedule().hasPreemption() ? searchScenarioSlices() : Optional.empty();
+    if (result.isPresent()) {
+      return result;
+    } else if (finding.schedule().hasFault()) {
       return searchFaultSlices();
     }
     return finding.schedule().hasPreemption() ? searchPreemptionSlices() : searchPlainSlices(modes);
+  }
+
+  private Optional<Recording> searchScenarioSlices() throws InterruptedException {
+    ScenarioSlices scenario = new ScenarioSlices(finding);
+    // A bug that needs no preemption has sightings among them too.
+    Supplier<Schedule> plain = () -> new HistorySlices(finding).sliceWithWriters();
+    return runStages(
+        List.of(
+            new Stage(ReplayMode.ACCELERATED, Criterion.SAME_KEY, false, List.of(plain)),
+            new Stage(
+                scenario.hasFault() ? ReplayMode.FRESH : ReplayMode.ACCELERATED,
+                Criterion.SAME_KEY,
+                false,
+                scenario.listSlices())));
   }
 
   /**
@@ -202,7 +220,7 @@ public final class SliceSearch {
                     () ->
                         Optional.of(slice.get())
                             .filter(each -> each.countSteps() <= stepLimit)
-                            .orElseGet(slices::sliceWithWriters))
+                            .orElseGet(slices.listPreemptionSlices().get(0)))
             .toList();
     return runStages(
         List.of(

@@ -6,6 +6,7 @@ import isofarm.config.Campaign;
 import isofarm.config.ExecutionMode;
 import isofarm.config.TargetSpec;
 import isofarm.execution.doctor.Preflight;
+import isofarm.history.run.RaceMode;
 import isofarm.search.ModeSelector;
 import isofarm.search.SandboxCheck;
 import isofarm.shrinker.cause.CauseClassifier;
@@ -56,6 +57,7 @@ public final class Build {
   private final CampaignDefinition definition;
   private final Target target;
   private final Triage triage;
+  private final Triage scenarioTriage;
   private final ModeSelector modes;
   private final boolean isStored;
   private final BooleanSupplier changeDetector;
@@ -87,13 +89,14 @@ public final class Build {
     modes = new ModeSelector(target, definition.campaign());
     // Native replays of faults mostly wait, so the worker adds slots, whose restarts would starve
     // publications.
-    triage =
-        new Triage(
-            definition.campaign().target().faults().isEmpty()
-                ? Integer.MAX_VALUE
-                : definition.campaign().target().execution() == ExecutionMode.NATIVE
-                    ? Math.max(1, CORE_COUNT / 2)
-                    : CORE_COUNT);
+    int slotLimit =
+        definition.campaign().target().faults().isEmpty()
+            ? Integer.MAX_VALUE
+            : definition.campaign().target().execution() == ExecutionMode.NATIVE
+                ? Math.max(1, CORE_COUNT / 2)
+                : CORE_COUNT;
+    triage = new Triage(slotLimit);
+    scenarioTriage = new Triage(slotLimit);
   }
 
   CampaignDefinition getDefinition() {
@@ -173,6 +176,18 @@ public final class Build {
 
   public Triage getTriage() {
     return triage;
+  }
+
+  /**
+   * Scenario runs pay for the triage of their own sightings, which are short and exact. The long
+   * sightings of the same bugs would otherwise take their time.
+   */
+  public Triage getTriage(RaceMode races) {
+    return races == RaceMode.SCENARIOS ? scenarioTriage : triage;
+  }
+
+  public List<Triage> listTriages() {
+    return List.of(triage, scenarioTriage);
   }
 
   /** See {@link CampaignDefinition#waivedIds}. */

@@ -25,6 +25,7 @@ import isofarm.target.Target;
 import isofarm.target.TargetInfo;
 import isofarm.worker.load.SlotCores;
 import isofarm.worker.load.StartConcurrency;
+import isofarm.worker.triage.Triage;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -111,7 +112,7 @@ public final class SlotInstances implements AutoCloseable {
   /** Returns a fresh instance, which the caller passes to {@link #returnInstance}. */
   public Instance acquireInstanceForRun(RaceMode races, long seed) throws InterruptedException {
     SlotPool pool = preparePool(races.countCores(getCampaign().target()));
-    if (!build.getTriage().hasWork()) {
+    if (build.listTriages().stream().noneMatch(Triage::hasWork)) {
       closePools(other -> !other.equals(pool));
     }
     if (pool.spec().usesSandbox()) {

@@ -4,7 +4,9 @@ import isofarm.api.finding.FindingUpload;
 import isofarm.api.finding.Offer;
 import isofarm.api.work.TaskResult;
 import isofarm.history.finding.Finding;
+import isofarm.history.finding.Fingerprint;
 import isofarm.history.format.FindingFormat;
+import isofarm.history.step.PreemptionSteps;
 import isofarm.search.Sighting;
 import isofarm.shrinker.ReducedFinding;
 import isofarm.worker.build.BuildMatch;
@@ -54,7 +56,15 @@ public record Candidate(
                 + "-"
                 + sizeClass
                 + match.formatKeySuffix());
-    return new Candidate(run, sighting, sampleKey, reduced);
+    Fingerprint fingerprint =
+        PreemptionSteps.hasPreemption(reduced.counterexample().steps())
+            ? sighting.fingerprint().withFeature(Fingerprint.NEEDS_PREEMPTION)
+            : sighting.fingerprint();
+    return new Candidate(
+        run,
+        new Sighting(sighting.failure(), fingerprint, sighting.stepCount()),
+        sampleKey,
+        reduced);
   }
 
   /** Returns the candidate for a classified sighting that stands for one value of a setting. */

@@ -60,7 +60,7 @@ final class FuzzRun implements RunListener {
     this.held = held;
     this.instances = instances;
     build = instances.getBuild();
-    triage = build.getTriage();
+    triage = build.getTriage(task.parameters().races());
   }
 
   RunResult executeRun() throws InterruptedException {

@@ -9,6 +9,7 @@ import isofarm.search.RunResult;
 import isofarm.worker.build.SlotBuilds;
 import isofarm.worker.build.SlotInstances;
 import isofarm.worker.build.SlotReplays;
+import isofarm.worker.outbox.Candidate;
 import isofarm.worker.outbox.CoordinatorLink;
 import isofarm.worker.outbox.Outbox;
 import isofarm.worker.replay.ReplayCodec;
@@ -20,6 +21,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 
 /** Runs the tasks of one slot. */
 public record TaskRunner(
@@ -86,28 +88,36 @@ public record TaskRunner(
 
     SlotInstances instances = builds.getInstances(task.campaignId());
     long startNanos = clock.getNanos();
-    Triage triage = instances.getBuild().getTriage();
+    Triage triage = instances.getBuild().getTriage(task.parameters().races());
     Duration startAge = triage.measureAge(startNanos);
     FuzzRun run = new FuzzRun(this, task, held, instances);
     RunResult result = run.executeRun();
     triage.addRun(clock.getNanos() - startNanos, result.statistics().statementCount());
-    if ((held.isEnding() && !held.isDraining()) || !triage.hasWork()) {
+    List<Triage> triages = held.isDraining() ? instances.getBuild().listTriages() : List.of(triage);
+    if ((held.isEnding() && !held.isDraining()) || triages.stream().noneMatch(Triage::hasWork)) {
       return run.createResult(result, 0, instances.getBuild().listSuspendedIds(clock));
     }
     SlotReplays replays =
         new SlotReplays(
             instances, builds.openWaivedBuilds(instances, clock), clock, held::recordProgress);
-    SightingExaminer examiner =
-        new SightingExaminer(
-            triage,
-            replays,
-            candidate -> outbox.addCandidate(builds.qualifyId(task.campaignId()), candidate));
+    Consumer<Candidate> sender =
+        candidate -> outbox.addCandidate(builds.qualifyId(task.campaignId()), candidate);
+    SightingExaminer examiner = new SightingExaminer(triage, replays, sender);
     runUntilEnd(held, examiner::examineSightings);
     if (held.isDraining() && replays.hasWaivedBuild()) {
       Duration timeout =
           computeGracePeriod(
               instances.getCampaign(), startAge.plusNanos(clock.getNanos() - startNanos));
-      runUntilEnd(HeldTask.createWithTimeout(timeout), examiner::finishComparisons);
+      runUntilEnd(
+          HeldTask.createWithTimeout(timeout),
+          () -> {
+            examiner.finishComparisons();
+            for (Triage other : instances.getBuild().listTriages()) {
+              if (other != triage) {
+                new SightingExaminer(other, replays, sender).finishComparisons();
+              }
+            }
+          });
     }
     return run.createResult(result, examiner.getReplayedCount(), replays.listMissingIds());
   }

@@ -2,6 +2,7 @@ package isofarm.worker.triage;
 
 import isofarm.config.TargetSpec;
 import isofarm.history.finding.Counterexample;
+import isofarm.history.step.PreemptionSteps;
 import isofarm.shrinker.ReducedFinding;
 import isofarm.shrinker.ShrinkListener;
 import isofarm.shrinker.Shrinker;
@@ -205,8 +206,12 @@ public final class SightingExaminer {
   }
 
   private Stage replayControls(QueuedSighting queued) throws InterruptedException {
-    Shrinker shrinker = replays.createShrinker(ShrinkListener.NONE);
     matchWaivedBuilds(queued);
+    return isExplained(queued) ? Stage.EXPLAINED : Stage.UNEXPLAINED;
+  }
+
+  private boolean isExplained(QueuedSighting queued) throws InterruptedException {
+    Shrinker shrinker = replays.createShrinker(ShrinkListener.NONE);
     Set<String> present = shrinker.listConditions(queued.schedule);
     List<Set<String>> controls =
         triage.listKnownConditions(queued, listSampledValues(queued)).stream()
@@ -215,10 +220,10 @@ public final class SightingExaminer {
             .toList();
     for (Set<String> conditions : controls) {
       if (shrinker.failsInPlainForm(queued.schedule, conditions)) {
-        return Stage.EXPLAINED;
+        return true;
       }
     }
-    return Stage.UNEXPLAINED;
+    return false;
   }
 
   /**
@@ -243,6 +248,14 @@ public final class SightingExaminer {
   }
 
   private @Nullable Stage reduceSighting(QueuedSighting queued) throws InterruptedException {
+    // A race has several sightings at once, and the first reduction explains the others.
+    if (queued.stage == Stage.UNEXPLAINED
+        && queued.hasSlice
+        && queued.isCompared
+        && PreemptionSteps.hasPreemption(queued.schedule.steps())
+        && isExplained(queued)) {
+      return Stage.EXPLAINED;
+    }
     // Screening has exceeded its budget. Without the comparison, a regression could slip to an old
     // bug.
     if (replays.hasWaivedBuild()

@@ -1,0 +1,28 @@
+# Race scenarios, and the time that they get
+
+[preemption-search.md](preemption-search.md) has the first design. The figures here are for the [native engine](yardstick-native-engine.md) with its ten tuning
+bugs that need no fault, on four cores of a loaded machine, in single campaigns of 2 minutes.
+
+## The problem
+
+That design gave 3 groups. Of the 480 core-seconds, its 8 sandboxed runs had about 20, and triage had 240. One reduction took 3 to 15 s, because a
+slice of the ordinary rounds has hundreds of steps and many preemptions. Slices of native sightings took 60 s, and none of them failed.
+
+## Decisions
+
+| change | why | own gain |
+| --- | --- | --- |
+| Scenarios: a preload, two transactions and a final read on new keys | The scenario is the slice, of 15 to 50 steps. | 7 groups; a slice takes 50 ms and a reduction 1 s |
+| Warm-ups of 1 to 16 fillers before a slice | Earlier scenarios matter only through the phase of the background work. | not measured alone |
+| A point's probability is its share of the weight of a whole transaction | With a rate for each statement, `BEGIN` got 30 preemptions for each one in `COMMIT`. | not measured alone |
+| Only the innermost critical section is cheap | The engine holds a lock of the session in every statement, so `BEGIN` still got 12 times as many. | not measured alone |
+| Blind appends and locking reads in updates of one key | Validation of a plain read hid two lost updates. With the next row: | `race-8` in 5 of 13 runs instead of 0 |
+| Time ends a run, and not its operations | Runs with plain accesses or fillers are ten times slower, and took 90% of the time. | 100 preemptions a second instead of 33 |
+| A sleep in 30% of the plain suspensions | It costs 0.3 ms unless fillers precede it. | a race with a timer in 6 of 6 runs instead of 3 |
+| Scenario runs have a triage queue of their own | Native sightings took the time that scenarios had earned. | with the next row, 10 groups |
+| The share counts the runs in progress | A native run that was planned for 10 s kept its slot for 50 s of triage. Shares by planned time gave 5 groups. | |
+| No wide scans in scenarios | One lost table gave 30 sightings with proofs across scenarios, which took 60 s. | |
+| A statement's race with background work has a key of its own | Two bugs with windows in one function had one group. | one more bug with a case |
+
+A fresh instance for each scenario was not built. The selector learns within a run, a store needs minutes of virtual time to reach its deeper
+compactions, and slow starts would have dominated.

@@ -1,0 +1,240 @@
+package isofarm.search.preempt;
+
+import isofarm.execution.Release;
+import isofarm.history.step.Action;
+import isofarm.search.dispatch.ProgramRunner;
+import isofarm.search.dispatch.ProgramRunner.Cursor;
+import isofarm.search.preempt.Segment.Kind;
+import isofarm.search.swarm.SeededRandom;
+import isofarm.search.workload.Program;
+import isofarm.search.workload.ScenarioPrograms;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One attempt at a race: a preload, two conflicting transactions and a final read, on new keys. A
+ * thread is suspended in the first transaction, or in background work. Each suspension has other
+ * segments inside it, of which one can be suspended in turn.
+ */
+final class Scenario {
+  private static final int MAX_PREEMPTION_COUNT = 3;
+
+  private final ScenarioPrograms programs;
+  private final ProgramRunner runner;
+  private final Stimuli stimuli;
+  private final SeededRandom random;
+  private final boolean hasBackgroundWork;
+  private final boolean suspendsBackground;
+
+  /** The segments that have yet to end, in order. */
+  private final List<Segment> segments = new ArrayList<>();
+
+  private final Cursor first;
+  private final Cursor second;
+  private int preemptionCount;
+
+  Scenario(
+      ScenarioPrograms programs,
+      ProgramRunner runner,
+      Stimuli stimuli,
+      boolean hasBackgroundWork,
+      SeededRandom random) {
+    this.programs = programs;
+    this.runner = runner;
+    this.stimuli = stimuli;
+    this.hasBackgroundWork = hasBackgroundWork;
+    this.random = random;
+    suspendsBackground = hasBackgroundWork && random.drawChance(55);
+    addPreparation();
+    List<Program> pair = programs.createPair();
+    first = runner.createCursor(pair.get(0));
+    second = runner.createCursor(pair.get(1));
+    if (suspendsBackground) {
+      if (random.drawChance(50)) {
+        segments.add(drawPrefix(first));
+      }
+      if (random.drawChance(50)) {
+        segments.add(random.drawChance(70) ? createRest(second) : drawPrefix(second));
+      }
+      segments.add(stimuli.drawStimulus(programs).asArmed());
+    } else {
+      if (random.drawChance(25)) {
+        segments.add(drawPrefix(second));
+      }
+      segments.add(createRest(first).asArmed());
+    }
+    segments.add(createCompletion(List.of(first, second)));
+    addFinalRead();
+  }
+
+  /** Gives the keys older versions, moves them to the disk, and caches them; each only at times. */
+  private void addPreparation() {
+    addSerially(createProgram(programs.createPreload()));
+    if (hasBackgroundWork && random.drawChance(15)) {
+      addSerially(stimuli.drawBriefStimulus(programs));
+    }
+    if (random.drawChance(suspendsBackground ? 35 : 10)) {
+      addSerially(createProgram(programs.createWriter()));
+    }
+    if (random.drawChance(15)) {
+      addSerially(createProgram(programs.createObserver()));
+    }
+  }
+
+  private void addFinalRead() {
+    if (hasBackgroundWork && random.drawChance(15)) {
+      addSerially(stimuli.drawBriefStimulus(programs));
+    }
+    segments.addAll(stimuli.drawRestart());
+    addSerially(createProgram(programs.createFinalRead()));
+  }
+
+  private void addSerially(Segment segment) {
+    segments.add(segment);
+    segments.add(createCompletion(List.of()));
+  }
+
+  boolean isFinished() {
+    return segments.isEmpty();
+  }
+
+  int getPreemptionCount() {
+    return preemptionCount;
+  }
+
+  /** Returns the segment of the latest release. */
+  Segment getSegment() {
+    return segments.get(0);
+  }
+
+  /** Returns null if the scenario is finished, or has to wait for a reply. */
+  @Nullable Release chooseRelease() {
+    for (; !isFinished(); segments.remove(0)) {
+      Release release = getSegment().steps().get();
+      if (release != null
+          || (getSegment().kind() == Kind.COMPLETION && !runner.listOpenCursors().isEmpty())) {
+        return release;
+      }
+    }
+    return null;
+  }
+
+  /** Replaces the current segment by a suspension, and returns the id of its preemption. */
+  int addSuspension() {
+    segments.remove(0);
+    int id = ++preemptionCount;
+    int outerIndex = segments.stream().map(Segment::kind).toList().indexOf(Kind.RESUMPTION);
+    List<Segment> inner = outerIndex < 0 ? drawConflict() : drawNestedConflict(outerIndex);
+    inner.add(Segment.ofActions(Kind.RESUMPTION, List.of(new Action.ResumeThread(id))));
+    segments.addAll(0, inner);
+    return id;
+  }
+
+  /** Returns the segments that run while the only thread is suspended. */
+  private List<Segment> drawConflict() {
+    List<Segment> inner = new ArrayList<>();
+    if (random.drawChance(suspendsBackground ? 45 : 8)) {
+      inner.add(createProgram(programs.createObserver()));
+    }
+    if (random.drawChance(suspendsBackground ? 75 : 90)) {
+      inner.add(random.drawChance(65) ? createRest(second) : drawPrefix(second));
+    }
+    if (suspendsBackground && random.drawChance(60)) {
+      inner.add(random.drawChance(65) ? createRest(first) : drawPrefix(first));
+    }
+    // Without fillers before it, a sleep costs little.
+    Segment stimulus =
+        hasBackgroundWork && random.drawChance(suspendsBackground ? 40 : 90)
+            ? stimuli.drawBriefStimulus(programs)
+            : !suspendsBackground && random.drawChance(30) ? Stimuli.createBriefSleep() : null;
+    if (random.drawChance(stimulus == null ? 10 : 50)) {
+      inner.add(createProgram(programs.createWriter()));
+    }
+    if (stimulus != null) {
+      inner.add(stimulus);
+    }
+    if (inner.isEmpty() || random.drawChance(40)) {
+      inner.add(drawObserver());
+    }
+    if (random.drawChance(20)) {
+      random.shuffleElements(inner);
+    }
+    if (preemptionCount < MAX_PREEMPTION_COUNT && random.drawChance(40)) {
+      int index = random.drawIndex(inner.size());
+      inner.set(index, inner.get(index).asArmed());
+    }
+    inner.addAll(stimuli.drawRestart());
+    return inner;
+  }
+
+  /**
+   * Mostly lets the outer thread continue during the inner suspension, since the reverse order is
+   * that of one preemption with a lock in its way. {@code outerIndex} is that of its resumption.
+   */
+  private List<Segment> drawNestedConflict(int outerIndex) {
+    List<Segment> inner = new ArrayList<>();
+    if (random.drawChance(suspendsBackground ? 60 : 20)) {
+      inner.add(createProgram(programs.createWriter()));
+    }
+    if (random.drawChance(85)) {
+      Segment resumption = segments.remove(outerIndex);
+      boolean isArmed = preemptionCount < MAX_PREEMPTION_COUNT && random.drawChance(15);
+      inner.add(isArmed ? resumption.asArmed() : resumption);
+      if (random.drawChance(50)) {
+        inner.add(createRest(first));
+      }
+    }
+    if (inner.isEmpty() || random.drawChance(30)) {
+      inner.add(drawObserver());
+    }
+    return inner;
+  }
+
+  /** Reads that follow the resumption can show that a snapshot has changed. */
+  private Segment drawObserver() {
+    Cursor observer = runner.createCursor(programs.createObserver());
+    return random.drawChance(60) ? createRest(observer) : drawPrefix(observer);
+  }
+
+  private Segment createProgram(Program program) {
+    return createRest(runner.createCursor(program));
+  }
+
+  private static Segment createRest(Cursor cursor) {
+    return new Segment(Kind.STATEMENTS, cursor::releaseStatement);
+  }
+
+  /** Leaves the transaction open, often right before its commit. */
+  private Segment drawPrefix(Cursor cursor) {
+    int remainingCount =
+        random.drawChance(35)
+            ? 1
+            : random.drawInteger(1, Math.max(1, cursor.countRemainingStatements() - 1));
+    return new Segment(
+        Kind.STATEMENTS,
+        () ->
+            cursor.countRemainingStatements() > remainingCount ? cursor.releaseStatement() : null);
+  }
+
+  /** Finishes the open programs and {@code pending}, in random order or with the commits last. */
+  private Segment createCompletion(List<Cursor> pending) {
+    boolean defersCommits = random.drawChance(50);
+    return new Segment(
+        Kind.COMPLETION,
+        () -> {
+          List<Cursor> cursors = new ArrayList<>(runner.listOpenCursors());
+          cursors.addAll(pending);
+          random.shuffleElements(cursors);
+          cursors.sort(
+              Comparator.comparing(each -> defersCommits && each.countRemainingStatements() == 1));
+          return cursors.stream()
+              .map(Cursor::releaseStatement)
+              .filter(Objects::nonNull)
+              .findFirst()
+              .orElse(null);
+        });
+  }
+}

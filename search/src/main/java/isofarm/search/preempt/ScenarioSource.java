@@ -1,0 +1,246 @@
+package isofarm.search.preempt;
+
+import static java.util.Objects.requireNonNull;
+
+import isofarm.config.TargetSpec;
+import isofarm.execution.FaultState;
+import isofarm.execution.Release;
+import isofarm.execution.StatementSource;
+import isofarm.execution.ThreadControl;
+import isofarm.history.step.Action;
+import isofarm.history.step.Reply;
+import isofarm.history.step.Verb;
+import isofarm.sandbox.preempt.Hit;
+import isofarm.sandbox.preempt.SiteKind;
+import isofarm.search.dispatch.DispatchLimits;
+import isofarm.search.dispatch.ProgramRunner;
+import isofarm.search.dispatch.ProgramRunner.Cursor;
+import isofarm.search.plan.PlanListener;
+import isofarm.search.preempt.LocationSelector.StepKind;
+import isofarm.search.swarm.Parameter;
+import isofarm.search.swarm.SeededRandom;
+import isofarm.search.swarm.Settings;
+import isofarm.search.swarm.SettingsSampler;
+import isofarm.search.workload.Program;
+import isofarm.search.workload.ScenarioPrograms;
+import isofarm.search.workload.Workload;
+import java.util.List;
+import java.util.Set;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** A run of {@link Scenario}s on a single node. */
+public final class ScenarioSource implements StatementSource {
+  /** A scenario has at most this many open programs. */
+  private static final int SESSION_COUNT = 6;
+
+  /** By run, the scenarios with background work. Each takes as long as five others. */
+  private static final List<Integer> STIMULUS_PERCENTS = List.of(10, 25, 50);
+
+  /** Most scenarios lack what only lengthens a case, or changes when the target's buffers fill. */
+  private static final int PLAIN_PERCENT = 75;
+
+  private static final List<Parameter> INCIDENTAL_PARAMETERS =
+      List.of(
+          Parameter.SPELLING,
+          Parameter.KEY_PREFIX,
+          Parameter.HIGH_FIRST_BYTE,
+          Parameter.VALUE_SIZE,
+          Parameter.EQUAL_VALUES,
+          Parameter.EMPTY_VALUES,
+          Parameter.MIXED_WRITES,
+          Parameter.WEAKER_LEVELS,
+          Parameter.TASK_SERIES);
+
+  /** About four of five attempts suspend a thread. The others measure the weights. */
+  private static final double ATTEMPT_RATE = 1.6;
+
+  /** The armed fillers, while only timers have started the target's background work. */
+  private static final int SAMPLED_FILLER_PERCENT = 25;
+
+  /** Ends a run whose transactions fail before their first operation. */
+  private static final int STEPS_PER_OPERATION_LIMIT = 20;
+
+  private final Workload workload;
+  private final SettingsSampler sampler;
+  private final PlanListener listener;
+  private final SeededRandom random;
+  private final ProgramRunner runner;
+  private final SleepBudget sleeps;
+  private final Stimuli stimuli;
+  private final Set<SiteKind> kinds;
+  private final int stimulusPercent;
+  private final int operationLimit;
+
+  /** A location is new as the second one of a pair, however often it has been the first. */
+  private final LocationSelector firstSelector;
+
+  private final LocationSelector nestedSelector;
+  private @Nullable Cursor setUp;
+  private @Nullable Scenario scenario;
+  private @Nullable Release latestRelease;
+  private @Nullable ThreadControl armedThreads;
+
+  /** The segment and the selector of the latest attempt; no selector if that had a preemption. */
+  private @Nullable Segment attemptSegment;
+
+  private @Nullable LocationSelector attemptSelector;
+  private LongSupplier clock = () -> 0;
+  private boolean isStopped;
+
+  private int stepCount;
+  private int operationCount;
+
+  /** {@code triedFilter} comes from {@link TriedLocations#createFilter} for {@code seed}. */
+  public ScenarioSource(
+      Workload workload,
+      SettingsSampler sampler,
+      TargetSpec target,
+      DispatchLimits limits,
+      PlanListener listener,
+      long seed,
+      List<Integer> triedFilter) {
+    this.workload = workload;
+    this.sampler = sampler;
+    this.listener = listener;
+    random = workload.getRandom();
+    operationLimit = limits.operationCount();
+    runner = new ProgramRunner(Math.min(SESSION_COUNT, limits.sessionCount()), random);
+    sleeps = new SleepBudget(random);
+    stimuli = new Stimuli(runner, sleeps, target, random);
+    kinds = LocationSelector.drawSiteKinds(random);
+    stimulusPercent = random.drawElement(STIMULUS_PERCENTS);
+    firstSelector =
+        new LocationSelector(
+            random,
+            () -> clock.getAsLong(),
+            location -> TriedLocations.containsLocation(triedFilter, location, seed),
+            ATTEMPT_RATE);
+    nestedSelector =
+        new LocationSelector(random, () -> clock.getAsLong(), location -> false, ATTEMPT_RATE);
+    Program accessPaths = workload.drawAccessPaths();
+    setUp = accessPaths == null ? null : runner.createCursor(accessPaths);
+  }
+
+  /** Returns the feedback for {@link TriedLocations#addCounts}. */
+  public List<Integer> encodeCounts() {
+    return TriedLocations.encodeCounts(firstSelector.countPreemptions());
+  }
+
+  public boolean isTargetSerial() {
+    return firstSelector.isTargetSerial(stepCount);
+  }
+
+  /** Ends the run with its current scenario. */
+  public void stopScenarios() {
+    isStopped = true;
+  }
+
+  @Override
+  public boolean hasPreemptions() {
+    return true;
+  }
+
+  @Override
+  public @Nullable Release chooseRelease() {
+    Action preempt = armedThreads == null ? null : finishArmedStep(armedThreads);
+    latestRelease = preempt != null ? null : chooseSegmentRelease();
+    Release release = preempt != null ? new Release(0, preempt) : latestRelease;
+    if (release != null) {
+      stepCount++;
+      operationCount += release.isRequest() && release.request().verb().isOperation() ? 1 : 0;
+    }
+    return release;
+  }
+
+  private @Nullable Release chooseSegmentRelease() {
+    if (setUp != null && setUp.countRemainingStatements() > 0) {
+      return setUp.releaseStatement();
+    }
+    Release release = scenario == null ? null : scenario.chooseRelease();
+    if ((scenario != null && !scenario.isFinished())
+        || isStopped
+        || operationCount >= operationLimit
+        || stepCount / STEPS_PER_OPERATION_LIMIT >= operationLimit) {
+      return release;
+    }
+    // A wide scan would make a failure depend on other scenarios.
+    Settings settings = sampler.drawSettings().withValue(Parameter.WIDE_SCANS, 0);
+    if (random.drawChance(PLAIN_PERCENT)) {
+      settings = settings.withFirstLevels(INCIDENTAL_PARAMETERS);
+    }
+    listener.acceptRound(settings, stepCount);
+    scenario =
+        new Scenario(
+            new ScenarioPrograms(workload, settings),
+            runner,
+            stimuli,
+            random.drawChance(stimulusPercent),
+            random);
+    return scenario.chooseRelease();
+  }
+
+  @Override
+  public void armPreemptions(Release release, ThreadControl threads) {
+    if (scenario == null
+        || scenario.isFinished()
+        || !release.equals(latestRelease)
+        || !scenario.getSegment().isArmed()) {
+      return;
+    }
+    StepKind kind = classifyStep(release, scenario.getSegment());
+    if (kind == StepKind.FILLER
+        && (release.request().verb() != Verb.COMMIT
+            || !(firstSelector.hasFillerWokenThread()
+                || random.drawChance(SAMPLED_FILLER_PERCENT)))) {
+      return;
+    }
+    LocationSelector selector = getSelector(scenario);
+    if (!scenario.getSegment().equals(attemptSegment) && attemptSelector != null) {
+      attemptSelector.recordMiss();
+    }
+    attemptSegment = scenario.getSegment();
+    attemptSelector = selector;
+    selector.startStep(kind);
+    threads.armSelector(scenario.getPreemptionCount() + 1, kinds, selector::selectHit);
+    armedThreads = threads;
+  }
+
+  private static StepKind classifyStep(Release release, Segment segment) {
+    if (!release.isRequest()) {
+      return StepKind.forAction(release.action());
+    }
+    return segment.kind() == Segment.Kind.STIMULUS ? StepKind.FILLER : StepKind.STATEMENT;
+  }
+
+  private LocationSelector getSelector(Scenario current) {
+    return current.getPreemptionCount() == 0 ? firstSelector : nestedSelector;
+  }
+
+  /** Returns the preemption that the latest step has had, or null. */
+  private @Nullable Action finishArmedStep(ThreadControl threads) {
+    armedThreads = null;
+    Scenario current = requireNonNull(scenario);
+    LocationSelector selector = getSelector(current);
+    Hit hit = threads.findHit(current.getPreemptionCount() + 1);
+    sleeps.recordStep(
+        requireNonNull(latestRelease).action(), hit != null, selector.getStepHitCount());
+    if (hit == null) {
+      return null;
+    }
+    attemptSelector = null;
+    var unused = selector.recordPreemption(hit);
+    return new Action.Preempt(
+        current.addSuspension(), hit.location(), hit.hitCount(), !hit.isClientThread(), List.of());
+  }
+
+  @Override
+  public void acceptReply(int session, Reply reply) {
+    runner.acceptReply(session, reply);
+  }
+
+  @Override
+  public void acceptFaultState(FaultState state) {
+    clock = state::getClockMillis;
+  }
+}

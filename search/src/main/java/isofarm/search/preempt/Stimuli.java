@@ -1,0 +1,134 @@
+package isofarm.search.preempt;
+
+import isofarm.config.FaultType;
+import isofarm.config.TargetSpec;
+import isofarm.execution.Release;
+import isofarm.history.step.Action;
+import isofarm.search.dispatch.ProgramRunner;
+import isofarm.search.dispatch.ProgramRunner.Cursor;
+import isofarm.search.fault.PowerLossFault;
+import isofarm.search.preempt.Segment.Kind;
+import isofarm.search.swarm.SeededRandom;
+import isofarm.search.workload.ScenarioPrograms;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The segments of one run's scenarios that start background work, or a recovery. */
+final class Stimuli {
+  /** Fires every timer of up to a second, whatever its phase. */
+  static final int SLEEP_MILLIS = 1_100;
+
+  private static final int NODE = 1;
+
+  /** A run's most fillers in a row. One of these suits the size of the target's buffers. */
+  private static final List<Integer> FILLER_LIMITS = List.of(3, 3, 3, 6, 6, 6, 12, 12, 40);
+
+  /** A restart takes as long as several scenarios, or as hundreds. */
+  private static final List<Integer> RESTART_PERCENTS = List.of(0, 2, 20);
+
+  private final ProgramRunner runner;
+  private final SeededRandom random;
+  private final SleepBudget sleeps;
+  private final TargetSpec target;
+  private final List<FaultType> killTypes;
+  private final int fillerLimit;
+  private final int restartPercent;
+  private final int fillerKeyCount;
+  private int fillerCount;
+
+  Stimuli(ProgramRunner runner, SleepBudget sleeps, TargetSpec target, SeededRandom random) {
+    this.runner = runner;
+    this.sleeps = sleeps;
+    this.target = target;
+    this.random = random;
+    killTypes =
+        target.faults().stream()
+            .filter(type -> type == FaultType.KILL || type == FaultType.POWER_LOSS)
+            .toList();
+    fillerLimit = random.drawElement(FILLER_LIMITS);
+    // Few keys keep compactions cheap, and many fill the levels.
+    fillerKeyCount = random.drawChance(70) ? 4 : Integer.MAX_VALUE;
+    restartPercent = killTypes.isEmpty() ? 0 : random.drawElement(RESTART_PERCENTS);
+  }
+
+  /** Returns background work whose sleep, if it has one, is shorter than a suspension. */
+  Segment drawBriefStimulus(ScenarioPrograms programs) {
+    if (programs.hasTasks() && random.drawChance(60)) {
+      return createTasks(programs);
+    }
+    Segment fillers = createFillers(programs, drawFillerCount());
+    return random.drawChance(25) ? fillers : fillers.appendSegment(createBriefSleep());
+  }
+
+  static Segment createBriefSleep() {
+    return Segment.ofActions(Kind.STIMULUS, List.of(new Action.Sleep(SLEEP_MILLIS)));
+  }
+
+  /** Returns background work in which a thread can be suspended. */
+  Segment drawStimulus(ScenarioPrograms programs) {
+    if (programs.hasTasks() && random.drawChance(60)) {
+      return createTasks(programs);
+    }
+    int sleepMillis = sleeps.drawSleepMillis();
+    Segment fillers =
+        createFillers(programs, sleepMillis > 0 && random.drawChance(25) ? 0 : drawFillerCount());
+    return sleepMillis == 0
+        ? fillers
+        : fillers.appendSegment(
+            Segment.ofActions(Kind.STIMULUS, List.of(new Action.Sleep(sleepMillis))));
+  }
+
+  private int drawFillerCount() {
+    return random.drawLogUniform(1 + fillerLimit / 6, fillerLimit);
+  }
+
+  private Segment createTasks(ScenarioPrograms programs) {
+    return new Segment(
+        Kind.STATEMENTS, runner.createCursor(programs.createTasks())::releaseStatement);
+  }
+
+  /** Each filler is a program of its own, so that a suspension leaves no later one pending. */
+  private Segment createFillers(ScenarioPrograms programs, int count) {
+    return new Segment(
+        Kind.STIMULUS,
+        new Supplier<>() {
+          private int remainingCount = count;
+          private @Nullable Cursor cursor;
+
+          @Override
+          public @Nullable Release get() {
+            if ((cursor == null || cursor.countRemainingStatements() == 0)
+                && remainingCount-- > 0) {
+              cursor = runner.createCursor(programs.createFiller(fillerCount++ % fillerKeyCount));
+            }
+            return cursor == null ? null : cursor.releaseStatement();
+          }
+        });
+  }
+
+  /** Returns a kill or a power loss with its recovery; mostly, and without such faults, nothing. */
+  List<Segment> drawRestart() {
+    if (!random.drawChance(restartPercent)) {
+      return List.of();
+    }
+    Action kill =
+        random.drawElement(killTypes) == FaultType.KILL
+            ? new Action.Kill(NODE)
+            : new Action.Kill(NODE, /* losesPower= */ true)
+                .withLoss(PowerLossFault.drawLoss(random));
+    return List.of(
+        Segment.ofActions(
+            Kind.STATEMENTS,
+            List.of(
+                kill,
+                new Action.Start(NODE),
+                new Action.AwaitRecovery(NODE, (int) target.startTimeout().toMillis()))),
+        new Segment(
+            Kind.STATEMENTS,
+            () -> {
+              runner.replaceSessions();
+              return null;
+            }));
+  }
+}

@@ -1,0 +1,173 @@
+package isofarm.search.workload;
+
+import isofarm.history.step.Request;
+import isofarm.history.step.Verb;
+import isofarm.history.step.VolumeFiller;
+import isofarm.search.swarm.SeededRandom;
+import isofarm.search.swarm.Settings;
+import isofarm.shim.Feature;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The programs of one race scenario, on two keys that no other scenario writes. */
+public final class ScenarioPrograms {
+  /** How the two transactions of a scenario conflict. */
+  private enum Shape {
+    SAME_KEY,
+    WRITE_SKEW,
+    READER_AND_WRITER,
+    /** They share only ranges, counters, logs and pages. */
+    DISJOINT_WRITERS,
+    RANDOM
+  }
+
+  private static final int[] SHAPE_WEIGHTS = {30, 22, 30, 8, 10};
+  private static final int KEY_COUNT = 2;
+  private static final int TRANSACTION_COUNT = 4;
+  private static final int MAX_RANDOM_ACCESS_COUNT = 3;
+  private static final int PRELOAD_PERCENT = 85;
+  private static final int MAX_INSERT_COUNT = 24;
+
+  private final RoundContext round;
+  private final SeededRandom random;
+  private final Key first;
+  private final Key second;
+
+  public ScenarioPrograms(Workload workload, Settings settings) {
+    round =
+        new RoundContext(
+            workload,
+            settings,
+            workload.createKeyGroup(settings, false),
+            KEY_COUNT,
+            TRANSACTION_COUNT);
+    random = round.random;
+    first = round.keys.get(0);
+    second = round.keys.get(1);
+  }
+
+  /** Returns a transaction that writes the first version of most keys. */
+  public Program createPreload() {
+    TransactionBuilder transaction = new TransactionBuilder(round);
+    for (Key key : round.keys) {
+      if (random.drawChance(PRELOAD_PERCENT)) {
+        transaction.addRequest(round.createValueWrite(key, true));
+      }
+    }
+    return transaction.buildAuxiliaryProgram();
+  }
+
+  /** Returns two conflicting transactions, in random order. */
+  public List<Program> createPair() {
+    TransactionBuilder one = new TransactionBuilder(round);
+    TransactionBuilder other = new TransactionBuilder(round);
+    switch (Shape.values()[random.drawWeightedIndex(SHAPE_WEIGHTS)]) {
+      case SAME_KEY -> {
+        addUpdate(one);
+        addUpdate(other);
+      }
+      case WRITE_SKEW -> {
+        addReadAndWrite(one, first, second);
+        addReadAndWrite(other, second, first);
+      }
+      case READER_AND_WRITER -> {
+        addReads(one);
+        round.keys.forEach(other::addWrite);
+      }
+      case DISJOINT_WRITERS -> {
+        one.addWrite(first);
+        other.addWrite(second);
+      }
+      case RANDOM -> {
+        addRandomAccesses(one);
+        addRandomAccesses(other);
+      }
+    }
+    List<Program> pair = new ArrayList<>(List.of(one.buildProgram(true), other.buildProgram(true)));
+    random.shuffleElements(pair);
+    round.assignModes(pair);
+    return pair;
+  }
+
+  private static void addReadAndWrite(TransactionBuilder transaction, Key read, Key written) {
+    transaction.addRead(read);
+    transaction.addWrite(written);
+  }
+
+  /** A target that validates reads prevents a lost update twice, so an append is mostly blind. */
+  private void addUpdate(TransactionBuilder transaction) {
+    if (first.isList && random.drawChance(75)) {
+      transaction.addRequest(round.createValueWrite(first, true));
+    } else if (round.workload.hasFeature(Feature.LOCK) && random.drawChance(50)) {
+      transaction.addRequest(new Request(Verb.GETFORUPDATE, first.name, ""));
+      transaction.addRequest(round.createWrite(first));
+    } else {
+      addReadAndWrite(transaction, first, first);
+    }
+  }
+
+  private void addRandomAccesses(TransactionBuilder transaction) {
+    for (int count = random.drawInteger(1, MAX_RANDOM_ACCESS_COUNT); count > 0; count--) {
+      transaction.addAccess(round.drawKey(), random.drawChance(50));
+    }
+    transaction.addRepeats(true);
+  }
+
+  private void addReads(TransactionBuilder transaction) {
+    List<Key> keys = new ArrayList<>(round.keys);
+    random.shuffleElements(keys);
+    keys.forEach(transaction::addRead);
+    if (random.drawChance(30)) {
+      transaction.addRead(keys.get(0));
+    }
+  }
+
+  /** Returns a transaction that reads both keys. */
+  public Program createObserver() {
+    TransactionBuilder transaction = new TransactionBuilder(round);
+    addReads(transaction);
+    return transaction.buildAuxiliaryProgram();
+  }
+
+  /** Returns a transaction that updates or deletes keys, or inserts enough to split a page. */
+  public Program createWriter() {
+    TransactionBuilder transaction = new TransactionBuilder(round);
+    if (random.drawChance(15)) {
+      for (int count = random.drawLogUniform(1, MAX_INSERT_COUNT); count > 0; count--) {
+        transaction.addRequest(round.createValueWrite(round.group.createFillerKey(), false));
+      }
+    } else {
+      (random.drawChance(50) ? round.keys : List.of(round.drawKey()))
+          .forEach(transaction::addWrite);
+    }
+    return transaction.buildAuxiliaryProgram();
+  }
+
+  /** Reads by key and by range, because a cache or an index can be wrong for only one of them. */
+  public Program createFinalRead() {
+    TransactionBuilder transaction = new TransactionBuilder(round);
+    round.keys.forEach(key -> transaction.addRequest(new Request(Verb.GET, key.name, "")));
+    if (round.workload.hasFeature(Feature.SCAN) && random.drawChance(40)) {
+      transaction.addRequest(KeySpace.createPrefixScan(first.rangePrefix));
+    }
+    return transaction.buildAuxiliaryProgram();
+  }
+
+  public boolean hasTasks() {
+    return round.workload.hasFeature(Feature.MAINTAIN);
+  }
+
+  public Program createTasks() {
+    return AuxiliaryPrograms.createMaintenance(round);
+  }
+
+  /** Returns a commit of a long value; see {@link VolumeFiller#createWrite}. */
+  public Program createFiller(int number) {
+    return new Program(
+        List.of(
+            round.workload.getBegin(),
+            new Statement(VolumeFiller.createWrite(number)),
+            new Statement(Request.COMMIT)),
+        false);
+  }
+}
