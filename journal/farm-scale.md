@@ -262,3 +262,9 @@ explains the rehearsal's two tasks as well.
 first run's false alarms look like anomalies. The figures above come from an audit that keeps the field.
 
 **Not run:** a soak, findings of 500,000 operations, and five replicas on separate machines.
+
+## The drill with exchanges and the shorter drain
+
+**Question.** Does the drill of the second run, unchanged, now drain on 1,000 workers, with a case for every cause and no rule of `check-record --replay`
+exempted? Both earlier violations of P5 needed sightings that occur once in tens of millions of transactions, which 32 cores do not reach in two minutes.
+A rehearsal on 16 workers comes first. It tests the scripts, and whether the sandbox works on machines with another processor.
