@@ -109,6 +109,7 @@ of its writing; [the manual](../README.md#manual) describes the product as it is
 - [standin-jvm-options](standin-jvm-options.md): JVM options of the stand-in
 - [standin-noise](standin-noise.md): Noise in the stand-in
 - [standin-persistent-engines](standin-persistent-engines.md): The durable and replicated stand-in engines
+- [submit-token](submit-token.md): A token for pull requests
 - [system-call-interception](system-call-interception.md): Intercepting a target's system calls
 - [target-failures](target-failures.md): Telling a target's failure from its set-up
 - [target-interfaces](target-interfaces.md): The interfaces between the executor and an instance

@@ -50,3 +50,8 @@ I expected the floor to replace two more rules, and it does not. A start counts 
 - Offline seeds are no slot time, so `core_time` can be missed after a long outage of the coordinator.
 
 Tests: `WorkPolicyTest`, `LostWorkersTest`, `OutboxTest.resultWaitsForAnUndeliveredSampleAlthoughItsFingerprintKeyHasAFinding` and `SubmitIT`.
+
+## Machines that come and go
+
+`core_time` already let a campaign pass after the loss of most workers. Two cases still gave exit code 3 with hours left: the loss of all workers for a
+minute, and the loss of most under the default floor. A campaign with a deadline now waits in both. One without has no bound for the wait, so it ends as before.

@@ -18,6 +18,7 @@ secretGenerator:
       - cluster/admin.token
       - cluster/worker.token
       - cluster/triage.token
+      - cluster/submit.token
       - cluster/read.token
       - cluster/replica-0.pem
       - cluster/replica-0.key

@@ -269,6 +269,17 @@ class CoordinatorApiTest {
     "POST, /v1/leases, TRIAGE, 403",
     "POST, /v1/groups/g1/edits, TRIAGE, 400",
     "POST, /v1/groups/g1/edits, READ, 403",
+    "GET, /v1/status, SUBMIT, 200",
+    "GET, /v1/bundles/x, SUBMIT, 404",
+    "GET, /v1/bundles/x/index, SUBMIT, 404",
+    "GET, /v1/bundles/x/index, READ, 403",
+    "GET, /v1/bundles/x/content, SUBMIT, 403",
+    "GET, /v1/bundles/x/chunks/0-1, SUBMIT, 403",
+    "POST, /v1/bundles/x/peers, TRIAGE, 403",
+    "GET, /v1/backup, SUBMIT, 403",
+    "POST, /v1/members, SUBMIT, 403",
+    "POST, /v1/groups/g1/edits, SUBMIT, 403",
+    "POST, /v1/campaigns/c1/accept, SUBMIT, 403",
     "GET, /v1/backup, READ, 403",
     "POST, /v1/leases, READ, 403",
     "POST, /v1/campaigns, WORKER, 403",
@@ -331,6 +342,22 @@ class CoordinatorApiTest {
             "isofarm_campaign_transactions_total{campaign=\""
                 + campaignId
                 + "\",name=\"nightly\"} 10.0");
+  }
+
+  @Test
+  void metricsShowTheQueueAndThenTheVerdict() throws Exception {
+    String labels = "{campaign=\"" + campaignId + "\",name=\"nightly\"} ";
+    assertThat(sendRequest("GET", "/metrics", Role.READ, "").body())
+        .contains("isofarm_campaigns{state=\"queued\"} 1.0")
+        .contains("isofarm_campaign_missing_slot_seconds" + labels)
+        .contains("isofarm_campaign_failing_groups" + labels + "0.0")
+        .doesNotContain("isofarm_campaign_exit_code" + labels);
+
+    cluster.publishCase(campaignId);
+
+    assertThat(sendRequest("GET", "/metrics", Role.READ, "").body())
+        .contains("isofarm_campaign_failing_groups" + labels + "1.0")
+        .contains("isofarm_campaign_exit_code" + labels + "1.0");
   }
 
   @Test

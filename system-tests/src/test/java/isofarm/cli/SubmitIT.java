@@ -1,6 +1,7 @@
 package isofarm.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -10,6 +11,7 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import isofarm.api.CoordinatorClient;
 import isofarm.api.TrafficLog;
+import isofarm.api.campaign.CampaignState;
 import isofarm.api.campaign.GroupEdit;
 import isofarm.api.campaign.Submission;
 import isofarm.api.finding.FindingUpload;
@@ -51,6 +53,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -102,6 +105,32 @@ class SubmitIT {
                   .stdout())
           .isEqualToIgnoringWhitespace(expectedId);
     }
+  }
+
+  @Test
+  void submitTokenActsOnlyOnItsOwnCampaignsAndNames() throws Exception {
+    ClusterInitializer.writeHostDirectories(cluster);
+    Path config = cluster.path().resolve("submit");
+    String adminId = submitCampaign("night");
+    writeLargeBuild();
+    assertThat(IsofarmProcess.runIsofarm(root, "submit", campaignFile, "--config", config).stderr())
+        .contains("belongs to the admin token");
+    Files.writeString(campaignFile, "name: pull-1\n", StandardOpenOption.APPEND);
+
+    String id =
+        IsofarmProcess.runIsofarm(root, "submit", campaignFile, "--config", config)
+            .stdout()
+            .strip();
+    IsofarmProcess.runIsofarm(root, "cancel", id, "--config", config);
+
+    assertThat(client.getReport(id).summary().state()).isEqualTo(CampaignState.CANCELLED);
+    CoordinatorClient submitter = new ClusterDirectory(config).openClient(Role.SUBMIT);
+    submitter.acknowledgeVerdict(id);
+    assertThatThrownBy(() -> submitter.cancelCampaign(adminId)).hasMessageContaining("admin token");
+    assertThatThrownBy(() -> submitter.awaitVerdict(adminId)).hasMessageContaining("admin token");
+    assertThatThrownBy(() -> submitter.acknowledgeVerdict(adminId))
+        .hasMessageContaining("admin token");
+    cluster.openClient(Role.SUBMIT).cancelCampaign(adminId);
   }
 
   private Campaign writeLargeBuild() throws IOException {

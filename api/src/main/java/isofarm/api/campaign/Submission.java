@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param awaited whether a client waits for the verdict. The campaign then counts as a report or a
  *     baseline only once a client has acknowledged that verdict
  * @param failOn the {@code --fail-on} of the verdict on the dashboard; empty stands for {@code any}
+ * @param restricted whether it came with the submit token. The coordinator sets it
  */
 public record Submission(
     String idempotencyKey,
@@ -34,7 +35,8 @@ public record Submission(
     @Nullable String baselineBundleHash,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean awaited,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        List<FailOn> failOn) {
+        List<FailOn> failOn,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean restricted) {
   /**
    * As a campaign's {@code webhook}, this stands for the URL in the leader's environment variable
    * of the same name. That keeps the URL out of the data directory.
@@ -59,7 +61,8 @@ public record Submission(
         resume,
         baselineBundleHash,
         false,
-        List.of());
+        List.of(),
+        false);
   }
 
   /** Creates a submission without a baseline bundle. */
@@ -71,6 +74,20 @@ public record Submission(
       boolean queued,
       boolean resume) {
     this(idempotencyKey, campaign, baseSeed, bundleHash, queued, resume, null);
+  }
+
+  public Submission withRestricted(boolean isRestricted) {
+    return new Submission(
+        idempotencyKey,
+        campaign,
+        baseSeed,
+        bundleHash,
+        queued,
+        resume,
+        baselineBundleHash,
+        awaited,
+        failOn,
+        isRestricted);
   }
 
   public List<String> listBundleHashes() {

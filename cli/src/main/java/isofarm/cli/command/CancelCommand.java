@@ -22,7 +22,7 @@ public final class CancelCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    CoordinatorClient client = clusterOptions.openClient(Role.ADMIN);
+    CoordinatorClient client = clusterOptions.openClient(Role.SUBMIT);
     String campaignId = client.getReport(campaign).summary().id();
     client.cancelCampaign(campaignId);
     CampaignSummary summary = client.getReport(campaignId).summary();

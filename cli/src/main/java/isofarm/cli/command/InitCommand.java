@@ -143,6 +143,9 @@ public final class InitCommand implements Callable<Integer> {
     System.out.printf(
         "  isofarm submit CAMPAIGN --config %s%n", output.resolve(Role.ADMIN.toString()));
     System.out.printf(
+        "  isofarm submit CAMPAIGN --config %s    (cannot administer)%n",
+        output.resolve(Role.SUBMIT.toString()));
+    System.out.printf(
         "  isofarm group mute GROUP --config %s%n", output.resolve(Role.TRIAGE.toString()));
     System.out.printf("  isofarm status --config %s%n", output.resolve(Role.READ.toString()));
   }

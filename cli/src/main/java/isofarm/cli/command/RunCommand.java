@@ -160,6 +160,7 @@ public final class RunCommand implements Callable<Integer> {
         false,
         baseline.uploadArchive(client),
         false,
-        failOn.getRules());
+        failOn.getRules(),
+        false);
   }
 }

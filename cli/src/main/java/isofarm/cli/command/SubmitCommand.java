@@ -107,7 +107,7 @@ public final class SubmitCommand implements Callable<Integer> {
       throw new InvalidInputException("--out needs --wait, without which no report is written");
     }
     Campaign campaign = overrideKeys(campaignOptions.readCampaign(campaignFile));
-    CoordinatorClient client = clusterOptions.openClient(Role.ADMIN);
+    CoordinatorClient client = clusterOptions.openClient(Role.SUBMIT);
     String campaignId = submitCampaign(client, campaign);
     if (!isWaiting) {
       System.out.println(campaignId);
@@ -172,7 +172,8 @@ public final class SubmitCommand implements Callable<Integer> {
             false,
             baselineHash,
             isWaiting,
-            failOn.getRules()));
+            failOn.getRules(),
+            false));
   }
 
   private static boolean hasSameDuration(CampaignSummary running, Campaign campaign) {
@@ -209,7 +210,7 @@ public final class SubmitCommand implements Callable<Integer> {
    */
   private void acknowledgeVerdict(String campaignId) throws InterruptedException {
     try {
-      clusterOptions.openClient(Role.ADMIN).acknowledgeVerdict(campaignId);
+      clusterOptions.openClient(Role.SUBMIT).acknowledgeVerdict(campaignId);
     } catch (IOException
         | InvalidInputException
         | ApiException

@@ -9,6 +9,7 @@ import static isofarm.coordinator.http.RequestBodies.readSmallJson;
 import io.javalin.http.Context;
 import io.javalin.http.HandlerType;
 import isofarm.api.campaign.GroupEdit;
+import isofarm.api.campaign.Identifier;
 import isofarm.api.campaign.Submission;
 import isofarm.api.status.Member;
 import isofarm.api.status.ReplicaSummary;
@@ -19,8 +20,9 @@ import isofarm.coordinator.setup.Role;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiFunction;
 
-/** The routes of the admin token, two of which the triage token permits too. */
+/** The routes of the admin token, some of which the triage or the submit token permits too. */
 final class AdminRoutes {
   private static final Set<Role> ROLES = Set.of(Role.ADMIN);
 
@@ -34,22 +36,18 @@ final class AdminRoutes {
 
   void addRoutes() {
     Administration admin = services.administration();
-    addRoute(
+    router.addLeaderRoute(
         POST,
         "/v1/campaigns",
-        context -> admin.submitCampaign(readSmallJson(context, Submission.class)));
-    addRoute(
-        POST,
-        "/v1/campaigns/{id}/cancel",
+        Set.of(Role.SUBMIT),
         context ->
-            admin.cancelCampaign(
-                context.pathParam("id"), "true".equals(context.queryParam("unreported"))));
-    addRoute(
-        POST, "/v1/campaigns/{id}/await", context -> admin.awaitVerdict(context.pathParam("id")));
-    addRoute(
-        POST,
-        "/v1/campaigns/{id}/acknowledge",
-        context -> admin.acknowledgeVerdict(context.pathParam("id")));
+            admin.submitCampaign(
+                readSmallJson(context, Submission.class).withRestricted(isRestricted(context))));
+    addOwnerRoute(
+        "cancel",
+        (context, id) -> admin.cancelCampaign(id, "true".equals(context.queryParam("unreported"))));
+    addOwnerRoute("await", (context, id) -> admin.awaitVerdict(id));
+    addOwnerRoute("acknowledge", (context, id) -> admin.acknowledgeVerdict(id));
     router.addLeaderRoute(
         POST,
         "/v1/groups/{id}/edits",
@@ -73,6 +71,26 @@ final class AdminRoutes {
 
   private <T> void addRoute(HandlerType method, String path, Router.Action<T> action) {
     router.addLeaderRoute(method, path, ROLES, action);
+  }
+
+  /** Adds a route that the submit token may use on its own campaigns. */
+  private void addOwnerRoute(String name, BiFunction<Context, String, Identifier> action) {
+    router.addLeaderRoute(
+        POST,
+        "/v1/campaigns/{id}/" + name,
+        Set.of(Role.SUBMIT),
+        context -> {
+          String id = context.pathParam("id");
+          return action.apply(
+              context,
+              isRestricted(context)
+                  ? services.state().readLocal(view -> view.requireRestrictedCampaign(id))
+                  : id);
+        });
+  }
+
+  private static boolean isRestricted(Context context) {
+    return Authenticator.getRole(context) == Role.SUBMIT;
   }
 
   private Object writeBackup(Context context) throws IOException {

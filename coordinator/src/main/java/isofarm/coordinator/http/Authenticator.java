@@ -35,8 +35,9 @@ public final class Authenticator {
   public static Authenticator loadTokens(ClusterDirectory directory) throws IOException {
     Map<Role, String> tokens = new EnumMap<>(Role.class);
     for (Role role : Role.values()) {
-      // A configuration directory of version 0.1 has no triage token.
-      if (role != Role.TRIAGE || Files.exists(directory.getTokenFile(role))) {
+      // The configuration directory of an earlier version lacks these tokens.
+      if (!Set.of(Role.TRIAGE, Role.SUBMIT).contains(role)
+          || Files.exists(directory.getTokenFile(role))) {
         tokens.put(role, ClusterDirectory.readToken(directory.getTokenFile(role)));
       }
     }

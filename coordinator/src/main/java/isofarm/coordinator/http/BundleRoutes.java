@@ -34,7 +34,8 @@ final class BundleRoutes {
   /** A build can hold secrets, so the read token, which monitoring holds too, gets none. */
   private static final Set<Role> ROLES = Set.of(Role.WORKER, Role.TRIAGE);
 
-  private static final Set<Role> UPLOAD_ROLES = Set.of(Role.ADMIN);
+  private static final Set<Role> UPLOAD_ROLES = Set.of(Role.SUBMIT);
+  private static final Set<Role> INDEX_ROLES = Set.of(Role.WORKER, Role.TRIAGE, Role.SUBMIT);
   private static final Duration INDEX_TIMEOUT = Duration.ofSeconds(10);
 
   private final ReplicatedState state;
@@ -67,11 +68,13 @@ final class BundleRoutes {
     router.addLeaderRoute(PUT, "/v1/bundles/{hash}", UPLOAD_ROLES, this::saveBundle);
     addArchiveRoute(
         "content",
+        ROLES,
         () -> downloads,
         (context, hash, archive) ->
             writeRange(context, hash, archive, new ChunkRange(0, archive.index().countChunks())));
     addArchiveRoute(
         "index",
+        INDEX_ROLES,
         () -> downloads,
         (context, hash, archive) -> {
           byte[] index = archive.index().encodeIndex();
@@ -79,6 +82,7 @@ final class BundleRoutes {
         });
     addArchiveRoute(
         "chunks/{range}",
+        ROLES,
         () -> state.getReplica().getStatus().isOpenLeader() ? leaderChunks : followerChunks,
         (context, hash, archive) ->
             writeRange(
@@ -97,11 +101,11 @@ final class BundleRoutes {
   }
 
   private void addArchiveRoute(
-      String suffix, Supplier<AdmissionLimit> limit, ArchiveAction action) {
+      String suffix, Set<Role> roles, Supplier<AdmissionLimit> limit, ArchiveAction action) {
     router.addLocalRoute(
         GET,
         "/v1/bundles/{hash}/" + suffix,
-        ROLES,
+        roles,
         context -> {
           String hash = requireBundle(context);
           return limit

@@ -4,6 +4,8 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import isofarm.api.campaign.CampaignState;
+import isofarm.api.report.CampaignReport;
 import isofarm.api.report.CampaignSummary;
 import isofarm.api.report.CampaignTotals;
 import isofarm.api.report.FindingSummary;
@@ -11,6 +13,9 @@ import isofarm.api.report.FindingTimes;
 import isofarm.api.status.ReplicaSummary;
 import isofarm.api.status.WorkerSummary;
 import isofarm.coordinator.leader.Services;
+import isofarm.report.ci.ReportVerdict;
+import isofarm.verdict.FailOn;
+import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -28,6 +33,9 @@ final class Metrics {
 
   private static final List<Double> LATENCY_QUANTILES = List.of(0.5, 0.99, 1.0);
 
+  /** An older campaign is archived, so each scrape would read its files. */
+  private static final Duration VERDICT_RETENTION = Duration.ofDays(7);
+
   private final Services services;
   private final RequestMetrics requests;
 
@@ -36,7 +44,7 @@ final class Metrics {
     this.requests = requests;
   }
 
-  String formatMetrics() {
+  String formatMetrics() throws IOException {
     PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     try {
 
@@ -84,12 +92,30 @@ final class Metrics {
   }
 
   /** Reports the active campaigns, and the newest one of each name. */
-  private void addCampaigns(MeterRegistry registry, List<CampaignSummary> campaigns) {
+  private void addCampaigns(MeterRegistry registry, List<CampaignSummary> campaigns)
+      throws IOException {
+    for (CampaignState state :
+        List.of(CampaignState.QUEUED, CampaignState.FUZZING, CampaignState.DRAINING)) {
+      long count = campaigns.stream().filter(campaign -> campaign.state() == state).count();
+      addGauge(registry, "campaigns", count, "state", state.toString());
+    }
+    Instant verdictCutoff = Instant.now().minus(VERDICT_RETENTION);
     Set<String> names = new HashSet<>();
     for (CampaignSummary campaign : campaigns) {
       if (names.add(campaign.name()) || !campaign.state().hasEnded()) {
         String[] tags = {"campaign", campaign.id(), "name", campaign.name()};
         addCampaign(registry, campaign, tags);
+        if (!campaign.state().hasEnded()) {
+          addQueue(registry, campaign, tags);
+        }
+        if (campaign.endedAt() == null || campaign.endedAt().isAfter(verdictCutoff)) {
+          addVerdict(
+              registry,
+              services
+                  .archives()
+                  .readCampaign(campaign.id(), view -> view.getReports().getReport(campaign.id())),
+              tags);
+        }
         List<FindingTimes> times =
             services
                 .state()
@@ -122,6 +148,37 @@ final class Metrics {
     addGauge(registry, "campaign.findings", campaign.findingCount(), tags);
     addGauge(registry, "campaign.cases", campaign.caseCount(), tags);
     addGauge(registry, "campaign.unfinished.tasks", campaign.unfinishedTaskCount(), tags);
+  }
+
+  private void addQueue(MeterRegistry registry, CampaignSummary campaign, String... tags) {
+    addGauge(registry, "campaign.fuzzing.slots", campaign.fuzzingSlotCount(), tags);
+    addGauge(registry, "campaign.pending.seeds", campaign.seeds().pending(), tags);
+    Duration missing =
+        services.state().readLocal(view -> view.computeMissingSlotTime(campaign.id()));
+    addGauge(registry, "campaign.missing.slot.seconds", missing.toSeconds(), tags);
+    if (campaign.deadline() != null) {
+      addGauge(
+          registry,
+          "campaign.deadline.timestamp.seconds",
+          campaign.deadline().getEpochSecond(),
+          tags);
+    }
+  }
+
+  /** The verdict is that of the dashboard. A running campaign has one only if it fails. */
+  private static void addVerdict(MeterRegistry registry, CampaignReport report, String... tags) {
+    List<FailOn> failOn =
+        report.summary().failOn().isEmpty() ? List.of(FailOn.ANY) : report.summary().failOn();
+    long failingCount =
+        report.groups().stream().filter(group -> ReportVerdict.failsBuild(group, failOn)).count();
+    addGauge(registry, "campaign.failing.groups", failingCount, tags);
+    if (failingCount > 0 || report.summary().state().hasEnded()) {
+      addGauge(
+          registry,
+          "campaign.exit.code",
+          ReportVerdict.judgeReport(report, failOn).getExitCode(),
+          tags);
+    }
   }
 
   /** Adds exact quantiles of the time from sighting to {@code stage}. */

@@ -110,7 +110,7 @@ final class Router {
         method,
         path,
         context -> {
-          if (authenticator.requireRole(context, roles) == Role.ADMIN) {
+          if (authenticator.requireRole(context, roles).includesRole(Role.SUBMIT)) {
             recordClock(context, "admin " + context.ip());
           }
           context.header(CoordinatorClient.MEMBERS_HEADER, state.getMembersHeader());

@@ -103,14 +103,18 @@ public record ClusterDirectory(Path path) {
     return path.resolve(role + ".token");
   }
 
-  /** Returns the token file of {@code role}, or else of the weakest role that includes it. */
+  /**
+   * Returns the token file of {@code role}, or else of the weakest role that includes it. The admin
+   * token precedes the submit token, which cannot act on the admin's campaigns.
+   */
   public Path findTokenFile(Role role) {
-    return Stream.of(role, Role.TRIAGE, Role.ADMIN)
+    Role preferred = role == Role.SUBMIT ? Role.ADMIN : role;
+    return Stream.of(preferred, Role.TRIAGE, Role.SUBMIT, Role.ADMIN)
         .filter(held -> held.includesRole(role))
         .map(this::getTokenFile)
         .filter(Files::exists)
         .findFirst()
-        .orElse(getTokenFile(role));
+        .orElse(getTokenFile(preferred));
   }
 
   public TlsFiles getTlsFiles(String replicaId) {

@@ -19,6 +19,7 @@ final class CampaignRules {
 
   static String submitCampaign(FarmState state, Command.Submit submit) {
     Submission submission = submit.submission();
+    requirePermittedName(state, submission);
     for (CampaignRecord existing : state.campaigns) {
       if (existing.header.submission().idempotencyKey().equals(submission.idempotencyKey())) {
         return resubmitCampaign(state, existing, submit);
@@ -44,6 +45,21 @@ final class CampaignRules {
     state.campaigns.add(campaign);
     state.activeIndexes.add(index);
     return campaign.getId();
+  }
+
+  /** A campaign can change the baseline, the mutings and the next verdict of its name. */
+  private static void requirePermittedName(FarmState state, Submission submission) {
+    String name = submission.campaign().name();
+    if (submission.restricted()
+        && state.campaigns.stream()
+            .map(campaign -> campaign.header.submission())
+            .anyMatch(earlier -> !earlier.restricted() && earlier.campaign().name().equals(name))) {
+      throw new ApiException(
+          ErrorCode.FORBIDDEN,
+          "the name '"
+              + name
+              + "' belongs to the admin token; choose another for the submit token");
+    }
   }
 
   static String cancelCampaign(FarmState state, Command.Cancel cancel) {

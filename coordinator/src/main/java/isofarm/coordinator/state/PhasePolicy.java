@@ -41,7 +41,8 @@ final class PhasePolicy {
   /**
    * While {@code agreedTime} is null, no deadline passes and no campaign that has one goes back.
    *
-   * @param isFarmIdle whether no worker takes tasks, so that waiting would reach no floor
+   * @param isFarmIdle whether no worker takes tasks, which ends the wait for the floor of a
+   *     campaign without a deadline
    */
   static List<Command> listPhaseChanges(
       FarmState state, @Nullable Instant agreedTime, boolean isFarmIdle) {
@@ -166,7 +167,7 @@ final class PhasePolicy {
     if (campaign.findFirstEnd().isEmpty()
         && (campaign.state == CampaignState.FUZZING || isDeadlineKnown)
         && now < deadlineMillis - reserveMillis
-        && !isFarmIdle
+        && (deadline != null || !isFarmIdle)
         && WorkPolicy.needsMoreWork(state, campaign)
         && !WorkPolicy.isExtensionFutile(state, campaign)) {
       return CampaignState.FUZZING;
@@ -203,8 +204,15 @@ final class PhasePolicy {
         && now < campaign.fuzzEndMillis + WorkPolicy.SEED_GRACE_MILLIS) {
       return CampaignState.DRAINING;
     }
+    boolean awaitsWorkers =
+        deadline != null
+            && campaign.state == CampaignState.DRAINING
+            && WorkPolicy.awaitsWorkers(state, campaign);
     return now < campaign.drainEndMillis
-            && (awaitsUploads || hasRequiredWork(state, campaign) || awaitsLabels(state, campaign))
+            && (awaitsUploads
+                || awaitsWorkers
+                || hasRequiredWork(state, campaign)
+                || awaitsLabels(state, campaign))
         ? CampaignState.DRAINING
         : CampaignState.FINISHED;
   }

@@ -1,5 +1,7 @@
 package isofarm.coordinator.state;
 
+import isofarm.api.ApiException;
+import isofarm.api.ErrorCode;
 import isofarm.api.campaign.CampaignDefinition;
 import isofarm.api.campaign.GroupEdit;
 import isofarm.api.campaign.Submission;
@@ -10,6 +12,7 @@ import isofarm.coordinator.command.Command;
 import isofarm.coordinator.command.ScheduleRef;
 import isofarm.coordinator.command.Timeouts;
 import java.net.URI;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.HashSet;
 import java.util.List;
@@ -198,6 +201,23 @@ public final class StateView {
       throw FarmState.describeMissing("target failure", String.valueOf(index));
     }
     return examples.get(offset).id;
+  }
+
+  /** Returns the id of a campaign that came with the submit token, and throws for any other. */
+  public String requireRestrictedCampaign(String reference) {
+    CampaignRecord campaign = state.getCampaign(reference);
+    if (!campaign.header.submission().restricted()) {
+      throw new ApiException(
+          ErrorCode.FORBIDDEN,
+          "campaign " + campaign.getId() + " was submitted with the admin token");
+    }
+    return campaign.getId();
+  }
+
+  /** Returns the slot time that an active campaign still needs to reach its floor. */
+  public Duration computeMissingSlotTime(String campaignId) {
+    return Duration.ofMillis(
+        Math.max(0, WorkPolicy.computeMissingMillis(state, state.getCampaign(campaignId))));
   }
 
   public String requireBundle(String hash) {

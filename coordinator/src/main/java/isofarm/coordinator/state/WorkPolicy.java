@@ -37,6 +37,16 @@ final class WorkPolicy {
         - campaign.work.uncountedMillis;
   }
 
+  /** Returns the slot time up to the floor, which is negative above it. */
+  static long computeMissingMillis(FarmState state, CampaignRecord campaign) {
+    return getFloor(campaign).slotMillis() - computeSlotMillis(state, campaign);
+  }
+
+  /** Returns whether the campaign cannot pass until most of its workers return or are replaced. */
+  static boolean awaitsWorkers(FarmState state, CampaignRecord campaign) {
+    return getFloor(campaign).needsMostWorkers() && LostWorkers.hasLostMajority(state, campaign);
+  }
+
   /** Returns whether the campaign is below its floor, and further fuzzing can let it pass. */
   static boolean needsMoreWork(FarmState state, CampaignRecord campaign) {
     return !getFloor(campaign)
@@ -91,7 +101,7 @@ final class WorkPolicy {
   static Duration computeRunLimit(FarmState state, CampaignRecord campaign, boolean isNewSeed) {
     long limitMillis = 0;
     if (campaign.state == CampaignState.FUZZING) {
-      long missingMillis = getFloor(campaign).slotMillis() - computeSlotMillis(state, campaign);
+      long missingMillis = computeMissingMillis(state, campaign);
       limitMillis =
           campaign.getCampaign().seedCount() != null
               ? campaign.getCampaign().duration().toMillis()

@@ -142,7 +142,16 @@ class DeliveredVerdictTest {
     nights.campaignId =
         farm.coordinator.submitCampaign(
             new Submission(
-                "awaited", nights.campaign, 1, bundleHash, false, false, null, true, List.of()));
+                "awaited",
+                nights.campaign,
+                1,
+                bundleHash,
+                false,
+                false,
+                null,
+                true,
+                List.of(),
+                false));
     farm.startCampaigns();
   }
 

@@ -165,6 +165,30 @@ class WorkPolicyTest {
   }
 
   @Test
+  void campaignWithADeadlineWaitsForNewWorkersAfterLosingAll() {
+    String id = submitCampaign(createCampaign(10, 3600).withFloor(Duration.ofMinutes(2), null));
+    runWorkers(5, "a", "b");
+    farm.advanceSeconds(2400);
+    assertThat(farm.getSummary(id).state()).isEqualTo(CampaignState.FUZZING);
+
+    runWorkers(70, "c", "d");
+
+    assertVerdict(id, 0, "No anomaly");
+  }
+
+  @Test
+  void drainWithADeadlineWaitsUntilMostWorkersAreReplaced() {
+    String id = submitCampaign(createCampaign(100, 3600));
+    runWorkers(5, "a", "b", "c");
+    runWorkers(200, "a");
+    assertThat(farm.getSummary(id).state()).isEqualTo(CampaignState.DRAINING);
+
+    farm.advanceSeconds(5, "a", "d", "e");
+
+    assertVerdict(id, 0, "No anomaly");
+  }
+
+  @Test
   void extensionEndsOnceNoWorkerTakesTasks() {
     String id = submitCampaign(createCampaign(30, null));
     runWorkers(5, "a");

@@ -142,7 +142,7 @@ public record ReportVerdict(Outcome outcome, String reason) {
         .orElseGet(() -> new ReportVerdict(Outcome.NO_ANOMALY, describePass(report)));
   }
 
-  static boolean failsBuild(GroupSummary group, Collection<FailOn> failOn) {
+  public static boolean failsBuild(GroupSummary group, Collection<FailOn> failOn) {
     return group
         .findDecision(failOn)
         .filter(each -> each.status() == ExitStatus.FAILED)
