@@ -18,13 +18,11 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BiFunction;
-import java.util.stream.Collectors;
 import org.apache.commons.io.FileUtils;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The builds that the slots of one worker use. A build is open while a slot holds it. Thread-safe.
@@ -66,15 +64,41 @@ public final class Builds implements AutoCloseable {
     instanceDirectory = workerDirectory.resolve("instances");
   }
 
-  /** Returns the campaign's build, fetching its definition and its bundle if necessary. */
+  /**
+   * Returns the campaign's build, fetching its definition and its bundle if necessary. A download
+   * does not block the slots that open or release other builds.
+   */
   Build acquireBuild(Key key) throws IOException, InterruptedException {
+    Build open = builds.get(key);
+    CampaignDefinition definition =
+        open != null
+            ? open.getDefinition()
+            : link.awaitCall(client -> client.getDefinition(key.qualifiedId()));
+    String hash = definition.bundleHash();
+    Path content = hash == null ? null : acquireBundle(hash);
+    try {
+      return holdBuild(key, definition, content);
+    } catch (IOException | InterruptedException | RuntimeException e) {
+      bundles.releaseBundle(hash);
+      throw e;
+    }
+  }
+
+  private Path acquireBundle(String hash) throws InterruptedException {
+    try {
+      return bundles.acquireBundle(hash);
+    } catch (IOException | UncheckedIOException e) {
+      throw new InconclusiveException("cannot store bundle " + hash + ": " + e, e);
+    }
+  }
+
+  private Build holdBuild(Key key, CampaignDefinition definition, @Nullable Path content)
+      throws IOException, InterruptedException {
     lock.lockInterruptibly();
     try {
       Build build = builds.get(key);
       if (build == null) {
-        build =
-            openBuild(
-                link.awaitCall(client -> client.getDefinition(key.qualifiedId())), key.isStored());
+        build = openBuild(definition, content, key.isStored());
         builds.put(key, build);
       }
       holderCounts.merge(key, 1, Integer::sum);
@@ -87,24 +111,24 @@ public final class Builds implements AutoCloseable {
   void releaseBuild(Key key) {
     lock.lock();
     try {
+      String hash = requireNonNull(builds.get(key)).getDefinition().bundleHash();
       if (holderCounts.computeIfPresent(key, (unused, count) -> count == 1 ? null : count - 1)
           == null) {
         requireNonNull(builds.remove(key)).getTarget().close();
       }
+      bundles.releaseBundle(hash);
     } finally {
       lock.unlock();
     }
   }
 
-  private Build openBuild(CampaignDefinition definition, boolean isStored)
+  private Build openBuild(CampaignDefinition definition, @Nullable Path content, boolean isStored)
       throws IOException, InterruptedException {
     TargetSpec spec = definition.campaign().target();
-    String hash = definition.bundleHash();
-    if (hash == null) {
+    if (content == null) {
       return new Build(definition, openTarget(spec), isStored, () -> false);
     }
     try {
-      Path content = bundles.fetchBundle(hash, listUsedHashes());
       if (!ImplicitBundle.isImplicit(spec, content)) {
         TargetSpec unpacked = spec.withUnpackedBundle(content);
         if (isStored && spec.bundle() != null) {
@@ -117,15 +141,9 @@ public final class Builds implements AutoCloseable {
       ChangeDetector detector = new ChangeDetector(spec, content);
       return new Build(definition, openTarget(spec), isStored, detector::hasChangedFiles);
     } catch (IOException | UncheckedIOException e) {
-      throw new InconclusiveException("cannot store bundle " + hash + ": " + e, e);
+      throw new InconclusiveException(
+          "cannot open bundle " + definition.bundleHash() + ": " + e, e);
     }
-  }
-
-  private Set<String> listUsedHashes() {
-    return builds.values().stream()
-        .map(build -> build.getDefinition().bundleHash())
-        .filter(Objects::nonNull)
-        .collect(Collectors.toSet());
   }
 
   private Target openRestoredTarget(TargetSpec spec, Path content)

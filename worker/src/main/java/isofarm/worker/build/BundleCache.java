@@ -15,11 +15,14 @@ import java.nio.file.attribute.FileTime;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,6 +40,10 @@ final class BundleCache {
   private final Path directory;
   private final BundleTransfer transfer;
   private final long sizeLimit;
+  private final ReentrantLock downloadLock = new ReentrantLock();
+
+  /** By hash. The monitor orders its changes and the removal of bundles. */
+  private final Map<String, Integer> holderCounts = new HashMap<>();
 
   BundleCache(Path directory, BundleTransfer transfer, long sizeLimit) {
     this.directory = directory;
@@ -44,31 +51,52 @@ final class BundleCache {
     this.sizeLimit = sizeLimit;
   }
 
-  /**
-   * Returns the unpacked bundle. To stay within the size limit, it removes bundles whose hash is
-   * not in {@code usedHashes}.
-   */
-  Path fetchBundle(String hash, Set<String> usedHashes) throws IOException, InterruptedException {
-    Path bundle = directory.resolve(hash);
-    if (!Files.isDirectory(bundle)) {
-      Path partial = Files.createDirectories(directory.resolve(PARTIAL_DIRECTORY));
-      Path partialArchive = partial.resolve(hash + ARCHIVE_SUFFIX);
-      for (Path path : DurableFiles.listDirectory(partial)) {
-        if (!path.equals(partialArchive)) {
-          FileUtils.forceDelete(path.toFile());
-        }
-      }
-      removeOldBundles(usedHashes);
-      Path content = partial.resolve("content");
-      BundleUnpacker.unpackDownload(downloadArchive(hash, partialArchive), hash, content);
-      try (Stream<Path> paths = Files.walk(content)) {
-        for (Path path : paths.toList()) {
-          DurableFiles.syncPath(path);
-        }
-      }
-      Files.move(content, bundle, StandardCopyOption.ATOMIC_MOVE);
+  /** Returns the unpacked bundle, which stays until {@link #releaseBundle}. */
+  Path acquireBundle(String hash) throws IOException, InterruptedException {
+    synchronized (this) {
+      holderCounts.merge(hash, 1, Integer::sum);
     }
-    return Files.setLastModifiedTime(bundle, FileTime.from(Instant.now()));
+    Path bundle = directory.resolve(hash);
+    try {
+      if (!Files.isDirectory(bundle)) {
+        downloadLock.lockInterruptibly();
+        try {
+          if (!Files.isDirectory(bundle)) {
+            storeBundle(hash);
+          }
+        } finally {
+          downloadLock.unlock();
+        }
+      }
+      return Files.setLastModifiedTime(bundle, FileTime.from(Instant.now()));
+    } catch (IOException | InterruptedException | RuntimeException e) {
+      releaseBundle(hash);
+      throw e;
+    }
+  }
+
+  /** Does nothing for a build without a bundle, whose {@code hash} is null. */
+  synchronized void releaseBundle(@Nullable String hash) {
+    holderCounts.computeIfPresent(hash, (unused, count) -> count == 1 ? null : count - 1);
+  }
+
+  private void storeBundle(String hash) throws IOException, InterruptedException {
+    Path partial = Files.createDirectories(directory.resolve(PARTIAL_DIRECTORY));
+    Path partialArchive = partial.resolve(hash + ARCHIVE_SUFFIX);
+    for (Path path : DurableFiles.listDirectory(partial)) {
+      if (!path.equals(partialArchive)) {
+        FileUtils.forceDelete(path.toFile());
+      }
+    }
+    removeOldBundles();
+    Path content = partial.resolve("content");
+    BundleUnpacker.unpackDownload(downloadArchive(hash, partialArchive), hash, content);
+    try (Stream<Path> paths = Files.walk(content)) {
+      for (Path path : paths.toList()) {
+        DurableFiles.syncPath(path);
+      }
+    }
+    Files.move(content, directory.resolve(hash), StandardCopyOption.ATOMIC_MOVE);
   }
 
   private Path downloadArchive(String hash, Path partialArchive)
@@ -116,7 +144,7 @@ final class BundleCache {
   }
 
   /** The newest archive stays, because the next one probably has most of its chunks. */
-  private void removeOldBundles(Set<String> usedHashes) throws IOException {
+  private void removeOldBundles() throws IOException {
     long size = 0;
     List<String> hashes = listHashesNewestFirst();
     for (String hash : hashes) {
@@ -125,14 +153,17 @@ final class BundleCache {
       boolean isUnpacked = Files.isDirectory(bundle);
       size +=
           archive.toFile().length() + (isUnpacked ? FileUtils.sizeOfDirectory(bundle.toFile()) : 0);
-      if (size <= sizeLimit || usedHashes.contains(hash)) {
-        continue;
+      Path removed = directory.resolve(PARTIAL_DIRECTORY).resolve(hash);
+      synchronized (this) {
+        if (size <= sizeLimit || holderCounts.containsKey(hash)) {
+          continue;
+        }
+        if (isUnpacked) {
+          // The rename keeps a half-deleted bundle from being taken for a complete one.
+          Files.move(bundle, removed);
+        }
       }
-      if (isUnpacked) {
-        // The rename keeps a half-deleted bundle from being taken for a complete one.
-        FileUtils.deleteDirectory(
-            Files.move(bundle, directory.resolve(PARTIAL_DIRECTORY).resolve(hash)).toFile());
-      }
+      FileUtils.deleteDirectory(removed.toFile());
       if (!hash.equals(hashes.get(0))) {
         Files.deleteIfExists(archive);
         Files.deleteIfExists(directory.resolve(hash + INDEX_SUFFIX));
