@@ -22,5 +22,10 @@
 - A replica resumed from a snapshot of its memory: no fix exists. With the third replica down, it and a lagging peer see exactly a
   pause of that replica, after which they are promised to serve. Only the third replica knows the difference.
 
-**Tests.** `RecoveryTest.singleReplicaDetectsACorruptLastEntry` and `diskFromBeforeTheGroupGrewDoesNotOpenAlone`,
+**Detection.** The loss stays, but it no longer gives a pass. Each reply to a worker has the leader's applied index, and the worker sends the latest back
+(`LogMark`). Comparing it with the present index would fail once the new log has grown, and terms repeat after a rollback. So a mark also has a random id of its
+leadership, and a mark of another leadership is compared with the index at the start of this one. The campaigns that were running then count as restored.
+The few entries of an election can hide a loss of as many, and workers that all restarted remember nothing.
+
+**Tests.** `CoordinatorClusterTest.workerRevealsTheOldDiskOfASingleReplica`, `RecoveryTest.singleReplicaDetectsACorruptLastEntry` and `diskFromBeforeTheGroupGrewDoesNotOpenAlone`,
 `RecoveryGateTest.bypassedMemberIsPolledUntilItReplies`.

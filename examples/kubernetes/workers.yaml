@@ -18,7 +18,9 @@ spec:
         - name: worker
           image: isofarm
           args: [worker, --config=/etc/isofarm, --data=/var/lib/isofarm/worker]
-          # The worker sizes its slots from these limits.
+          # The worker sizes its slots from these limits. It pins them only on nodes whose kubelet has
+          # cpuManagerPolicy: static. Without singleProcessOOMKill: true there (Kubernetes 1.32), a
+          # target that exceeds the memory limit takes the worker with it.
           resources:
             limits: {cpu: 8, memory: 16Gi}
           securityContext:
@@ -27,8 +29,12 @@ spec:
           volumeMounts:
             - {name: config, mountPath: /etc/isofarm, readOnly: true}
             - {name: data, mountPath: /var/lib/isofarm}
+            - {name: shared-memory, mountPath: /dev/shm}
       volumes:
         - name: config
           secret: {secretName: worker-config}
         - name: data
           emptyDir: {}
+        # The default of 64 MiB holds only 62 instances of PostgreSQL.
+        - name: shared-memory
+          emptyDir: {medium: Memory}

@@ -23,6 +23,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLParameters;
@@ -57,6 +58,7 @@ final class LeaderTransport {
   private final LeaderLocator locator;
   private final String querySuffix;
   private final Duration stallTimeout;
+  private final AtomicReference<@Nullable LogMark> latestMark = new AtomicReference<>();
 
   LeaderTransport(List<URI> endpoints, String token, @Nullable SSLContext tls) {
     this(endpoints, token, tls, STALL_TIMEOUT);
@@ -122,6 +124,11 @@ final class LeaderTransport {
       try {
         HttpResponse<byte[]> response = awaitResponse(endpoint, call, reader);
         if (response.statusCode() == 200) {
+          LogMark mark =
+              LogMark.parseHeader(response.headers().firstValue(LogMark.HEADER).orElse(null));
+          if (mark != null) {
+            latestMark.updateAndGet(mark::chooseLatest);
+          }
           locator.recordLeader(endpoint);
           locator.recordMembers(endpoint, parseMembers(response));
           locator.maintainStandbyConnections(endpoint);
@@ -236,7 +243,13 @@ final class LeaderTransport {
   }
 
   private HttpRequest buildRequest(URI endpoint, Call call, Duration timeout) {
-    return HttpRequest.newBuilder(endpoint.resolve(call.path() + querySuffix))
+    HttpRequest.Builder request =
+        HttpRequest.newBuilder(endpoint.resolve(call.path() + querySuffix));
+    LogMark mark = latestMark.get();
+    if (mark != null) {
+      request.header(LogMark.HEADER, mark.formatHeader());
+    }
+    return request
         .header("Authorization", authorization)
         .header(CoordinatorClient.TIME_HEADER, Long.toString(System.currentTimeMillis()))
         .timeout(timeout)

@@ -224,6 +224,34 @@ class CoordinatorApiTest {
   }
 
   @Test
+  void webhookWaitsForRetryAfter() throws Exception {
+    List<Long> requestNanos = new CopyOnWriteArrayList<>();
+    HttpServer receiver =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    receiver.createContext(
+        "/",
+        exchange -> {
+          requestNanos.add(System.nanoTime());
+          exchange.getResponseHeaders().add("Retry-After", "4");
+          exchange.sendResponseHeaders(requestNanos.size() == 1 ? 429 : 204, -1);
+          exchange.close();
+        });
+    receiver.start();
+    try {
+      cluster.admin.cancelCampaign(campaignId);
+      String url = "http://127.0.0.1:" + receiver.getAddress().getPort() + "/limited";
+      cluster.publishCase(
+          cluster.submitCampaign(Samples.createCampaign(Duration.ofHours(1), null, url)));
+
+      await().atMost(Duration.ofMinutes(1)).until(() -> requestNanos.size() == 2);
+      assertThat(Duration.ofNanos(requestNanos.get(1) - requestNanos.get(0)))
+          .isGreaterThan(Duration.ofSeconds(4));
+    } finally {
+      receiver.stop(0);
+    }
+  }
+
+  @Test
   void webhookIsRetriedUntilDelivered() throws Exception {
     List<String> bodies = new CopyOnWriteArrayList<>();
     HttpServer receiver =

@@ -33,8 +33,11 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.Stream;
+import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Several real replicas. */
 class CoordinatorClusterTest {
@@ -214,6 +217,32 @@ class CoordinatorClusterTest {
               () ->
                   assertThat(cluster.admin.probeReplicas().get(0).waitingFor())
                       .contains("no reply from r2"));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void workerRevealsTheOldDiskOfASingleReplica(boolean isRolledBack, @TempDir Path directory)
+      throws Exception {
+    try (TestCluster single = new TestCluster(directory, 1, false)) {
+      String id = single.submitCampaign(Samples.createCampaign(Duration.ofHours(1), null, null));
+      single.stopReplica("r1");
+      FileUtils.copyDirectory(directory.resolve("r1").toFile(), directory.resolve("old").toFile());
+      single.startReplica("r1");
+      for (int count = 0; count < 20; count++) {
+        single.reportResult(single.leaseTask(), Samples.createSeedResult());
+      }
+      single.stopReplica("r1");
+      if (isRolledBack) {
+        Files.move(directory.resolve("r1"), directory.resolve("lost"));
+        Files.move(directory.resolve("old"), directory.resolve("r1"));
+      }
+      single.startReplica("r1");
+
+      single.leaseTask();
+
+      assertThat(single.admin.getReport(id).summary().restoreCount())
+          .isEqualTo(isRolledBack ? 1 : 0);
     }
   }
 }

@@ -63,7 +63,9 @@ public interface Replica extends AutoCloseable {
   /**
    * Changes the membership to {@code members}, on the leader. New members must be running; the
    * future fails with an {@link isofarm.base.InvalidInputException} if they are not. It completes
-   * after a majority of {@code members} has every referenced blob and the change is committed.
+   * after a majority of {@code members} has every referenced blob and the change is committed. A
+   * leader that is not among {@code members} first transfers its leadership, and fails with {@link
+   * ReplicationException.NotLeader}.
    */
   CompletableFuture<Void> changeMembership(List<Peer> members);
 

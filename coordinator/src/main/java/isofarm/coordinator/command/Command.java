@@ -60,6 +60,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = Command.Cancel.class, name = "cancel"),
   @JsonSubTypes.Type(value = Command.AwaitVerdict.class, name = "await-verdict"),
   @JsonSubTypes.Type(value = Command.AcknowledgeVerdict.class, name = "acknowledge-verdict"),
+  @JsonSubTypes.Type(value = Command.RecordRollback.class, name = "record-rollback"),
   @JsonSubTypes.Type(value = Command.EditGroup.class, name = "edit-group"),
   @JsonSubTypes.Type(value = Command.RouteCause.class, name = "route-cause"),
   @JsonSubTypes.Type(value = Command.AnnounceGroup.class, name = "announce-group"),
@@ -302,6 +303,9 @@ public sealed interface Command {
 
   /** See {@link Submission#awaited}. It has no effect before the campaign's end. */
   record AcknowledgeVerdict(String campaignId) implements Command {}
+
+  /** These campaigns were running in a state that has lost acknowledged commands. */
+  record RecordRollback(List<String> campaignIds) implements Command {}
 
   /**
    * Applies an edit by an administrator or by the leader.

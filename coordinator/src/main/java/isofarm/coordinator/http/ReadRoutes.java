@@ -184,7 +184,7 @@ final class ReadRoutes {
             services.state().requireOpen();
             return limit.runAdmitted(0, () -> action.handleRequest(context));
           }
-          services.state().requireLeader();
+          router.requireLeader(context);
           return limit.runAdmitted(
               0,
               () -> {

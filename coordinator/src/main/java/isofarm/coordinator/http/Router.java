@@ -12,6 +12,7 @@ import isofarm.api.ApiError;
 import isofarm.api.ApiException;
 import isofarm.api.CoordinatorClient;
 import isofarm.api.ErrorCode;
+import isofarm.api.LogMark;
 import isofarm.base.InvalidInputException;
 import isofarm.base.Json;
 import isofarm.coordinator.leader.ClockConsensus;
@@ -40,6 +41,7 @@ import org.slf4j.LoggerFactory;
 final class Router {
   private static final Logger LOG = LoggerFactory.getLogger(Router.class);
 
+  private static final String MARK_ATTRIBUTE = "isofarm.mark";
   private static final Pattern EPOCH_MILLIS = Pattern.compile("\\d{1,15}");
 
   private final RoutesConfig routes;
@@ -91,7 +93,7 @@ final class Router {
         roles,
         context -> {
           long term = state.requireOpen().term();
-          state.requireLeader();
+          requireLeader(context);
           try {
             return action.handleRequest(context);
           } catch (ApiException e) {
@@ -102,6 +104,18 @@ final class Router {
             throw e;
           }
         });
+  }
+
+  /**
+   * Throws unless this replica leads, and exchanges {@link LogMark}s with the client. A mark can
+   * keep campaigns from passing, so only those of the worker and the admin token count.
+   */
+  void requireLeader(Context context) {
+    state.requireLeader();
+    if (Authenticator.getRole(context).includesRole(Role.WORKER)) {
+      state.getRollbacks().checkMark(LogMark.parseHeader(context.header(LogMark.HEADER)));
+      context.attribute(MARK_ATTRIBUTE, true);
+    }
   }
 
   /** Adds a route that every replica answers. */
@@ -183,7 +197,10 @@ final class Router {
     return Written.ALREADY;
   }
 
-  private static void writeJson(Context context, Object value) {
+  private void writeJson(Context context, Object value) {
+    if (context.attribute(MARK_ATTRIBUTE) != null) {
+      context.header(LogMark.HEADER, state.getRollbacks().createMark().formatHeader());
+    }
     try {
       context.contentType("application/json").result(Json.MAPPER.writeValueAsBytes(value));
     } catch (JsonProcessingException e) {

@@ -53,6 +53,7 @@ public final class ReplicatedState {
   private final ClusterConfig config;
   private volatile Confirmation confirmation = new Confirmation(-1, 0);
 
+  private final RollbackDetector rollbacks = new RollbackDetector(this);
   private volatile String membersHeader = "";
 
   private record Confirmation(long term, long nanos) {}
@@ -75,6 +76,10 @@ public final class ReplicatedState {
 
   public Replica getReplica() {
     return replica;
+  }
+
+  public RollbackDetector getRollbacks() {
+    return rollbacks;
   }
 
   TimeSource getClock() {
@@ -172,6 +177,7 @@ public final class ReplicatedState {
 
   /** Records that a command submitted at {@code nanos} in {@code term} was committed. */
   void confirmLeadership(long term, long nanos) {
+    rollbacks.recordLeadership(term);
     confirmation = new Confirmation(term, nanos);
   }
 

@@ -9,12 +9,13 @@ import isofarm.report.table.ReportPaths;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -30,6 +31,11 @@ final class WebhookSender {
 
   private final ReplicatedState state;
   private final Map<String, Attempt> attempts = new HashMap<>();
+
+  /** Both by URL. Chat services limit the rate of calls, and drop bursts. */
+  private final Map<String, CompletableFuture<?>> lastCalls = new HashMap<>();
+
+  private final Map<String, Long> pauseEndNanos = new ConcurrentHashMap<>();
   private @Nullable HttpClient http;
 
   private record Attempt(int number, long retryNanos, CompletableFuture<?> completion) {}
@@ -45,40 +51,54 @@ final class WebhookSender {
     }
     Map<String, Notification> outbox = state.readLocal(StateView::listNotifications);
     attempts.keySet().retainAll(outbox.keySet());
-    // Any other call starts when those for introduced groups have ended, so that it arrives later.
-    List<CompletableFuture<?>> introducedCalls = new ArrayList<>();
+    lastCalls.values().removeIf(CompletableFuture::isDone);
     for (boolean isIntroduced : List.of(true, false)) {
-      CompletableFuture<?> start =
-          CompletableFuture.allOf(introducedCalls.toArray(CompletableFuture[]::new))
-              .exceptionally(unused -> null);
       outbox.forEach(
           (groupId, notification) -> {
             if (Boolean.TRUE.equals(notification.payload().introduced()) == isIntroduced) {
-              introducedCalls.add(
-                  startDueAttempt(groupId, notification, endpoint, start).completion());
+              startDueAttempt(groupId, notification, endpoint);
             }
           });
     }
   }
 
-  /** Returns the latest attempt, which is a new one that follows {@code start} if one is due. */
-  private Attempt startDueAttempt(
-      String groupId, Notification notification, URI endpoint, CompletableFuture<?> start) {
+  /** A new attempt follows the previous call to its URL. */
+  private void startDueAttempt(String groupId, Notification notification, URI endpoint) {
     long now = state.getClock().getNanos();
     Attempt last = attempts.get(groupId);
-    if (last != null && (!last.completion().isDone() || now - last.retryNanos() < 0)) {
-      return last;
+    if (isPaused(notification.url())
+        || (last != null && (!last.completion().isDone() || now - last.retryNanos() < 0))) {
+      return;
     }
     int number = last == null ? 1 : last.number() + 1;
     long retryNanos =
         now + TimeUnit.SECONDS.toNanos(1L << Math.min(number - 1, MAX_DOUBLING_COUNT));
-    Attempt attempt =
-        new Attempt(
-            number,
-            retryNanos,
-            start.thenCompose(unused -> sendNotification(groupId, notification, number, endpoint)));
-    attempts.put(groupId, attempt);
-    return attempt;
+    CompletableFuture<?> call =
+        lastCalls
+            .getOrDefault(notification.url(), CompletableFuture.completedFuture(null))
+            .handle((unusedResult, unusedFailure) -> true)
+            .thenCompose(unused -> sendNotification(groupId, notification, number, endpoint));
+    lastCalls.put(notification.url(), call);
+    attempts.put(groupId, new Attempt(number, retryNanos, call));
+  }
+
+  private boolean isPaused(String url) {
+    pauseEndNanos.values().removeIf(endNanos -> state.getClock().getNanos() - endNanos >= 0);
+    return pauseEndNanos.containsKey(url);
+  }
+
+  /** Obeys a {@code Retry-After} in seconds, up to the longest delay between attempts. */
+  private void recordPause(String url, HttpResponse<?> response) {
+    response
+        .headers()
+        .firstValue("Retry-After")
+        .filter(value -> value.matches("\\d{1,9}(\\.\\d+)?"))
+        .map(
+            value -> (long) Math.ceil(Math.min(Double.parseDouble(value), 1 << MAX_DOUBLING_COUNT)))
+        .ifPresent(
+            seconds ->
+                pauseEndNanos.put(
+                    url, state.getClock().getNanos() + TimeUnit.SECONDS.toNanos(seconds)));
   }
 
   /** The URL is often a secret, so it is never logged. */
@@ -88,8 +108,8 @@ final class WebhookSender {
         notification.url().equals(Submission.WEBHOOK_VARIABLE)
             ? System.getenv(Submission.WEBHOOK_VARIABLE)
             : notification.url();
-    if (url == null) {
-      // The call stays in the outbox for the next `run`, whose replicas have the URL.
+    if (url == null || isPaused(notification.url())) {
+      // Without a URL, the call stays in the outbox for the next `run`, whose replicas have it.
       return CompletableFuture.completedFuture(false);
     }
     if (http == null) {
@@ -108,7 +128,12 @@ final class WebhookSender {
     HttpRequest request =
         WebhookRequest.buildRequest(URI.create(url), payload, link).timeout(TIMEOUT).build();
     return http.sendAsync(request, WebhookRequest.createStatusHandler(request.uri()))
-        .handle((response, failure) -> failure == null ? response.body() : 0)
+        .thenApply(
+            response -> {
+              recordPause(notification.url(), response);
+              return response.body();
+            })
+        .exceptionally(failure -> 0)
         .thenCompose(
             status -> {
               boolean isDelivered = status / 100 == 2;

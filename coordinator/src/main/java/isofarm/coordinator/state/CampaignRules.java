@@ -7,6 +7,7 @@ import isofarm.api.campaign.CampaignState;
 import isofarm.api.campaign.Submission;
 import isofarm.config.Campaign;
 import isofarm.coordinator.command.Command;
+import isofarm.coordinator.work.WorkFloor;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -87,6 +88,15 @@ final class CampaignRules {
       campaign.acknowledgedMillis = state.getNow();
     }
     return campaign.getId();
+  }
+
+  /** The campaign can have ended between the rollback and its detection. */
+  static void recordRollback(FarmState state, String campaignId) {
+    CampaignRecord campaign = state.getCampaign(campaignId);
+    campaign.work.restoreCount++;
+    if (campaign.state == CampaignState.FINISHED) {
+      campaign.shortfall = WorkFloor.RESTORE_SHORTFALL;
+    }
   }
 
   static void startCampaign(FarmState state, Command.StartCampaign start) {

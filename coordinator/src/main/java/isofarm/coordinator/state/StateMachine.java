@@ -191,6 +191,9 @@ public final class StateMachine implements Application {
       return new Identifier(CampaignRules.awaitVerdict(state, await.campaignId()));
     } else if (command instanceof Command.AcknowledgeVerdict acknowledgement) {
       return new Identifier(CampaignRules.acknowledgeVerdict(state, acknowledgement.campaignId()));
+    } else if (command instanceof Command.RecordRollback rollback) {
+      rollback.campaignIds().forEach(id -> CampaignRules.recordRollback(state, id));
+      return true;
     } else if (command instanceof Command.ArchiveCampaign archive) {
       return ArchiveRules.archiveCampaign(state, archive);
     } else if (command instanceof Command.EditGroup edit) {

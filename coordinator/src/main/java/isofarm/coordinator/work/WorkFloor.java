@@ -15,6 +15,9 @@ import java.util.Optional;
  *     has done its work
  */
 public record WorkFloor(long slotMillis, long seedCount, boolean needsMostWorkers) {
+  public static final String RESTORE_SHORTFALL =
+      "the campaign was restored from a backup or an old disk, which lacks the findings that followed it";
+
   /** Below 1, so that the gaps between the leases of a single slot cause no extension. */
   private static final double DURATION_SHARE = 0.9;
 
@@ -43,8 +46,7 @@ public record WorkFloor(long slotMillis, long seedCount, boolean needsMostWorker
   /** Returns why {@code work} does not show the absence of failures. */
   public Optional<String> findShortfall(WorkDone work) {
     if (work.restoreCount() > 0) {
-      return Optional.of(
-          "the campaign was restored from a backup, which lacks the findings that followed it");
+      return Optional.of(RESTORE_SHORTFALL);
     }
     if (!work.spoolingWorkerIds().isEmpty()) {
       return Optional.of(

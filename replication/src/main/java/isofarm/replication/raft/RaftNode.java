@@ -53,6 +53,7 @@ public final class RaftNode implements AutoCloseable {
   private final RaftReceiver receiver;
   private final RaftRequests requests;
   private final CommandBatcher batcher;
+  private volatile boolean pausesElections;
 
   /** Repairs the log in {@code directory}, loads it into {@code state} and starts the server. */
   public RaftNode(
@@ -101,6 +102,34 @@ public final class RaftNode implements AutoCloseable {
   /** Serves one of the Raft methods. */
   public void handleRequest(PeerMethod method, Connection connection) throws IOException {
     receiver.handleRequest(method, connection);
+    updateElectionPause();
+  }
+
+  /**
+   * Ratis closes a candidate that is outside the new membership, although the majority of the old
+   * one can still need its vote.
+   */
+  private void updateElectionPause() {
+    synchronized (requests) {
+      if (isOutgoingMember() != pausesElections) {
+        pausesElections = !pausesElections;
+        requests.setElectionPause(pausesElections);
+      }
+    }
+  }
+
+  /** Returns whether a change is in progress that removes this replica. */
+  public boolean isOutgoingMember() {
+    RaftConfiguration membership = division.getRaftConf();
+    return membership.getPreviousPeers().stream()
+            .anyMatch(peer -> peer.getId().equals(server.getId()))
+        && membership.getCurrentPeers().stream()
+            .noneMatch(peer -> peer.getId().equals(server.getId()));
+  }
+
+  /** Fails the server, because the members have removed this replica. */
+  public void recordRemoval() {
+    stateMachine.recordFailure(new IOException("it was removed from the members"));
   }
 
   public CompletableFuture<Outcome> submitCommand(LogCommand command) {
@@ -159,7 +188,7 @@ public final class RaftNode implements AutoCloseable {
     if (!division.getInfo().isAlive()) {
       return Optional.of("the Raft server closed");
     }
-    return division.getInfo().isCandidate() && isCandidateWithoutElection()
+    return division.getInfo().isCandidate() && !pausesElections && isCandidateWithoutElection()
         ? Optional.of("the election failed, probably because the vote file cannot be written")
         : Optional.empty();
   }

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.LeaderElectionManagementRequest;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftClientAsynchronousProtocol;
 import org.apache.ratis.protocol.RaftClientReply;
@@ -90,6 +91,18 @@ public final class RaftRequests {
                     CallId.getAndIncrement(),
                     RaftPeerId.valueOf(newLeaderId),
                     TRANSFER_TIMEOUT.toMillis())));
+  }
+
+  /** While paused, an election timeout makes the server a candidate that only votes. */
+  void setElectionPause(boolean isPaused) {
+    long callId = CallId.getAndIncrement();
+    LeaderElectionManagementRequest request =
+        isPaused
+            ? LeaderElectionManagementRequest.newPause(clientId, server.getId(), GROUP_ID, callId)
+            : LeaderElectionManagementRequest.newResume(clientId, server.getId(), GROUP_ID, callId);
+    // Only a closing server fails the request.
+    CompletableFuture<?> unused =
+        sendRequest(COMMIT_TIMEOUT, () -> server.leaderElectionManagementAsync(request));
   }
 
   /** Takes a snapshot and deletes the log segments that it covers. */

@@ -46,6 +46,7 @@ final class Incarnation implements AutoCloseable {
   private final LogMaintenance logMaintenance;
   private final LeadershipTransfer leadershipTransfer;
   private final MembershipChange membershipChange;
+  private final MemberRemoval memberRemoval;
   private boolean campaigned;
   private boolean forced;
 
@@ -83,6 +84,7 @@ final class Incarnation implements AutoCloseable {
     logMaintenance = new LogMaintenance(resources, node);
     leadershipTransfer = new LeadershipTransfer(resources, node, this::requestReport);
     membershipChange = new MembershipChange(resources, node, blobs, nonce, this::requestReport);
+    memberRemoval = new MemberRemoval(selfId, node, this::requestReport);
   }
 
   private Set<String> listUnknownPeerIds() throws IOException {
@@ -265,6 +267,7 @@ final class Incarnation implements AutoCloseable {
   @Override
   public void close() throws IOException {
     poller.close();
+    memberRemoval.close();
     membershipChange.close();
     leadershipTransfer.close();
     logMaintenance.close();

@@ -6,6 +6,7 @@ import isofarm.replication.Peer;
 import isofarm.replication.ReplicationException;
 import isofarm.replication.blob.Memberships;
 import isofarm.replication.concurrent.TaskPool;
+import isofarm.replication.gate.GateState;
 import isofarm.replication.gate.ReportRequest;
 import isofarm.replication.raft.RaftNode;
 import isofarm.replication.state.LogCommand;
@@ -88,6 +89,7 @@ final class MembershipChange implements AutoCloseable {
     long term = node.getTerm();
     try {
       if (!Set.copyOf(members).equals(Set.copyOf(node.listMembers()))) {
+        transferOutgoingLeadership(members);
         awaitRunningMembers(members);
         setFutureMembers(members);
         CompletableFuture.allOf(pendingCommands.toArray(CompletableFuture<?>[]::new))
@@ -107,6 +109,29 @@ final class MembershipChange implements AutoCloseable {
       throw new ReplicationException.Unavailable("the replica has stopped", e);
     } finally {
       setFutureMembers(List.of());
+    }
+  }
+
+  /**
+   * An outgoing leader that is partitioned during the change has the newest log, so it grants no
+   * vote, and Ratis does not let it campaign. It therefore leads the change only if no remaining
+   * member takes over.
+   */
+  private void transferOutgoingLeadership(List<Peer> members)
+      throws ReplicationException.NotLeader, InterruptedException {
+    if (listIds(members).contains(resources.config().id())) {
+      return;
+    }
+    for (Peer member : node.listMembers()) {
+      if (listIds(members).contains(member.id())
+          && reports.apply(member).filter(report -> report.state() == GateState.OPEN).isPresent()) {
+        try {
+          node.getRequests().transferLeadership(member.id()).get();
+          throw new ReplicationException.NotLeader(member.id());
+        } catch (ExecutionException e) {
+          LOG.debug("the transfer of leadership to {} failed", member.id(), e);
+        }
+      }
     }
   }
 

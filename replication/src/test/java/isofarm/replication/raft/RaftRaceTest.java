@@ -49,7 +49,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Isolated;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Forces interleavings inside the real node a. The test plays its peers b and c. */
 @Isolated
@@ -187,7 +186,6 @@ class RaftRaceTest {
 
   /** Until the change ends, the old membership's majority can need the vote of a. */
   @Test
-  @ExpectedToFail(value = "removed-leader-joint", withExceptions = AssertionError.class)
   void outgoingMemberSurvivesAnElectionTimeoutDuringTheChange() throws Exception {
     RaftConfigurationProto.Builder membership = RaftConfigurationProto.newBuilder();
     for (Peer peer : peers) {

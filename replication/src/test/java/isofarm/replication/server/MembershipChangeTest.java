@@ -5,11 +5,13 @@ import static isofarm.replication.fixture.LocalGroup.awaitCondition;
 import static isofarm.replication.fixture.LocalGroup.retryUntilAcknowledged;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import isofarm.replication.BlobHash;
 import isofarm.replication.Peer;
 import isofarm.replication.Replica;
 import isofarm.replication.ReplicaTuning;
+import isofarm.replication.ReplicationException;
 import isofarm.replication.concurrent.PeriodicTask;
 import isofarm.replication.fixture.GroupFiles;
 import isofarm.replication.fixture.LocalGroup;
@@ -139,6 +141,22 @@ class MembershipChangeTest {
       group.awaitClosed(id, "waiting");
       retryUntilAcknowledged(() -> group.awaitLeader().changeMembership(group.getPeers()).get());
       group.awaitOpen(id);
+    }
+  }
+
+  @Test
+  void outgoingLeaderTransfersItsLeadershipAndClosesAfterTheChange() throws IOException {
+    try (LocalGroup group = LocalGroup.startGroup(root, 3, TUNING)) {
+      String id = group.awaitLeaderId();
+      group.getPeers().forEach(peer -> group.awaitOpen(peer.id()));
+      List<Peer> others = group.getPeers().stream().filter(peer -> !peer.id().equals(id)).toList();
+
+      assertThatThrownBy(() -> group.getReplica(id).changeMembership(others).get())
+          .hasCauseInstanceOf(ReplicationException.NotLeader.class);
+      assertThat(group.getReplica(id).getStatus().members()).hasSize(3);
+
+      retryUntilAcknowledged(() -> group.awaitLeader().changeMembership(others).get());
+      group.awaitClosed(id, "waiting");
     }
   }
 }
