@@ -5,8 +5,12 @@ public final class Texts {
   private Texts() {}
 
   public static boolean hasUnpairedSurrogate(String text) {
-    return text.codePoints()
-        .anyMatch(codePoint -> Character.getType(codePoint) == Character.SURROGATE);
+    for (int index = 0; index < text.length(); index++) {
+      if (Character.isSurrogate(text.charAt(index))) {
+        return text.codePoints().anyMatch(point -> Character.getType(point) == Character.SURROGATE);
+      }
+    }
+    return false;
   }
 
   /**

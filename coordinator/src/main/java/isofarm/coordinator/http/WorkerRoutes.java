@@ -36,6 +36,9 @@ final class WorkerRoutes {
   /** A body up to this size needs no admission unless its route blocks. */
   private static final long MAX_UNLIMITED_BYTES = 64 << 10;
 
+  /** The results of 32 seeds have 70 to 200 KB. */
+  private static final long MAX_UNLIMITED_EXCHANGE_BYTES = 256 << 10;
+
   private final Services services;
   private final Router router;
   private final AdmissionLimit uploads = new AdmissionLimit("uploads", 48, 128L << 20);
@@ -67,6 +70,7 @@ final class WorkerRoutes {
         });
     addMessageRoute(
         "/v1/exchanges",
+        MAX_UNLIMITED_EXCHANGE_BYTES,
         context -> dispatcher.exchangeTasks(readLargeJson(context, Exchange.class)));
     addMessageRoute(
         "/v1/leases", context -> dispatcher.leaseTask(readLargeJson(context, LeaseRequest.class)));
@@ -122,12 +126,16 @@ final class WorkerRoutes {
   }
 
   private <T> void addMessageRoute(String path, Router.Action<T> action) {
+    addMessageRoute(path, MAX_UNLIMITED_BYTES, action);
+  }
+
+  private <T> void addMessageRoute(String path, long maxUnlimitedBytes, Router.Action<T> action) {
     router.addLeaderRoute(
         POST,
         path,
         ROLES,
         context ->
-            RequestBodies.getLength(context) <= MAX_UNLIMITED_BYTES
+            RequestBodies.getLength(context) <= maxUnlimitedBytes
                 ? action.handleRequest(context)
                 : largeMessages.runAdmitted(
                     getAdmittedLength(context), () -> action.handleRequest(context)));

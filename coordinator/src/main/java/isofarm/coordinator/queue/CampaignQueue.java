@@ -73,7 +73,8 @@ public final class CampaignQueue {
   }
 
   private Optional<Job> findJob(Sequence sequence, Urgency minUrgency, Predicate<Job> filter) {
-    if (!budget.hasFreeCore(sequence.jobClass)
+    if (sequence.cursor.isExhausted()
+        || !budget.hasFreeCore(sequence.jobClass)
         || (sequence.hasFindingJobs && !budget.mayStartFindingJob(sequence.jobClass))) {
       return Optional.empty();
     }

@@ -131,10 +131,11 @@ public final class CoreBudget {
   }
 
   private int countFindingCores(Predicate<JobClass> filter) {
-    return findingCoreCounts.entrySet().stream()
-        .filter(entry -> filter.test(entry.getKey()))
-        .mapToInt(Map.Entry::getValue)
-        .sum();
+    int coreCount = 0;
+    for (Map.Entry<JobClass, Integer> entry : findingCoreCounts.entrySet()) {
+      coreCount += filter.test(entry.getKey()) ? entry.getValue() : 0;
+    }
+    return coreCount;
   }
 
   private CoreUsage getUsage(JobClass jobClass) {

@@ -14,13 +14,20 @@ final class JobCursor {
   /** The jobs that were read, but not taken. */
   private final List<Job> skippedJobs = new ArrayList<>();
 
+  private boolean hasReadAllJobs;
+
   JobCursor(Stream<Job> jobs) {
     this.unreadJobs = jobs.iterator();
   }
 
+  /** Returns whether earlier calls have shown that no job is left. It reads nothing. */
+  boolean isExhausted() {
+    return hasReadAllJobs && skippedJobs.isEmpty();
+  }
+
   /** Returns the first job that satisfies {@code filter} and has at least {@code minUrgency}. */
   Optional<Job> findJob(Urgency minUrgency, Predicate<Job> filter) {
-    for (int index = 0; index < skippedJobs.size() || unreadJobs.hasNext(); index++) {
+    for (int index = 0; index < skippedJobs.size() || hasUnreadJob(); index++) {
       if (index == skippedJobs.size()) {
         skippedJobs.add(unreadJobs.next());
       }
@@ -32,6 +39,11 @@ final class JobCursor {
       }
     }
     return Optional.empty();
+  }
+
+  private boolean hasUnreadJob() {
+    hasReadAllJobs = !unreadJobs.hasNext();
+    return !hasReadAllJobs;
   }
 
   void removeJob(Job job) {

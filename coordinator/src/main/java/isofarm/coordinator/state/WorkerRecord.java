@@ -6,6 +6,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import isofarm.api.work.WorkerIdentity;
 import java.util.ArrayDeque;
+import java.util.Iterator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
@@ -68,6 +69,12 @@ final class WorkerRecord {
   }
 
   boolean wasRecorded(long taskId) {
-    return recordedTaskIds.contains(taskId);
+    // The result in question is nearly always one of the latest.
+    for (Iterator<Long> ids = recordedTaskIds.descendingIterator(); ids.hasNext(); ) {
+      if (ids.next() == taskId) {
+        return true;
+      }
+    }
+    return false;
   }
 }

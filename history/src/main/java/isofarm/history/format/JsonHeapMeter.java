@@ -33,12 +33,27 @@ public final class JsonHeapMeter extends InputStream {
   @Override
   public int read(byte[] buffer, int offset, int maxLength) throws IOException {
     int length = input.read(buffer, offset, maxLength);
-    long heapBytes = 0;
-    for (int index = offset; index < offset + length; index++) {
-      heapBytes += HEAP_BYTES_PER_BYTE + estimateStructureBytes(buffer[index]);
+    long heapBytes = (long) HEAP_BYTES_PER_BYTE * Math.max(0, length);
+    int endIndex = offset + length;
+    for (int index = offset; index < endIndex; index++) {
+      if (isInString && !isEscaped) {
+        index = skipPlainText(buffer, index, endIndex);
+      }
+      if (index < endIndex) {
+        heapBytes += estimateStructureBytes(buffer[index]);
+      }
     }
     heapCharge.accept(heapBytes);
     return length;
+  }
+
+  /** Returns the index of the next quote or backslash, or {@code endIndex}. */
+  private static int skipPlainText(byte[] buffer, int startIndex, int endIndex) {
+    int index = startIndex;
+    while (index < endIndex && buffer[index] != '"' && buffer[index] != '\\') {
+      index++;
+    }
+    return index;
   }
 
   private int estimateStructureBytes(byte character) {
