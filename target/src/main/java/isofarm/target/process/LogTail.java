@@ -173,10 +173,11 @@ public final class LogTail {
   }
 
   private synchronized void appendBytes(byte[] bytes, int length) {
-    int offset = (int) (byteCount % CAPACITY);
-    int headLength = Math.min(length, CAPACITY - offset);
-    System.arraycopy(bytes, 0, ring, offset, headLength);
-    System.arraycopy(bytes, headLength, ring, 0, length - headLength);
+    int start = Math.max(0, length - CAPACITY);
+    int offset = (int) ((byteCount + start) % CAPACITY);
+    int headLength = Math.min(length - start, CAPACITY - offset);
+    System.arraycopy(bytes, start, ring, offset, headLength);
+    System.arraycopy(bytes, start + headLength, ring, 0, length - start - headLength);
     byteCount += length;
   }
 

@@ -13,4 +13,13 @@ class LogTailTest {
 
     assertThat(log.readText()).startsWith("[14 earlier bytes omitted]\nx").doesNotContain("value");
   }
+
+  @Test
+  void chunkAboveTheCapacityKeepsItsEnd() {
+    LogTail log = new LogTail(text -> text);
+
+    log.appendNote("line\n".repeat(LogTail.CAPACITY) + "end");
+
+    assertThat(log.readText()).endsWith("line\n".repeat(LogTail.CAPACITY / 6) + "end\n");
+  }
 }
