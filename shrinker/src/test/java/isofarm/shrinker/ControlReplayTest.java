@@ -74,6 +74,41 @@ class ControlReplayTest {
   }
 
   @Test
+  void intermittentCauseExplainsMostOfItsOwnSlicesAndNoReliableOne() throws Exception {
+    InMemoryBuild tossing = InMemoryBuild.withBugs(Bug.COIN_TOSS, Bug.ABORT_ERASES_STAMP);
+    Shrinker shrinker = tossing.createShrinker();
+    Counterexample own = tossing.recordFinding(Scripts.LOST_UPDATE).counterexample();
+    Counterexample reliable = tossing.recordFinding(ABORTED_WRITER).counterexample();
+    Set<String> conditions =
+        Set.copyOf(
+            CauseClassifier.listControlConditions(
+                shrinker.reduceFinding(own, 0).orElseThrow().cause()));
+    int explainedCount = 0;
+
+    for (int index = 0; index < 100; index++) {
+      assertThat(shrinker.failsInPlainForm(reliable, conditions)).isFalse();
+      explainedCount += shrinker.failsInPlainForm(own, conditions) ? 1 : 0;
+    }
+
+    assertThat(shrinker.listConditions(own)).containsAll(conditions);
+    assertThat(explainedCount).isGreaterThan(75);
+  }
+
+  @Test
+  void pauseThatAnIntermittentBugDoesNotNeedIsNoCondition() throws Exception {
+    String script =
+        "1 YIELDS ON; 1 GET x; 2 GET x; 1 PUT x 1; 2 PUT x 2; 1 COMMIT; 2 COMMIT; 1 RESUME";
+    for (int seed = 0; seed < 40; seed++) {
+      InMemoryBuild tossing = InMemoryBuild.withBugs(Bug.COIN_TOSS).setSeed(seed);
+      Counterexample sighting = tossing.recordFinding(script).counterexample();
+
+      Cause cause = tossing.createClassifier().classifyCounterexample(sighting, tossing);
+
+      assertThat(cause.key()).as("seed %d", seed).doesNotContain("pause-point");
+    }
+  }
+
+  @Test
   void reductionResumesFromItsLastGainAfterEachDeadline() throws Exception {
     List<Counterexample> gains =
         new ArrayList<>(

@@ -61,6 +61,32 @@ class DataDependenceTest {
   }
 
   @Test
+  void collisionOfLongListsIsReducedToOnePutOfTheirPrefix() throws Exception {
+    String appends =
+        IntStream.range(0, 64)
+            .mapToObj(index -> "3 APPEND list " + index + ",; 3 COMMIT;")
+            .collect(Collectors.joining());
+    String conflict =
+        "1 GET list; 2 APPEND list %d,; 2 COMMIT; 4 GET list; 4 COMMIT; 1 APPEND list x,; 1 COMMIT";
+    String script =
+        IntStream.iterate(100, element -> element + 1)
+            .mapToObj(element -> appends + conflict.formatted(element))
+            .filter(
+                each ->
+                    colliding.givesAnomaly(
+                        Scripts.parseScript(each, colliding.getIsolation()), "lost-update"))
+            .findFirst()
+            .orElseThrow();
+
+    Shrunk result = Shrunk.shrinkFinding(colliding.recordFinding(script), colliding);
+
+    assertThat(result.counterexample().countOperations())
+        .as(Scripts.formatScript(result.counterexample().steps()))
+        .isLessThanOrEqualTo(5);
+    assertThat(result.label()).isNotEqualTo(Label.FLAKY);
+  }
+
+  @Test
   void raceBlockThatFailsOnlyOnTheKeysOfSomeRepetitionsBecomesAPlainCase() throws Exception {
     Counterexample block = createBlock(Scripts.LOST_UPDATE, 0);
     assertThat(colliding.givesAnomaly(block.steps().subList(0, 8), "lost-update")).isFalse();

@@ -42,9 +42,10 @@ public final class CampaignQueue {
   /** Removes the best job that has at least {@code minUrgency} and satisfies {@code filter}. */
   Optional<Assignment> takeJob(Slot slot, Urgency minUrgency, Predicate<Assignment> filter) {
     if (minUrgency == Urgency.OPTIONAL && !budget.isFuzzing()) {
-      Optional<Assignment> required = takeJob(slot, Urgency.REQUIRED, filter);
-      if (required.isPresent()) {
-        return required;
+      Optional<Assignment> awaited =
+          takeJob(slot, Urgency.REQUIRED, filter).or(() -> takeJob(slot, Urgency.AWAITED, filter));
+      if (awaited.isPresent()) {
+        return awaited;
       }
     }
     for (Sequence sequence : sequences) {
@@ -74,15 +75,16 @@ public final class CampaignQueue {
 
   private Optional<Job> findJob(Sequence sequence, Urgency minUrgency, Predicate<Job> filter) {
     if (sequence.cursor.isExhausted()
-        || !budget.hasFreeCore(sequence.jobClass)
+        || !budget.hasFreeCore(sequence.jobClass, Urgency.AWAITED)
         || (sequence.hasFindingJobs && !budget.mayStartFindingJob(sequence.jobClass))) {
       return Optional.empty();
     }
     Urgency permitted = Urgency.OPTIONAL;
     if (sequence.hasFindingJobs && budget.countSpareCores() <= 0) {
       permitted = Urgency.PROMPT;
-    } else if (sequence.hasFindingJobs && !budget.mayStartOptionalJob(sequence.jobClass)) {
-      permitted = Urgency.REQUIRED;
+    } else if (!budget.hasFreeCore(sequence.jobClass, Urgency.OPTIONAL)
+        || (sequence.hasFindingJobs && !budget.mayStartOptionalJob())) {
+      permitted = Urgency.AWAITED;
     }
     return sequence.cursor.findJob(Collections.min(List.of(permitted, minUrgency)), filter);
   }

@@ -4,6 +4,7 @@ import isofarm.api.work.Task;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** Divides one campaign's slots between the {@link JobClass}es, by their measured core time. */
 public final class CoreBudget {
@@ -68,28 +69,45 @@ public final class CoreBudget {
     }
   }
 
-  /** Returns how many cores the jobs of {@code jobClass} and their replays may hold now. */
-  public int computeCoreLimit(JobClass jobClass) {
+  /**
+   * Returns how many cores the jobs of {@code jobClass} and their replays may hold now, for one of
+   * {@code urgency} to start. A job that would delay the drain may also spend the time that the
+   * other classes have left, since in the drain a serial job leaves most cores idle.
+   */
+  public int computeCoreLimit(JobClass jobClass, Urgency urgency) {
     if (!isFuzzing()) {
       return slotCount;
     }
     // The campaign's first case shows that the build is broken, so it may take every slot.
     boolean isFirstResult = jobClass == JobClass.FIRST_CASE && !progress.hasCase();
     double budgetMillis = (isFirstResult ? BURST_FACTOR : 1) * jobClass.getShare() * sharedMillis;
-    if ((double) getUsage(jobClass).computeCoreMillis(progress.nowMillis()) > budgetMillis) {
+    if (computeSpentMillis(jobClass) > budgetMillis
+        && (urgency == Urgency.OPTIONAL || computeUnspentMillis() < 0)) {
       return 0;
     }
     return isFirstResult ? slotCount : countSlots(BURST_FACTOR * jobClass.getShare());
+  }
+
+  private double computeSpentMillis(JobClass jobClass) {
+    return (double) getUsage(jobClass).computeCoreMillis(progress.nowMillis());
+  }
+
+  /** Returns what the classes other than fuzzing have left of their budgets together. */
+  private double computeUnspentMillis() {
+    return Stream.of(JobClass.values())
+        .filter(jobClass -> jobClass != JobClass.FUZZING)
+        .mapToDouble(jobClass -> jobClass.getShare() * sharedMillis - computeSpentMillis(jobClass))
+        .sum();
   }
 
   boolean isFuzzing() {
     return progress.isFuzzing();
   }
 
-  boolean hasFreeCore(JobClass jobClass) {
+  boolean hasFreeCore(JobClass jobClass, Urgency urgency) {
     return !isFuzzing()
         || jobClass == JobClass.FUZZING
-        || getUsage(jobClass).coreCount() < computeCoreLimit(jobClass);
+        || getUsage(jobClass).coreCount() < computeCoreLimit(jobClass, urgency);
   }
 
   /**
@@ -103,11 +121,9 @@ public final class CoreBudget {
                 < Math.max(1, slotCount / 2));
   }
 
-  /**
-   * In a drain, the optional jobs of a class leave half of the slots to replays and required jobs.
-   */
-  boolean mayStartOptionalJob(JobClass jobClass) {
-    return isFuzzing() || countFindingCores(jobClass::equals) < Math.max(1, slotCount / 2);
+  /** In a drain, optional jobs leave half of the slots to replays and to more urgent jobs. */
+  boolean mayStartOptionalJob() {
+    return isFuzzing() || countFindingCores(jobClass -> true) < Math.max(1, slotCount / 2);
   }
 
   /**

@@ -50,8 +50,8 @@ public record Job(
     return task == null ? "" : task.getJobId();
   }
 
-  /** Returns whether a drain waits for the job. */
+  /** Returns whether a drain waits for the job until its timeout. */
   public boolean isRequired() {
-    return urgency != Urgency.OPTIONAL;
+    return urgency.compareTo(Urgency.REQUIRED) <= 0;
   }
 }

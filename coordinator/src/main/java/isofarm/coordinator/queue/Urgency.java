@@ -8,6 +8,8 @@ public enum Urgency {
   PROMPT(10_000),
   /** A drain waits for the job. Until then it takes a free slot, unless runs are unusually long. */
   REQUIRED(120_000),
+  /** A drain waits for the job for a limited time, and it yields its slot to a required one. */
+  AWAITED(Long.MAX_VALUE),
   /** No drain waits for the job, and it yields its slot to any other. */
   OPTIONAL(Long.MAX_VALUE);
 

@@ -285,7 +285,7 @@ final class Backlog {
         job.campaignId(),
         job.task(),
         job.jobClass(),
-        isRequired ? Urgency.REQUIRED : Urgency.OPTIONAL,
+        isRequired ? Urgency.REQUIRED : job.urgency(),
         job.rank(),
         isRequired || attempts.missCount == 0 ? 0 : attempts.lastMissMillis + delayMillis);
   }

@@ -16,8 +16,7 @@ import java.util.Set;
  * times, so a drain waits only for the shortest history of each cause.
  */
 final class LabelJobs {
-  private static final Job.Rank FIRST_RANK = new Job.Rank(false, 0, Integer.MAX_VALUE);
-  private static final Job.Rank FURTHER_RANK = new Job.Rank(false, 1, Integer.MAX_VALUE);
+  private static final Job.Rank RANK = new Job.Rank(false, 1, Integer.MAX_VALUE);
 
   private LabelJobs() {}
 
@@ -39,16 +38,11 @@ final class LabelJobs {
             Job.forTask(
                 createTask(campaign, finding),
                 JobClass.BACKGROUND,
-                Urgency.OPTIONAL,
-                isFirst ? FIRST_RANK : FURTHER_RANK));
+                isFirst ? Urgency.AWAITED : Urgency.OPTIONAL,
+                RANK));
       }
     }
     return jobs;
-  }
-
-  /** Returns whether {@code job} gives its cause the first label. */
-  static boolean isFirstLabel(Job job) {
-    return job.task() instanceof Task.Confirm && job.rank().equals(FIRST_RANK);
   }
 
   private static Task createTask(CampaignRecord campaign, FindingRecord finding) {

@@ -242,7 +242,7 @@ final class PhasePolicy {
         .anyMatch(
             job ->
                 job.task() instanceof Task.Confirm confirm
-                    && LabelJobs.isFirstLabel(job)
+                    && job.urgency() == Urgency.AWAITED
                     && (double) (state.getNow() - campaign.startMillis - timeoutMillis)
                         < Math.max(
                             (double) fuzzMillis,

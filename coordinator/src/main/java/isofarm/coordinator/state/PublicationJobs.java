@@ -215,7 +215,12 @@ final class PublicationJobs {
             ? findImprovement(candidate).filter(plannedImprovements::add).isPresent()
             : attempts.missCount < Backlog.REQUIRED_ATTEMPT_COUNT;
     // A further variant can be another bug, so its first attempt precedes all repeated ones.
-    JobClass jobClass = attempts.missCount == 0 ? JobClass.REDUCTION : JobClass.BACKGROUND;
+    boolean isRepeated =
+        attempts.missCount > 0
+            || (!isRequired
+                && caseCauses.stream()
+                    .anyMatch(each -> each.variant().equals(candidate.cause.variant())));
+    JobClass jobClass = isRepeated ? JobClass.BACKGROUND : JobClass.REDUCTION;
     return Job.forTask(task, jobClass, isRequired ? Urgency.REQUIRED : Urgency.OPTIONAL, rank);
   }
 

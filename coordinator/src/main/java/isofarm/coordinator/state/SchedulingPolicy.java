@@ -131,7 +131,7 @@ public final class SchedulingPolicy {
     }
     int coreLimit =
         createBudget(state.getCampaign(lease.getTask().campaignId()))
-            .computeCoreLimit(getJob(lease).jobClass());
+            .computeCoreLimit(getJob(lease).jobClass(), getJob(lease).urgency());
     return Math.max(0, coreLimit / lease.grant.coreCount() - 1);
   }
 
@@ -264,8 +264,7 @@ public final class SchedulingPolicy {
         job ->
             job.task() == null || (isWaiting(campaign, job) && !grantedIds.contains(job.getId()));
     if (PhasePolicy.awaitsOnlyLabels(state, campaign)) {
-      isWaiting =
-          isWaiting.and(job -> job.task() instanceof Task.Replay || LabelJobs.isFirstLabel(job));
+      isWaiting = isWaiting.and(job -> job.urgency() != Urgency.OPTIONAL);
     }
     CampaignQueue queue = new CampaignQueue(id, budget, coreCount);
     for (JobClass jobClass : JobClass.values()) {

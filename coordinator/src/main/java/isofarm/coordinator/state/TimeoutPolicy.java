@@ -4,6 +4,7 @@ import isofarm.api.campaign.CampaignState;
 import isofarm.coordinator.command.Command;
 import isofarm.coordinator.command.Timeouts;
 import isofarm.coordinator.queue.Job;
+import isofarm.coordinator.queue.Urgency;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -72,7 +73,7 @@ public final class TimeoutPolicy {
       decisions.addAll(WorkPolicy.listRevocations(state, campaign));
       if (PhasePolicy.awaitsOnlyLabels(state, campaign)) {
         state.getBacklog(campaign).listLeasedJobs().stream()
-            .filter(job -> !job.isRequired() && !LabelJobs.isFirstLabel(job))
+            .filter(job -> job.urgency() == Urgency.OPTIONAL)
             .flatMap(job -> campaign.getJob(job.getId()).taskIds.stream())
             .forEach(taskId -> decisions.add(new Command.RevokeLease(taskId, null)));
       }

@@ -251,6 +251,7 @@ class SchedulingTest {
       farm.runTask(
           new Task.Publish(0, campaignId, findingId, cause, false, 0),
           farm.createCase(4, Label.FLAKY, cause));
+      farm.labelFinding(campaignId, findingId);
     }
     farm.addReducedFinding(campaignId, "first", "g");
 
@@ -389,6 +390,22 @@ class SchedulingTest {
         farm.createCase(4, Label.CONFIRMED, ((Task.Publish) tasks.get(0)).cause()));
 
     assertThat(farm.leaseTask("a")).isNotInstanceOf(Task.Publish.class);
+  }
+
+  @Test
+  void variantsThatHaveSpentTheirBudgetDoNotDeferAReductionToTheDrain() {
+    farm.labelFinding(campaignId, farm.publishCase(campaignId, "first", "g"));
+    IntStream.range(0, 3).forEach(index -> farm.addReducedFinding(campaignId, "v" + index, "g"));
+    List<Task> variants = farm.leaseTasks("a", 2);
+    farm.advanceSeconds(120, "a");
+    variants.forEach(task -> farm.reportResult("a", task, FarmDriver.NOT_REPRODUCED));
+    assertThat(farm.leaseTasks("a", 2))
+        .filteredOn(Task.Publish.class::isInstance)
+        .noneMatch(task -> ((Task.Publish) task).missCount() == 0);
+
+    farm.addFinding(campaignId, "key");
+
+    assertThat(farm.leaseTask("a")).isInstanceOf(Task.Reduce.class);
   }
 
   @Test

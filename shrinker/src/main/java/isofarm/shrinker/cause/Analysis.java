@@ -150,6 +150,11 @@ final class Analysis {
       isRepeatable =
           createReducer(hasFault())
               .reduceAtSameRate(reduction, Precision.CLASSIFICATION, unused -> List.of());
+      if (isRepeatable && reduction.getRate() < 1 && guard.hasNeededFeature()) {
+        // The guard chose its feature before the rate was known, perhaps for one chance miss.
+        guard.findNeededFeature(reduction);
+        createReducer(hasFault()).runPasses(reduction);
+      }
     }
     if (hasFault()) {
       areReadsMinimal = true;

@@ -10,13 +10,17 @@ import isofarm.history.step.Request;
 import isofarm.history.step.Verb;
 import isofarm.shrinker.BaselineComparison;
 import isofarm.shrinker.feature.PlainForm;
+import isofarm.shrinker.feature.TriggerCondition;
+import isofarm.shrinker.feature.WorkloadFeature;
 import isofarm.shrinker.reduction.SearchContext;
 import isofarm.shrinker.schedule.Recording;
 import isofarm.shrinker.schedule.Schedule;
+import isofarm.shrinker.statistics.SequentialTest;
 import isofarm.shrinker.trial.FailureMatcher;
 import isofarm.shrinker.trial.FailureMatcher.Criterion;
 import isofarm.shrinker.trial.ReplayCache;
 import isofarm.shrinker.trial.ReplayEvaluator;
+import isofarm.shrinker.trial.Trial;
 import isofarm.target.TargetInfo;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +38,15 @@ import org.slf4j.LoggerFactory;
  */
 public final class CauseClassifier {
   private static final Logger LOGGER = LoggerFactory.getLogger(CauseClassifier.class);
+
+  private static final String CHANCE_NAME =
+      new TriggerCondition(WorkloadFeature.CHANCE).formatName();
+
+  /** Accepts at five hits in a row, and rejects at a first miss. */
+  private static final SequentialTest RELIABILITY_TEST = new SequentialTest(0.5, 0.999, 0.04, 0.1);
+
+  /** Rejects after five misses. */
+  private static final SequentialTest PRESENCE_TEST = SequentialTest.forAbsence(0.5, 0.04);
 
   private final ConsistencyModel model;
   private final TargetInfo target;
@@ -103,18 +116,30 @@ public final class CauseClassifier {
     }
   }
 
+  /** Returns the names that a slice must have for {@code cause} to explain it. */
+  public static List<String> listControlConditions(Cause cause) {
+    return cause.variant().contains("+" + CHANCE_NAME)
+        ? Stream.concat(cause.conditions().stream(), Stream.of(CHANCE_NAME)).toList()
+        : cause.conditions();
+  }
+
   /** Returns the names of the symptom and of all features of {@code slice}, needed or not. */
   public List<String> listConditions(SearchContext context, Recording slice)
       throws InterruptedException {
     SymptomFinder finder = createFinder(context);
-    return Stream.concat(
+    return Stream.of(
             finder.listConditionNames(finder.findCitedSymptom(slice)).stream(),
-            PreemptionConditions.streamPossibleNames(slice))
+            PreemptionConditions.streamPossibleNames(slice),
+            Stream.of(CHANCE_NAME))
+        .flatMap(names -> names)
         .distinct()
         .toList();
   }
 
-  /** Replays {@code slice} once with only {@code allowedNames}, and looks for its symptom. */
+  /**
+   * Replays {@code slice} with only {@code allowedNames}, and looks for its symptom. An
+   * intermittent cause gets several replays, and explains no slice that always fails.
+   */
   public boolean failsInPlainForm(SearchContext context, Recording slice, Set<String> allowedNames)
       throws InterruptedException {
     List<Schedule> preempted = PreemptionConditions.listPlainForms(slice, allowedNames);
@@ -131,12 +156,21 @@ public final class CauseClassifier {
     }
     SymptomFinder finder = createFinder(context);
     Symptom symptom = finder.findCitedSymptom(slice);
-    return (allowedNames.contains(symptom.formatName())
-            || allowedNames.stream().noneMatch(name -> name.startsWith(Symptom.NAME_PREFIX)))
-        && finder
-            .replayOnce(
-                symptom, PlainForm.removeOtherConditions(symptom.locateCore(), begin, allowedNames))
-            .isPresent();
+    if (!allowedNames.contains(symptom.formatName())
+        && allowedNames.stream().anyMatch(name -> name.startsWith(Symptom.NAME_PREFIX))) {
+      return false;
+    }
+    Schedule plain = PlainForm.removeOtherConditions(symptom.locateCore(), begin, allowedNames);
+    if (!allowedNames.contains(CHANCE_NAME) || slice.isCostly()) {
+      return finder.replayOnce(symptom, plain).isPresent();
+    }
+    Trial reliability =
+        new Trial(slice.schedule(), matcher, RELIABILITY_TEST, SearchContext.UNCOUNTED_RUN_LIMIT);
+    Trial presence =
+        new Trial(
+            plain, finder.createOracle(symptom), PRESENCE_TEST, SearchContext.UNCOUNTED_RUN_LIMIT);
+    return context.evaluator().runTrial(reliability, ReplayMode.ACCELERATED).isEmpty()
+        && context.evaluator().runTrial(presence, ReplayMode.ACCELERATED).isPresent();
   }
 
   private SymptomFinder createFinder(SearchContext context) {

@@ -27,6 +27,9 @@ final class SlipGuard implements Reduction.GainTest {
 
   /** Removes the guarded features that {@code reduction} does not need, and guards the rest. */
   void findNeededFeature(Reduction reduction) throws InterruptedException {
+    if (removal != null) {
+      reduction.forgetRejections();
+    }
     removal = null;
     List<EditPass> passes = GUARDED_FEATURES.stream().map(EditPass::new).toList();
     new Reducer(List.<ReductionPass>copyOf(passes)).runPasses(reduction);
@@ -35,6 +38,10 @@ final class SlipGuard implements Reduction.GainTest {
             .filter(pass -> pass.editAllSites(reduction, reduction.getCurrent()).isPresent())
             .findFirst()
             .orElse(null);
+  }
+
+  boolean hasNeededFeature() {
+    return removal != null;
   }
 
   @Override

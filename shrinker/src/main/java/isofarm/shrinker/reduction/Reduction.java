@@ -422,9 +422,14 @@ public final class Reduction {
   void setTest(SequentialTest newTest) {
     if (!newTest.equals(test)) {
       test = newTest;
-      rejectedHashes.clear();
-      forgetEdits();
+      forgetRejections();
     }
+  }
+
+  /** Lets the passes try every candidate again, because the test or the gain test has changed. */
+  public void forgetRejections() {
+    rejectedHashes.clear();
+    forgetEdits();
   }
 
   private Trial createTrial(Schedule candidate, SequentialTest candidateTest) {

@@ -53,6 +53,9 @@ public final class HistorySlices {
   /** Bounds the history of a key that the workload uses for long. */
   private static final int RECENT_WRITER_COUNT = 16;
 
+  /** The latest writers of a key hold at least so many of its appends, if others were aborted. */
+  private static final int MAX_KEPT_APPENDER_COUNT = RECENT_WRITER_COUNT / 2;
+
   /** The other slices insert shorter sleeps of their own. */
   private static final int MIN_TIMER_MILLIS = 300;
 
@@ -107,6 +110,34 @@ public final class HistorySlices {
                   return slice.isShort() ? edit.apply(slice) : slice;
                 })
         .toList();
+  }
+
+  /**
+   * Returns the anchors and the writers of their keys in few statements, since a chance abort loses
+   * a long slice: without the operations on other keys, and with one put in place of the earlier
+   * writes. There is no such slice if a sparse one is short and has all earlier appends.
+   */
+  List<Supplier<Schedule>> listCompactSlices() {
+    BitSet indexes = collectAnchorSteps();
+    transactions.listTransactions().stream()
+        .filter(writesInWindow())
+        .forEach(writer -> setIndexes(indexes, writer.stepIndexes()));
+    Schedule whole = history.selectWithSetUp(indexes);
+    Predicate<Request> isAppend =
+        request -> request.verb() == Verb.APPEND && citedKeys.contains(request.first());
+    long appenderCount =
+        transactions.listTransactions().stream()
+            .filter(each -> each.endIndex() < windowStart)
+            .filter(each -> streamRequests(each).anyMatch(isAppend))
+            .count();
+    if (whole.isShort() && appenderCount <= MAX_KEPT_APPENDER_COUNT) {
+      return List.of();
+    }
+    Schedule compact =
+        whole.isShort()
+            ? whole
+            : whole.removeSteps(step -> step.isOperation() && !coversCitedKey(step.request()));
+    return List.of(() -> InitialValues.insertInitialValues(compact, citedKeys));
   }
 
   /**

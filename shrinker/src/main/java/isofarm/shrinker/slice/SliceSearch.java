@@ -34,7 +34,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -314,26 +313,29 @@ public final class SliceSearch {
       throws InterruptedException {
     HistorySlices slices = new HistorySlices(finding);
     ReplayMode firstMode = modes.get(0);
-    List<Stage> sparse =
-        modes.stream()
-            .map(mode -> new Stage(mode, false, listSparseSlices(slices, mode)))
-            .collect(Collectors.toCollection(ArrayList::new));
+    Optional<Recording> result = searchSparseSlices(slices, firstMode);
+    if (result.isPresent()) {
+      return result;
+    }
     List<Stage> dense =
         modes.stream().map(mode -> new Stage(mode, true, listDenseSlices(slices, mode))).toList();
     // A proof that took several coincidences seldom recurs, but its keys show the same bug.
     Stage sameKey = new Stage(firstMode, Criterion.SAME_KEY, false, slices.listSparseSlices());
     if (context.effort() == 0) {
-      return runStages(List.of(sparse.get(0), dense.get(0), sameKey));
+      return runStages(List.of(dense.get(0), sameKey));
     }
-    sparse.add(1, sameKey);
-    sparse.add(
+    result = runStages(List.of(sameKey));
+    for (int index = 1; index < modes.size() && result.isEmpty(); index++) {
+      result = searchSparseSlices(slices, modes.get(index));
+    }
+    Stage sleeping =
         new Stage(
             firstMode,
             false,
             slices.editShortSlice(
                 Stabilizer.listSleepEdits(
-                    Math.min(context.effort(), context.countSleepDurations())))));
-    Optional<Recording> result = runStages(sparse);
+                    Math.min(context.effort(), context.countSleepDurations()))));
+    result = result.isPresent() ? result : runStages(List.of(sleeping));
     // Long dense slices are worth their replays only if the whole history fails.
     return result.isPresent() || !isHistoryFailing() ? result : runStages(dense);
   }
@@ -344,19 +346,27 @@ public final class SliceSearch {
   }
 
   /** Inserted background steps can trigger another bug, so they follow slices of similar cost. */
-  private List<Supplier<Schedule>> listSparseSlices(HistorySlices slices, ReplayMode mode) {
+  private Optional<Recording> searchSparseSlices(HistorySlices slices, ReplayMode mode)
+      throws InterruptedException {
     int fillerLimit = (int) scaleByEffort(FIRST_FILLER_LIMIT);
-
-    return Stream.of(
-            addBatchedSlices(slices.listSparseSlices(), mode),
-            slices.listTimerSlices(),
-            slices.editShortSlice(Stabilizer.listRotationEdits(finding.schedule())),
-            slices.listFillerSlices(fillerLimit),
-            slices.editShortSlice(Stabilizer.listMaintenanceEdits(context.target())),
-            slices.listVolumeSlices(
-                fillerLimit, context.effort() == 0 ? SHORT_SLEEP_MILLIS : LONG_SLEEP_MILLIS))
-        .flatMap(List::stream)
-        .toList();
+    List<Supplier<Schedule>> narrow =
+        Stream.of(
+                addBatchedSlices(slices.listSparseSlices(), mode),
+                slices.listTimerSlices(),
+                slices.editShortSlice(Stabilizer.listRotationEdits(finding.schedule())),
+                slices.listFillerSlices(fillerLimit),
+                slices.editShortSlice(Stabilizer.listMaintenanceEdits(context.target())))
+            .flatMap(List::stream)
+            .toList();
+    Optional<Recording> result = runStages(List.of(new Stage(mode, false, narrow)));
+    int sleepMillis = context.effort() == 0 ? SHORT_SLEEP_MILLIS : LONG_SLEEP_MILLIS;
+    return result.isPresent()
+        ? result
+        : runStages(
+            List.of(
+                // A list that starts with a put has no version order, and so another proof.
+                new Stage(mode, Criterion.SAME_KEY, false, slices.listCompactSlices()),
+                new Stage(mode, false, slices.listVolumeSlices(fillerLimit, sleepMillis))));
   }
 
   private List<Supplier<Schedule>> listDenseSlices(HistorySlices slices, ReplayMode mode) {

@@ -22,6 +22,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Runs the tasks of one slot. */
 public record TaskRunner(
@@ -30,6 +32,7 @@ public record TaskRunner(
     SlotBuilds builds,
     WorkerIdentity worker,
     TimeSource clock) {
+  private static final Logger LOGGER = LoggerFactory.getLogger(TaskRunner.class);
   private static final Duration MAX_GRACE_PERIOD = Duration.ofSeconds(30);
 
   /** The drain keeps most of its time for the reduction of what the grace period finds. */
@@ -93,6 +96,14 @@ public record TaskRunner(
     FuzzRun run = new FuzzRun(this, task, held, instances);
     RunResult result = run.executeRun();
     triage.addRun(clock.getNanos() - startNanos, result.statistics().statementCount());
+    LOGGER.debug(
+        "{} ran {} statements with {} sightings in {} ms, in mode {} with races {}",
+        task.getJobId(),
+        result.statistics().statementCount(),
+        result.sightingCount(),
+        Duration.ofNanos(clock.getNanos() - startNanos).toMillis(),
+        task.parameters().mode(),
+        task.parameters().races());
     List<Triage> triages = held.isDraining() ? instances.getBuild().listTriages() : List.of(triage);
     if ((held.isEnding() && !held.isDraining()) || triages.stream().noneMatch(Triage::hasWork)) {
       return run.createResult(result, 0, instances.getBuild().listSuspendedIds(clock));

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import isofarm.history.finding.Cause;
 import isofarm.history.finding.Fingerprint;
 import isofarm.search.Sighting;
+import isofarm.shrinker.cause.CauseClassifier;
 import isofarm.worker.build.BuildMatch;
 import isofarm.worker.outbox.RunPrefix;
 import java.time.Duration;
@@ -368,7 +369,7 @@ public final class Triage {
     if (!allCauses.hasCause(cause.key())) {
       lastNewCauseNanos = Math.max(lastNewCauseNanos, getTriageNanos());
     }
-    getCauses(queued).addConditions(cause.key(), cause.conditions());
+    getCauses(queued).addConditions(cause.key(), CauseClassifier.listControlConditions(cause));
     addSample(queued, cause.key());
   }
 

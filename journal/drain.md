@@ -1,0 +1,41 @@
+# The drain
+
+## Problem
+
+After 2 minutes of fuzzing, the median drain took 124 s. The debug log of a worker gives the time of each job. `benchmarks/farm/four-bugs.yaml` on four cores, one run:
+
+| core-seconds | fuzzing and triage | reductions | publications | their remote replays | labels of findings | idle |
+| --- | --- | --- | --- | --- | --- | --- |
+| while fuzzing, 120 s | 296 | 7 | 81 | 48 | 25 | 3% |
+| in the drain, 124 s | 1 | 0 | 49 | 19 | 200 | 48% |
+
+Every cause had its case after 56 s. The drain published further variants for 40 s, and then labeled 15 whole histories, one replay at a time, on half of the slots.
+
+## Changes
+
+| change | why | gain |
+| --- | --- | --- |
+| A drain does not wait for further variants | A flood has more than any drain can publish | up to a third of the fuzzing time |
+| It waits for one label of each cause, that of the shortest history, whose ten replays are queued together | A label replays up to 600,000 steps ten times | in the run above, 2 of 15 labels remain, computed |
+| A job that the drain would wait for may spend what the other classes have left of their budgets | Variants had spent the budget of reductions, so new causes appeared only in the drain | not measured alone |
+| A second case of a flaky variant has the class of repeated attempts | One coin-toss bug got four flaky cases, of 10 to 64 s each, ahead of other variants | not measured alone |
+| The classifier chooses its guarded feature again once it knows that a schedule is intermittent | One chance miss made a pause "needed". Each such cause cost a publication of 40 to 64 s | a false pause point in 74 of 1,000 classifications of a coin toss, then in none |
+| An intermittent cause explains a slice if that misses once in five replays and its plain form hits once in five | One replay dismissed half of the slices of every reliable bug with that symptom, and reduced half of the coin toss's own | dismisses 85 of 100 own slices and no reliable one |
+
+## Findings that no attempt reproduced
+
+Two drills on 1,000 workers ended with pending findings of `pair-rare`, a collision of checksums of values. Sixteen runs of `fuzz` with 300,000 statements each gave 325 sightings of it under drift.
+The first attempt missed 8, and reduced one to 60 operations with the cause "needs many operations", which is the group that had no case in the drill.
+
+- Most needed a list of 30 to 200 elements. A slice with all of its appends is long, and one chance abort changes the value.
+- One had a transaction of 500 statements, which drift aborts in most replays.
+
+A *compact slice* puts the value that the proof's transactions read, and omits their operations on other keys. A key with a put has no version order, so any anomaly on the key counts.
+
+| slices | missed, of 325 | over 25 operations |
+| --- | --- | --- |
+| before | 8 | 1 |
+| merging consecutive commits into one append (rejected) | 3 | 2 |
+| compact slice, on those 9 | 0 | 0 |
+
+Merging failed because the order of blocked commits and the outcome of a disconnected one are known only from the reads.
