@@ -1,5 +1,6 @@
 package isofarm.shrinker;
 
+import isofarm.shrinker.trial.Neighborhood;
 import isofarm.config.ConsistencyModel;
 import isofarm.config.TargetSpec;
 import isofarm.execution.replay.Replayer;
@@ -402,7 +403,10 @@ public final class Shrinker {
     Reduction reduction = Reduction.forFailure(context, slice.recording(), slice.mode());
     // A costly slice is not replayed in advance, since the result's calibration exposes a chance
     // hit.
-    boolean isTrusted = slice.recording().isCostly() && slice.mode() == ReplayMode.FRESH;
+    boolean isTrusted =
+        slice.recording().isCostly()
+            && (slice.mode() == ReplayMode.FRESH
+                || Neighborhood.hasMembers(slice.recording().schedule()));
     if (!isTrusted && !reduction.isRepeatable(/* usesCache= */ false)) {
       return Optional.empty();
     }

@@ -182,8 +182,7 @@ final class OutageTimer {
     script.addInstruction(
         () -> {
           if (state.isSandboxed()) {
-            script.addAction(
-                new Action.AwaitRecovery(load.drawHealthyNode(), statementTimeoutMillis));
+            addServiceWaits(load.drawHealthyNode(), DEFAULT_TIMEOUTS.failoverMillis());
           } else {
             // As a step, this wait would take its whole timeout in each replay without a failover.
             state.awaitService(load.drawHealthyNode(), statementTimeoutMillis);
@@ -198,6 +197,25 @@ final class OutageTimer {
                   : new TargetTimeouts(millis, 2 * millis);
           afterFailover.run();
           script.addInstruction(() -> addReplyMeasurement(countBlockedStatements()));
+        });
+  }
+
+  /**
+   * Awaits {@code node} with growing timeouts, because a replay without a failover waits through
+   * all of them.
+   */
+  private void addServiceWaits(int node, int millis) {
+    int startMillis = getFaultMillis();
+    int timeoutMillis = Math.min(millis, statementTimeoutMillis - startMillis);
+    if (timeoutMillis <= 0) {
+      return;
+    }
+    script.addAction(new Action.AwaitRecovery(node, timeoutMillis));
+    script.addInstruction(
+        () -> {
+          if (getFaultMillis() - startMillis >= timeoutMillis) {
+            addServiceWaits(node, getFaultMillis() / 2);
+          }
         });
   }
 

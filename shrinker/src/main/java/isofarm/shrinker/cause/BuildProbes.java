@@ -1,5 +1,6 @@
 package isofarm.shrinker.cause;
 
+import isofarm.shrinker.schedule.Insertions;
 import isofarm.history.run.ReplayMode;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
@@ -23,9 +24,10 @@ import java.util.Set;
  * Finds which phenomena one build shows on plain schedules. These are part of its design, whereas a
  * phenomenon that it usually prevents marks a bug.
  *
+ * @param classified the schedule whose sandbox seed the probes get, so that they share its snapshot
  * @param resultsByProbe shared by all jobs of the build
  */
-record BuildProbes(SearchContext context, Map<String, Boolean> resultsByProbe) {
+record BuildProbes(SearchContext context, Schedule classified, Map<String, Boolean> resultsByProbe) {
 
   /** Schedules in the notation of Berenson et al. (1995): {@code r1x} is "session 1 reads x". */
   private static final Map<Phenomenon, String> PLAIN_SCHEDULES =
@@ -90,12 +92,13 @@ record BuildProbes(SearchContext context, Map<String, Boolean> resultsByProbe) {
       int runCount = 0;
       for (; PROBE_TEST.decide(hitCount, runCount - hitCount) == Decision.UNDECIDED; runCount++) {
         // Each run has other keys, so that a bug which depends on keys does not look usual.
-        Schedule schedule =
+        Schedule plain =
             Schedule.fromSteps(
                 parseNotation(
                     PRELOADS.get(runCount % PRELOADS.size()) + notation,
                     context.begin(),
                     runCount));
+        Schedule schedule = Insertions.insertSeedOf(plain, classified);
         hitCount +=
             oracle.countMatches(
                 schedule, context.evaluator().runReplay(schedule, ReplayMode.ACCELERATED));

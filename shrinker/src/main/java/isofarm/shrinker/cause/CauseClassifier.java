@@ -109,7 +109,7 @@ public final class CauseClassifier {
   private Cause runExperiments(SearchContext context, Recording reduced)
       throws InterruptedException {
     try {
-      return new Classification(context, createFinder(context), reduced, lossesByCause).findCause();
+      return new Classification(context, createFinder(context, reduced), reduced, lossesByCause).findCause();
     } catch (IndexOutOfBoundsException | NoSuchElementException | ClassCastException e) {
       LOGGER.warn("the classification of {} failed", reduced.failure().signature(), e);
       return guessCause(reduced.toCounterexample());
@@ -126,7 +126,7 @@ public final class CauseClassifier {
   /** Returns the names of the symptom and of all features of {@code slice}, needed or not. */
   public List<String> listConditions(SearchContext context, Recording slice)
       throws InterruptedException {
-    SymptomFinder finder = createFinder(context);
+    SymptomFinder finder = createFinder(context, slice);
     return Stream.of(
             finder.listConditionNames(finder.findCitedSymptom(slice)).stream(),
             PreemptionConditions.streamPossibleNames(slice),
@@ -154,7 +154,7 @@ public final class CauseClassifier {
     if (!preempted.isEmpty()) {
       return false;
     }
-    SymptomFinder finder = createFinder(context);
+    SymptomFinder finder = createFinder(context, slice);
     Symptom symptom = finder.findCitedSymptom(slice);
     if (!allowedNames.contains(symptom.formatName())
         && allowedNames.stream().anyMatch(name -> name.startsWith(Symptom.NAME_PREFIX))) {
@@ -173,7 +173,7 @@ public final class CauseClassifier {
         && context.evaluator().runTrial(presence, ReplayMode.ACCELERATED).isPresent();
   }
 
-  private SymptomFinder createFinder(SearchContext context) {
-    return new SymptomFinder(context, new BuildProbes(context, resultsByProbe));
+  private SymptomFinder createFinder(SearchContext context, Recording classified) {
+    return new SymptomFinder(context, new BuildProbes(context, classified.schedule(), resultsByProbe));
   }
 }

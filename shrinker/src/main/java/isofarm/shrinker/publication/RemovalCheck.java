@@ -74,12 +74,12 @@ final class RemovalCheck {
   /** At least this many uncited units are removed on fresh instances. */
   private static final int FRESH_SAMPLE_SIZE = 32;
 
-  /** Three replays on a reused sandbox. */
-  private static final SequentialTest OTHER_SEEDS_TEST =
-      SequentialTest.forAbsence(0.9, ERROR_PROBABILITY);
+  /** Two seeds for a removal that changes the proof's operations, and three for any other. */
+  private static final SequentialTest CITED_SEEDS_TEST =
+      SequentialTest.forAbsence(SHORT_FLOOR, ERROR_PROBABILITY);
 
-  /** Seven seeds for a removal that has failed on a reused sandbox. */
-  private static final SequentialTest FAILING_SEED_TEST = SequentialTest.forAbsence(0.3, 0.1);
+  private static final SequentialTest UNCITED_SEEDS_TEST =
+      SequentialTest.forAbsence(0.9, ERROR_PROBABILITY);
 
   private final SearchContext context;
   private final Recording recording;
@@ -227,34 +227,17 @@ final class RemovalCheck {
     return rate == 1
         && schedule.isShort()
         && !schedule.hasPreemption()
-        && Neighborhood.hasMembers(schedule)
-        && context.withEffort(0).chooseMode(recording) == ReplayMode.ACCELERATED;
+        && Neighborhood.hasMembers(schedule);
   }
 
-  /**
-   * One start decides a removal under the case's seed. A reused instance stands for the other
-   * seeds, and a removal that fails there gets further starts.
-   */
+  /** The first replay of a removal has the case's seed, and the later ones have others. */
   private Optional<Trial> replaySeededRemovals(NeededUnits needed) throws InterruptedException {
     List<Unit> ordered = new ArrayList<>(units);
     ordered.sort(Comparator.comparing(unit -> needed.containsUnit(recording.schedule(), unit)));
-    ReplayEvaluator evaluator = context.evaluator();
-    Iterator<Trial> screening = createTrials(ordered, unit -> OTHER_SEEDS_TEST);
-    while (screening.hasNext()) {
-      Trial removal = screening.next();
-      if (evaluator.runTrial(removal, ReplayMode.ACCELERATED).isPresent()) {
-        Trial fresh =
-            new Trial(
-                removal.getSchedule(), removal.getOracle(), FAILING_SEED_TEST, UNCOUNTED_RUN_LIMIT);
-        if (evaluator.runTrial(fresh, ReplayMode.FRESH).isPresent()) {
-          return Optional.of(fresh);
-        }
-      }
-    }
-    List<Trial> exact = new ArrayList<>();
-    createTrials(ordered, unit -> SequentialTest.forAbsence(LONG_FLOOR, ERROR_PROBABILITY))
-        .forEachRemaining(trial -> exact.add(trial.trustExactMisses()));
-    return evaluator.rejectTrials(exact.iterator());
+    List<Trial> trials = new ArrayList<>();
+    createTrials(ordered, unit -> unit.isCited() ? CITED_SEEDS_TEST : UNCITED_SEEDS_TEST)
+        .forEachRemaining(trial -> trials.add(trial.trustExactMisses()));
+    return context.evaluator().rejectTrials(trials.iterator());
   }
 
   /** Returns the floor that {@code runCount} replays reach for {@code unitCount} removals. */

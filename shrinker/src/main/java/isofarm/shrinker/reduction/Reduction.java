@@ -114,7 +114,8 @@ public final class Reduction {
                 ScheduleOrder.isSmaller(
                     candidate.schedule().getSteps(), best.getSchedule().getSteps()));
     reduction.acceptsSingleSeed =
-        mode == ReplayMode.FRESH && Neighborhood.hasMembers(start.schedule());
+        Neighborhood.hasMembers(start.schedule())
+            && (mode == ReplayMode.FRESH || start.schedule().hasFault());
     // If a schedule of many transactions fails only at times on a reused process, it depends on
     // elapsed time or on state that survives a reset, and each removal would only lower its rate.
     if (mode == ReplayMode.ACCELERATED

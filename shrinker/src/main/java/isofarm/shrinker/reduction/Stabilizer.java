@@ -1,5 +1,6 @@
 package isofarm.shrinker.reduction;
 
+import isofarm.shrinker.trial.Neighborhood;
 import isofarm.shim.Feature;
 import isofarm.shrinker.schedule.FaultEdits;
 import isofarm.shrinker.schedule.Insertions;
@@ -60,7 +61,8 @@ public final class Stabilizer {
    * Returns the edit that tries other placements of keys and sessions, if there are several nodes.
    */
   public static List<UnaryOperator<Schedule>> listRotationEdits(Schedule schedule) {
-    return schedule.hasSeveralNodes() ? List.of(FaultEdits::addRotation) : List.of();
+    // An exact replay needs no second attempt, and a retest permutes the nodes.
+    return schedule.hasSeveralNodes() && !Neighborhood.hasMembers(schedule) ? List.of(FaultEdits::addRotation) : List.of();
   }
 
   /** Returns edits that run maintenance tasks at every context switch, cheapest first. */

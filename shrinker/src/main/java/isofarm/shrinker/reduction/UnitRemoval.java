@@ -154,6 +154,7 @@ public final class UnitRemoval {
    * Removes whole outages, and then single faults. Chunks would nearly always hold a needed one.
    */
   private void removeFaults() throws InterruptedException {
+    removeAtOnce(selectRoots(this::isMomentaryStall));
     for (int index = 0; index < listOutages().size(); ) {
       Unit outage = listOutages().get(index);
       boolean isRemoved =
@@ -190,6 +191,15 @@ public final class UnitRemoval {
     return reduction
         .adoptFirstCandidate(removals, units -> FaultEdits.mergeSleeps(schedule.removeUnits(units)))
         .isPresent();
+  }
+
+  /** Such stalls only advance the commits in flight by one message, which few failures need. */
+  private boolean isMomentaryStall(Unit root) {
+    Schedule schedule = reduction.getSchedule();
+    return schedule.getStep(root.getFirstIndex()).action() instanceof Action.Stall
+        && root.getLastIndex() > root.getFirstIndex()
+        && schedule.getSteps().subList(root.getFirstIndex(), root.getLastIndex()).stream()
+            .allMatch(step -> step.action() instanceof Action.LinkAction);
   }
 
   private List<Unit> listOutages() {

@@ -1,5 +1,6 @@
 package isofarm.shrinker.slice;
 
+import isofarm.history.step.Verb;
 import isofarm.history.proof.TargetFailure;
 import isofarm.history.step.Action;
 import isofarm.history.step.FaultLog;
@@ -28,6 +29,8 @@ import java.util.stream.Stream;
 public final class FaultSlices {
   /** Longer waits replace the time that the omitted statements took. */
   private static final double OMITTED_TRAFFIC_FACTOR = 1.25;
+
+  private static final int EARLIER_OUTAGE_COUNT = 2;
 
   private final Schedule history;
   private final List<Unit> roots;
@@ -64,23 +67,12 @@ public final class FaultSlices {
    *     traffic may have
    */
   public List<Supplier<Schedule>> listSlices(int earlierOutageLimit) {
-    int earlierCount =
-        (int)
-            Math.min(
-                outages.size() - 1,
-                outages.stream().filter(outage -> outage.getLastIndex() < windowStart).count());
+    int earlierCount = countEarlierOutages();
     List<Supplier<Schedule>> slices = new ArrayList<>();
     if (!anchors.isEmpty()) {
-      Unit last = outages.get(outages.size() - 1);
-      Predicate<Unit> isNear =
-          outage -> outage.equals(last) || outage.equals(outages.get(earlierCount));
-      int firstWriteIndex =
-          roots.stream()
-              .filter(this::writesCitedKey)
-              .mapToInt(Unit::getFirstIndex)
-              .min()
-              .orElse(windowStart);
-      Supplier<Schedule> nearSlice = () -> sliceSparsely(isNear, earlierCount, root -> false);
+      Predicate<Unit> isNear = selectNearOutages(earlierCount);
+      int firstWriteIndex = findFirstWriteIndex();
+      Supplier<Schedule> nearSlice = () -> sliceNearOutages(earlierCount);
       slices.add(nearSlice);
       // The omitted statements may have been slow.
       slices.add(() -> FaultEdits.scaleWaits(nearSlice.get(), 2));
@@ -103,6 +95,76 @@ public final class FaultSlices {
       slices.add(() -> sliceDensely(firstOutage));
     }
     return slices;
+  }
+
+  /**
+   * Returns the slices of a sandboxed history, cheapest first. The last is the history itself, which
+   * is known to fail.
+   */
+  public List<Supplier<Schedule>> listExactSlices() {
+    int earlierCount = countEarlierOutages();
+    List<Supplier<Schedule>> slices = new ArrayList<>();
+    if (!anchors.isEmpty()) {
+      Supplier<Schedule> nearSlice = () -> sliceNearOutages(earlierCount);
+      slices.add(this::sliceWithoutFaults);
+      slices.add(() -> removeIncidentalSteps(nearSlice.get()));
+      slices.add(nearSlice);
+      // The state that fails can come from an outage that ended before the first cited write.
+      int firstOutage = Math.max(0, earlierCount - EARLIER_OUTAGE_COUNT);
+      int firstIndex =
+          Math.min(findFirstWriteIndex(), outages.get(firstOutage).getFirstIndex());
+      slices.add(
+          () ->
+              sliceSparsely(
+                  outage -> outage.getLastIndex() >= firstIndex, firstOutage, this::accessesCitedKey));
+    }
+    for (int count = 0; count < earlierCount; count = 3 * count + 1) {
+      int firstOutage = earlierCount - count;
+      slices.add(() -> sliceDensely(firstOutage));
+    }
+    slices.add(() -> history);
+    return slices;
+  }
+
+  /** Removes the tasks, the probes for a leader that found none, and the reads of uncited keys. */
+  private Schedule removeIncidentalSteps(Schedule slice) {
+    BitSet kept = new BitSet();
+    for (int index = 0; index < slice.countSteps(); index++) {
+      Step step = slice.getStep(index);
+      boolean isUncitedRead =
+          step.isOperation()
+              && step.request().verb().isRead()
+              && citedKeys.stream().noneMatch(step.request()::coversKey);
+      kept.set(
+          index,
+          !(isUncitedRead
+              || step.hasVerb(Verb.MAINTAIN)
+              || step.action() instanceof Action.ProbeLeader));
+    }
+    return FaultEdits.mergeSleeps(slice.selectWithSetUp(kept));
+  }
+
+  private int countEarlierOutages() {
+    return (int)
+        Math.min(
+            outages.size() - 1,
+            outages.stream().filter(outage -> outage.getLastIndex() < windowStart).count());
+  }
+
+  private int findFirstWriteIndex() {
+    return roots.stream()
+        .filter(this::writesCitedKey)
+        .mapToInt(Unit::getFirstIndex)
+        .min()
+        .orElse(windowStart);
+  }
+
+  private Predicate<Unit> selectNearOutages(int earlierCount) {
+    return List.of(outages.get(earlierCount), outages.get(outages.size() - 1))::contains;
+  }
+
+  private Schedule sliceNearOutages(int earlierCount) {
+    return sliceSparsely(selectNearOutages(earlierCount), earlierCount, root -> false);
   }
 
   /** Returns the transactions that access a cited key, without any fault. */

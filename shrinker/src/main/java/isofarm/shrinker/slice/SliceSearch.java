@@ -289,6 +289,9 @@ public final class SliceSearch {
 
   private Optional<Recording> searchFaultSlices() throws InterruptedException {
     FaultSlices slices = new FaultSlices(finding);
+    if (Neighborhood.hasMembers(finding.schedule())) {
+      return runStages(List.of(new Stage(ReplayMode.ACCELERATED, false, slices.listExactSlices())));
+    }
     List<Stage> reused = new ArrayList<>();
     if (finding.failure() instanceof Anomaly) {
       // A frequent bug that needs no fault has sightings next to every fault.
