@@ -10,6 +10,12 @@ final class ModePolicy {
   /** With faults, one run in this many is native and has none. */
   private static final int PLAIN_PERIOD = 4;
 
+  /**
+   * The same on a cluster, where each start for a native case waits for an election, and the
+   * sandboxed runs have ordinary rounds too.
+   */
+  private static final int CLUSTER_PLAIN_PERIOD = 12;
+
   /** Without faults, one run in this many is sandboxed, to reach long timers. */
   private static final int TIMER_PERIOD = 16;
 
@@ -35,9 +41,15 @@ final class ModePolicy {
           ? RunMode.SANDBOX
           : RunMode.NATIVE;
     }
-    // The first run has faults, and the second of two slots starts a plain one.
-    return races != RaceMode.NONE || (isFarm && runCount++ % PLAIN_PERIOD == 1)
+    return races != RaceMode.NONE || (isFarm && isPlainRun(runCount++))
         ? RunMode.PLAIN
         : RunMode.SANDBOX;
+  }
+
+  /** On one node, the second of two slots starts a plain run. */
+  private boolean isPlainRun(long index) {
+    return target.nodes() == 1
+        ? index % PLAIN_PERIOD == 1
+        : index % CLUSTER_PLAIN_PERIOD == CLUSTER_PLAIN_PERIOD - 1;
   }
 }

@@ -1,5 +1,6 @@
 package isofarm.shrinker.cause;
 
+import isofarm.shrinker.feature.FaultShape;
 import static java.util.stream.Collectors.joining;
 
 import isofarm.base.EnumNames;
@@ -315,7 +316,10 @@ public final class CauseFormatter {
         + joinNames(
             own.conditions().stream()
                 .filter(each -> phenomenon != null || each.feature().rank != Rank.CONTEXT)
-                .toList());
+                .toList())
+        + FaultShape.listNames(own.symptom().locateCore()).stream()
+            .map(name -> "+" + name)
+            .collect(joining());
   }
 
   /** One race has many effects, and each would cost a case. */

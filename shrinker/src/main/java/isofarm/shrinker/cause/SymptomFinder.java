@@ -1,5 +1,6 @@
 package isofarm.shrinker.cause;
 
+import isofarm.shrinker.feature.FaultShape;
 import isofarm.config.ConsistencyModel;
 import isofarm.history.proof.Anomaly;
 import isofarm.history.run.ReplayMode;
@@ -63,10 +64,13 @@ record SymptomFinder(SearchContext context, BuildProbes probes) {
 
   /** Returns the sorted names of {@code symptom} and of the features of its steps. */
   List<String> listConditionNames(Symptom symptom) {
-    return Stream.concat(
+    Occurrence core = symptom.locateCore();
+    return Stream.of(
             Stream.of(symptom.formatName()),
-            TriggerCondition.listConditions(symptom.locateCore(), context.begin()).stream()
-                .map(TriggerCondition::formatName))
+            TriggerCondition.listConditions(core, context.begin()).stream()
+                .map(TriggerCondition::formatName),
+            FaultShape.listNames(core).stream())
+        .flatMap(names -> names)
         .sorted()
         .toList();
   }

@@ -35,8 +35,10 @@ final class ProbeReplacement {
 
   private static final SequentialTest SINGLE_REPLAY = SequentialTest.forAbsence(0.9, 0.2);
 
-  /** Stands for a probe's wait for an election or a recovery. */
-  private static final Action SLEEP = new Action.Sleep(2_000);
+  private static final int MIN_SLEEP_MILLIS = 2_000;
+
+  /** The default {@code statement_timeout}. A longer timeout does not come from a measurement. */
+  private static final int MAX_SLEEP_MILLIS = 10_000;
 
   /** Like a probe, a transaction writes several keys, in order to reach several shards. */
   private static final int KEY_COUNT = 4;
@@ -59,7 +61,6 @@ final class ProbeReplacement {
     Schedule schedule = minimal.schedule();
     // A hang or an error counts only once a probe has shown the recovery.
     if (!(minimal.failure() instanceof Anomaly)
-        || !schedule.hasFault()
         || !schedule.hasSeveralNodes()
         || !schedule.isShort()
         || schedule.hasPreemption()
@@ -149,8 +150,32 @@ final class ProbeReplacement {
     return editor.buildSchedule();
   }
 
+  private static boolean isProbe(Action action) {
+    return action instanceof Action.AwaitRecovery;
+  }
+
+  /**
+   * Stands for a probe's wait for an election or a recovery. The search gives its waits for a
+   * failover a multiple of the measured time.
+   */
+  private Action createSleep() {
+    return new Action.Sleep(
+        minimal.schedule().getSteps().stream()
+            .map(Step::action)
+            .mapToInt(
+                action ->
+                    action instanceof Action.AwaitRecovery await
+                        ? await.timeoutMillis()
+                        : action instanceof Action.AwaitLeader leader ? leader.timeoutMillis() : 0)
+            .filter(millis -> millis < MAX_SLEEP_MILLIS)
+            .reduce(MIN_SLEEP_MILLIS, Math::max));
+  }
+
   private void insertReplacement(ScheduleEditor editor, int index, List<Integer> nodes) {
-    editor.insertAfter(index, createStep(0, SLEEP));
+    // One sleep serves consecutive probes.
+    if (index == 0 || !isProbe(minimal.schedule().getStep(index - 1).action())) {
+      editor.insertAfter(index, createStep(0, createSleep()));
+    }
     for (int node : nodes) {
       int session = editor.allocateSession();
       editor.insertAfter(index, createStep(session, new Action.Connect(node)));

@@ -164,6 +164,9 @@ public final class UnitRemoval {
                   && reduction.adoptCandidate(reduction.getSchedule().removeFaultOnly(outage)));
       index += isRemoved ? 0 : 1;
     }
+    for (int index = 0; index < listSimultaneousFaults().size(); ) {
+      index += adoptRemoval(listSimultaneousFaults().get(index)) ? 0 : 1;
+    }
     removeChunks(selectRoots(root -> root.kind() == Unit.Kind.FAULT), 1);
   }
 
@@ -191,6 +194,20 @@ public final class UnitRemoval {
     return reduction
         .adoptFirstCandidate(removals, units -> FaultEdits.mergeSleeps(schedule.removeUnits(units)))
         .isPresent();
+  }
+
+  /** Returns the sets of several faults that start in consecutive steps, as a partition does. */
+  private List<List<Unit>> listSimultaneousFaults() {
+    List<List<Unit>> sets = new ArrayList<>();
+    int previousIndex = -2;
+    for (Unit fault : listUnits(selectRoots(root -> root.kind() == Unit.Kind.FAULT))) {
+      if (fault.getFirstIndex() != previousIndex + 1) {
+        sets.add(new ArrayList<>());
+      }
+      sets.get(sets.size() - 1).add(fault);
+      previousIndex = fault.getFirstIndex();
+    }
+    return sets.stream().filter(set -> set.size() > 1).toList();
   }
 
   /** Such stalls only advance the commits in flight by one message, which few failures need. */

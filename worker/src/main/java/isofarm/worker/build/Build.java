@@ -95,8 +95,8 @@ public final class Build {
             : definition.campaign().target().execution() == ExecutionMode.NATIVE
                 ? Math.max(1, CORE_COUNT / 2)
                 : CORE_COUNT;
-    triage = new Triage(slotLimit);
-    scenarioTriage = new Triage(slotLimit);
+    triage = new Triage(slotLimit, !definition.campaign().target().faults().isEmpty());
+    scenarioTriage = new Triage(slotLimit, /* hasFaults= */ false);
   }
 
   CampaignDefinition getDefinition() {

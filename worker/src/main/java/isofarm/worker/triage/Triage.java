@@ -37,6 +37,9 @@ public final class Triage {
   /** Leaves fuzzing a fifth of the time, for bugs that are rare among the statements. */
   private static final int MAX_TRIAGE_TO_FUZZING_RATIO = 4;
 
+  /** A fault costs as much as hundreds of statements, so most bugs that need one are rare. */
+  private static final double MAX_RATIO_WITH_FAULTS = 1.5;
+
   /**
    * Triage counts as unproductive once its time is this multiple of that at its last new cause. It
    * then gets only as much time as fuzzing, which brings the sightings of a rare bug sooner.
@@ -72,6 +75,7 @@ public final class Triage {
   private final Map<Stage, NavigableSet<QueuedSighting>> queues = new EnumMap<>(Stage.class);
   private final Map<Long, List<QueuedSighting>> sightingsByRunningSeed = new HashMap<>();
   private final Deque<RunSightings> uncomparedRuns = new ArrayDeque<>();
+  private final double maxRatio;
   final Semaphore slotPermits;
   final RunReplayLimit runReplayLimit = new RunReplayLimit();
   private final Set<String> sightedValues = new HashSet<>();
@@ -119,7 +123,8 @@ public final class Triage {
   private boolean hasRegression;
 
   /** Creates a queue whose sightings at most {@code slotLimit} slots examine at once. */
-  public Triage(int slotLimit) {
+  public Triage(int slotLimit, boolean hasFaults) {
+    maxRatio = hasFaults ? MAX_RATIO_WITH_FAULTS : MAX_TRIAGE_TO_FUZZING_RATIO;
     slotPermits = new Semaphore(slotLimit);
     for (Stage stage : Stage.values()) {
       queues.put(stage, new TreeSet<>(BEST_FIRST));
@@ -241,7 +246,7 @@ public final class Triage {
   /** Records a run that has ended. */
   public synchronized void addRun(long nanos, long runStatementCount) {
     fuzzingNanos += nanos;
-    grantedNanos += isProductive() ? MAX_TRIAGE_TO_FUZZING_RATIO * nanos : nanos;
+    grantedNanos += isProductive() ? (long) (maxRatio * (double) nanos) : nanos;
     statementCount += runStatementCount;
     evictRuns();
   }

@@ -32,7 +32,7 @@ class TriageTest {
           IsolationLevel.SERIALIZABLE,
           ConsistencyModel.SERIALIZABLE);
 
-  private final Triage triage = new Triage(1);
+  private final Triage triage = new Triage(1, /* hasFaults= */ false);
   private Reply reply = Reply.OK;
 
   @Test
