@@ -19,7 +19,7 @@ import isofarm.shrinker.statistics.SequentialTest;
 import isofarm.shrinker.trial.FailureMatcher;
 import isofarm.shrinker.trial.FailureMatcher.Criterion;
 import isofarm.shrinker.trial.Trial;
-import java.util.Comparator;
+import java.util.function.Function;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -31,7 +31,10 @@ import java.util.stream.Stream;
  */
 final class ProbeReplacement {
   /** Without a probe for the leader, a case that needs a role fails under a third of the seeds. */
-  private static final SequentialTest SEED_SEARCH = SequentialTest.forAbsence(1.0 / 3, 0.05);
+  private static final SequentialTest ROLE_SEARCH = SequentialTest.forAbsence(1.0 / 3, 0.05);
+
+  /** Three seeds for a case without a role. */
+  private static final SequentialTest SEED_SEARCH = SequentialTest.forAbsence(0.65, 0.05);
 
   private static final SequentialTest SINGLE_REPLAY = SequentialTest.forAbsence(0.9, 0.2);
 
@@ -59,6 +62,8 @@ final class ProbeReplacement {
    */
   Optional<Recording> findExplicitForm() throws InterruptedException {
     Schedule schedule = minimal.schedule();
+    SequentialTest search =
+        schedule.hasAction(Action.AwaitLeader.class::isInstance) ? ROLE_SEARCH : SEED_SEARCH;
     // A hang or an error counts only once a probe has shown the recovery.
     if (!(minimal.failure() instanceof Anomaly)
         || !schedule.hasSeveralNodes()
@@ -67,34 +72,55 @@ final class ProbeReplacement {
         || SandboxSteps.findSeedAction(schedule.getSteps())
             .filter(seed -> !seed.skipsProbes())
             .isEmpty()
-        || findHit(replaceProbes(/* addsCommits= */ false), SEED_SEARCH).isPresent()) {
+        || findHit(replaceProbes(/* addsCommits= */ false), search).isPresent()) {
       return Optional.empty();
     }
-    Optional<Recording> explicit = findHit(replaceProbes(/* addsCommits= */ true), SEED_SEARCH);
+    Optional<Recording> explicit = findHit(replaceProbes(/* addsCommits= */ true), search);
     if (explicit.isEmpty()) {
       return explicit;
     }
-    Recording current = explicit.get();
-    for (int index = listAddedUnits(current).size() - 1; index >= 0; index--) {
-      List<Unit> added = listAddedUnits(current);
-      if (index < added.size()) {
-        current =
-            findHit(current.schedule().removeUnits(List.of(added.get(index))), SINGLE_REPLAY)
-                .orElse(current);
+    // The sleeps go first, because they prolong every later replay.
+    Recording current = removeUnits(explicit.get(), ProbeReplacement::listSleeps);
+    current = removeUnits(current, each -> listAddedUnits(each, Unit.Kind.TRANSACTION));
+    current = removeUnits(current, each -> listAddedUnits(each, Unit.Kind.OPERATION));
+    return Optional.of(current).filter(this::replacesCase);
+  }
+
+  /** Tries to remove all of the selected units but the first, and then each one. */
+  private Recording removeUnits(Recording start, Function<Recording, List<Unit>> listUnits)
+      throws InterruptedException {
+    List<Unit> units = listUnits.apply(start);
+    Recording current = units.size() > 2 ? tryRemoval(start, units.subList(1, units.size())) : start;
+    for (int index = listUnits.apply(current).size() - 1; index >= 0; index--) {
+      units = listUnits.apply(current);
+      if (index < units.size()) {
+        current = tryRemoval(current, List.of(units.get(index)));
       }
     }
-    return Optional.of(current).filter(this::replacesCase);
+    return current;
+  }
+
+  private Recording tryRemoval(Recording current, List<Unit> units) throws InterruptedException {
+    return findHit(current.schedule().removeUnits(units), SINGLE_REPLAY).orElse(current);
+  }
+
+  private static List<Unit> listSleeps(Recording recording) {
+    return UnitTree.listRoots(recording).stream()
+        .filter(
+            root ->
+                recording.schedule().getStep(root.getFirstIndex()).action() instanceof Action.Sleep)
+        .toList();
   }
 
   /** Returns whether {@code recording} has the case's failure and one of the added transactions. */
   boolean replacesCase(Recording recording) {
     return recording.failure().signature().equals(minimal.failure().signature())
-        && !listAddedUnits(recording).isEmpty();
+        && !listAddedUnits(recording, Unit.Kind.TRANSACTION).isEmpty();
   }
 
-  /** Returns the added transactions, each after its writes, which are therefore removed later. */
-  private static List<Unit> listAddedUnits(Recording recording) {
+  private static List<Unit> listAddedUnits(Recording recording, Unit.Kind kind) {
     return UnitTree.listUnits(recording).stream()
+        .filter(unit -> unit.kind() == kind)
         .filter(
             unit ->
                 unit.stepIndexes()
@@ -104,7 +130,6 @@ final class ProbeReplacement {
                         step ->
                             step.hasVerb(Verb.PUT)
                                 && step.request().first().startsWith(KEY_PREFIX)))
-        .sorted(Comparator.comparing(unit -> unit.kind() == Unit.Kind.TRANSACTION))
         .toList();
   }
 
@@ -150,10 +175,6 @@ final class ProbeReplacement {
     return editor.buildSchedule();
   }
 
-  private static boolean isProbe(Action action) {
-    return action instanceof Action.AwaitRecovery;
-  }
-
   /**
    * Stands for a probe's wait for an election or a recovery. The search gives its waits for a
    * failover a multiple of the measured time.
@@ -173,7 +194,8 @@ final class ProbeReplacement {
 
   private void insertReplacement(ScheduleEditor editor, int index, List<Integer> nodes) {
     // One sleep serves consecutive probes.
-    if (index == 0 || !isProbe(minimal.schedule().getStep(index - 1).action())) {
+    if (index == 0
+        || !(minimal.schedule().getStep(index - 1).action() instanceof Action.AwaitRecovery)) {
       editor.insertAfter(index, createStep(0, createSleep()));
     }
     for (int node : nodes) {

@@ -1,5 +1,6 @@
 package isofarm.shrinker.publication;
 
+import isofarm.shrinker.trial.Neighborhood;
 import isofarm.history.finding.Counterexample;
 import isofarm.shrinker.ShrinkListener;
 import isofarm.shrinker.ShrinkProgress;
@@ -44,7 +45,7 @@ public final class ProgressTracker {
 
   /**
    * Reports {@code recording} if it is the smallest. It must come from a fresh instance, and its
-   * schedule must have failed before, unless it is a removal that has had a whole label series.
+   * schedule must have failed before, unless it is exact or a removal that has had a whole label series.
    */
   void saveCheckpoint(Recording recording) {
     Counterexample checkpoint = recording.toCounterexample();
@@ -79,7 +80,11 @@ public final class ProgressTracker {
     int stepCount = gain.schedule().countSteps();
     if (listener.storesCheckpoints() && stepCount <= CHECKPOINT_RATIO * offeredStepCount) {
       offeredStepCount = stepCount;
-      offerCheckpoint(context, gain);
+      if (Neighborhood.hasMembers(gain.schedule())) {
+        saveCheckpoint(gain); // Every sandboxed replay is fresh and exact.
+      } else {
+        offerCheckpoint(context, gain);
+      }
     }
   }
 

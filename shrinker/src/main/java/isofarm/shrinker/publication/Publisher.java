@@ -114,7 +114,8 @@ public final class Publisher {
         continue;
       }
       if (series != null && passedChecks.stream().anyMatch(passed -> passed.implies(check))) {
-        return Optional.of(createCase(series, check.getMinimality(), own));
+        CheckedSeries published = new CheckedSeries(series, check.getMinimality());
+        return Optional.of(createCase(published, series.getTypicalRecording(), own));
       }
       // The removals come first, because one that fails would waste a whole series.
       progress.enterStage(ShrinkProgress.Stage.CHECKING_MINIMALITY);
@@ -140,6 +141,11 @@ public final class Publisher {
         }
         current = reduced.get();
       } else {
+        Optional<CheckedSeries> explicit =
+            passedChecks.isEmpty() ? replaceProbes(current) : Optional.empty();
+        if (explicit.isPresent()) {
+          return Optional.of(createCase(explicit.get(), current, own));
+        }
         passedChecks.add(check);
         series = labelAndStabilize(current);
         if (series.isRefuted()) {
@@ -331,11 +337,11 @@ public final class Publisher {
     return labelRecording(hasSameActions ? recording : typical, attemptCount);
   }
 
-  private MinimalCase createCase(LabelSeries series, Minimality minimality, Recording own)
+  /** {@code minimal} gives the cause. It is the published recording, or its form with probes. */
+  private MinimalCase createCase(CheckedSeries published, Recording minimal, Recording own)
       throws InterruptedException {
     progress.enterStage(ShrinkProgress.Stage.GROUPING);
     context.evaluator().clearBudget();
-    Recording minimal = series.getTypicalRecording();
     LabelSeries masked =
         causes.refutesConditions(minimal, own) || causes.haveSameCause(minimal, own)
             ? null
@@ -344,7 +350,6 @@ public final class Publisher {
     if (isSmaller && findSmallestPassed().isEmpty() && context.verifyRecording(own).isPresent()) {
       var unused = labelRecording(own);
     }
-    CheckedSeries published = replaceProbes(series).orElse(new CheckedSeries(series, minimality));
     published.series().measureNeighborhood(context.evaluator(), context.model());
     if (masked != null) {
       masked.measureNeighborhood(context.evaluator(), context.model());
@@ -353,18 +358,17 @@ public final class Publisher {
         published.series().toLabeledSchedule(),
         published.minimality(),
         CauseFormatter.addAnomalyName(causes.findCause(minimal), minimal.failure()),
-        series.isPassed() ? null : findSmallestPassed().orElse(null),
+        published.series().isPassed() ? null : findSmallestPassed().orElse(null),
         masked == null ? null : masked.toLabeledSchedule());
   }
 
   /** The labeled recording of a case, and the result of checking its removals. */
   private record CheckedSeries(LabelSeries series, Minimality minimality) {}
 
-  /** Returns a 1-minimal form of {@code series} without probes, if it needs a probe's commit. */
-  private Optional<CheckedSeries> replaceProbes(LabelSeries series) throws InterruptedException {
-    ProbeReplacement replacement = new ProbeReplacement(context, series.getTypicalRecording());
-    Optional<Recording> explicit =
-        series.isPassed() ? replacement.findExplicitForm() : Optional.empty();
+  /** Returns a labeled form of {@code minimal} without probes, if it needs a probe's commit. */
+  private Optional<CheckedSeries> replaceProbes(Recording minimal) throws InterruptedException {
+    ProbeReplacement replacement = new ProbeReplacement(context, minimal);
+    Optional<Recording> explicit = replacement.findExplicitForm();
     while (explicit.isPresent()) {
       RemovalCheck check = new RemovalCheck(context, explicit.get(), 1);
       Optional<Trial> removal = check.findUnrejectedRemoval(neededUnits);
