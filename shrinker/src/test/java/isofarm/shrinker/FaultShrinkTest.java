@@ -1,5 +1,8 @@
 package isofarm.shrinker;
 
+import java.util.OptionalInt;
+import isofarm.history.step.SandboxSteps;
+import isofarm.history.finding.Cause;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import isofarm.config.FaultType;
@@ -118,6 +121,57 @@ class FaultShrinkTest {
   void bugThatNeedsOnlyAnUnreachableNodeIsNotNamedAfterAKill(FaultType weaker) throws Exception {
     assertThat(findCauseKey(new Action.Kill(2), Action::startsFault, FaultType.KILL, weaker))
         .isEqualTo("missed-conflict+unreachable-node");
+  }
+
+  @Test
+  void positionOfTheCommitSeparatesVariantsButNoGroups() throws Exception {
+    List<Step> plain = Scripts.parseScript(Scripts.LOST_UPDATE, build.getIsolation());
+    Replayer needsPause =
+        build.failWhen((schedule, mode) -> hasAction(schedule, Action.Pause.class));
+    List<Cause> causes = new ArrayList<>();
+    for (int pauseIndex : List.of(0, plain.size() - 1)) {
+      List<Step> steps = new ArrayList<>(plain);
+      steps.add(pauseIndex, new Step(0, new Action.Pause(2), Reply.OK, 0));
+      List<Step> history = build.recordSteps(steps);
+      causes.add(
+          build
+              .createClassifier()
+              .classifyCounterexample(
+                  new Counterexample(history, build.findAnomalies(history).get(0)), needsPause));
+    }
+
+    assertThat(causes.get(0).key()).isEqualTo(causes.get(1).key());
+    assertThat(causes.get(0).variant()).endsWith("+commit:during-fault");
+    assertThat(causes.get(1).variant()).endsWith("+commit:before-faults");
+  }
+
+  /** The stored seed fails only with the earliest kill and a transaction on another key. */
+  @Test
+  void sandboxedFindingIsReducedFromItsHistoryIfNoSliceFails() throws Exception {
+    List<Step> steps = new ArrayList<>(List.of(new Step(0, new Action.Seed(1), Reply.OK, 0)));
+    for (int node = 1; node <= 6; node++) {
+      steps.addAll(Scripts.parseScript("3 GET key" + node + "; 3 COMMIT", build.getIsolation()));
+      steps.add(new Step(0, new Action.Kill(node), Reply.OK, 0));
+      steps.add(new Step(0, new Action.Start(node), Reply.OK, 0));
+    }
+    steps.addAll(Scripts.parseScript(Scripts.LOST_UPDATE, build.getIsolation()));
+    List<Step> history = build.recordSteps(steps);
+    Replayer replayer =
+        build.failWhen(
+            (schedule, mode) ->
+                SandboxSteps.findSeed(schedule).equals(OptionalInt.of(1))
+                    && countKeys(schedule, "key1") == 1
+                    && schedule.stream().map(Step::action).anyMatch(new Action.Kill(1)::equals));
+
+    Counterexample reduced =
+        build
+            .createShrinker(build.createClassifier(), replayer, ShrinkListener.NONE)
+            .reduceFinding(new Counterexample(history, build.findAnomalies(history).get(0)), 0)
+            .orElseThrow()
+            .counterexample();
+
+    assertThat(reduced.countOperations()).isEqualTo(5);
+    assertThat(reduced.steps()).filteredOn(step -> step.action().startsFault()).hasSize(1);
   }
 
   @Test
