@@ -35,6 +35,8 @@ of its writing; [the manual](../README.md#manual) describes the product as it is
 - [fault-injector](fault-injector.md): Faults as an injector over ordinary rounds
 - [fault-measurement](fault-measurement.md): Measuring the fault search
 - [fault-reuse](fault-reuse.md): Reusing a recovered cluster, and reaching more states in each outage
+- [fault-reduction](fault-reduction.md): From a sandboxed fault sighting to its case
+- [fault-sequences](fault-sequences.md): Outages with many faults and few statements
 - [fault-search](fault-search.md): Searching for bugs that need faults, and shrinking them
 - [final-check](final-check.md): Repeating the check of the guarantees
 - [format-5](format-5.md): Converting stored data to format 5

@@ -2,7 +2,7 @@
 
 - **Symptom:** with `last-id-reused`, a 1-minimal case lacks the commit before the kill that the bug needs.
 - **Cause:** every replay on a cluster commits probes: at its start, at each recovery, and to find the leader.
-- **State:** fixed for sandboxed anomalies with faults (`ProbeCommitTest`). Open for other cases (`RoleReplayTest.replayCommitsOnlyTheWritesOfItsRequests`).
+- **State:** fixed for sandboxed anomalies (`ProbeCommitTest`). Open for other cases (`RoleReplayTest.replayCommitsOnlyTheWritesOfItsRequests`).
 
 The earlier options are in [truthful-titles.md](truthful-titles.md). The sandbox adds these:
 
@@ -13,7 +13,7 @@ The earlier options are in [truthful-titles.md](truthful-titles.md). The sandbox
 | Shrink everything without probes | A case that needs a role would fail under only some seeds, and each replay would be a start. |
 | Replay only the finished case without probes | Chosen. |
 
-`ProbeReplacement` turns each probe of the labeled case into a sleep of 2 s, and searches up to 8 seeds. A hit leaves the case as it is, so an ordinary case
+`ProbeReplacement` turns each probe of the minimal case into a sleep of 2 s or of the case's timeout for a failover, and searches up to 3 seeds, or 8 if the case has a role. A hit leaves the case as it is, so an ordinary case
 should pay one start, or about three if it needs a role. After 8 misses, each probe also becomes a transaction on each node. If that fails under some seed, the added steps are reduced
 under it, and the result gets the usual check of its removals and a label of its own. It keeps the cause that was found with probes. It replaces the case only if an added transaction
 remains, so 8 unlucky seeds cost time but change nothing.
@@ -21,4 +21,4 @@ remains, so 8 unlucky seeds cost time but change nothing.
 One case of `last-id-reused` gained one transaction of one write on the killed node, lost its sleep, and failed under 4 of 4 other seeds. That took about 60 further
 replays, each of them a start, after the 116 of its shrink, of which 23 were starts.
 
-A cluster that needs over 2 s for an election can miss in both searches, and then keeps its case with probes. So does a hang or an error reply, which counts only after a probe has shown the recovery.
+A cluster that needs over 3 s for an election can miss in both searches, and then keeps its case with probes. So does a hang or an error reply, which counts only after a probe has shown the recovery.

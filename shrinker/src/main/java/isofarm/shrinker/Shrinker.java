@@ -1,6 +1,5 @@
 package isofarm.shrinker;
 
-import isofarm.shrinker.trial.Neighborhood;
 import isofarm.config.ConsistencyModel;
 import isofarm.config.TargetSpec;
 import isofarm.execution.replay.Replayer;
@@ -28,6 +27,7 @@ import isofarm.shrinker.trial.BaselineCheck;
 import isofarm.shrinker.trial.BudgetExceededException;
 import isofarm.shrinker.trial.ErrorCodeCounter;
 import isofarm.shrinker.trial.FailureMatcher;
+import isofarm.shrinker.trial.Neighborhood;
 import isofarm.shrinker.trial.ReplayCache;
 import isofarm.shrinker.trial.ReplayCost;
 import isofarm.shrinker.trial.ReplayEvaluator;

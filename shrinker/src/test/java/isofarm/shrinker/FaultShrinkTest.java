@@ -1,25 +1,25 @@
 package isofarm.shrinker;
 
-import java.util.OptionalInt;
-import isofarm.history.step.SandboxSteps;
-import isofarm.history.finding.Cause;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import isofarm.config.FaultType;
 import isofarm.config.TargetSpec;
 import isofarm.execution.replay.Replayer;
+import isofarm.history.finding.Cause;
 import isofarm.history.finding.Counterexample;
 import isofarm.history.finding.Finding;
 import isofarm.history.finding.ReplayCounts;
 import isofarm.history.run.ReplayMode;
 import isofarm.history.step.Action;
 import isofarm.history.step.Reply;
+import isofarm.history.step.SandboxSteps;
 import isofarm.history.step.Step;
 import isofarm.shrinker.cause.CauseClassifier;
 import isofarm.standin.engine.Bug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;

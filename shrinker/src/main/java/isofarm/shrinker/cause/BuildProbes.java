@@ -1,6 +1,5 @@
 package isofarm.shrinker.cause;
 
-import isofarm.shrinker.schedule.Insertions;
 import isofarm.history.run.ReplayMode;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
@@ -10,6 +9,7 @@ import isofarm.shrinker.phenomenon.Phenomenon;
 import isofarm.shrinker.phenomenon.PhenomenonDetector;
 import isofarm.shrinker.phenomenon.PhenomenonDetector.SnapshotTime;
 import isofarm.shrinker.reduction.SearchContext;
+import isofarm.shrinker.schedule.Insertions;
 import isofarm.shrinker.schedule.Schedule;
 import isofarm.shrinker.statistics.SequentialTest;
 import isofarm.shrinker.statistics.SequentialTest.Decision;
@@ -27,7 +27,8 @@ import java.util.Set;
  * @param classified the schedule whose sandbox seed the probes get, so that they share its snapshot
  * @param resultsByProbe shared by all jobs of the build
  */
-record BuildProbes(SearchContext context, Schedule classified, Map<String, Boolean> resultsByProbe) {
+record BuildProbes(
+    SearchContext context, Schedule classified, Map<String, Boolean> resultsByProbe) {
 
   /** Schedules in the notation of Berenson et al. (1995): {@code r1x} is "session 1 reads x". */
   private static final Map<Phenomenon, String> PLAIN_SCHEDULES =

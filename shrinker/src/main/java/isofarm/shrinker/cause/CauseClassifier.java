@@ -109,7 +109,8 @@ public final class CauseClassifier {
   private Cause runExperiments(SearchContext context, Recording reduced)
       throws InterruptedException {
     try {
-      return new Classification(context, createFinder(context, reduced), reduced, lossesByCause).findCause();
+      return new Classification(context, createFinder(context, reduced), reduced, lossesByCause)
+          .findCause();
     } catch (IndexOutOfBoundsException | NoSuchElementException | ClassCastException e) {
       LOGGER.warn("the classification of {} failed", reduced.failure().signature(), e);
       return guessCause(reduced.toCounterexample());
@@ -174,6 +175,7 @@ public final class CauseClassifier {
   }
 
   private SymptomFinder createFinder(SearchContext context, Recording classified) {
-    return new SymptomFinder(context, new BuildProbes(context, classified.schedule(), resultsByProbe));
+    return new SymptomFinder(
+        context, new BuildProbes(context, classified.schedule(), resultsByProbe));
   }
 }

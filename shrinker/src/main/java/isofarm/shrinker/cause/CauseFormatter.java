@@ -1,6 +1,5 @@
 package isofarm.shrinker.cause;
 
-import isofarm.shrinker.feature.FaultShape;
 import static java.util.stream.Collectors.joining;
 
 import isofarm.base.EnumNames;
@@ -14,6 +13,7 @@ import isofarm.history.step.FaultLog;
 import isofarm.history.step.Step;
 import isofarm.history.step.Transactions;
 import isofarm.history.step.Verb;
+import isofarm.shrinker.feature.FaultShape;
 import isofarm.shrinker.feature.TriggerCondition;
 import isofarm.shrinker.feature.WorkloadFeature;
 import isofarm.shrinker.feature.WorkloadFeature.Rank;

@@ -1,11 +1,11 @@
 package isofarm.shrinker.cause;
 
-import isofarm.shrinker.feature.FaultShape;
 import isofarm.config.ConsistencyModel;
 import isofarm.history.proof.Anomaly;
 import isofarm.history.run.ReplayMode;
 import isofarm.history.step.Transaction;
 import isofarm.shrinker.cause.ScheduleRewrites.ScheduleRewrite;
+import isofarm.shrinker.feature.FaultShape;
 import isofarm.shrinker.feature.TriggerCondition;
 import isofarm.shrinker.phenomenon.Access;
 import isofarm.shrinker.phenomenon.Occurrence;

@@ -40,7 +40,11 @@ public final class FaultShape {
     } else {
       names.add("commit:after-fault");
     }
-    if (occurrence.trace().getSteps().subList(endsByStart.firstKey(), endsByStart.lastKey()).stream()
+    if (occurrence
+        .trace()
+        .getSteps()
+        .subList(endsByStart.firstKey(), endsByStart.lastKey())
+        .stream()
         .anyMatch(FaultShape::takesTime)) {
       names.add("successive-faults");
     }

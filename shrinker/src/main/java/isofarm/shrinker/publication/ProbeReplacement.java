@@ -19,9 +19,9 @@ import isofarm.shrinker.statistics.SequentialTest;
 import isofarm.shrinker.trial.FailureMatcher;
 import isofarm.shrinker.trial.FailureMatcher.Criterion;
 import isofarm.shrinker.trial.Trial;
-import java.util.function.Function;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -90,7 +90,8 @@ final class ProbeReplacement {
   private Recording removeUnits(Recording start, Function<Recording, List<Unit>> listUnits)
       throws InterruptedException {
     List<Unit> units = listUnits.apply(start);
-    Recording current = units.size() > 2 ? tryRemoval(start, units.subList(1, units.size())) : start;
+    Recording current =
+        units.size() > 2 ? tryRemoval(start, units.subList(1, units.size())) : start;
     for (int index = listUnits.apply(current).size() - 1; index >= 0; index--) {
       units = listUnits.apply(current);
       if (index < units.size()) {

@@ -1,12 +1,12 @@
 package isofarm.shrinker.publication;
 
-import isofarm.shrinker.trial.Neighborhood;
 import isofarm.history.finding.Counterexample;
 import isofarm.shrinker.ShrinkListener;
 import isofarm.shrinker.ShrinkProgress;
 import isofarm.shrinker.reduction.SearchContext;
 import isofarm.shrinker.schedule.Recording;
 import isofarm.shrinker.schedule.ScheduleOrder;
+import isofarm.shrinker.trial.Neighborhood;
 import isofarm.shrinker.trial.ReplayCost;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -45,7 +45,8 @@ public final class ProgressTracker {
 
   /**
    * Reports {@code recording} if it is the smallest. It must come from a fresh instance, and its
-   * schedule must have failed before, unless it is exact or a removal that has had a whole label series.
+   * schedule must have failed before, unless it is exact or a removal that has had a whole label
+   * series.
    */
   void saveCheckpoint(Recording recording) {
     Counterexample checkpoint = recording.toCounterexample();

@@ -1,12 +1,12 @@
 package isofarm.shrinker.reduction;
 
-import isofarm.shrinker.trial.Neighborhood;
 import isofarm.shim.Feature;
 import isofarm.shrinker.schedule.FaultEdits;
 import isofarm.shrinker.schedule.Insertions;
 import isofarm.shrinker.schedule.Recording;
 import isofarm.shrinker.schedule.Rewrites;
 import isofarm.shrinker.schedule.Schedule;
+import isofarm.shrinker.trial.Neighborhood;
 import isofarm.target.TargetInfo;
 import java.util.ArrayList;
 import java.util.List;
@@ -62,7 +62,9 @@ public final class Stabilizer {
    */
   public static List<UnaryOperator<Schedule>> listRotationEdits(Schedule schedule) {
     // An exact replay needs no second attempt, and a retest permutes the nodes.
-    return schedule.hasSeveralNodes() && !Neighborhood.hasMembers(schedule) ? List.of(FaultEdits::addRotation) : List.of();
+    return schedule.hasSeveralNodes() && !Neighborhood.hasMembers(schedule)
+        ? List.of(FaultEdits::addRotation)
+        : List.of();
   }
 
   /** Returns edits that run maintenance tasks at every context switch, cheapest first. */

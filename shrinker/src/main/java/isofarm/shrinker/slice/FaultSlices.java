@@ -1,12 +1,12 @@
 package isofarm.shrinker.slice;
 
-import isofarm.history.step.Verb;
 import isofarm.history.proof.TargetFailure;
 import isofarm.history.step.Action;
 import isofarm.history.step.FaultLog;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Step;
 import isofarm.history.step.Transactions;
+import isofarm.history.step.Verb;
 import isofarm.shrinker.schedule.FaultEdits;
 import isofarm.shrinker.schedule.Recording;
 import isofarm.shrinker.schedule.Schedule;
@@ -98,8 +98,8 @@ public final class FaultSlices {
   }
 
   /**
-   * Returns the slices of a sandboxed history, cheapest first. The last is the history itself, which
-   * is known to fail.
+   * Returns the slices of a sandboxed history, cheapest first. The last is the history itself,
+   * which is known to fail.
    */
   public List<Supplier<Schedule>> listExactSlices() {
     int earlierCount = countEarlierOutages();
@@ -111,12 +111,13 @@ public final class FaultSlices {
       slices.add(nearSlice);
       // The state that fails can come from an outage that ended before the first cited write.
       int firstOutage = Math.max(0, earlierCount - EARLIER_OUTAGE_COUNT);
-      int firstIndex =
-          Math.min(findFirstWriteIndex(), outages.get(firstOutage).getFirstIndex());
+      int firstIndex = Math.min(findFirstWriteIndex(), outages.get(firstOutage).getFirstIndex());
       slices.add(
           () ->
               sliceSparsely(
-                  outage -> outage.getLastIndex() >= firstIndex, firstOutage, this::accessesCitedKey));
+                  outage -> outage.getLastIndex() >= firstIndex,
+                  firstOutage,
+                  this::accessesCitedKey));
     }
     for (int count = 0; count < earlierCount; count = 3 * count + 1) {
       int firstOutage = earlierCount - count;

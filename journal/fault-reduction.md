@@ -1,0 +1,38 @@
+# From a sandboxed fault sighting to its case
+
+## Problem
+
+A campaign on `replicated` with all 18 bugs, 150 s on 4 cores of a busy machine, with a log of every replay and its caller:
+
+| slot-seconds | reused instances | snapshots |
+| --- | ---: | ---: |
+| sandboxed runs with faults | 32 | 28 |
+| preemption runs | 45 | 34 |
+| native runs | 35 | 30 |
+| triage | 148 | 163 |
+| jobs on findings | 524 | 378 |
+| faults injected without preemptions | 42 | 67 |
+
+Runs with faults got 4% of the time, and three of the bugs, which need no fault, took over half. A few native runs gave 800 of their sightings, against 44 of sandboxed
+runs, and each of their native cases needed about 45 starts of a cluster.
+
+## Changes
+
+| change | own effect |
+| --- | --- |
+| On a cluster, one run in 12 is native instead of one in 4, and triage gets 1.5 times the time of fuzzing instead of 4 | 172 faults instead of 67 |
+| No rotation over the nodes for an exact schedule | one reduction took 23 s instead of 74 s, since each miss had run 12 times |
+| The last slice is the history, which is known to fail, and one seed suffices | a finding whose narrow slices all pass is reduced, where it was "not reproduced" |
+| A first slice without tasks, failed probes for a leader and uncited reads; no second replay of a hit | 3 fewer replays of 0.6 s |
+| Stalls that end at once are removed together, and then faults that start together | 17 replays instead of 30 for the faults of one finding |
+| The probes of the build use the finding's seed, and so its snapshot | 2.2 s instead of 7.8 s |
+| The measurement of a failover waits with growing timeouts | a replay without a failover waited 12.5 virtual seconds, or 1.2 s; not measured again |
+| An exact hit is a checkpoint without another replay | 24 s of one campaign |
+| The removals of a case run side by side, under 2 or 3 seeds | they had run one at a time, and the case's own seed twice |
+| The test for needed probes precedes the label, and removes its sleeps first | one such case had held the only slot for first cases for 97 s |
+
+## Bugs that share a cause
+
+`isolated-leader-reads` and `read-before-term-commit` both give a stale read that needs an unreachable node and a read during the fault, so the second was a duplicate.
+They differ in whether the commit precedes the fault. In the group's key, that position would split every bug that permits both. It is in the variant instead, which gets a case
+of its own, and among the conditions by which triage explains a sighting.
