@@ -74,6 +74,9 @@ times, also inside the recovery.
 - **Badger lost a commit after a kill and a power loss.** The kill fell between an `O_DSYNC` write and its sync. The restarted process read that record from the page cache
   and appended the next one, whose sync covers only its own pages. The power loss then tore the first record, and the recovery truncated the log there. Linux cannot do this: the write calls
   `generic_write_sync` for whatever it has written, and waits uninterruptibly (from knowledge of the kernel, not from an experiment). A kill now completes such a sync. A separate `fsync` can still be lost, since the kill could have preceded it.
+- **MariaDB did not start after a kill and a power loss during its recovery**, with "Aria recovery failed". Page 1 of `mysql/global_priv.MAD` had two new sectors and its old
+  checksum. That is MariaDB's weakness, since Aria has no doublewrite buffer, but isofarm had caused the write: its `--init-file` ran `GRANT` at every start. Only the first start now
+  changes the account, and `FLUSH TABLES` leaves nothing to redo.
 - **`chmod` was never undone.** It is now an entry of the journal, which `fsync` commits and `fdatasync` does not.
 
 ## Real failures
@@ -84,6 +87,20 @@ times, also inside the recovery.
   page cache without a sync, and serves it. That is a `vanished-write` under real-time models only.
 - **The log store that was meant to be correct wrote a record to a client's socket.** It closes a segment before it opens the next, and kept the old descriptor after `ENOSPC`.
   The tests' copy exits there.
+
+## Badger without directory syncs is harmless on ext4 and XFS
+
+Badger 2.2007.2 syncs a directory in the places below, which were read from its source. In each, a sync of a file commits the same journal entry before anything depends on it.
+
+| place | what makes the name durable without that call |
+| --- | --- |
+| a new value log (`createVlogFile`) | With `SyncWrites` it has `O_DSYNC`, so its first write allocates a block and commits the journal, with the creation. |
+| a new table of a flush or a compaction | The same. The manifest's `fsync`, which first refers to the table, follows. |
+| the rewritten manifest's rename | `addChanges` ends with an `fsync` of the renamed file. After the rewrite at the first open, the next change does. |
+| the key registry's rename | Without encryption it holds no key. |
+| the deletion of unreferenced tables at an open, and the lock file at a close | A table that returns is still unreferenced, and the next open deletes it. |
+
+The shim does not use the stream writer. 623 power losses gave no sighting. The defect matters only on a file system that reorders metadata.
 
 ## Results
 

@@ -28,6 +28,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -97,6 +98,33 @@ class SqlKillIT {
         "read-committed",
         new Action.Kill(1, /* losesPower= */ true),
         new Action.Start(1));
+  }
+
+  /** The accounts are in Aria tables, whose recovery fails at a torn page. */
+  @Test
+  void mariadbRewritesNoAccountTableAfterItsFirstStart() throws Exception {
+    assumeThat(Sandbox.findUnavailabilityCause()).isEmpty();
+    TargetSpec spec = createSandboxedSpec(SqlExample.MARIADB, FaultType.KILL);
+    List<Step> restart =
+        Stream.of(new Action.Kill(1), new Action.Start(1), new Action.AwaitRecovery(1, 60_000))
+            .map(action -> new Step(0, action, Reply.OK, 0))
+            .toList();
+    try (Target target = Targets.openTemporaryTarget(spec);
+        Instance instance = target.startInstance()) {
+      Path table =
+          ((RoutingDriver) instance.getDriver())
+              .getDeployment()
+              .getDataDirectory(1)
+              .resolve("mysql/global_priv.MAD");
+      byte[] content = Files.readAllBytes(table);
+
+      for (int count = 0; count < 2; count++) {
+        assertThat(ScheduleReplay.replaySchedule(instance, restart, ReplayObserver.NONE).failures())
+            .isEmpty();
+      }
+
+      assertThat(table).hasBinaryContent(content);
+    }
   }
 
   private static TargetSpec createSandboxedSpec(SqlExample example, FaultType fault)

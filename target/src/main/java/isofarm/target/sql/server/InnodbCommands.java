@@ -31,12 +31,28 @@ abstract class InnodbCommands implements ServerCommands {
     return Map.of("innodb-flush-log-at-trx-commit", "1");
   }
 
+  /**
+   * The server runs this at every start. MariaDB keeps its accounts in Aria tables, which survive
+   * no torn page, so only the first start changes them, and it leaves no dirty page.
+   */
   @Override
   public String formatAccountFile(String password) {
     String account = USER + "@'127.0.0.1'";
-    return "CREATE USER IF NOT EXISTS %s IDENTIFIED BY '%s';\n".formatted(account, password)
-        + "GRANT ALL ON *.* TO %s;\n".formatted(account)
-        + "CREATE DATABASE IF NOT EXISTS %s;\n".formatted(getDatabaseName());
+    return """
+        SET @has_account = EXISTS(SELECT 1 FROM mysql.user WHERE user = '%1$s' AND host = '127.0.0.1');
+        CREATE USER IF NOT EXISTS %2$s IDENTIFIED BY '%3$s';
+        SET @grant_text = IF(@has_account, 'DO 0', '%4$s');
+        PREPARE grant_statement FROM @grant_text;
+        EXECUTE grant_statement;
+        CREATE DATABASE IF NOT EXISTS %5$s;
+        FLUSH TABLES;
+        """
+        .formatted(
+            USER,
+            account,
+            password,
+            ("GRANT ALL ON *.* TO " + account).replace("'", "''"),
+            getDatabaseName());
   }
 
   @Override
