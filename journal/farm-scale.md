@@ -268,3 +268,8 @@ first run's false alarms look like anomalies. The figures above come from an aud
 **Question.** Does the drill of the second run, unchanged, now drain on 1,000 workers, with a case for every cause and no rule of `check-record --replay`
 exempted? Both earlier violations of P5 needed sightings that occur once in tens of millions of transactions, which 32 cores do not reach in two minutes.
 A rehearsal on 16 workers comes first. It tests the scripts, and whether the sandbox works on machines with another processor.
+
+**Rehearsal**, 16 one-slot workers on two machines. `four-bugs.yaml` for 30 s drained in 6 s, with 5 groups and no violation in 5,103 calls. The sandbox worked
+there unchanged. Those machines lack AVX-512 and have an older JDK 17 than the development machine, on which their nine sandboxed cases were then replayed. The four
+races of the C++ engine and four of the five fault cases of the replicated stand-in reproduced in the first run, with every reply as recorded. The fifth reproduced
+in 4 of 9 runs. That fault campaign took 58 s to its first case and 220 s to drain, and gave three groups for one bug.
