@@ -1,5 +1,6 @@
 package isofarm.sandbox;
 
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assumptions.assumeThat;
 
@@ -126,6 +127,21 @@ class LanguagePreemptionTest {
   void javaRaceIsFoundAtItsLine(String caseName, SiteKind kind, int line) throws Exception {
     assertThat(findRaces(createJavaProgram(caseName), kind))
         .contains(new Frame("Races.increment", "Races.java", line, false));
+  }
+
+  @Test
+  void jvmRecordsTheCallersOfAHit() throws Exception {
+    List<Frame> callers = new ArrayList<>();
+    try (Sandbox sandbox = Sandbox.create(options)) {
+      sandbox.getLocations().recordCallers();
+      sandbox
+          .getPreemptions()
+          .armSelector(0, Set.of(SiteKind.ATOMIC), hit -> callers.addAll(sandbox.getLocations().getCurrentCallers()), 0);
+
+      Programs.runCommand(sandbox, createJavaProgram("lock").command().toArray(String[]::new));
+    }
+
+    assertThat(callers).containsExactly(new Frame("Races.run", "Races.java", 62, false));
   }
 
   @Test

@@ -1,5 +1,6 @@
 package isofarm.target;
 
+import java.util.function.Supplier;
 import isofarm.history.step.SourceFrame;
 import isofarm.sandbox.preempt.Hit;
 import isofarm.sandbox.preempt.Preemption;
@@ -41,6 +42,13 @@ public interface Preemptor {
    * Makes later selectors learn from every plain access, which only a short schedule can afford.
    */
   void sampleAllAccesses();
+
+  /**
+   * Makes a JVM record the callers of its hits, which changes the execution.
+   *
+   * @return for a selector, the frames of the offered hit that {@link #describeLocation} lacks
+   */
+  Supplier<List<SourceFrame>> recordCallers();
 
   /** Whether {@code location} names only code that this instance has loaded. */
   boolean isOwnLocation(String location);

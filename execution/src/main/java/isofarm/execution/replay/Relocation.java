@@ -1,5 +1,7 @@
 package isofarm.execution.replay;
 
+import isofarm.history.step.SourceFrame;
+import java.util.function.Supplier;
 import static java.util.Objects.requireNonNull;
 
 import isofarm.execution.Executor;
@@ -9,7 +11,6 @@ import isofarm.history.step.Reply;
 import isofarm.history.step.SandboxSteps;
 import isofarm.history.step.Step;
 import isofarm.history.step.Suspension;
-import isofarm.sandbox.preempt.Hit;
 import isofarm.sandbox.preempt.SiteKind;
 import isofarm.target.Instance;
 import isofarm.target.InstancePool;
@@ -157,7 +158,9 @@ public final class Relocation {
   /** Returns the points that the anchor of {@code preempt}, the last of {@code prefix}, reaches. */
   private Survey surveyStep(Instance instance, List<Step> prefix, Action.Preempt preempt)
       throws InterruptedException {
-    List<Hit> hits = new ArrayList<>();
+    Preemptor preemptor = getPreemptor(instance);
+    Supplier<List<SourceFrame>> callers = preemptor.recordCallers();
+    List<Survey.Point> partialPoints = new ArrayList<>();
     List<Step> steps = new ArrayList<>(prefix);
     int anchorIndex = steps.size() - 2;
     if (anchorIndex >= 0 && steps.get(anchorIndex).action() instanceof Action.Sleep sleep) {
@@ -168,16 +171,17 @@ public final class Relocation {
     source.observeLastPreemption(
         hit -> {
           if (hit.hitCount() <= Math.max(MAX_HIT_COUNT, preempt.hitCount())) {
-            hits.add(hit);
+            partialPoints.add(new Survey.Point(hit, callers.get()));
           }
         });
     new Executor(instance, source).executeAllSteps();
-    Preemptor preemptor = getPreemptor(instance);
-    Survey survey =
-        new Survey(
-            hits.stream()
-                .map(hit -> new Survey.Point(hit, preemptor.describeLocation(hit.location())))
-                .toList());
+    List<Survey.Point> points = new ArrayList<>();
+    for (Survey.Point partial : partialPoints) {
+      List<SourceFrame> stack = new ArrayList<>(preemptor.describeLocation(partial.hit().location()));
+      stack.addAll(partial.stack());
+      points.add(new Survey.Point(partial.hit(), List.copyOf(stack)));
+    }
+    Survey survey = new Survey(points);
     storeSurvey(prefix, survey);
     return survey;
   }

@@ -1,5 +1,6 @@
 package isofarm.execution.replay;
 
+import org.jspecify.annotations.Nullable;
 import isofarm.history.step.Action.Preempt;
 import isofarm.history.step.PreemptionSteps;
 import isofarm.history.step.SourceFrame;
@@ -83,22 +84,21 @@ record Survey(List<Point> points) {
       return Optional.empty();
     }
     Point start = points.get(startIndex);
-    int callDepth = start.stack.size() - PreemptionSteps.findOwnFrameIndex(preempt);
+    int ownIndex = PreemptionSteps.findOwnFrameIndex(preempt);
     for (int index = startIndex + direction;
         0 <= index && index < points.size();
         index += direction) {
       Point point = points.get(index);
-      int commonDepth = countCommonCalls(start.stack, point.stack);
-      if (point.hit.threadId() == start.hit.threadId()
-          && commonDepth < callDepth
-          && (point.hit.kind() != SiteKind.SHARED_ACCESS
-              || start.hit.kind() == SiteKind.SHARED_ACCESS)) {
-        // Without a common call, as in the single frames of a JVM, the earliest point is the name.
-        return commonDepth == 0 && direction > 0
-            ? Optional.empty()
-            : Optional.of(
-                point.toPreempt(
-                    preempt.id(), commonDepth == 0 ? 0 : point.stack.size() - commonDepth));
+      if (point.hit.threadId() != start.hit.threadId()
+          || (point.hit.kind() == SiteKind.SHARED_ACCESS && start.hit.kind() != SiteKind.SHARED_ACCESS)) {
+        continue;
+      }
+      CommonCall call = findCommonCall(start.stack, point.stack);
+      if (call == null) {
+        // The stacks do not reach their common call, so the earliest point is the name.
+        return direction > 0 ? Optional.empty() : Optional.of(point.toPreempt(preempt.id(), 0));
+      } else if (call.firstIndex > ownIndex) {
+        return Optional.of(point.toPreempt(preempt.id(), call.secondIndex));
       }
     }
     return Optional.empty();
@@ -125,17 +125,25 @@ record Survey(List<Point> points) {
         .subList(PreemptionSteps.findOwnFrameIndex(preempt), preempt.stack().size());
   }
 
-  /** Returns how many of the outermost frames belong to the same calls in both stacks. */
-  private static int countCommonCalls(List<SourceFrame> first, List<SourceFrame> second) {
-    int count = 0;
-    while (count < Math.min(first.size(), second.size())) {
-      SourceFrame one = first.get(first.size() - 1 - count);
-      SourceFrame other = second.get(second.size() - 1 - count);
-      if (!one.equals(other)) {
-        return count + (one.function().equals(other.function()) ? 1 : 0);
+  /** The frames of one call in two stacks. */
+  private record CommonCall(int firstIndex, int secondIndex) {}
+
+  /**
+   * Returns the innermost call that both stacks are in. A deep stack lacks its outermost frames, so
+   * the callers are compared only as far as both have them.
+   */
+  private static @Nullable CommonCall findCommonCall(List<SourceFrame> first, List<SourceFrame> second) {
+    for (int firstIndex = 0; firstIndex < first.size(); firstIndex++) {
+      for (int secondIndex = 0; secondIndex < second.size(); secondIndex++) {
+        int callerCount = Math.min(first.size() - firstIndex, second.size() - secondIndex) - 1;
+        if (first.get(firstIndex).function().equals(second.get(secondIndex).function())
+            && first
+                .subList(firstIndex + 1, firstIndex + 1 + callerCount)
+                .equals(second.subList(secondIndex + 1, secondIndex + 1 + callerCount))) {
+          return new CommonCall(firstIndex, secondIndex);
+        }
       }
-      count++;
     }
-    return count;
+    return null;
   }
 }

@@ -43,7 +43,10 @@ public final class SharedPage {
   private static final int DISPLACED_CODE_OFFSET = 0x1f00;
   private static final int VDSO_OFFSET = 0x2000;
   private static final int AGENT_REQUEST_OFFSET = 0xe0;
+  private static final int CALLERS_OFFSET = 0xe8;
   private static final int SITE_WORD_OFFSET = 0xf0;
+
+  public static final long NO_CALLERS = 1;
 
   /** The value of an armed site in the table. */
   private static final byte WATCHED_WORD_DISTANCE = 8;
@@ -54,6 +57,7 @@ public final class SharedPage {
 
   // The addresses that the agent of a JVM uses
   public static final long AGENT_REQUEST_ADDRESS = GUEST_ADDRESS + AGENT_REQUEST_OFFSET;
+  public static final long CALLERS_ADDRESS = GUEST_ADDRESS + CALLERS_OFFSET;
   public static final long SITE_TABLE_ADDRESS = GUEST_ADDRESS + SITE_TABLE_OFFSET;
   public static final long SITE_WORD_ADDRESS = GUEST_ADDRESS + SITE_WORD_OFFSET;
   public static final long WATCHED_SITE_WORD_ADDRESS = SITE_WORD_ADDRESS + WATCHED_WORD_DISTANCE;
@@ -197,6 +201,16 @@ public final class SharedPage {
   public long takeAgentRequest() {
     long address = mapping.getLong(AGENT_REQUEST_OFFSET);
     mapping.putLong(AGENT_REQUEST_OFFSET, 0);
+    return address;
+  }
+
+  /**
+   * Makes the agent record the callers at each later armed site. Returns the address of its latest
+   * record, or a value of at most {@link #NO_CALLERS}.
+   */
+  public long requestCallers() {
+    long address = mapping.getLong(CALLERS_OFFSET);
+    mapping.putLong(CALLERS_OFFSET, NO_CALLERS);
     return address;
   }
 

@@ -1,5 +1,6 @@
 package isofarm.sandbox.jvm;
 
+import isofarm.sandbox.binary.Frame;
 import isofarm.sandbox.guest.GuestThread;
 import isofarm.sandbox.guest.SharedPage;
 import isofarm.sandbox.linux.ProcFiles;
@@ -129,6 +130,26 @@ public final class AgentHost {
             variable + index, " ".repeat(OPTION.length()).getBytes(StandardCharsets.UTF_8));
       }
     }
+  }
+
+  /** Returns the callers that {@code thread} has recorded for the site at which it has stopped. */
+  public static List<Frame> takeCallers(SharedPage page, GuestThread thread) {
+    long record = page.requestCallers();
+    if (record <= SharedPage.NO_CALLERS) {
+      return List.of();
+    }
+    byte[] text = new byte[thread.memory.readInt(record)];
+    thread.memory.readBytes(record + Integer.BYTES, text, 0, text.length);
+    return new String(text, StandardCharsets.UTF_8)
+        .lines()
+        .map(line -> line.split("\t", -1))
+        .filter(fields -> fields.length == 4)
+        .map(fields -> JavaSite.createFrame(
+                    JavaSite.escapeName(fields[0]),
+                    JavaSite.escapeName(fields[1]),
+                    JavaSite.escapeName(fields[2]),
+                    Math.max(0, Integer.parseInt(fields[3]))))
+        .toList();
   }
 
   /** Answers the request that {@code thread} has made since its last stop, if there is one. */

@@ -1,5 +1,6 @@
 package isofarm.sandbox.jvm;
 
+import java.nio.charset.StandardCharsets;
 import isofarm.sandbox.guest.SharedPage;
 import java.io.IOException;
 import java.lang.instrument.ClassFileTransformer;
@@ -28,6 +29,9 @@ public final class JavaAgent implements ClassFileTransformer {
    * Like {@link #PENDING}, for a class that must call the copy of this class in the boot loader.
    */
   static final int PENDING_FOR_BOOT_COPY = -2;
+
+  /** After the two frames of this class, and that of the site. */
+  private static final int FIRST_CALLER_INDEX = 3;
 
   /** Null if the application's modules or the JVM's options forbid its use. */
   private static final Unsafe UNSAFE;
@@ -64,7 +68,28 @@ public final class JavaAgent implements ClassFileTransformer {
   public static void reachSite(int id) {
     int offset =
         UNSAFE.getByte(SharedPage.SITE_TABLE_ADDRESS + (id & (SharedPage.SITE_TABLE_SIZE - 1)));
+    // Until callers are requested, no branch depends on whether the site is armed.
+    if (UNSAFE.getLong(SharedPage.CALLERS_ADDRESS) != 0 && offset != 0) {
+      recordCallers();
+    }
     UNSAFE.putOrderedInt(null, SharedPage.SITE_WORD_ADDRESS + offset, id);
+  }
+
+  /** A record has its length, and then the class, method, file and line of each caller. */
+  private static void recordCallers() {
+    StackTraceElement[] stack = new Throwable().getStackTrace();
+    StringBuilder text = new StringBuilder();
+    for (int index = FIRST_CALLER_INDEX; index < stack.length; index++) {
+      StackTraceElement frame = stack[index];
+      text.append(frame.getClassName()).append('\t').append(frame.getMethodName()).append('\t');
+      text.append(frame.getFileName() == null ? "" : frame.getFileName()).append('\t');
+      text.append(frame.getLineNumber()).append('\n');
+    }
+    byte[] bytes = text.toString().getBytes(StandardCharsets.UTF_8);
+    long record = UNSAFE.allocateMemory(Integer.BYTES + (long) bytes.length);
+    UNSAFE.putInt(record, bytes.length);
+    UNSAFE.copyMemory(bytes, UNSAFE.arrayBaseOffset(byte[].class), null, record + Integer.BYTES, bytes.length);
+    UNSAFE.putLongVolatile(null, SharedPage.CALLERS_ADDRESS, record);
   }
 
   @Override

@@ -57,15 +57,19 @@ public record JavaSite(int id, String location, Type type, String member) {
     if (!matcher.matches()) {
       return null;
     }
-    String className = matcher.group(1);
-    String directory = className.substring(0, className.lastIndexOf('.') + 1).replace('.', '/');
     return new Position(
-        className,
+        matcher.group(1),
         matcher.group(2),
-        new Frame(
-            className + "." + matcher.group(3),
-            matcher.group(4).isEmpty() ? "" : directory + matcher.group(4),
-            Integer.parseInt(matcher.group(5)),
-            false));
+        createFrame(matcher.group(1), matcher.group(3), matcher.group(4), Integer.parseInt(matcher.group(5))));
+  }
+
+  static Frame createFrame(String className, String method, String file, int line) {
+    String internalName = className.replace('.', '/');
+    String directory = internalName.substring(0, internalName.lastIndexOf('/') + 1);
+    return new Frame(
+        className + "." + method,
+        file.isEmpty() ? "" : directory + file,
+        line,
+        SiteInserter.LIBRARY_CLASS.matcher(internalName).matches());
   }
 }

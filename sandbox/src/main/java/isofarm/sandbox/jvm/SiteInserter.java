@@ -35,7 +35,7 @@ final class SiteInserter {
   /** The agent's name in guests, whose class path may contain this module. */
   static final String AGENT_CLASS = "isofarm/agent/JavaAgent";
 
-  private static final Pattern LIBRARY_CLASS =
+  static final Pattern LIBRARY_CLASS =
       Pattern.compile(
           "\\[.*|(javax?|jdk|sun|com/sun|kotlin|scala|clojure|io/netty|picocli|org/slf4j"
               + "|ch/qos/logback|org/apache/log(4j|ging)|com/fasterxml|com/google/protobuf)/.*");

@@ -24,6 +24,8 @@ abstract class Unsafe {
 
   abstract int getInt(long address);
 
+  abstract long getLong(long address);
+
   abstract int getIntVolatile(@Nullable Object base, long offset);
 
   abstract void putInt(long address, int value);

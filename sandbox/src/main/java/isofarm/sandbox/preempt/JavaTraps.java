@@ -116,6 +116,9 @@ final class JavaTraps {
     boolean isWatched = preemptions.hasTrigger(thread, Trigger::needsJavaSites);
     Breakpoints.setWatchpoint(thread, isWatched ? SharedPage.WATCHED_SITE_WORD_ADDRESS : 0);
     page.takeSiteId();
+    if (locations.recordsCallers) {
+      page.requestCallers();
+    }
     if (isWatched && armingVersion != preemptions.armingVersion) {
       armingVersion = preemptions.armingVersion;
       preemptions.armedEntries.forEach(entry -> armSites(entry.trigger));
@@ -151,11 +154,15 @@ final class JavaTraps {
     }
     List<ActiveSite> sites = sitesBySlot.getOrDefault(SharedPage.getSiteSlot(id), List.of());
     boolean isSuspended = false;
+    if (locations.recordsCallers) {
+      locations.currentCallers = AgentHost.takeCallers(page, thread);
+    }
     for (ActiveSite active : sites) {
       if (active.site().id() == id && !isSuspended) {
         isSuspended = passSite(thread, findActor.apply(thread), active);
       }
     }
+    locations.currentCallers = List.of();
     if (sites.stream().noneMatch(this::isNeeded)) {
       page.setSiteArmed(id, false);
       sites.forEach(active -> getDisarmedSites(active.kind()).add(active));

@@ -33,6 +33,11 @@ public final class Locations {
   private final Map<Binary, Symbolizer> symbolizers = new ConcurrentHashMap<>();
   private final UnaryOperator<Path> toHostPath;
 
+  boolean recordsCallers;
+
+  /** Empty unless the selectors are being offered a hit in a JVM. */
+  List<Frame> currentCallers = List.of();
+
   public Locations(ProcessTable processes, UnaryOperator<Path> toHostPath) {
     this.processes = processes;
     this.toHostPath = toHostPath;
@@ -93,6 +98,19 @@ public final class Locations {
       }
     }
     return frames;
+  }
+
+  /**
+   * Makes each JVM record the callers of its hits, which its locations lack. That changes the
+   * execution, so it suits only a run that observes.
+   */
+  public void recordCallers() {
+    recordsCallers = true;
+  }
+
+  /** For a selector, returns the frames of the offered hit that its location lacks. */
+  public List<Frame> getCurrentCallers() {
+    return currentCallers;
   }
 
   private Symbolizer createSymbolizer(Binary binary) {

@@ -1,5 +1,8 @@
 package isofarm.target.sandbox;
 
+import isofarm.sandbox.preempt.Locations;
+import isofarm.sandbox.binary.Frame;
+import java.util.function.Supplier;
 import isofarm.history.step.SourceFrame;
 import isofarm.sandbox.Sandbox;
 import isofarm.sandbox.preempt.Hit;
@@ -41,7 +44,18 @@ record SandboxPreemptor(Sandbox sandbox) implements Preemptor {
 
   @Override
   public List<SourceFrame> describeLocation(String location) {
-    return sandbox.getLocations().describeLocation(location).stream()
+    return convertFrames(sandbox.getLocations().describeLocation(location));
+  }
+
+  @Override
+  public Supplier<List<SourceFrame>> recordCallers() {
+    Locations locations = sandbox.getLocations();
+    locations.recordCallers();
+    return () -> convertFrames(locations.getCurrentCallers());
+  }
+
+  private static List<SourceFrame> convertFrames(List<Frame> frames) {
+    return frames.stream()
         .map(
             frame ->
                 new SourceFrame(frame.function(), frame.file(), frame.line(), frame.isLibrary()))
