@@ -18,6 +18,11 @@ sites inside the target's code, whose observation does not change the execution.
 | lines and inlined frames | `addr2line`, or else the symbols | It reads DWARF and finds separate debug files. |
 | priorities | under half of the seeds, a thread keeps one scheduling delay of up to 500 µs | That acts as PCT's priority, and bounds a thread's starvation. |
 
+A resumed thread runs until it blocks. Before that rule, a thread that was suspended in an unlock could be overtaken by the one that it woke, which is a second
+preemption that no step names. Under priorities two hits then lost the update instead of one, in different functions, and the tests were moved to a seed without
+priorities. They run under four seeds again. The rule costs some lucky sightings: 7 of 19 runs of 3,000 operations sighted the unlocked compaction of
+`race_server.cc`, against 9 of 14 without it.
+
 ## Costs
 
 Stops per statement, from `PreemptionBenchmark` on one core of a loaded machine. A stop cost 24 µs at best, against 16 µs in C. Each target had the same trace

@@ -50,7 +50,7 @@ class LanguagePreemptionTest {
                 .run(
                     null, null, null, directory + "/Races.java", directory + "/IsolatedRaces.java"))
         .isZero();
-    options = SandboxOptions.ofSeed(RaceProgram.SEEDS.get(0)).withSharedPaths(List.of(directory));
+    options = SandboxOptions.ofSeed(1).withSharedPaths(List.of(directory));
   }
 
   private static void runShell(String command) throws Exception {

@@ -37,7 +37,7 @@ class PreemptionTest {
   static void compilePrograms() throws Exception {
     Path library = compileVariant("library", "-shared", "-fPIC", "-g");
     program = compileVariant("default", "-DLIBRARY=\"" + library + "\"", "-g");
-    options = SandboxOptions.ofSeed(RaceProgram.SEEDS.get(0)).withSharedPaths(List.of(directory));
+    options = SandboxOptions.ofSeed(1).withSharedPaths(List.of(directory));
   }
 
   private static Path compileVariant(String name, String... flags) throws Exception {

@@ -14,8 +14,8 @@ import java.util.function.Function;
 
 /** A command that prints 2, or 1 if a preemption makes it lose an update. */
 record RaceProgram(SandboxOptions options, List<String> command) {
-  /** Under priorities, a woken thread can also overtake the one that was suspended in an unlock. */
-  static final List<Long> SEEDS = List.of(4L);
+  /** The scheduler uses priorities under seed 1, and time slices under seed 4. */
+  static final List<Long> SEEDS = List.of(1L, 2L, 3L, 4L);
 
   static final long SUSPENSION_NANOS = 100 * MILLISECOND;
 
@@ -41,8 +41,7 @@ record RaceProgram(SandboxOptions options, List<String> command) {
       Programs.Result output = Programs.runCommand(sandbox, command.toArray(String[]::new));
       Programs.Result result =
           new Programs.Result(
-              output.exitCode(),
-              output.output().replaceAll("(Picked up |.* VM warning: ).*\n", ""));
+              output.exitCode(), output.output().replaceAll("(Picked up |.* VM warning: ).*\n", ""));
       Hit hit = preemption == null ? null : preemption.getHit();
       return new Run(
           result,

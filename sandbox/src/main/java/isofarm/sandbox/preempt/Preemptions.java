@@ -207,7 +207,7 @@ public final class Preemptions {
       entry.state = entry.thread.hasExited() ? Preemption.State.KILLED : state;
       entry.endTime = clock.getTime();
       clock.cancelTimer(entry.timer);
-      scheduler.setSuspended(entry.thread, false);
+      scheduler.resumeTask(entry.thread);
       parkedThreads.forEach(thread -> scheduler.setSuspended(thread, false));
       parkedThreads.clear();
     }

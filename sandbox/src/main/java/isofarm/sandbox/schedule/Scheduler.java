@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 public final class Scheduler {
   private static final long MAX_DUE_DELAY = 50 * MICROSECOND;
   private static final int MAX_SLICE_LENGTH = 32;
+  private static final int RESUMED_SLICE_LENGTH = 256;
 
   /**
    * The n-th consecutive yield takes n times this long, within the two bounds. A bounded spin stays
@@ -89,9 +90,16 @@ public final class Scheduler {
     }
     task = runQueue.remove();
     currentTask = task;
-    remainingSliceLength =
-        task.choices.usesPriorities() ? 1 : task.choices.chooseValue(1, MAX_SLICE_LENGTH);
+    remainingSliceLength = chooseSliceLength(task);
+    task.runsNext = false;
     return task;
+  }
+
+  private static long chooseSliceLength(Task task) {
+    if (task.runsNext) {
+      return RESUMED_SLICE_LENGTH;
+    }
+    return task.choices.usesPriorities() ? 1 : task.choices.chooseValue(1, MAX_SLICE_LENGTH);
   }
 
   /**
@@ -122,6 +130,15 @@ public final class Scheduler {
     if (task.state == Task.State.RUNNABLE) {
       enqueueTask(task);
     }
+  }
+
+  /**
+   * Ends the suspension of {@code task}, which then runs until it blocks. Otherwise a task that it
+   * wakes could overtake it, which is a second preemption that only some seeds have.
+   */
+  public void resumeTask(Task task) {
+    task.runsNext = true;
+    setSuspended(task, false);
   }
 
   public void removeTask(Task task) {
@@ -155,7 +172,7 @@ public final class Scheduler {
     if (task.group.isPaused) {
       task.group.pausedTasks.add(task);
     } else {
-      task.dueTime = clock.getTime() + chooseDueDelay(task);
+      task.dueTime = task.runsNext ? 0 : clock.getTime() + chooseDueDelay(task);
       task.sequenceNumber = enqueueCount++;
       runQueue.add(task);
     }

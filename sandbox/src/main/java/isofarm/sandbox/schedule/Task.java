@@ -18,6 +18,7 @@ public abstract class Task {
   final List<WaitQueue> waitQueues = new ArrayList<>();
   State state = State.WAITING;
   boolean isSuspended;
+  boolean runsNext;
   long dueTime;
   long sequenceNumber;
 
