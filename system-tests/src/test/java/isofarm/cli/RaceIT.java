@@ -1,5 +1,10 @@
 package isofarm.cli;
 
+import static org.assertj.core.api.Assumptions.assumeThat;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import isofarm.sandbox.Sandbox;
+import java.util.List;
 import static isofarm.cli.IsofarmProcess.ROOT;
 import static isofarm.cli.IsofarmProcess.runIsofarm;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -15,7 +20,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A race between the threads of a server in native runs. {@link PreemptionIT} has the sandbox. */
+/** A race between the threads of a server, from its sighting to its fix, in each execution mode. */
 class RaceIT {
   private static final Path SERVER =
       ROOT.resolve("system-tests/src/test/resources/verdict_server.py");
@@ -24,8 +29,8 @@ class RaceIT {
 
   @Test
   void raceBecomesARepeatedCaseThatTheFixedBuildPasses() throws Exception {
-    Path broken = writeCampaign("broken", "unlock_before_install 1", "");
-    Path fixed = writeCampaign("fixed", "", "");
+    Path broken = writeCampaign("broken", "unlock_before_install 1", "", "native");
+    Path fixed = writeCampaign("fixed", "", "", "native");
 
     assertExitCode(0, "fuzz", fixed, "--seed=0", "--operations=3000", "--out=clean");
     assertExitCode(1, "fuzz", broken, "--seed=0", "--operations=6000", "--out=run");
@@ -47,29 +52,50 @@ class RaceIT {
     assertThat(runExport(fixed, 1)).isEqualTo(3);
   }
 
-  /** On one core, only a preemption lets another commit into this window. */
   @Test
-  void raceIsFoundAlthoughItsWindowHasNoSleep() throws Exception {
-    Path campaign = writeCampaign("broken", "compute_before_install 1", "");
+  void raceBecomesAPreemptionWhoseExportPassesTheFixedBuild() throws Exception {
+    assumeThat(Sandbox.findUnavailabilityCause()).isEmpty();
+    Path broken = writeCampaign("broken", "unlock_before_install 1", "", "auto");
+    Path fixed = writeCampaign("fixed", "", "", "auto");
+
+    assertExitCode(0, "fuzz", fixed, "--seed=0", "--operations=3000", "--out=clean");
+    assertExitCode(1, "fuzz", broken, "--seed=0", "--operations=6000", "--out=run");
+    assertExitCode(1, "shrink", findFile("run", ".finding"), "--campaign", broken, "--out=out");
+
+    Path caseFile = findFile("out/cases", ".json");
+    assertThat(caseFile).content().contains("\"preempt\"");
+    assertExitCode(0, "export", caseFile, "--out=case.py");
+    assertThat(runScript(broken, "--campaign", broken.toString())).isEqualTo(1);
+    assertThat(runScript(fixed, "--campaign", fixed.toString())).isZero();
+  }
+
+  /** On one core, only a preemption lets another commit into this window. */
+  @ParameterizedTest
+  @ValueSource(strings = {"native", "auto"})
+  void raceIsFoundAlthoughItsWindowHasNoSleep(String execution) throws Exception {
+    Path campaign = writeCampaign("broken", "compute_before_install 1", "", execution);
 
     // The race occurs about once in 1,000 operations.
     assertExitCode(1, "fuzz", campaign, "--seed=0", "--operations=30000", "--out=run");
   }
 
-  @Test
-  void everyInstanceGetsTheCoresThatTheCampaignNames() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"native", "auto"})
+  void everyInstanceGetsTheCoresThatTheCampaignNames(String execution) throws Exception {
     assumeTrue(Runtime.getRuntime().availableProcessors() >= 2);
-    Path campaign = writeCampaign("wide", "", "cores: 2");
+    Path campaign = writeCampaign("wide", "", "cores: 2", execution);
 
     assertExitCode(0, "run", campaign, "--duration=8s", "--out=out");
 
     assertThat(Files.readAllLines(campaign.resolveSibling("cores.log"))).containsOnly("2");
   }
 
-  @Test
-  void clientsDisconnectDuringCommitsOnATargetWithBatches() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"auto", "sandbox"})
+  void clientsDisconnectDuringCommitsOnATargetWithBatches(String execution) throws Exception {
+    assumeTrue(execution.equals("auto") || Sandbox.findUnavailabilityCause().isEmpty());
     Path campaign =
-        IsofarmProcess.writeStandinCampaign(directory, "--engine serializable", "serializable");
+        IsofarmProcess.writeStandinCampaign(directory, "--engine serializable", "serializable", "execution: " + execution);
     Files.writeString(
         directory.resolve("run.json"),
         """
@@ -83,7 +109,7 @@ class RaceIT {
     assertThat(run.at("/statistics/unknown_count").asInt()).isPositive();
   }
 
-  private Path writeCampaign(String name, String behavior, String targetKey) throws IOException {
+  private Path writeCampaign(String name, String behavior, String targetKey, String execution) throws IOException {
     Path build = Files.createDirectory(directory.resolve(name));
     Files.writeString(build.resolve("build.txt"), behavior);
     return Files.writeString(
@@ -93,10 +119,10 @@ class RaceIT {
           command: [sh, -c, 'nproc >> cores.log; exec python3 -S "$0" "$1" starts.log', '%s', '{port}']
           %s
         isolation: serializable
-        execution: native
+        execution: %s
         race_share: 1
         """
-            .formatted(SERVER, targetKey));
+            .formatted(SERVER, targetKey, execution));
   }
 
   private void assertExitCode(int expectedCode, Object... arguments) throws Exception {
@@ -115,17 +141,14 @@ class RaceIT {
   }
 
   private int runExport(Path campaign, int runCount) throws Exception {
-    String script = directory.resolve("case.py").toString();
-    return new ProcessBuilder(
-            "python3",
-            script,
-            "--runs=" + runCount,
-            "--",
-            "python3",
-            "-S",
-            SERVER.toString(),
-            "{port}",
-            "starts.log")
+    return runScript(campaign, "--runs=" + runCount, "--", "python3", "-S", SERVER.toString(), "{port}", "starts.log");
+  }
+
+  private int runScript(Path campaign, String... arguments) throws Exception {
+    ProcessBuilder builder = new ProcessBuilder("python3", directory.resolve("case.py").toString());
+    builder.command().addAll(List.of(arguments));
+    builder.environment().put("ISOFARM", IsofarmProcess.LAUNCHER.toString());
+    return builder
         .directory(campaign.getParent().toFile())
         .redirectOutput(ProcessBuilder.Redirect.DISCARD)
         .redirectError(ProcessBuilder.Redirect.INHERIT)
