@@ -1,5 +1,6 @@
 package isofarm.shrinker;
 
+import isofarm.shrinker.reduction.RaceNaming;
 import isofarm.config.ConsistencyModel;
 import isofarm.config.TargetSpec;
 import isofarm.execution.replay.Replayer;
@@ -425,7 +426,7 @@ public final class Shrinker {
         return Optional.empty();
       }
       PreemptionPasses.replaceScans(reduction);
-      PreemptionPasses.findEnclosingCalls(reduction);
+      RaceNaming.nameRaces(reduction);
     } catch (BudgetExceededException e) {
       // A finding that replays must not end as not reproduced. Its publication reduces it further.
       if (!context.isLastResort()) {

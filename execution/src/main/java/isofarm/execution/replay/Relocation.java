@@ -31,13 +31,12 @@ import org.jspecify.annotations.Nullable;
 public final class Relocation {
   private static final int MAX_CACHED_SURVEY_COUNT = 16;
 
-  /** The later hits of one location, as in a loop, add little to the first ones. */
-  private static final int MAX_HIT_COUNT = 4;
+  /** Bounds the points of a location in a long loop. */
+  private static final int MAX_HIT_COUNT = 64;
 
   /** Sampling every access takes up to a second for each step. */
   private static final int MAX_SAMPLED_STEP_COUNT = 200;
 
-  private static final String ACCESS_PREFIX = "shared_access:";
 
   private final InstancePool pool;
 
@@ -117,7 +116,7 @@ public final class Relocation {
         && !preempt.stack().isEmpty()
         && !learnedLocations.contains(preempt.location())
         && !getPreemptor(instance).isOwnLocation(preempt.location())
-        && (preempt.location().startsWith(ACCESS_PREFIX)
+        && (preempt.isAtPlainAccess()
             || preempt.move() == Action.Preempt.Move.SIMILAR);
   }
 

@@ -1,5 +1,7 @@
 package isofarm.execution.replay;
 
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import isofarm.history.step.Action.Preempt;
 import isofarm.history.step.PreemptionSteps;
@@ -13,6 +15,9 @@ import java.util.Optional;
 
 /** The points at which one step could suspend a thread, in the order in which it reaches them. */
 record Survey(List<Point> points) {
+  /** The later hits of one location and stack, as in a loop, add little to the first ones. */
+  private static final int MAX_SIMILAR_COUNT = 4;
+
   record Point(Hit hit, List<SourceFrame> stack) {
     Preempt toPreempt(int id, int frameIndex) {
       return new Preempt(id, hit.location(), hit.hitCount(), !hit.isClientThread(), stack)
@@ -27,6 +32,7 @@ record Survey(List<Point> points) {
           case NONE, SIMILAR -> findSimilarPoint(preempt);
           case BEFORE_CALL -> findPointOutsideCall(preempt, -1);
           case AFTER_CALL -> findPointOutsideCall(preempt, 1);
+          case CLIENT -> findClientPoint(preempt);
           case BLOCKING -> findBlockingPoint(preempt);
         };
     return point.orElseGet(preempt::asMissed);
@@ -36,8 +42,13 @@ record Survey(List<Point> points) {
   private Optional<Preempt> findSimilarPoint(Preempt preempt) {
     record RankedPoint(Point point, boolean isMinor, double similarity, int difference) {}
     String innermost = preempt.stack().isEmpty() ? "" : preempt.stack().get(0).function();
+    Map<List<?>, Integer> counts = new HashMap<>();
     List<RankedPoint> ranked =
         points.stream()
+            .filter(
+                point ->
+                    counts.merge(List.of(point.hit.location(), point.stack), 1, Integer::sum)
+                        <= Math.max(MAX_SIMILAR_COUNT, preempt.hitCount()))
             .map(
                 point ->
                     new RankedPoint(
@@ -74,12 +85,7 @@ record Survey(List<Point> points) {
    * {@code preempt}. It is named by the innermost call that contains both.
    */
   private Optional<Preempt> findPointOutsideCall(Preempt preempt, int direction) {
-    int startIndex = points.size() - 1;
-    while (startIndex >= 0
-        && !(points.get(startIndex).hit.location().equals(preempt.location())
-            && points.get(startIndex).hit.hitCount() == preempt.hitCount())) {
-      startIndex--;
-    }
+    int startIndex = findIndex(preempt);
     if (startIndex < 0) {
       return Optional.empty();
     }
@@ -89,8 +95,7 @@ record Survey(List<Point> points) {
         0 <= index && index < points.size();
         index += direction) {
       Point point = points.get(index);
-      if (point.hit.threadId() != start.hit.threadId()
-          || (point.hit.kind() == SiteKind.SHARED_ACCESS && start.hit.kind() != SiteKind.SHARED_ACCESS)) {
+      if (point.hit.threadId() != start.hit.threadId()) {
         continue;
       }
       CommonCall call = findCommonCall(start.stack, point.stack);
@@ -102,6 +107,28 @@ record Survey(List<Point> points) {
       }
     }
     return Optional.empty();
+  }
+
+  /** Returns -1 if the step has not reached the point of {@code preempt}. */
+  private int findIndex(Preempt preempt) {
+    int index = points.size() - 1;
+    while (index >= 0
+        && !(points.get(index).hit.location().equals(preempt.location())
+            && points.get(index).hit.hitCount() == preempt.hitCount())) {
+      index--;
+    }
+    return index;
+  }
+
+  /** The ranks count backwards from the point of {@code preempt}. */
+  private Optional<Preempt> findClientPoint(Preempt preempt) {
+    List<Point> earlier =
+        points.stream()
+            .limit(Math.max(0, findIndex(preempt)))
+            .filter(point -> point.hit.isClientThread() && point.hit.kind() != SiteKind.SHARED_ACCESS && point.hit.kind() != SiteKind.AFTER_ATOMIC)
+            .toList();
+    int index = earlier.size() - preempt.rank();
+    return index < 0 || index >= earlier.size() ? Optional.empty() : Optional.of(earlier.get(index).toPreempt(preempt.id(), 0));
   }
 
   /** Only the first point of an acquisition is also reached if the lock is free. */

@@ -224,7 +224,10 @@ public sealed interface Action
       AFTER_CALL,
 
       /** The start of the lock acquisition in which the step blocks. */
-      BLOCKING
+      BLOCKING,
+
+      /** One that the thread of the step's client has passed before this one, by its rank. */
+      CLIENT
     }
 
     public Preempt(
@@ -247,6 +250,12 @@ public sealed interface Action
     /** Returns this step as a replay records it if it has suspended no thread. */
     public Preempt asMissed() {
       return new Preempt(id, location, 0, background, stack, frameIndex, Move.NONE, 0);
+    }
+
+    /** Whether the location is a load or a store in native code. */
+    @JsonIgnore
+    public boolean isAtPlainAccess() {
+      return location.startsWith("shared_access:");
     }
 
     @JsonIgnore

@@ -16,6 +16,10 @@ public final class PreemptionSteps {
           "(?i)mutex|spin_?lock|rw_?lock|lwlock|atomic|lock_?guard|semaphore|condvar"
               + "|(^|::|\\.)(try_?|r|w)?(un)?lock(_shared)?$|(^|::|\\.)([mp]alloc|operator\\(\\))$");
 
+  /** Java's {@code lambda$commit$2}, Go's {@code .func1} and Rust's closures. An edit renumbers them. */
+  private static final Pattern CLOSURE =
+      Pattern.compile("lambda\\$(\\w+)\\$\\d+$|(?:\\.func\\d+(?:\\.\\d+)*|::\\{+closure[^}]*}+)+$");
+
   private static final Pattern PACKAGE_PATH = Pattern.compile("^[\\w.~/-]+/");
 
   /**
@@ -53,9 +57,10 @@ public final class PreemptionSteps {
     return findOwnFrame(preempt).map(PreemptionSteps::nameFrame).orElse(preempt.location());
   }
 
-  /** Omits the directories of a Go package. */
+  /** Omits the directories of a Go package, and names a closure after the function that has it. */
   public static String nameFrame(SourceFrame frame) {
-    return PACKAGE_PATH.matcher(frame.function()).replaceFirst("");
+    String name = PACKAGE_PATH.matcher(frame.function()).replaceFirst("");
+    return CLOSURE.matcher(name).replaceFirst("$1");
   }
 
   private static Optional<SourceFrame> findOwnFrame(Action.Preempt preempt) {

@@ -184,7 +184,7 @@ final class JavaTraps {
         thread,
         trigger -> trigger.needsSite(active),
         active,
-        active,
+        locations.recordsCallers ? List.of(active, locations.currentCallers) : active,
         active.kind() == SiteKind.ATOMIC ? MAX_REPETITION_COUNT : MAX_ACCESS_REPETITION_COUNT);
     if (site.type() == JavaSite.Type.LOCK || site.type() == JavaSite.Type.UNLOCK) {
       actor.recordLockCall(site.type() == JavaSite.Type.LOCK);

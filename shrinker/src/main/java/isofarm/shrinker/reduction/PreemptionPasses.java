@@ -25,7 +25,6 @@ import java.util.function.Supplier;
 
 /** The edits of preemptions that are no plain removals. */
 public final class PreemptionPasses {
-  private static final int MAX_MOVE_COUNT = 6;
   private static final int SIMILAR_POINT_COUNT = 2;
 
   /** Each costs a start. Delta debugging finds the other ones. */
@@ -195,44 +194,7 @@ public final class PreemptionPasses {
         .matchReplay(schedule, context.evaluator().runReplay(schedule, ReplayMode.FRESH));
   }
 
-  /**
-   * Names each preemption by the innermost call that contains the whole window in which it causes
-   * the failure. All findings of one race then have one name, wherever in the window they were.
-   */
-  public static void findEnclosingCalls(Reduction reduction) throws InterruptedException {
-    int count = reduction.getSchedule().isShort() ? listSuspensions(reduction).size() : 0;
-    for (int position = 0; position < count; position++) {
-      int moveCount = 0;
-      while (moveCount < MAX_MOVE_COUNT
-          && (movePreemption(reduction, position, Preempt.Move.BEFORE_CALL)
-              || movePreemption(reduction, position, Preempt.Move.AFTER_CALL))) {
-        moveCount++;
-      }
-    }
-  }
-
-  private static List<Suspension> listSuspensions(Reduction reduction) {
+  static List<Suspension> listSuspensions(Reduction reduction) {
     return Suspension.listSuspensions(reduction.getSchedule().getSteps());
-  }
-
-  private static boolean movePreemption(Reduction reduction, int position, Preempt.Move move)
-      throws InterruptedException {
-    Schedule schedule = reduction.getSchedule();
-    List<Suspension> suspensions = listSuspensions(reduction);
-    Suspension moved = suspensions.get(position);
-    Optional<Recording> hit =
-        reduction
-            .findHit(
-                schedule.withSteps(
-                    PreemptionSteps.replacePreemption(
-                        schedule.getSteps(), moved.index(), moved.preempt().withMove(move, 0))))
-            .filter(
-                each ->
-                    Suspension.listSuspensions(each.schedule().getSteps()).stream()
-                            .filter(suspension -> !suspension.preempt().isMissed())
-                            .count()
-                        == suspensions.size());
-    hit.ifPresent(reduction::setCurrent);
-    return hit.isPresent();
   }
 }

@@ -1,0 +1,96 @@
+package isofarm.shrinker.reduction;
+
+import static isofarm.shrinker.reduction.PreemptionPasses.listSuspensions;
+
+import isofarm.history.step.Action.Preempt;
+import isofarm.history.step.Action.Preempt.Move;
+import isofarm.history.step.PreemptionSteps;
+import isofarm.history.step.Step;
+import isofarm.history.step.Suspension;
+import isofarm.shrinker.schedule.Recording;
+import isofarm.shrinker.schedule.Schedule;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Names each preemption by the innermost call that contains the whole window in which it causes the
+ * failure. All findings of one race then have one name, wherever in the window they were
+ * (journal/race-groups.md).
+ */
+public final class RaceNaming {
+  private static final int MAX_MOVE_COUNT = 8;
+  private static final int MAX_CLIENT_RANK = 12;
+
+  private RaceNaming() {}
+
+  public static void nameRaces(Reduction reduction) throws InterruptedException {
+    int count = reduction.getSchedule().isShort() ? listSuspensions(reduction).size() : 0;
+    for (int position = 0; position < count; position++) {
+      moveToClient(reduction, position);
+      findEnclosingCall(reduction, position);
+    }
+  }
+
+  /** The window of a statement can extend into the threads to which it has passed its work. */
+  private static void moveToClient(Reduction reduction, int position) throws InterruptedException {
+    Suspension suspension = listSuspensions(reduction).get(position);
+    if (!suspension.preempt().background() || suspension.anchorIndex() < 0) {
+      return;
+    }
+    Step anchor = reduction.getSchedule().getStep(suspension.anchorIndex());
+    for (int rank = 1; anchor.isRequest() && anchor.isBlocked() && rank <= MAX_CLIENT_RANK; rank++) {
+      if (movePreemption(reduction, position, Move.CLIENT, rank)) {
+        return;
+      }
+    }
+  }
+
+  private static void findEnclosingCall(Reduction reduction, int position)
+      throws InterruptedException {
+    Recording preferred = reduction.getCurrent();
+    for (int moveCount = 0;
+        moveCount < MAX_MOVE_COUNT
+            && (movePreemption(reduction, position, Move.BEFORE_CALL, 0)
+                || movePreemption(reduction, position, Move.AFTER_CALL, 0));
+        moveCount++) {
+      if (!listSuspensions(reduction).get(position).preempt().isAtPlainAccess()) {
+        preferred = reduction.getCurrent();
+      }
+    }
+    // Another build has to learn a plain access again, so such a point gives only its name.
+    Preempt named = listSuspensions(reduction).get(position).preempt();
+    Suspension kept = Suspension.listSuspensions(preferred.schedule().getSteps()).get(position);
+    int frameIndex =
+        kept.preempt().stack().stream()
+            .map(PreemptionSteps::nameFrame)
+            .toList()
+            .indexOf(PreemptionSteps.nameFunction(named));
+    if (named.isAtPlainAccess() && !kept.preempt().isAtPlainAccess() && frameIndex >= 0) {
+      adoptPreemption(reduction, preferred.schedule(), kept.index(), kept.preempt().withFrameIndex(frameIndex));
+    }
+  }
+
+  private static boolean movePreemption(Reduction reduction, int position, Move move, int rank)
+      throws InterruptedException {
+    Suspension moved = listSuspensions(reduction).get(position);
+    return adoptPreemption(reduction, reduction.getSchedule(), moved.index(), moved.preempt().withMove(move, rank));
+  }
+
+  /** Returns whether {@code schedule} fails with {@code preempt}, and has no missed preemption. */
+  private static boolean adoptPreemption(Reduction reduction, Schedule schedule, int index, Preempt preempt)
+      throws InterruptedException {
+    int count = listSuspensions(reduction).size();
+    List<Step> steps = PreemptionSteps.replacePreemption(schedule.getSteps(), index, preempt);
+    Optional<Recording> hit =
+        reduction
+            .findHit(schedule.withSteps(steps))
+            .filter(
+                each ->
+                    Suspension.listSuspensions(each.schedule().getSteps()).stream()
+                            .filter(suspension -> !suspension.preempt().isMissed())
+                            .count()
+                        == count);
+    hit.ifPresent(reduction::setCurrent);
+    return hit.isPresent();
+  }
+}
