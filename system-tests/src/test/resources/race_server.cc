@@ -3,6 +3,7 @@
 //   EARLY_VALIDATION     a commit validates before it takes the commit lock
 //   LATE_REGISTRATION    the garbage collector can miss a snapshot that is being taken
 //   UNLOCKED_COMPACTION  the garbage collector replaces the table with a stale copy
+//   EARLY_PUBLICATION    a commit is visible before a writer thread has installed its writes
 // WATCHDOG is no bug: it aborts the server if the table stays locked for 300 ms.
 // REVISION changes the addresses and the lines of the code, but not its behavior.
 #include <arpa/inet.h>
@@ -83,6 +84,13 @@ string encode_value(const string& value) {
   return true;
 }
 
+void install_writes(const Transaction& transaction, long timestamp) {
+  for (auto& [key, value] : transaction.writes) {
+    Guard guard(table_mutex);
+    table[key][timestamp] = value;
+  }
+}
+
 [[gnu::noinline]] string commit_transaction(const Transaction& transaction) {
   COUNT_REQUEST();
   if (transaction.writes.empty()) return "+OK\r\n";
@@ -96,11 +104,13 @@ string encode_value(const string& value) {
   if (!validate_reads(transaction)) return "-ABORTED conflict\r\n";
 #endif
   long timestamp = visible_timestamp + 1;
-  for (auto& [key, value] : transaction.writes) {
-    Guard guard(table_mutex);
-    table[key][timestamp] = value;
-  }
+#ifdef EARLY_PUBLICATION
   visible_timestamp = timestamp;
+  std::thread(install_writes, std::cref(transaction), timestamp).join();
+#else
+  install_writes(transaction, timestamp);
+  visible_timestamp = timestamp;
+#endif
   return "+OK\r\n";
 }
 

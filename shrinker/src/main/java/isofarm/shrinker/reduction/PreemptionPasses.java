@@ -167,10 +167,14 @@ public final class PreemptionPasses {
                 && current.failure() instanceof Anomaly
             ? new EditPass(WorkloadFeature.SCAN).editAllSites(reduction, current)
             : Optional.empty();
-    Optional<Recording> hit =
-        edited.isEmpty()
-            ? Optional.empty()
-            : replayOnce(reduction, edited.get(), Criterion.SAME_KEY);
+    if (edited.isPresent()) {
+      var unused = adoptRace(reduction, edited.get());
+    }
+  }
+
+  /** Adopts {@code edited} if it has an anomaly on the same keys, but only with its preemptions. */
+  static boolean adoptRace(Reduction reduction, Schedule edited) throws InterruptedException {
+    Optional<Recording> hit = replayOnce(reduction, edited, Criterion.SAME_KEY);
     if (hit.isPresent()
         && replayOnce(
                 reduction,
@@ -184,7 +188,9 @@ public final class PreemptionPasses {
             .isEmpty()
         && reduction.getContext().passesOnBaseline(hit.get())) {
       reduction.setCurrent(hit.get());
+      return true;
     }
+    return false;
   }
 
   private static Optional<Recording> replayOnce(

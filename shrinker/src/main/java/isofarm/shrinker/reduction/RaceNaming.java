@@ -1,5 +1,8 @@
 package isofarm.shrinker.reduction;
 
+import isofarm.shrinker.schedule.ScheduleEditor;
+import isofarm.history.step.Verb;
+import isofarm.history.proof.Anomaly;
 import static isofarm.shrinker.reduction.PreemptionPasses.listSuspensions;
 
 import isofarm.history.step.Action.Preempt;
@@ -24,9 +27,13 @@ public final class RaceNaming {
   private RaceNaming() {}
 
   public static void nameRaces(Reduction reduction) throws InterruptedException {
-    int count = reduction.getSchedule().isShort() ? listSuspensions(reduction).size() : 0;
-    for (int position = 0; position < count; position++) {
+    if (!reduction.getSchedule().isShort() || !reduction.getSchedule().hasPreemption()) {
+      return;
+    }
+    for (int position = 0; position < listSuspensions(reduction).size(); position++) {
       moveToClient(reduction, position);
+    }
+    for (int position = 0; position < listSuspensions(reduction).size(); position++) {
       findEnclosingCall(reduction, position);
     }
   }
@@ -34,15 +41,49 @@ public final class RaceNaming {
   /** The window of a statement can extend into the threads to which it has passed its work. */
   private static void moveToClient(Reduction reduction, int position) throws InterruptedException {
     Suspension suspension = listSuspensions(reduction).get(position);
-    if (!suspension.preempt().background() || suspension.anchorIndex() < 0) {
+    Schedule schedule = reduction.getSchedule();
+    if (!suspension.preempt().background()
+        || suspension.anchorIndex() < 0
+        || !schedule.getStep(suspension.anchorIndex()).isBlocked()) {
       return;
     }
-    Step anchor = reduction.getSchedule().getStep(suspension.anchorIndex());
-    for (int rank = 1; anchor.isRequest() && anchor.isBlocked() && rank <= MAX_CLIENT_RANK; rank++) {
+    for (int rank = 1; rank <= MAX_CLIENT_RANK; rank++) {
       if (movePreemption(reduction, position, Move.CLIENT, rank)) {
         return;
       }
     }
+    Optional<Schedule> rereading =
+        reduction.getCurrent().failure() instanceof Anomaly ? repeatReads(schedule, suspension) : Optional.empty();
+    for (int rank = 1; rereading.isPresent() && rank <= MAX_CLIENT_RANK; rank++) {
+      Preempt moved = suspension.preempt().withMove(Move.CLIENT, rank);
+      List<Step> steps = PreemptionSteps.replacePreemption(rereading.get().getSteps(), suspension.index(), moved);
+      if (PreemptionPasses.adoptRace(reduction, rereading.get().withSteps(steps))) {
+        Reducer.FINDINGS.runPasses(reduction);
+        return;
+      }
+    }
+  }
+
+  /**
+   * Lets the last transaction that commits during {@code suspension} read again after it. A reader
+   * that sees a part of a commit late in its window sees none of it earlier, and then all of it.
+   */
+  private static Optional<Schedule> repeatReads(Schedule schedule, Suspension suspension) {
+    int commitIndex = suspension.endIndex() - 1;
+    while (commitIndex > suspension.index() && !schedule.getStep(commitIndex).hasVerb(Verb.COMMIT)) {
+      commitIndex--;
+    }
+    if (commitIndex == suspension.index() || suspension.endIndex() == schedule.countSteps()) {
+      return Optional.empty();
+    }
+    int session = schedule.getStep(commitIndex).session();
+    ScheduleEditor editor = new ScheduleEditor(schedule);
+    for (Step step : schedule.getSteps().subList(suspension.index(), commitIndex)) {
+      if (step.session() == session && step.isOperation() && step.request().verb().isRead()) {
+        editor.insertAfter(suspension.endIndex(), ScheduleEditor.createStep(session, step.request()));
+      }
+    }
+    return Optional.of(editor.moveStep(commitIndex, suspension.endIndex()).buildSchedule());
   }
 
   private static void findEnclosingCall(Reduction reduction, int position)
