@@ -58,6 +58,7 @@ of its writing; [the manual](../README.md#manual) describes the product as it is
 - [one-reducer](one-reducer.md): One reducer, and causes by experiment for faults too
 - [orphan-prevention](orphan-prevention.md): Stopping every process of a target
 - [preemption-controls](preemption-controls.md): Failures that a preemption run causes itself
+- [race-groups](race-groups.md): One group for one race
 - [preemption-sites](preemption-sites.md): Where the sandbox can suspend a thread
 - [preemption-search](preemption-search.md): Searching for thread races with preemptions
 - [quiescence](quiescence.md): Detecting quiescence

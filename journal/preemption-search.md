@@ -68,8 +68,4 @@ The race that both missed got a case after 29 s when it was on alone. The three 
 
 ## Open
 
-- One race can have two groups, one for each thread that can be suspended.
-- On a changed build, a replay may not learn a plain access as a location again. The retest then tries only the other locations of the statement.
-- A watchdog that ends the target only after the resumption is still reported as a crash. An `abort` without a message during a long suspension is
-  not reported, even if a race caused it.
 - Not measured: longer campaigns, more than four cores, and the current releases of real databases.

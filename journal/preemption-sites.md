@@ -40,7 +40,7 @@ hash with and without armed points that never suspend. `GOMAXPROCS=4` adds 33 to
 ## Not measured
 
 The gain of each kind of site, and of the priorities, by itself; the JVM races of the yardstick; the known races of PostgreSQL and SQLite; JNI
-libraries. A JVM's locations have one frame, and its array accesses and the JDK's own code are no sites.
+libraries. A JVM's locations have one frame, to which [a survey adds the callers](race-groups.md). Its array accesses and the JDK's own code are no sites.
 
 ## Replaced code, and class loaders
 

@@ -1,5 +1,6 @@
 package isofarm.cli;
 
+import org.assertj.core.api.InstanceOfAssertFactories;
 import static isofarm.cli.IsofarmProcess.ROOT;
 import static isofarm.cli.IsofarmProcess.runIsofarm;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -54,6 +55,18 @@ class PreemptionIT {
     assertThat(Json.MAPPER.readTree(caseFile.toFile()).get("steps")).hasSizeLessThan(20);
     assertExitCode(1, "replay", caseFile, "--campaign", revised);
     assertExitCode(0, "replay", caseFile, "--campaign", fixed);
+  }
+
+  @Test
+  void raceWhoseWindowSpansTwoThreadsHasOneGroup() throws Exception {
+    Path campaign = buildServer("broken", "execution: sandbox\nrace_share: 1\noperations: 1500\nseeds: 2", "EARLY_PUBLICATION");
+
+    assertExitCode(1, "run", campaign, "--seed=0", "--slots=2", "--out=out");
+
+    JsonNode report = Json.MAPPER.readTree(directory.resolve("out/report.json").toFile());
+    assertThat(report.get("groups")).extracting(group -> group.get("title").asText())
+        .singleElement(InstanceOfAssertFactories.STRING)
+        .endsWith("needs a thread suspended in commit_transaction");
   }
 
   @Test

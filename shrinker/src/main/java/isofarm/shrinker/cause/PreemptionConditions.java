@@ -1,5 +1,7 @@
 package isofarm.shrinker.cause;
 
+import isofarm.history.step.Step;
+import java.util.stream.IntStream;
 import isofarm.history.step.Action;
 import isofarm.history.step.PreemptionSteps;
 import isofarm.history.step.Suspension;
@@ -43,7 +45,23 @@ final class PreemptionConditions {
             unused ->
                 !reduced.hasAction(
                         action -> action instanceof Action.Preempt each && each.background())
-                    && reduced.getSteps().stream().anyMatch(VolumeFiller::startsBackgroundWork));
+                    && IntStream.range(0, reduced.countSteps())
+                        .filter(index -> !endsSuspension(reduced, index))
+                        .mapToObj(reduced::getStep)
+                        .anyMatch(VolumeFiller::startsBackgroundWork));
+  }
+
+  /** A sleep can be needed only because a suspension then times out during a later statement. */
+  private static boolean endsSuspension(Schedule reduced, int index) {
+    List<Step> steps = reduced.getSteps();
+    return steps.get(index).action() instanceof Action.Sleep
+        && Suspension.listSuspensions(steps).stream()
+            .filter(each -> each.findSession(steps) != 0 && each.index() < index)
+            .anyMatch(
+                each -> {
+                  int replyIndex = each.originIndex() + steps.get(each.originIndex()).delay();
+                  return index <= replyIndex && replyIndex < each.endIndex();
+                });
   }
 
   private static Stream<String> streamNames(Action.Preempt preempt) {

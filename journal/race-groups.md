@@ -1,0 +1,23 @@
+# One group for one race
+
+## Problem
+
+A race is named by the call that contains its window. Default campaigns of 20 s on two cores, each with one race, showed why one race still got several
+names, and why two races shared one. A second name fails a night although the first is muted.
+
+| observation | cause | change | after it |
+| --- | --- | --- | --- |
+| Two JVM races were both named `readRow`. | A JVM's location has one frame, so the earliest point was the name. | In a survey, the agent records each hit's stack trace. | `commitWrites` |
+| One JVM race was also named `writeRow`. | A survey kept four hits of a location, which an earlier loop had used, so the neighboring point was missing. | It keeps 64. | one name |
+| The same race was named `lambda$commitWrites$2`. | The window lay in a closure, whose number also changes with an edit. | A closure has the name of its function. | one name |
+| Badger's race had three groups: `commitAndSend`, `doWrites` and `writeRequests`. | The window runs through the goroutines that the commit waits for. | A preemption moves to the client's thread if the failure stays. | one name |
+| It later had a fourth, `writeToLSM`. | A reader sees half of a commit only late in the window. | The move is also tried with a reader that reads again after the resumption. | one name |
+| A client's race also had a group "and background work". | Its sleep fired no timer, but let the suspension time out. | Such a sleep is no condition. | |
+
+Two more changes follow from the code and have only unit tests. Stacks are cut at 16 frames, and were compared from their outer ends, so two points of a deep
+call had no common frame. A window was extended over plain accesses only if the finding's own point was one.
+
+## Rejected
+
+- **Muting every race that fails on the muted build.** It needs no names, but a second, older race that a later night finds would pass.
+- **Trying the other statement's locations, and taking the least name.** Two races between the same two statements, such as two commits, would share a group.

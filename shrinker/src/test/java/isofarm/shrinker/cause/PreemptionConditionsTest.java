@@ -1,0 +1,28 @@
+package isofarm.shrinker.cause;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import isofarm.history.step.Action;
+import isofarm.history.step.Reply;
+import isofarm.history.step.Request;
+import isofarm.history.step.Step;
+import isofarm.shrinker.schedule.Schedule;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class PreemptionConditionsTest {
+  @ParameterizedTest
+  @CsvSource({"3, 0", "4, 1"})
+  void sleepIsBackgroundWorkUnlessItsSuspensionHasTimedOut(int replyDelay, int expectedCount) {
+    List<Step> steps =
+        List.of(
+            new Step(1, Request.COMMIT, Reply.OK, replyDelay),
+            new Step(0, new Action.Preempt(1, "atomic:1", 1, false, List.of()), Reply.OK, 0),
+            new Step(0, new Action.Sleep(1100), Reply.OK, 0),
+            new Step(2, Request.COMMIT, Reply.OK, 0),
+            new Step(0, new Action.ResumeThread(1), Reply.OK, 0));
+
+    assertThat(PreemptionConditions.streamBackgroundWork(Schedule.fromSteps(steps))).hasSize(expectedCount);
+  }
+}
