@@ -84,12 +84,14 @@ string encode_value(const string& value) {
   return true;
 }
 
+#ifdef EARLY_PUBLICATION
 void install_writes(const Transaction& transaction, long timestamp) {
   for (auto& [key, value] : transaction.writes) {
     Guard guard(table_mutex);
     table[key][timestamp] = value;
   }
 }
+#endif
 
 [[gnu::noinline]] string commit_transaction(const Transaction& transaction) {
   COUNT_REQUEST();
@@ -108,7 +110,10 @@ void install_writes(const Transaction& transaction, long timestamp) {
   visible_timestamp = timestamp;
   std::thread(install_writes, std::cref(transaction), timestamp).join();
 #else
-  install_writes(transaction, timestamp);
+  for (auto& [key, value] : transaction.writes) {
+    Guard guard(table_mutex);
+    table[key][timestamp] = value;
+  }
   visible_timestamp = timestamp;
 #endif
   return "+OK\r\n";

@@ -1,6 +1,5 @@
 package isofarm.sandbox;
 
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assumptions.assumeThat;
 
@@ -14,6 +13,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import javax.tools.ToolProvider;
 import org.junit.jupiter.api.BeforeAll;
@@ -136,7 +136,11 @@ class LanguagePreemptionTest {
       sandbox.getLocations().recordCallers();
       sandbox
           .getPreemptions()
-          .armSelector(0, Set.of(SiteKind.ATOMIC), hit -> callers.addAll(sandbox.getLocations().getCurrentCallers()), 0);
+          .armSelector(
+              0,
+              Set.of(SiteKind.ATOMIC),
+              hit -> callers.addAll(sandbox.getLocations().getCurrentCallers()),
+              0);
 
       Programs.runCommand(sandbox, createJavaProgram("lock").command().toArray(String[]::new));
     }

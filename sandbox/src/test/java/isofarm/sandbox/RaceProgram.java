@@ -41,7 +41,8 @@ record RaceProgram(SandboxOptions options, List<String> command) {
       Programs.Result output = Programs.runCommand(sandbox, command.toArray(String[]::new));
       Programs.Result result =
           new Programs.Result(
-              output.exitCode(), output.output().replaceAll("(Picked up |.* VM warning: ).*\n", ""));
+              output.exitCode(),
+              output.output().replaceAll("(Picked up |.* VM warning: ).*\n", ""));
       Hit hit = preemption == null ? null : preemption.getHit();
       return new Run(
           result,

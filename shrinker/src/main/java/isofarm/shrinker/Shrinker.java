@@ -1,6 +1,5 @@
 package isofarm.shrinker;
 
-import isofarm.shrinker.reduction.RaceNaming;
 import isofarm.config.ConsistencyModel;
 import isofarm.config.TargetSpec;
 import isofarm.execution.replay.Replayer;
@@ -15,6 +14,7 @@ import isofarm.shrinker.publication.ProgressTracker;
 import isofarm.shrinker.publication.Publisher;
 import isofarm.shrinker.reduction.Precision;
 import isofarm.shrinker.reduction.PreemptionPasses;
+import isofarm.shrinker.reduction.RaceNaming;
 import isofarm.shrinker.reduction.RacePasses;
 import isofarm.shrinker.reduction.Reducer;
 import isofarm.shrinker.reduction.Reduction;

@@ -1,6 +1,5 @@
 package isofarm.cli;
 
-import org.assertj.core.api.InstanceOfAssertFactories;
 import static isofarm.cli.IsofarmProcess.ROOT;
 import static isofarm.cli.IsofarmProcess.runIsofarm;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -15,6 +14,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.assertj.core.api.InstanceOfAssertFactories;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -59,12 +59,17 @@ class PreemptionIT {
 
   @Test
   void raceWhoseWindowSpansTwoThreadsHasOneGroup() throws Exception {
-    Path campaign = buildServer("broken", "execution: sandbox\nrace_share: 1\noperations: 1500\nseeds: 2", "EARLY_PUBLICATION");
+    Path campaign =
+        buildServer(
+            "broken",
+            "execution: sandbox\nrace_share: 1\noperations: 1500\nseeds: 2",
+            "EARLY_PUBLICATION");
 
     assertExitCode(1, "run", campaign, "--seed=0", "--slots=2", "--out=out");
 
     JsonNode report = Json.MAPPER.readTree(directory.resolve("out/report.json").toFile());
-    assertThat(report.get("groups")).extracting(group -> group.get("title").asText())
+    assertThat(report.get("groups"))
+        .extracting(group -> group.get("title").asText())
         .singleElement(InstanceOfAssertFactories.STRING)
         .endsWith("needs a thread suspended in commit_transaction");
   }

@@ -1,24 +1,24 @@
 package isofarm.cli;
 
-import static org.assertj.core.api.Assumptions.assumeThat;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import isofarm.sandbox.Sandbox;
-import java.util.List;
 import static isofarm.cli.IsofarmProcess.ROOT;
 import static isofarm.cli.IsofarmProcess.runIsofarm;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assumptions.assumeThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import isofarm.base.Json;
 import isofarm.cli.IsofarmProcess.Result;
+import isofarm.sandbox.Sandbox;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A race between the threads of a server, from its sighting to its fix, in each execution mode. */
 class RaceIT {
@@ -95,7 +95,8 @@ class RaceIT {
   void clientsDisconnectDuringCommitsOnATargetWithBatches(String execution) throws Exception {
     assumeTrue(execution.equals("auto") || Sandbox.findUnavailabilityCause().isEmpty());
     Path campaign =
-        IsofarmProcess.writeStandinCampaign(directory, "--engine serializable", "serializable", "execution: " + execution);
+        IsofarmProcess.writeStandinCampaign(
+            directory, "--engine serializable", "serializable", "execution: " + execution);
     Files.writeString(
         directory.resolve("run.json"),
         """
@@ -109,7 +110,8 @@ class RaceIT {
     assertThat(run.at("/statistics/unknown_count").asInt()).isPositive();
   }
 
-  private Path writeCampaign(String name, String behavior, String targetKey, String execution) throws IOException {
+  private Path writeCampaign(String name, String behavior, String targetKey, String execution)
+      throws IOException {
     Path build = Files.createDirectory(directory.resolve(name));
     Files.writeString(build.resolve("build.txt"), behavior);
     return Files.writeString(
@@ -141,7 +143,15 @@ class RaceIT {
   }
 
   private int runExport(Path campaign, int runCount) throws Exception {
-    return runScript(campaign, "--runs=" + runCount, "--", "python3", "-S", SERVER.toString(), "{port}", "starts.log");
+    return runScript(
+        campaign,
+        "--runs=" + runCount,
+        "--",
+        "python3",
+        "-S",
+        SERVER.toString(),
+        "{port}",
+        "starts.log");
   }
 
   private int runScript(Path campaign, String... arguments) throws Exception {

@@ -1,6 +1,5 @@
 package isofarm.target;
 
-import java.util.function.Supplier;
 import isofarm.history.step.SourceFrame;
 import isofarm.sandbox.preempt.Hit;
 import isofarm.sandbox.preempt.Preemption;
@@ -9,6 +8,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /**
  * Suspends threads of a sandboxed target. Any number of preemptions may exist at once, and an armed

@@ -113,7 +113,9 @@ public final class LocalReplayer implements Replayer, AutoCloseable {
     Relocation.PreparedReplay sandboxed = relocation.startRequiredSandbox(schedule, needsRealStart);
     if (sandboxed != null) {
       // A skipped wait would give another execution.
-      return replayExactly(sandboxed, MAX_LEARNING_REPLAY_COUNT, needsRealStart);
+      Replay replay = replayExactly(sandboxed, MAX_LEARNING_REPLAY_COUNT, needsRealStart);
+      List<Step> moved = Relocation.moveMissedPreemptions(schedule, replay);
+      return moved.equals(schedule) ? replay : runReplay(moved, mode);
     } else if (needsRealStart) {
       return runReplay(schedule, ReplayMode.FRESH);
     }

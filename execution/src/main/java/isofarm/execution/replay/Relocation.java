@@ -1,7 +1,5 @@
 package isofarm.execution.replay;
 
-import isofarm.history.step.SourceFrame;
-import java.util.function.Supplier;
 import static java.util.Objects.requireNonNull;
 
 import isofarm.execution.Executor;
@@ -9,6 +7,7 @@ import isofarm.history.step.Action;
 import isofarm.history.step.PreemptionSteps;
 import isofarm.history.step.Reply;
 import isofarm.history.step.SandboxSteps;
+import isofarm.history.step.SourceFrame;
 import isofarm.history.step.Step;
 import isofarm.history.step.Suspension;
 import isofarm.sandbox.preempt.SiteKind;
@@ -21,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,7 +36,6 @@ public final class Relocation {
 
   /** Sampling every access takes up to a second for each step. */
   private static final int MAX_SAMPLED_STEP_COUNT = 200;
-
 
   private final InstancePool pool;
 
@@ -101,6 +100,30 @@ public final class Relocation {
     return new PreparedReplay(instance, relocated);
   }
 
+  /**
+   * Moves each preemption of {@code schedule} that accepts a similar location, if {@code replay}
+   * has missed its own. A change of a script or of another class can remove the call of unchanged
+   * code.
+   */
+  static List<Step> moveMissedPreemptions(List<Step> schedule, Replay replay) {
+    List<Step> moved = schedule;
+    for (Suspension suspension : Suspension.listSuspensions(replay.steps())) {
+      int index = replay.sourceIndexes()[suspension.index()];
+      if (suspension.preempt().isMissed()
+          && index >= 0
+          && schedule.get(index).action() instanceof Action.Preempt stored
+          && !stored.isMissed()
+          && stored.move() == Action.Preempt.Move.NONE
+          && stored.rank() > 0
+          && !stored.stack().isEmpty()) {
+        moved =
+            PreemptionSteps.replacePreemption(
+                moved, index, stored.withMove(Action.Preempt.Move.SIMILAR, 1));
+      }
+    }
+    return moved;
+  }
+
   private Instance startSandbox(List<Step> schedule, boolean needsRealStart)
       throws InterruptedException {
     Instance instance = LocalReplayer.startRequiredSandbox(pool, schedule, needsRealStart);
@@ -116,8 +139,7 @@ public final class Relocation {
         && !preempt.stack().isEmpty()
         && !learnedLocations.contains(preempt.location())
         && !getPreemptor(instance).isOwnLocation(preempt.location())
-        && (preempt.isAtPlainAccess()
-            || preempt.move() == Action.Preempt.Move.SIMILAR);
+        && (preempt.isAtPlainAccess() || preempt.move() == Action.Preempt.Move.SIMILAR);
   }
 
   private void learnAccesses(Instance instance, List<Step> schedule) throws InterruptedException {
@@ -176,7 +198,8 @@ public final class Relocation {
     new Executor(instance, source).executeAllSteps();
     List<Survey.Point> points = new ArrayList<>();
     for (Survey.Point partial : partialPoints) {
-      List<SourceFrame> stack = new ArrayList<>(preemptor.describeLocation(partial.hit().location()));
+      List<SourceFrame> stack =
+          new ArrayList<>(preemptor.describeLocation(partial.hit().location()));
       stack.addAll(partial.stack());
       points.add(new Survey.Point(partial.hit(), List.copyOf(stack)));
     }

@@ -1,8 +1,5 @@
 package isofarm.execution.replay;
 
-import java.util.HashMap;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import isofarm.history.step.Action.Preempt;
 import isofarm.history.step.PreemptionSteps;
 import isofarm.history.step.SourceFrame;
@@ -10,8 +7,11 @@ import isofarm.sandbox.preempt.Hit;
 import isofarm.sandbox.preempt.SiteKind;
 import isofarm.target.StackSimilarity;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** The points at which one step could suspend a thread, in the order in which it reaches them. */
 record Survey(List<Point> points) {
@@ -125,10 +125,16 @@ record Survey(List<Point> points) {
     List<Point> earlier =
         points.stream()
             .limit(Math.max(0, findIndex(preempt)))
-            .filter(point -> point.hit.isClientThread() && point.hit.kind() != SiteKind.SHARED_ACCESS && point.hit.kind() != SiteKind.AFTER_ATOMIC)
+            .filter(
+                point ->
+                    point.hit.isClientThread()
+                        && point.hit.kind() != SiteKind.SHARED_ACCESS
+                        && point.hit.kind() != SiteKind.AFTER_ATOMIC)
             .toList();
     int index = earlier.size() - preempt.rank();
-    return index < 0 || index >= earlier.size() ? Optional.empty() : Optional.of(earlier.get(index).toPreempt(preempt.id(), 0));
+    return index < 0 || index >= earlier.size()
+        ? Optional.empty()
+        : Optional.of(earlier.get(index).toPreempt(preempt.id(), 0));
   }
 
   /** Only the first point of an acquisition is also reached if the lock is free. */
@@ -159,7 +165,8 @@ record Survey(List<Point> points) {
    * Returns the innermost call that both stacks are in. A deep stack lacks its outermost frames, so
    * the callers are compared only as far as both have them.
    */
-  private static @Nullable CommonCall findCommonCall(List<SourceFrame> first, List<SourceFrame> second) {
+  private static @Nullable CommonCall findCommonCall(
+      List<SourceFrame> first, List<SourceFrame> second) {
     for (int firstIndex = 0; firstIndex < first.size(); firstIndex++) {
       for (int secondIndex = 0; secondIndex < second.size(); secondIndex++) {
         int callerCount = Math.min(first.size() - firstIndex, second.size() - secondIndex) - 1;

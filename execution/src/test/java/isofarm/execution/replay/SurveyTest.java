@@ -1,7 +1,5 @@
 package isofarm.execution.replay;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import isofarm.history.step.Action.Preempt;
@@ -11,12 +9,15 @@ import isofarm.sandbox.preempt.Hit;
 import isofarm.sandbox.preempt.SiteKind;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SurveyTest {
   /** Each of {@code frames} is FUNCTION:LINE. The stack keeps the innermost {@code maxDepth}. */
-  private static Survey.Point createPoint(int maxDepth, SiteKind kind, boolean isClient, String frames) {
+  private static Survey.Point createPoint(
+      int maxDepth, SiteKind kind, boolean isClient, String frames) {
     List<SourceFrame> stack =
         Stream.of(frames.split(" "))
             .limit(maxDepth)
@@ -29,14 +30,19 @@ class SurveyTest {
   @ParameterizedTest
   @ValueSource(ints = {4, 16})
   void windowIsNamedByItsInnermostCallAlsoIfStacksAreCut(int maxDepth) {
-    Survey.Point first = createPoint(maxDepth, SiteKind.ATOMIC, true, "read:1 validate:2 commit:3 execute:4 serve:5 main:6");
-    Survey.Point second = createPoint(maxDepth, SiteKind.ATOMIC, true, "install:7 commit:8 execute:4 serve:5 main:6");
+    Survey.Point first =
+        createPoint(
+            maxDepth, SiteKind.ATOMIC, true, "read:1 validate:2 commit:3 execute:4 serve:5 main:6");
+    Survey.Point second =
+        createPoint(maxDepth, SiteKind.ATOMIC, true, "install:7 commit:8 execute:4 serve:5 main:6");
     Survey survey = new Survey(List.of(first, second));
 
     Preempt after = survey.choosePoint(first.toPreempt(1, 0).withMove(Preempt.Move.AFTER_CALL, 0));
-    Preempt before = survey.choosePoint(second.toPreempt(1, 0).withMove(Preempt.Move.BEFORE_CALL, 0));
+    Preempt before =
+        survey.choosePoint(second.toPreempt(1, 0).withMove(Preempt.Move.BEFORE_CALL, 0));
 
-    assertThat(Stream.of(after, before).map(PreemptionSteps::nameFunction)).containsExactly("commit", "commit");
+    assertThat(Stream.of(after, before).map(PreemptionSteps::nameFunction))
+        .containsExactly("commit", "commit");
   }
 
   @Test
@@ -45,7 +51,8 @@ class SurveyTest {
     Survey.Point atomic = createPoint(16, SiteKind.ATOMIC, true, "install:7 commit:3 serve:5");
 
     Preempt moved =
-        new Survey(List.of(access, atomic)).choosePoint(atomic.toPreempt(1, 0).withMove(Preempt.Move.BEFORE_CALL, 0));
+        new Survey(List.of(access, atomic))
+            .choosePoint(atomic.toPreempt(1, 0).withMove(Preempt.Move.BEFORE_CALL, 0));
 
     assertThat(PreemptionSteps.nameFunction(moved)).isEqualTo("commit");
   }
@@ -61,7 +68,12 @@ class SurveyTest {
                 worker,
                 createPoint(16, SiteKind.SYSTEM_CALL, true, "reply:3")));
 
-    assertThat(Stream.of(1, 2, 3).map(rank -> survey.choosePoint(worker.toPreempt(1, 0).withMove(Preempt.Move.CLIENT, rank))))
+    assertThat(
+            Stream.of(1, 2, 3)
+                .map(
+                    rank ->
+                        survey.choosePoint(
+                            worker.toPreempt(1, 0).withMove(Preempt.Move.CLIENT, rank))))
         .extracting(moved -> moved.isMissed() ? "" : PreemptionSteps.nameFunction(moved))
         .containsExactly("await", "enqueue", "");
   }
@@ -74,6 +86,7 @@ class SurveyTest {
     "store.function1, store.function1"
   })
   void closureHasTheNameOfItsFunction(String function, String expectedName) {
-    assertThat(PreemptionSteps.nameFrame(new SourceFrame(function, "", 1, false))).isEqualTo(expectedName);
+    assertThat(PreemptionSteps.nameFrame(new SourceFrame(function, "", 1, false)))
+        .isEqualTo(expectedName);
   }
 }

@@ -16,7 +16,10 @@ public final class PreemptionSteps {
           "(?i)mutex|spin_?lock|rw_?lock|lwlock|atomic|lock_?guard|semaphore|condvar"
               + "|(^|::|\\.)(try_?|r|w)?(un)?lock(_shared)?$|(^|::|\\.)([mp]alloc|operator\\(\\))$");
 
-  /** Java's {@code lambda$commit$2}, Go's {@code .func1} and Rust's closures. An edit renumbers them. */
+  /**
+   * Java's {@code lambda$commit$2}, Go's {@code .func1} and Rust's closures. An edit renumbers
+   * them.
+   */
   private static final Pattern CLOSURE =
       Pattern.compile("lambda\\$(\\w+)\\$\\d+$|(?:\\.func\\d+(?:\\.\\d+)*|::\\{+closure[^}]*}+)+$");
 

@@ -144,7 +144,9 @@ public final class AgentHost {
         .lines()
         .map(line -> line.split("\t", -1))
         .filter(fields -> fields.length == 4)
-        .map(fields -> JavaSite.createFrame(
+        .map(
+            fields ->
+                JavaSite.createFrame(
                     JavaSite.escapeName(fields[0]),
                     JavaSite.escapeName(fields[1]),
                     JavaSite.escapeName(fields[2]),

@@ -1,11 +1,11 @@
 package isofarm.sandbox.jvm;
 
-import java.nio.charset.StandardCharsets;
 import isofarm.sandbox.guest.SharedPage;
 import java.io.IOException;
 import java.lang.instrument.ClassFileTransformer;
 import java.lang.instrument.Instrumentation;
 import java.lang.reflect.Field;
+import java.nio.charset.StandardCharsets;
 import java.security.ProtectionDomain;
 import java.util.jar.JarFile;
 import org.jspecify.annotations.Nullable;
@@ -88,7 +88,8 @@ public final class JavaAgent implements ClassFileTransformer {
     byte[] bytes = text.toString().getBytes(StandardCharsets.UTF_8);
     long record = UNSAFE.allocateMemory(Integer.BYTES + (long) bytes.length);
     UNSAFE.putInt(record, bytes.length);
-    UNSAFE.copyMemory(bytes, UNSAFE.arrayBaseOffset(byte[].class), null, record + Integer.BYTES, bytes.length);
+    UNSAFE.copyMemory(
+        bytes, UNSAFE.arrayBaseOffset(byte[].class), null, record + Integer.BYTES, bytes.length);
     UNSAFE.putLongVolatile(null, SharedPage.CALLERS_ADDRESS, record);
   }
 

@@ -60,7 +60,11 @@ public record JavaSite(int id, String location, Type type, String member) {
     return new Position(
         matcher.group(1),
         matcher.group(2),
-        createFrame(matcher.group(1), matcher.group(3), matcher.group(4), Integer.parseInt(matcher.group(5))));
+        createFrame(
+            matcher.group(1),
+            matcher.group(3),
+            matcher.group(4),
+            Integer.parseInt(matcher.group(5))));
   }
 
   static Frame createFrame(String className, String method, String file, int line) {

@@ -1,9 +1,8 @@
 package isofarm.shrinker.cause;
 
-import isofarm.history.step.Step;
-import java.util.stream.IntStream;
 import isofarm.history.step.Action;
 import isofarm.history.step.PreemptionSteps;
+import isofarm.history.step.Step;
 import isofarm.history.step.Suspension;
 import isofarm.history.step.VolumeFiller;
 import isofarm.shrinker.feature.TriggerCondition;
@@ -13,6 +12,7 @@ import isofarm.shrinker.schedule.Schedule;
 import isofarm.shrinker.schedule.SingleSuspension;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Matches the preemptions of an unreduced slice with those of known causes. */

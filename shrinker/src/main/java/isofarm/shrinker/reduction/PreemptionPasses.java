@@ -4,7 +4,6 @@ import isofarm.history.proof.Anomaly;
 import isofarm.history.run.ReplayMode;
 import isofarm.history.step.Action;
 import isofarm.history.step.Action.Preempt;
-import isofarm.history.step.PreemptionSteps;
 import isofarm.history.step.Step;
 import isofarm.history.step.Suspension;
 import isofarm.shrinker.feature.WorkloadFeature;

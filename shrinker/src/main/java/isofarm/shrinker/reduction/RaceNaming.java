@@ -1,17 +1,17 @@
 package isofarm.shrinker.reduction;
 
-import isofarm.shrinker.schedule.ScheduleEditor;
-import isofarm.history.step.Verb;
-import isofarm.history.proof.Anomaly;
 import static isofarm.shrinker.reduction.PreemptionPasses.listSuspensions;
 
+import isofarm.history.proof.Anomaly;
 import isofarm.history.step.Action.Preempt;
 import isofarm.history.step.Action.Preempt.Move;
 import isofarm.history.step.PreemptionSteps;
 import isofarm.history.step.Step;
 import isofarm.history.step.Suspension;
+import isofarm.history.step.Verb;
 import isofarm.shrinker.schedule.Recording;
 import isofarm.shrinker.schedule.Schedule;
+import isofarm.shrinker.schedule.ScheduleEditor;
 import java.util.List;
 import java.util.Optional;
 
@@ -53,10 +53,13 @@ public final class RaceNaming {
       }
     }
     Optional<Schedule> rereading =
-        reduction.getCurrent().failure() instanceof Anomaly ? repeatReads(schedule, suspension) : Optional.empty();
+        reduction.getCurrent().failure() instanceof Anomaly
+            ? repeatReads(schedule, suspension)
+            : Optional.empty();
     for (int rank = 1; rereading.isPresent() && rank <= MAX_CLIENT_RANK; rank++) {
       Preempt moved = suspension.preempt().withMove(Move.CLIENT, rank);
-      List<Step> steps = PreemptionSteps.replacePreemption(rereading.get().getSteps(), suspension.index(), moved);
+      List<Step> steps =
+          PreemptionSteps.replacePreemption(rereading.get().getSteps(), suspension.index(), moved);
       if (PreemptionPasses.adoptRace(reduction, rereading.get().withSteps(steps))) {
         Reducer.FINDINGS.runPasses(reduction);
         return;
@@ -70,7 +73,8 @@ public final class RaceNaming {
    */
   private static Optional<Schedule> repeatReads(Schedule schedule, Suspension suspension) {
     int commitIndex = suspension.endIndex() - 1;
-    while (commitIndex > suspension.index() && !schedule.getStep(commitIndex).hasVerb(Verb.COMMIT)) {
+    while (commitIndex > suspension.index()
+        && !schedule.getStep(commitIndex).hasVerb(Verb.COMMIT)) {
       commitIndex--;
     }
     if (commitIndex == suspension.index() || suspension.endIndex() == schedule.countSteps()) {
@@ -80,7 +84,8 @@ public final class RaceNaming {
     ScheduleEditor editor = new ScheduleEditor(schedule);
     for (Step step : schedule.getSteps().subList(suspension.index(), commitIndex)) {
       if (step.session() == session && step.isOperation() && step.request().verb().isRead()) {
-        editor.insertAfter(suspension.endIndex(), ScheduleEditor.createStep(session, step.request()));
+        editor.insertAfter(
+            suspension.endIndex(), ScheduleEditor.createStep(session, step.request()));
       }
     }
     return Optional.of(editor.moveStep(commitIndex, suspension.endIndex()).buildSchedule());
@@ -107,18 +112,21 @@ public final class RaceNaming {
             .toList()
             .indexOf(PreemptionSteps.nameFunction(named));
     if (named.isAtPlainAccess() && !kept.preempt().isAtPlainAccess() && frameIndex >= 0) {
-      adoptPreemption(reduction, preferred.schedule(), kept.index(), kept.preempt().withFrameIndex(frameIndex));
+      adoptPreemption(
+          reduction, preferred.schedule(), kept.index(), kept.preempt().withFrameIndex(frameIndex));
     }
   }
 
   private static boolean movePreemption(Reduction reduction, int position, Move move, int rank)
       throws InterruptedException {
     Suspension moved = listSuspensions(reduction).get(position);
-    return adoptPreemption(reduction, reduction.getSchedule(), moved.index(), moved.preempt().withMove(move, rank));
+    return adoptPreemption(
+        reduction, reduction.getSchedule(), moved.index(), moved.preempt().withMove(move, rank));
   }
 
   /** Returns whether {@code schedule} fails with {@code preempt}, and has no missed preemption. */
-  private static boolean adoptPreemption(Reduction reduction, Schedule schedule, int index, Preempt preempt)
+  private static boolean adoptPreemption(
+      Reduction reduction, Schedule schedule, int index, Preempt preempt)
       throws InterruptedException {
     int count = listSuspensions(reduction).size();
     List<Step> steps = PreemptionSteps.replacePreemption(schedule.getSteps(), index, preempt);

@@ -23,6 +23,7 @@ class PreemptionConditionsTest {
             new Step(2, Request.COMMIT, Reply.OK, 0),
             new Step(0, new Action.ResumeThread(1), Reply.OK, 0));
 
-    assertThat(PreemptionConditions.streamBackgroundWork(Schedule.fromSteps(steps))).hasSize(expectedCount);
+    assertThat(PreemptionConditions.streamBackgroundWork(Schedule.fromSteps(steps)))
+        .hasSize(expectedCount);
   }
 }

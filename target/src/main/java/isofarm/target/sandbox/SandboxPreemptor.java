@@ -1,11 +1,10 @@
 package isofarm.target.sandbox;
 
-import isofarm.sandbox.preempt.Locations;
-import isofarm.sandbox.binary.Frame;
-import java.util.function.Supplier;
 import isofarm.history.step.SourceFrame;
 import isofarm.sandbox.Sandbox;
+import isofarm.sandbox.binary.Frame;
 import isofarm.sandbox.preempt.Hit;
+import isofarm.sandbox.preempt.Locations;
 import isofarm.sandbox.preempt.Preemption;
 import isofarm.sandbox.preempt.SiteKind;
 import isofarm.target.Preemptor;
@@ -13,6 +12,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /** The preemptions of one sandbox. */
 record SandboxPreemptor(Sandbox sandbox) implements Preemptor {
