@@ -36,7 +36,7 @@ public final class SnapshotBenchmark implements Callable<Integer> {
   @Option(names = "--seeds", description = "The number of seeds (default: 20).")
   private int seedCount = 20;
 
-  @Option(names = "--operations", description = "The length of a run (default: 300).")
+  @Option(names = "--operations", description = "The length of a run; 0 for none (default: 300).")
   private int operationCount = 300;
 
   @Option(names = "--restored-only", description = "Omit the real starts, for a profile.")
@@ -77,7 +77,7 @@ public final class SnapshotBenchmark implements Callable<Integer> {
         RunParameters parameters =
             new SearchGuide(checked)
                 .chooseParameters(seed, List.of(), true)
-                .withLength(operationCount, Duration.ofDays(1));
+                .withLength(Math.max(1, operationCount), Duration.ofDays(1));
         Sample first = runSeed(pool, checked, new StartSeed(seed), parameters);
         restored.add(first);
         if (!omitsRealStarts) {
@@ -109,14 +109,15 @@ public final class SnapshotBenchmark implements Callable<Integer> {
     return differenceCount;
   }
 
-  private static Sample runSeed(
+  private Sample runSeed(
       InstancePool pool, Campaign campaign, StartSeed seed, RunParameters parameters)
       throws InterruptedException {
     long startNanos = System.nanoTime();
     Instance instance = pool.startSandboxedInstance(seed);
     long readyNanos = System.nanoTime();
-    SeedRunner.runSeed(
-        instance, Duration.ZERO, campaign, seed.value(), parameters, RunListener.NONE);
+    if (operationCount > 0) {
+SeedRunner.runSeed(instance, Duration.ZERO, campaign, seed.value(), parameters, RunListener.NONE);
+}
     String hash = instance.getTraceHash();
     long endNanos = System.nanoTime();
     pool.discardInstance(instance);
