@@ -75,7 +75,7 @@ Not tested: another processor model, another kernel than 7.3, and a C library ot
 **Preemptions.** `ElfFile` already walks the functions of each mapped file with an instruction decoder, and atomic instructions are one
 more kind of site. `Breakpoints.passBreakpoint` shows the step over an int3. A preemption is `Scheduler.blockTask` with a deadline, at the
 place in `Supervisor.runToSchedulingPoint` where a yield point yields. A buffered send is not a scheduling point, so a search that wants one
-there should treat the sites of `CallRedirection` as its own.
+there should treat the sites of `Redirection` as its own.
 
 **The disk model.** Every call that changes a file already stops: `DiskCalls` lists them, except `write` and `writev` (`TransferCalls`),
 `open` with `O_CREAT`, `O_TRUNC` or `O_SYNC` (`PathCalls`) and shared mappings (`ProcessCalls.mapMemory`). A model can read the old bytes

@@ -78,7 +78,7 @@ getcpu:
 cpuid_instruction:
  cpuid
 
-# The fast path of write, sendto and recvfrom; see SocketBuffer. eax has the number of the call and
+# The fast path of read, write, sendto and recvfrom; see SocketBuffer. eax has the number of the call and
 # r11 the address of its syscall instruction. Like that instruction, it changes only rax, rcx and
 # r11, and does not use the stack.
 .set descriptor, base-0x1000+24
@@ -93,17 +93,24 @@ cpuid_instruction:
 .set saved_count, base-0x1000+88
 .set receive_buffer, base-0x1000+0x8000
 .set send_buffer, base-0x1000+0xc000
+.set futex_counts, base-0x1000+0x7000
 buffered_call:
- cmp edi,[rip+descriptor]
- jne slow_path
+  cmp eax,202
+  je futex_call
+  cmp edi,[rip+descriptor]
+  jne slow_path
  test rdx,rdx
  jz slow_path
  mov [rip+saved_rsi],rsi
  mov [rip+saved_rdi],rdi
- cmp eax,45
- je 2f
- cmp eax,1
- je 1f
+ test eax,eax
+  jz 5f
+  cmp eax,45
+  je 2f
+  cmp eax,1
+  je 1f
+  cmp eax,44
+  jne slow_path
  test r10d,~0xc040 # Flags besides MSG_DONTWAIT, MSG_NOSIGNAL and MSG_MORE
  jnz slow_path
 1: cmp rdx,[rip+send_capacity]
@@ -119,7 +126,8 @@ buffered_call:
  jnz slow_path
  test r8,r8
  jnz slow_path
- mov rcx,[rip+receive_end]
+5:
+  mov rcx,[rip+receive_end]
  sub rcx,[rip+receive_start]
  jz 3f
  cmp rcx,rdx
@@ -132,8 +140,10 @@ buffered_call:
  mov rax,[rip+saved_count]
  add [rip+receive_start],rax
  jmp 4f
-3: mov ecx,r10d
- or ecx,[rip+implied_flags]
+3: xor ecx,ecx  # read has no flags
+  test eax,eax
+  cmovnz ecx,r10d
+  or ecx,[rip+implied_flags]
  test ecx,[rip+empty_mask]
  jz slow_path
  mov dword ptr [rip+empty_mask],0
@@ -145,3 +155,23 @@ restore_registers:
  mov rdi,[rip+saved_rdi]
 slow_path:
  jmp r11
+
+# A private FUTEX_WAKE returns 0 if no thread waits in the address's slot; see FutexTable.
+futex_call:
+  cmp esi,129
+  jne slow_path
+  test dil,3
+  jnz slow_path
+  mov eax,edi
+  shr eax,10
+  xor eax,edi
+  and eax,0xffc
+  lea rcx,[rip+futex_counts]
+  cmp dword ptr [rcx+rax],0
+  mov eax,202
+  jne slow_path
+  dec qword ptr [rip+budget]
+  js slow_path
+  xor eax,eax
+  add r11,2
+  jmp r11

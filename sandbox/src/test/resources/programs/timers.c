@@ -109,3 +109,29 @@ CASE(posix_timers_start_threads) {
   }
   SHOW(sem_wait(semaphores) + sem_wait(semaphores + 1));
 }
+
+/* The idiom of compilers, which the sandbox replaces by a jump. The loop ends only if it yields. */
+static volatile int is_counter_loop_done;
+
+static void *end_counter_loop(void *argument) {
+  is_counter_loop_done = 1;
+  return NULL;
+}
+
+static unsigned long read_counter(void) {
+  unsigned long low, high;
+  __asm__ volatile("rdtsc; shl $32, %%rdx" : "=a"(low), "=d"(high));
+  return high | low;
+}
+
+CASE(time_stamp_counter_advances_in_a_spin_loop) {
+  unsigned long start = read_counter(), latest = start, is_ordered = 1;
+  pthread_t thread = start_thread(end_counter_loop, NULL);
+  for (int count = 0; count < 5000 || !is_counter_loop_done; count++) {
+    unsigned long value = read_counter();
+    is_ordered &= value >= latest;
+    latest = value;
+  }
+  join_thread(thread);
+  SHOW(is_ordered && latest > start);
+}

@@ -116,8 +116,9 @@ public final class SnapshotBenchmark implements Callable<Integer> {
     Instance instance = pool.startSandboxedInstance(seed);
     long readyNanos = System.nanoTime();
     if (operationCount > 0) {
-SeedRunner.runSeed(instance, Duration.ZERO, campaign, seed.value(), parameters, RunListener.NONE);
-}
+      SeedRunner.runSeed(
+          instance, Duration.ZERO, campaign, seed.value(), parameters, RunListener.NONE);
+    }
     String hash = instance.getTraceHash();
     long endNanos = System.nanoTime();
     pool.discardInstance(instance);

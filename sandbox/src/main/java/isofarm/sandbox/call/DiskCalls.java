@@ -68,7 +68,6 @@ final class DiskCalls {
         PWRITEV,
         TRUNCATE,
         FTRUNCATE,
-        FALLOCATE,
         MSYNC,
         MPROTECT,
         SYNC_FILE_RANGE,
@@ -104,11 +103,28 @@ final class DiskCalls {
         REMOVEXATTR,
         LREMOVEXATTR,
         FREMOVEXATTR);
+    table.addHandler(DiskCalls::allocateRange, FALLOCATE);
     DiskCalls calls = new DiskCalls(table);
     SyncCalls.registerHandlers(table, calls);
     WriteCalls.registerHandlers(calls);
     DirectoryCalls.registerHandlers(calls);
     return calls;
+  }
+
+  /**
+   * Reserves only the last byte, which gives the same size and errors. A tmpfs would allocate every
+   * page.
+   */
+  private static long allocateRange(GuestThread thread) {
+    long start = thread.getArgument(2);
+    long length = thread.getArgument(3);
+    return (thread.getIntArgument(1) & ~1 /* FALLOC_FL_KEEP_SIZE */) != 0
+            || start < 0
+            || length <= 0
+            || start + length < 0
+        ? CallHandler.PASS_THROUGH
+        : thread.executeCall(
+            FALLOCATE, thread.getArgument(0), thread.getArgument(1), start + length - 1, 1);
   }
 
   boolean hasSuspendedCall() {

@@ -30,6 +30,7 @@ import isofarm.sandbox.guest.GuestThread;
 import isofarm.sandbox.linux.ErrnoException;
 import isofarm.sandbox.linux.Libc;
 import isofarm.sandbox.linux.ProcFiles;
+import isofarm.sandbox.network.StreamSocket;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -100,6 +101,11 @@ final class PollCalls {
     ByteBuffer events = epoll.collectEvents(thread.getIntArgument(2));
     if (events.position() == 0 && !thread.isTimedOut()) {
       return waitForFiles(thread, List.of(epoll));
+    }
+    if (events.position() > 0
+        && thread.process.descriptors.findFile(epoll.getFirstReadyDescriptor())
+            instanceof StreamSocket) {
+      thread.lastDescriptor = epoll.getFirstReadyDescriptor();
     }
     thread.memory.writeBytes(thread.getArgument(1), Libc.getBytes(events), 0, events.position());
     return events.position() / EpollFile.EVENT_SIZE;

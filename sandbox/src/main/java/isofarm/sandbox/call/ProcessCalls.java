@@ -37,7 +37,6 @@ import static isofarm.sandbox.linux.Syscall.SHMAT;
 import static isofarm.sandbox.linux.Syscall.VFORK;
 import static isofarm.sandbox.time.Nanos.NO_DEADLINE;
 
-import isofarm.sandbox.code.CallRedirection;
 import isofarm.sandbox.code.InstructionTraps;
 import isofarm.sandbox.error.SandboxException;
 import isofarm.sandbox.error.UnsupportedTargetException;
@@ -208,8 +207,7 @@ final class ProcessCalls {
       thread.process.forgetPatches(result, thread.getArgument(1));
       InstructionTraps.patchMapping(
           thread, file, result, thread.getArgument(1), thread.getArgument(5));
-      CallRedirection.patchMapping(
-          thread, file, result, thread.getArgument(1), thread.getArgument(5));
+
       breakpoints.updateProcess(thread.process);
       thread.process.codeVersion += thread.getIntArgument(4) >= 0 ? 1 : 0;
     }

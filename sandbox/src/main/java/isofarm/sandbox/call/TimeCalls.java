@@ -44,6 +44,7 @@ import isofarm.sandbox.guest.TimerSignal;
 import isofarm.sandbox.linux.ErrnoException;
 import isofarm.sandbox.linux.Libc;
 import isofarm.sandbox.time.IntervalTimer;
+import isofarm.sandbox.time.Nanos;
 import isofarm.sandbox.time.NodeClock;
 import java.nio.ByteBuffer;
 
@@ -58,6 +59,12 @@ final class TimeCalls {
   private static final int TIMEX_SIZE = 208;
   private static final int TIMEX_TIME_OFFSET = 72;
   private static final long CLOCK_TICK = 10 * MILLISECOND;
+
+  /** Linux's default. Without it, the monitor thread of Go wakes every 20 µs, and not every 70. */
+  private static final long TIMER_SLACK = 50 * Nanos.MICROSECOND;
+
+  /** The slack would hardly change the cost of a longer sleep. */
+  private static final long MAX_SLACKED_SLEEP = MILLISECOND;
 
   private final Machine machine;
 
@@ -164,7 +171,9 @@ final class TimeCalls {
     if (!thread.isRetry && isAbsolute) {
       thread.setDeadline(clockId, TimeFormat.TIMESPEC.readNanos(thread, requestAddress));
     } else if (!thread.isRetry) {
-      thread.setTimeout(TimeFormat.TIMESPEC.readNanos(thread, requestAddress));
+      long duration = TimeFormat.TIMESPEC.readNanos(thread, requestAddress);
+      thread.setTimeout(
+          duration < MAX_SLACKED_SLEEP && duration > 0 ? duration + TIMER_SLACK : duration);
     }
     if (thread.isTimedOut()) {
       return 0;

@@ -200,10 +200,12 @@ final class WriteCalls {
 
   /** Only a call that asks for PROT_WRITE is traced. */
   private static long unprotectMappings(DiskCall call) throws IOException {
-    if (call.disk.hasProtectedMapping()) {
-      long start = call.thread.getArgument(0);
-      for (ProcFiles.Mapping mapping :
-          call.listMappings(start, start + call.thread.getArgument(1))) {
+    long start = call.thread.getArgument(0);
+    long end = start + call.thread.getArgument(1);
+    if (call.disk.hasProtectedMapping()
+        && call.thread.process.listSharedMappings().stream()
+            .anyMatch(each -> each.start() < end && each.end() > start)) {
+      for (ProcFiles.Mapping mapping : call.listMappings(start, end)) {
         DiskFile file = call.disk.findMappedFile(mapping);
         if (file != null) {
           call.disk.contents.recordMapping(file);

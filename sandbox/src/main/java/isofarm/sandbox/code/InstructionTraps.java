@@ -67,10 +67,14 @@ public final class InstructionTraps {
   /** Called after {@code length} bytes at {@code offset} of {@code file} are mapped privately. */
   public static void patchMapping(
       GuestThread thread, Path file, long address, long length, long offset) {
-    for (long site : PatchSites.findSites(file).traps().getAddresses(address, length, offset)) {
+    PatchSites.Sites sites = PatchSites.findSites(file);
+    for (long site : sites.traps().getAddresses(address, length, offset)) {
       thread.process.patchedInstructions.put(
           site, thread.tracee.replaceCodeByte(site, Tracee.INT3_OPCODE));
     }
+    thread.process.hasGoroutines |= sites.isGo();
+    Redirection.patchSites(
+        thread, sites.jumps().getAddresses(address, length, offset), address - offset);
   }
 
   /** At a signal-delivery stop, returns false unless one of the instructions has caused it. */

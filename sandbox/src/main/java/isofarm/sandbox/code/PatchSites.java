@@ -1,11 +1,13 @@
 package isofarm.sandbox.code;
 
 import isofarm.sandbox.linux.MappedFile;
+import isofarm.sandbox.linux.Tracee;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -25,10 +27,10 @@ final class PatchSites {
     }
   }
 
-  /** The sites of {@link InstructionTraps} and of {@link CallRedirection}. */
-  record Sites(Offsets traps, Offsets calls) {
+  /** The sites of {@link InstructionTraps} and of {@link Redirection}. */
+  record Sites(Offsets traps, Offsets jumps, boolean isGo) {
     Sites() {
-      this(new Offsets(new TreeSet<>()), new Offsets(new TreeSet<>()));
+      this(new Offsets(new TreeSet<>()), new Offsets(new TreeSet<>()), false);
     }
   }
 
@@ -74,38 +76,66 @@ final class PatchSites {
     ElfFile elfFile = new ElfFile(file);
     ElfFile.Section text = elfFile.findSection("\\.text");
     // Go has no unwind table, but its linker keeps all data out of .text.
-    if (text != null && elfFile.findSection("\\.go\\.buildinfo|.*\\.gopclntab") != null) {
+    boolean isGo = elfFile.findSection("\\.go\\.buildinfo|.*\\.gopclntab") != null;
+    if (text != null && isGo) {
       scanFunction(text.offset(), text.offset() + text.size());
     }
     for (ElfFile.Function function : elfFile.listFunctions()) {
       scanFunction(function.getFileOffset(), function.getFileOffset() + function.length());
     }
-    return sites;
+    return new Sites(sites.traps(), sites.jumps(), isGo);
   }
 
   private void scanFunction(int start, int end) {
     int position = start;
     while (position < end
         && !Instruction.isCandidate(file, position)
-        && !CallRedirection.isCallSite(file, position)) {
+        && file.getShort(position) != Tracee.SYSCALL_OPCODE) {
       position++;
     }
     if (position == end) {
       return;
     }
     Sites functionSites = new Sites();
+    BitSet jumpTargets = new BitSet();
     for (position = start; position < end; ) {
       Instruction instruction = Instruction.decodeInstruction(file, position);
       if (instruction.getKind() != Instruction.Kind.OTHER) {
         functionSites.traps().values().add(position);
-      } else if (CallRedirection.isCallSite(file, position)) {
-        functionSites.calls().values().add(position);
+      }
+      if (Redirection.measureSite(file, position) > 0) {
+        functionSites.jumps().values().add(position);
+      }
+      long target = findJumpTarget(position, instruction.length());
+      if (target >= start && target < end) {
+        jumpTargets.set((int) target - start);
       }
       position += instruction.length();
     }
+    functionSites
+        .jumps()
+        .values()
+        .removeIf(
+            site ->
+                !jumpTargets
+                    .get(site - start + 1, site - start + Redirection.measureSite(file, site))
+                    .isEmpty());
     if (position == end) {
       sites.traps().values().addAll(functionSites.traps().values());
-      sites.calls().values().addAll(functionSites.calls().values());
+      sites.jumps().values().addAll(functionSites.jumps().values());
     }
+  }
+
+  /** Returns -1 unless the instruction at {@code position} is a relative jump. */
+  private long findJumpTarget(int position, int length) {
+    int opcode = file.get(position) & 0xff;
+    if (opcode == 0xeb || opcode >> 4 == 7) {
+      return (long) position + length + file.get(position + 1);
+    }
+    boolean isNearJump =
+        opcode == 0xe9 || (opcode == 0x0f && (file.get(position + 1) & 0xf0) == 0x80);
+    return isNearJump
+        ? (long) position + length + file.getInt(position + length - Integer.BYTES)
+        : -1;
   }
 }

@@ -65,6 +65,15 @@ public final class EpollFile extends VirtualFile {
   /** The items that may be ready, in the order in which they became so. */
   private final ArrayDeque<Item> candidates = new ArrayDeque<>();
 
+  private int firstReadyDescriptor = -1;
+
+  /**
+   * Returns the descriptor of the first event of the latest {@link #collectEvents} that had one.
+   */
+  public int getFirstReadyDescriptor() {
+    return firstReadyDescriptor;
+  }
+
   public Item addItem(VirtualFile file, int descriptor) {
     Item item = new Item(file, descriptor);
     items.add(item);
@@ -92,6 +101,7 @@ public final class EpollFile extends VirtualFile {
         candidates.add(item);
       }
       if (events != 0) {
+        firstReadyDescriptor = buffer.position() == 0 ? item.descriptor : firstReadyDescriptor;
         buffer.putInt(events).putLong(item.userData);
         if ((item.events & EPOLLONESHOT) != 0) {
           item.events = 0;

@@ -1,10 +1,12 @@
 package isofarm.sandbox.guest;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** The threads that wait on futexes, in the order of their arrival. */
 public final class FutexTable {
@@ -30,12 +32,32 @@ public final class FutexTable {
 
   private final Map<GuestThread, Waiter> waiters = new LinkedHashMap<>();
 
+  /**
+   * Has the number of waiters for each hash of an address, so that a guest can skip a wake-up
+   * without any.
+   */
+  private final ByteBuffer page;
+
+  FutexTable(SharedPage sharedPage) {
+    page = sharedPage.mapping;
+  }
+
   public void addWaiter(Waiter waiter) {
-    waiters.put(waiter.thread(), waiter);
+    changeCount(waiters.put(waiter.thread(), waiter), -1);
+    changeCount(waiter, 1);
   }
 
   public void removeWaiter(GuestThread thread) {
-    waiters.remove(thread);
+    changeCount(waiters.remove(thread), -1);
+  }
+
+  /** The hash is that of futex_call in src/main/asm/guest.s. */
+  private void changeCount(@Nullable Waiter waiter, int difference) {
+    if (waiter != null) {
+      int address = (int) waiter.futex().address();
+      int offset = SharedPage.FUTEX_COUNTS_OFFSET + ((address >>> 10 ^ address) & 0xffc);
+      page.putInt(offset, page.getInt(offset) + difference);
+    }
   }
 
   /** For a thread that has been added, false means that it has been woken. */

@@ -68,6 +68,9 @@ public final class GuestProcess {
   public final Map<GuestProcess, Integer> exitedChildren =
       new TreeMap<>(Comparator.comparingInt(child -> child.pid));
 
+  /** Whether the program is written in Go. */
+  public boolean hasGoroutines;
+
   public int sessionId;
   public int groupId;
   public int timerCount;
@@ -95,6 +98,7 @@ public final class GuestProcess {
     groupId = parent == null ? pid : parent.groupId;
     sessionId = parent == null ? pid : parent.sessionId;
     if (parent != null) {
+      hasGoroutines = parent.hasGoroutines;
       breakpoints.putAll(parent.breakpoints);
       patchedInstructions.putAll(parent.patchedInstructions);
       hardwareBreakpoints.addAll(parent.hardwareBreakpoints);
@@ -106,6 +110,7 @@ public final class GuestProcess {
     descriptors.closeFiles(true);
     signals.resetHandlers();
     codeVersion++;
+    hasGoroutines = false;
     breakpoints.clear();
     patchedInstructions.clear();
     hardwareBreakpoints.clear();
@@ -134,19 +139,24 @@ public final class GuestProcess {
 
   /** Returns a value that is equal in all processes that share the byte at {@code address}. */
   public Optional<Map.Entry<String, Long>> findSharedLocation(long address) {
-    if (sharedMappings == null) {
-      sharedMappings =
-          ProcFiles.readMappings(threads.get(0).tracee.hostTid).stream()
-              .filter(ProcFiles.Mapping::isShared)
-              .toList();
-    }
-    for (ProcFiles.Mapping mapping : sharedMappings) {
+    for (ProcFiles.Mapping mapping : listSharedMappings()) {
       if (mapping.containsAddress(address)) {
         return Optional.of(
             Map.entry(mapping.fileId(), mapping.offset() + address - mapping.start()));
       }
     }
     return Optional.empty();
+  }
+
+  /** The result may still have a mapping that has been removed, or an earlier name of a file. */
+  public List<ProcFiles.Mapping> listSharedMappings() {
+    if (sharedMappings == null) {
+      sharedMappings =
+          ProcFiles.readMappings(threads.get(0).tracee.hostTid).stream()
+              .filter(ProcFiles.Mapping::isShared)
+              .toList();
+    }
+    return sharedMappings;
   }
 
   void deleteTimers() {

@@ -47,7 +47,9 @@ public final class GuestThread extends Task {
   /** The thread waits for the child of its vfork. No signal ends that wait. */
   public boolean isInVfork;
 
-  /** The descriptor of the last read or write of a stream socket. */
+  /**
+   * The stream socket that the thread has last used, or that epoll has last reported to it first.
+   */
   public int lastDescriptor = -1;
 
   /** Hashes of the registers at the yield points that were passed since the last other call. */

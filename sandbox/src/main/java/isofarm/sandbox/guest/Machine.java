@@ -30,8 +30,8 @@ public final class Machine {
 
   public final VirtualClock clock = new VirtualClock();
   public final Scheduler scheduler = new Scheduler(clock);
-  public final FutexTable futexes = new FutexTable();
-  public final ProcessTable processes = new ProcessTable(scheduler, futexes);
+  public final FutexTable futexes;
+  public final ProcessTable processes;
   public final Set<WatchFile> watchFiles = new LinkedHashSet<>();
   public final Refusals refusals = new Refusals();
   public final List<GuestNode> nodes = new ArrayList<>();
@@ -58,6 +58,8 @@ public final class Machine {
     choices = new Choices(seed);
     network = new Network(clock, choices);
     sharedPage = new SharedPage(init);
+    futexes = new FutexTable(sharedPage);
+    processes = new ProcessTable(scheduler, futexes);
     socketBuffer = new SocketBuffer(sharedPage, trace);
   }
 

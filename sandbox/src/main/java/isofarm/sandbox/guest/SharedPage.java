@@ -42,6 +42,7 @@ public final class SharedPage {
   private static final int CODE_OFFSET = 0x1000;
   private static final int DISPLACED_CODE_OFFSET = 0x1f00;
   private static final int VDSO_OFFSET = 0x2000;
+  static final int FUTEX_COUNTS_OFFSET = 0x7000;
   private static final int AGENT_REQUEST_OFFSET = 0xe0;
   private static final int CALLERS_OFFSET = 0xe8;
   private static final int SITE_WORD_OFFSET = 0xf0;
@@ -65,13 +66,16 @@ public final class SharedPage {
   /** A syscall instruction in every guest. */
   public static final long SYSCALL_ADDRESS = GUEST_ADDRESS + CODE_OFFSET + 0x4e;
 
+  /** The virtual time, which is followed by the wall clock's offset and the remaining reads. */
+  public static final long TIME_ADDRESS = GUEST_ADDRESS + TIME_OFFSET;
+
   /** A cpuid instruction in every guest. */
   public static final long CPUID_ADDRESS = GUEST_ADDRESS + CODE_OFFSET + 0xad;
 
   /** The entry of the fast path of {@link SocketBuffer}. */
   public static final long BUFFERED_CALL_ADDRESS = GUEST_ADDRESS + CODE_OFFSET + 0xaf;
 
-  static final long BUFFERED_CALL_FAULT_ADDRESS = GUEST_ADDRESS + CODE_OFFSET + 0x18e;
+  static final long BUFFERED_CALL_FAULT_ADDRESS = GUEST_ADDRESS + CODE_OFFSET + 0x1ab;
 
   /** Memory for the arguments and results of the calls that the supervisor makes in a guest. */
   public static final long SCRATCH_ADDRESS = GUEST_ADDRESS + SCRATCH_OFFSET;
@@ -92,12 +96,15 @@ public final class SharedPage {
           + "ff057507480305d3efffff31d2b900ca9a3b48f7f14889064889560831c0c3b8e40000000f05c34885f6"
           + "740748c706000000004885ff741c4889fe31ffe894ffffff488b460831d2b9e803000048f7f148894608"
           + "31c0c3574883ec104889e631ffe870ffffff585a5f4885ff7403488907c331c04885ff740289074885f6"
-          + "74028906c30fa23b3d63efffff0f85e10000004885d20f84d80000004889357defffff48893d7eefffff"
-          + "83f82d744283f801740d41f7c2bf3fffff0f85b3000000483b1548efffff0f87a6000000488d3d03af00"
-          + "004889d1f3a448c7052befffff000000004889152cefffff4889d0eb7141f7c2bfffffff757a4d85c075"
-          + "75488b0d02efffff482b0df3eeffff74314839d1480f47ca48890d13efffff4889f7488d35b16e000048"
-          + "0335d2eefffff3a4488b05f9eeffff480105c2eeffffeb224489d10b0dabeeffff850da9eeffff7423c7"
-          + "059deeffff0000000048c7c0f5ffffff4983c302488b35b3eeffff488b3db4eeffff41ffe3";
+          + "74028906c30fa23dca0000000f84020100003b3d58efffff0f85f30000004885d20f84ea000000488935"
+          + "72efffff48893d73efffff85c0745e83f82d744b83f801741683f82c0f85c500000041f7c2bf3fffff0f"
+          + "85b8000000483b1530efffff0f87ab000000488d3debae00004889d1f3a448c70513efffff0000000048"
+          + "891514efffff4889d0eb7641f7c2bfffffff757f4d85c0757a488b0deaeeffff482b0ddbeeffff743148"
+          + "39d1480f47ca48890dfbeeffff4889f7488d35996e0000480335baeefffff3a4488b05e1eeffff480105"
+          + "aaeeffffeb2731c985c0410f45ca0b0d8eeeffff850d8ceeffff7423c70580eeffff0000000048c7c0f5"
+          + "ffffff4983c302488b3596eeffff488b3d97eeffff41ffe381fe8100000075f540f6c70375ef89f8c1e8"
+          + "0a31f825fc0f0000488d0d235e0000833c0100b8ca00000075d148ff0d21eeffff78c831c04983c30241"
+          + "ffe3";
 
   private static final Map<String, Integer> FUNCTION_OFFSETS =
       Map.of("clock_gettime", 0, "gettimeofday", 0x51, "time", 0x81, "getcpu", 0x9c);

@@ -2,6 +2,7 @@ package isofarm.sandbox.guest;
 
 import static isofarm.sandbox.linux.Registers.RIP;
 
+import isofarm.sandbox.network.Network;
 import isofarm.sandbox.network.StreamSocket;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +48,10 @@ public final class SocketBuffer {
                 && stream.getReadableByteCount() <= BUFFER_SIZE
             ? stream
             : null;
+    // Only a stop shows which goroutine serves a client.
+    if (socket != null && thread.process.hasGoroutines && socket.getReadableByteCount() > 0) {
+      socket = null;
+    }
     page.putInt(DESCRIPTOR_OFFSET, thread.lastDescriptor)
         .putInt(IMPLIED_FLAGS_OFFSET, socket != null && socket.isNonblocking ? MSG_DONTWAIT : 0)
         .putInt(EMPTY_MASK_OFFSET, socket == null ? 0 : MSG_DONTWAIT)
@@ -65,6 +70,8 @@ public final class SocketBuffer {
     int receivedCount = page.getInt(RECEIVE_START_OFFSET);
     int sentCount = page.getInt(SEND_LENGTH_OFFSET);
     if (socket != null && receivedCount > 0) {
+      thread.hasReadFromClient |=
+          socket.connectsNodes(thread.process.node.number, Network.CLIENT_NODE);
       trace.recordEvent(
           thread,
           "buffered receive",

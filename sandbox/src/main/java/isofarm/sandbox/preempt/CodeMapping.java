@@ -25,7 +25,7 @@ final class CodeMapping {
   /** The bytes around a site that must equal the binary's before a breakpoint is written. */
   private static final int COMPARED_SIZE = 32;
 
-  /** The bytes that a jump of {@code CallRedirection} or of the target's own patch replaces. */
+  /** The bytes that a jump of {@code Redirection} or of the target's own patch replaces. */
   private static final int MAX_DIFFERENCE_COUNT = 5;
 
   final Binary binary;

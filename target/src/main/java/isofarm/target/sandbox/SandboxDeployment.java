@@ -232,7 +232,9 @@ final class SandboxDeployment implements Deployment {
 
   @Override
   public void finishStart() {
-    markDisksDurable();
+    if (isStart) {
+      markDisksDurable();
+    }
   }
 
   @Override
