@@ -67,13 +67,16 @@ def run_shell(script: str) -> None:
 def create_host(number: int, megabits: int) -> list[str]:
     shaping = f"root tbf rate {megabits}mbit burst 128kb latency 50ms"
     run_shell(f"""ip netns add h{number}
-        ip link add v{number} type veth peer name eth0 netns h{number}
+        ip link add v{number} type veth peer name eth0 address 02:00:00:00:00:{number:02x} netns h{number}
         ip link set v{number} master bridge0 up
         ip -n h{number} address add 10.77.0.{number}/24 dev eth0
         ip -n h{number} link set eth0 up
         ip -n h{number} link set lo up
         tc qdisc add dev v{number} {shaping}
         tc -n h{number} qdisc add dev eth0 {shaping}""")
+    # All namespaces share the kernel's limit of 1,024 learned neighbors.
+    neighbors = "".join(f"neighbor add 10.77.0.{other} lladdr 02:00:00:00:00:{other:02x} dev eth0\n" for other in range(1, 254))
+    subprocess.run(["ip", "-n", f"h{number}", "-batch", "-"], input=neighbors, text=True, check=True)
     return ["ip", "netns", "exec", f"h{number}"]
 
 

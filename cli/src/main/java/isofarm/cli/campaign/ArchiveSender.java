@@ -22,6 +22,7 @@ import java.util.Set;
 
 /** Stores an archive in a cluster, and sends only the chunks that a recent bundle lacks. */
 final class ArchiveSender {
+  private static final int MAX_ATTEMPT_COUNT = 3;
   private static final int MAX_BASE_COUNT = 8;
 
   /** A smaller archive is sent sooner than it is compared. */
@@ -32,9 +33,21 @@ final class ArchiveSender {
   /** Returns the hash under which the cluster has the files of {@code archive}. */
   static String sendArchive(CoordinatorClient client, Path archive, String hash)
       throws IOException, InterruptedException {
-    if (client.hasBundle(hash)) {
-      return hash;
+    for (int attempt = 1; !client.hasBundle(hash); attempt++) {
+      try {
+        return uploadArchive(client, archive, hash);
+      } catch (CoordinatorUnavailableException e) {
+        // A long upload outlasts the client's retry timeout, so one leader change ends the call.
+        if (attempt == MAX_ATTEMPT_COUNT) {
+          throw e;
+        }
+      }
     }
+    return hash;
+  }
+
+  private static String uploadArchive(CoordinatorClient client, Path archive, String hash)
+      throws IOException, InterruptedException {
     Map<String, ChunkIndex> bases = fetchRecentIndexes(client);
     if (bases.values().stream().anyMatch(ChunkIndex::resemblesSingleFrame)) {
       // Formats 1 to 4 stored one frame. Unchanged files must remain the same build.
