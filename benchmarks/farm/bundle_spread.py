@@ -69,13 +69,13 @@ def create_host(number: int, megabits: int) -> list[str]:
     run_shell(f"""ip netns add h{number}
         ip link add v{number} type veth peer name eth0 address 02:00:00:00:00:{number:02x} netns h{number}
         ip link set v{number} master bridge0 up
-        ip -n h{number} address add 10.77.0.{number}/24 dev eth0
+        ip -n h{number} address add 192.168.77.{number}/24 dev eth0
         ip -n h{number} link set eth0 up
         ip -n h{number} link set lo up
         tc qdisc add dev v{number} {shaping}
         tc -n h{number} qdisc add dev eth0 {shaping}""")
     # All namespaces share the kernel's limit of 1,024 learned neighbors.
-    neighbors = "".join(f"neighbor add 10.77.0.{other} lladdr 02:00:00:00:00:{other:02x} dev eth0\n" for other in range(1, 254))
+    neighbors = "".join(f"neighbor add 192.168.77.{other} lladdr 02:00:00:00:00:{other:02x} dev eth0\n" for other in range(1, 254))
     subprocess.run(["ip", "-n", f"h{number}", "-batch", "-"], input=neighbors, text=True, check=True)
     return ["ip", "netns", "exec", f"h{number}"]
 
@@ -83,8 +83,8 @@ def create_host(number: int, megabits: int) -> list[str]:
 def run_locally(launcher: str, directory: Path, worker_count: int, mebibytes: int, megabits: int, options: list[str]) -> None:
     directory.mkdir()
     os.chdir(directory)
-    run_shell("mount -t tmpfs none /run; ip link set lo up; ip link add bridge0 up type bridge; ip address add 10.77.0.254/24 dev bridge0")
-    subprocess.run([launcher, "init", "--out", "cluster", "--hosts", "10.77.0.1,10.77.0.2,10.77.0.3"], check=True, capture_output=True)
+    run_shell("mount -t tmpfs none /run; ip link set lo up; ip link add bridge0 up type bridge; ip address add 192.168.77.254/24 dev bridge0")
+    subprocess.run([launcher, "init", "--out", "cluster", "--hosts", "192.168.77.1,192.168.77.2,192.168.77.3"], check=True, capture_output=True)
     processes: list[subprocess.Popen[bytes]] = []
     logs: list[Path] = []
 
