@@ -39,3 +39,10 @@ A *compact slice* puts the value that the proof's transactions read, and omits t
 | compact slice, on those 9 | 0 | 0 |
 
 Merging failed because the order of blocked commits and the outcome of a disconnected one are known only from the reads.
+
+## Waits
+
+| wait | where it showed | change |
+| --- | --- | --- |
+| The classifier waited 2 s and then 10 s to learn whether a stale read is a loss | 85 of 480 core-seconds on an `lsm` build, and 13 s for each such reduction | It first checks whether the same replies after 10 s would prove anything |
+| One in eight runs with sightings audits its missing writes | a drain of 14 s that waited only for one such run | A run that ends with its campaign skips that sample. A run without sightings is always audited |

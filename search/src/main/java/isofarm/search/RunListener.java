@@ -25,6 +25,11 @@ public interface RunListener {
     return true;
   }
 
+  /** Returns whether the run's slot is needed, so that optional waits should not start. */
+  default boolean isOverdue() {
+    return false;
+  }
+
   /** Returns whether an interrupt ends the run like a time limit, instead of discarding it. */
   default boolean keepsInterruptedRun() {
     return false;

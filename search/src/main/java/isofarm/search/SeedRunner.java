@@ -266,7 +266,8 @@ public final class SeedRunner {
     // With real-time order, a read that misses a write is a sighting already.
     boolean isFurtherProofDue =
         !model.implies(ConsistencyModel.STRONG_SNAPSHOT_ISOLATION)
-            && run.stepCount() % FAILED_RUNS_PER_AUDIT == 0;
+            && run.stepCount() % FAILED_RUNS_PER_AUDIT == 0
+            && !listener.isOverdue();
     if (executor.hasTerminalFailure() || (!reportedSightings.isEmpty() && !isFurtherProofDue)) {
       return;
     }

@@ -119,6 +119,48 @@ class RecoveryTitleTest {
     assertThat(cause.key()).isEqualTo("wrong-version+fault:kill");
   }
 
+  /** Without real-time order, the first put may supersede the blind one that follows it. */
+  @Test
+  void lossThatNoQuietPeriodCouldProveGetsNone() throws Exception {
+    List<Step> schedule =
+        new ArrayList<>(
+            Scripts.parseScript(
+                "1 PUT x 1; 1 PUT z 1; 1 COMMIT; 2 GET z; 2 PUT x 2; 2 PUT y 2; 2 COMMIT; 3 GET y;"
+                    + " 3 GET x; 3 COMMIT",
+                IsolationLevel.SERIALIZABLE));
+    List<Integer> quietMillis = new ArrayList<>();
+
+    var unused =
+        classifySchedule(
+            schedule,
+            ConsistencyModel.SERIALIZABLE,
+            steps -> {
+              steps.stream()
+                  .filter(step -> step.action() instanceof Action.Quiesce)
+                  .forEach(step -> quietMillis.add(((Action.Quiesce) step.action()).millis()));
+              return replayWithoutOverwrites(steps);
+            });
+
+    assertThat(quietMillis).containsOnly(0);
+  }
+
+  /** The store acknowledges a put of an existing key, and ignores it. */
+  private static Replay replayWithoutOverwrites(List<Step> schedule) {
+    Map<String, String> values = new HashMap<>();
+    List<Step> steps = new ArrayList<>();
+    for (Step step : schedule) {
+      Reply reply = Reply.OK;
+      if (step.hasVerb(Verb.PUT)) {
+        values.putIfAbsent(step.request().first(), step.request().second());
+      } else if (step.hasVerb(Verb.GET)) {
+        String value = values.get(step.request().first());
+        reply = value == null ? Reply.NIL : new Reply.Value(value);
+      }
+      steps.add(new Step(step.session(), step.action(), reply, 0));
+    }
+    return new Replay(steps, IntStream.range(0, steps.size()).toArray(), -1, List.of(), true, "");
+  }
+
   /** Under a real-time model, a lost commit and a late one both give a stale read. */
   @ParameterizedTest
   @CsvSource({

@@ -30,6 +30,9 @@ final class PublicationJobs {
   /** This many attempts at a cause's first case are urgent. */
   private static final int FIRST_CASE_ATTEMPT_COUNT = 3;
 
+  /** A variant with all conditions of a case follows this many other attempts at any cause. */
+  private static final int SIMILAR_RANK = 10;
+
   final List<Job> jobs = new ArrayList<>();
   final Set<String> duplicateIds = new HashSet<>();
 
@@ -197,10 +200,11 @@ final class PublicationJobs {
             finding.checkpoint != null,
             computeEffort(candidate),
             Collections.frequency(labelsByCaseId.values(), Label.FLAKY));
+    boolean resemblesCase = !caseCauses.isEmpty() && measureDissimilarity(candidate.cause) == 0;
     Job.Rank rank =
         new Job.Rank(
             candidate.cause.isIntroduced(),
-            labelsByCaseId.size() + missCount + jobs.size(),
+            labelsByCaseId.size() + missCount + jobs.size() + (resemblesCase ? SIMILAR_RANK : 0),
             candidate.index);
     if (Backlog.hasFailed(attempts)) {
       return labelsByCaseId.isEmpty()

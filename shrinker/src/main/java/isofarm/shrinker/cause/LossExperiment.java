@@ -59,7 +59,7 @@ final class LossExperiment {
     for (int millis : QUIET_MILLIS) {
       Optional<List<Step>> steps = replayStaleRead(millis);
       isDecided = steps.isPresent();
-      if (steps.isEmpty() || !isStillMissing(steps.get())) {
+      if (steps.isEmpty() || !isStillMissing(steps.get()) || !isProvable(steps.get())) {
         return Optional.empty();
       }
       Optional<ConsistencyModel> model = findViolatedModel(steps.get());
@@ -123,6 +123,16 @@ final class LossExperiment {
     return replies
         .subList(Math.max(0, replies.size() - 2), replies.size())
         .equals(List.of(getStaleReply(), getStaleReply()));
+  }
+
+  /** Returns whether the same replies after the longest quiet period would prove a loss. */
+  private boolean isProvable(List<Step> steps) {
+    Step longest = new Step(0, new Action.Quiesce(Action.Quiesce.MAXIMUM_LAG_MILLIS), Reply.OK, 0);
+    return findViolatedModel(
+            steps.stream()
+                .map(step -> step.action() instanceof Action.Quiesce ? longest : step)
+                .toList())
+        .isPresent();
   }
 
   private Optional<ConsistencyModel> findViolatedModel(List<Step> steps) {

@@ -158,9 +158,12 @@ final class FuzzRun implements RunListener {
                 task.seed(),
                 Duration.ofNanos(runner.clock().getNanos() - startNanos),
                 getAttempt().startTime);
-    return !held.isEnding()
-        && !isFlooded
-        && !runner.clock().hasElapsed(startNanos, task.timeLimit());
+    return !isOverdue() && !isFlooded;
+  }
+
+  @Override
+  public boolean isOverdue() {
+    return held.isEnding() || runner.clock().hasElapsed(getAttempt().startNanos, task.timeLimit());
   }
 
   TaskResult.Fuzzed createResult(
