@@ -18,11 +18,25 @@ slice of the ordinary rounds has hundreds of steps and many preemptions. Slices 
 | Only the innermost critical section is cheap | The engine holds a lock of the session in every statement, so `BEGIN` still got 12 times as many. | not measured alone |
 | Blind appends and locking reads in updates of one key | Validation of a plain read hid two lost updates. With the next row: | `race-8` in 5 of 13 runs instead of 0 |
 | Time ends a run, and not its operations | Runs with plain accesses or fillers are ten times slower, and took 90% of the time. | 100 preemptions a second instead of 33 |
-| A sleep in 30% of the plain suspensions | It costs 0.3 ms unless fillers precede it. | a race with a timer in 6 of 6 runs instead of 3 |
+| A sleep in 30% of the plain suspensions | It costs little unless fillers precede it. | a race with a timer in 6 of 6 runs instead of 3 |
 | Scenario runs have a triage queue of their own | Native sightings took the time that scenarios had earned. | with the next row, 10 groups |
 | The share counts the runs in progress | A native run that was planned for 10 s kept its slot for 50 s of triage. Shares by planned time gave 5 groups. | |
 | No wide scans in scenarios | One lost table gave 30 sightings with proofs across scenarios, which took 60 s. | |
 | A statement's race with background work has a key of its own | Two bugs with windows in one function had one group. | one more bug with a case |
+
+## Later changes to the choice of points
+
+Each figure is from 1 to 3 core-minutes of scenario runs with one bug on.
+
+| change | own gain |
+| --- | --- |
+| A plain access is preferred if its own word races, and most if the thread has just read it. A racing site is mostly the copy of a string. | `race-7` in 3 of 15 runs, instead of 0 of 26 |
+| Scenarios with a long sleep across an open conflict, without a preemption | `background-6` in 7 of 15 runs, instead of 2 of 13 |
+| A second preemption is mostly armed in a commit | 40% of them fall there, instead of 10% |
+| It prefers memory that the first thread has touched, and few other transactions | too few samples to tell; blocks of 256 bytes gave nothing |
+| Probabilities are conditional on no earlier selection, and totals fall slowly | late points of a commit got 2 to 3 times as many |
+
+`race-5` needs two preemptions in windows of two or three points each. It was not sighted in 70,000 preemptions during this tuning.
 
 A fresh instance for each scenario was not built. The selector learns within a run, a store needs minutes of virtual time to reach its deeper
 compactions, and slow starts would have dominated.

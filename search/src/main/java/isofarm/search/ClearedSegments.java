@@ -6,6 +6,7 @@ import isofarm.config.ConsistencyModel;
 import isofarm.history.proof.Anomaly;
 import isofarm.history.proof.Observation;
 import isofarm.history.proof.Proof;
+import isofarm.history.step.Action;
 import isofarm.history.step.Step;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -55,6 +56,18 @@ final class ClearedSegments {
       startIndex = endIndex;
     }
     return anomalies;
+  }
+
+  /** Returns the keys that were written before the last {@link Action.Clear}, which erased them. */
+  static List<String> listResetKeys(List<Step> steps) {
+    int clearIndex = steps.size() - 1;
+    while (clearIndex > 0 && !(steps.get(clearIndex).action() instanceof Action.Clear)) {
+      clearIndex--;
+    }
+    return steps.subList(0, Math.max(0, clearIndex)).stream()
+        .filter(step -> step.isOperation() && step.request().verb().isWrite())
+        .map(step -> step.request().first())
+        .toList();
   }
 
   private static Anomaly shiftAnomaly(Anomaly anomaly, int offset) {

@@ -1,5 +1,6 @@
 package isofarm.search;
 
+import isofarm.history.run.RaceMode;
 import isofarm.history.run.RunParameters;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -25,12 +26,18 @@ final class PreemptionShare {
   /** The oldest first. */
   private final Map<RunParameters, Runs> runsByParameters = new LinkedHashMap<>();
 
+  private final RaceMode countedMode;
   private int runCount;
   private int preemptionRunCount;
   private long nowNanos;
   private double share;
   private double preemptionSeconds;
   private double owedSeconds;
+
+  /** The runs of any other mode than {@code countedMode} use the time of ordinary runs. */
+  PreemptionShare(RaceMode countedMode) {
+    this.countedMode = countedMode;
+  }
 
   /** {@code nanos} never decreases, and has any origin. */
   void advanceClock(long nanos) {
@@ -80,6 +87,6 @@ final class PreemptionShare {
 
   private void addCounts(RunParameters run, int count) {
     runCount += count;
-    preemptionRunCount += run.races().needsSandbox() ? count : 0;
+    preemptionRunCount += run.races() == countedMode ? count : 0;
   }
 }

@@ -58,7 +58,7 @@ final class RacePolicy {
   private long runCount;
   private long preemptionRunCount;
   private boolean hasKnownRace;
-  final PreemptionShare timeShare = new PreemptionShare();
+  final PreemptionShare timeShare;
 
   /** Some runtimes start one thread for each core, so this makes every race run use several. */
   private boolean isSerialOnOneCore;
@@ -69,6 +69,7 @@ final class RacePolicy {
     this.isFarm = isFarm;
     isAlwaysSandboxed = campaign.target().usesSandbox();
     hasOneNode = campaign.target().nodes() == 1;
+    timeShare = new PreemptionShare(hasOneNode ? RaceMode.SCENARIOS : RaceMode.PREEMPTIONS);
     hasFaults = !campaign.target().faults().isEmpty();
     SearchSettings settings = campaign.search();
     requestedShare = settings.raceShare();

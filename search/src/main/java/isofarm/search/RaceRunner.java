@@ -107,7 +107,7 @@ final class RaceRunner {
   private void executeRounds(Campaign campaign, long seed) throws InterruptedException {
     TargetInfo target =
         RunGenerator.selectUsableFeatures(
-            campaign, instance.getInfo(), StrategyName.PORTFOLIO, seed);
+            campaign, instance.getInfo(), StrategyName.PORTFOLIO, seed, parameters.races());
     RaceGenerator generator = new RaceGenerator(campaign, target, seed);
     boolean isRequested = campaign.search().raceShare() != null;
     int coreCount =

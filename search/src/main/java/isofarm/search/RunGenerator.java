@@ -68,6 +68,10 @@ final class RunGenerator implements PlanListener {
   /** The outages come first, and have long sleeps of their own. */
   private static final int FIRST_SLEEP_STEP_WITH_FAULTS = 2_000;
 
+  /** A schema change has most of the locations that tasks have. */
+  private static final Map<String, List<Integer>> SCENARIO_TASK_WEIGHTS =
+      Map.of(Parameter.SCHEMA_CHANGE.toString(), List.of(1, 1));
+
   private final PatternCoverage coverage = new PatternCoverage();
   private final RoundLog rounds = new RoundLog();
   private final List<Integer> clearingSteps = new ArrayList<>();
@@ -86,7 +90,7 @@ final class RunGenerator implements PlanListener {
         parameters.races() == RaceMode.STRESS
             ? StrategyName.FREE
             : StrategyName.parseName(parameters.strategy());
-    TargetInfo target = selectUsableFeatures(campaign, info, strategy, seed);
+    TargetInfo target = selectUsableFeatures(campaign, info, strategy, seed, parameters.races());
     SeededRandom random = new SeededRandom(seed);
     boolean preempts = parameters.races() == RaceMode.PREEMPTIONS;
     Workload workload =
@@ -323,14 +327,15 @@ final class RunGenerator implements PlanListener {
   }
 
   static TargetInfo selectUsableFeatures(
-      Campaign campaign, TargetInfo info, StrategyName strategy, long seed) {
+      Campaign campaign, TargetInfo info, StrategyName strategy, long seed, RaceMode races) {
     Set<Feature> features = EnumSet.noneOf(Feature.class);
     features.addAll(info.features());
     List<String> tasks = new ArrayList<>(info.tasks());
     // The reversal keeps these draws independent of the run's others.
     SeededRandom random = new SeededRandom(Long.reverse(seed));
     if (!info.forms().schemaTasks().isEmpty()
-        && new SettingsSampler(Map.of(), features, random)
+        && new SettingsSampler(
+                races == RaceMode.SCENARIOS ? SCENARIO_TASK_WEIGHTS : Map.of(), features, random)
             .drawSettings()
             .isEnabled(Parameter.SCHEMA_CHANGE)) {
       tasks.add(random.drawElement(info.forms().schemaTasks()));

@@ -37,6 +37,7 @@ public final class SearchGuide {
   private static final Duration STRESS_TIME_LIMIT = Duration.ofSeconds(5);
 
   private final SearchSettings settings;
+  private final StrategyName strategy;
   private final Duration duration;
 
   /** The modes differ in speed and in start time. */
@@ -67,6 +68,7 @@ public final class SearchGuide {
   private SearchGuide(Campaign campaign, boolean allowsDefaultRaces) {
     racePolicy = new RacePolicy(campaign, allowsDefaultRaces);
     settings = campaign.search();
+    strategy = StrategyName.parseName(settings.strategy());
     duration = campaign.duration();
     for (RaceMode races : List.of(RaceMode.PREEMPTIONS, RaceMode.SCENARIOS)) {
       preemptionLengthPolicies.put(races, new RunLengthPolicy(campaign, true));
@@ -98,7 +100,6 @@ public final class SearchGuide {
       long seed, Collection<KnownGroup> knownGroups, boolean hasSandbox) {
     // The complement keeps these draws independent of the run's own.
     SeededRandom random = new SeededRandom(~seed);
-    StrategyName strategy = StrategyName.parseName(settings.strategy());
     int sessionCount =
         random.drawInteger(settings.sessions().minimum(), settings.sessions().maximum());
     RaceMode races = racePolicy.chooseMode(seed, hasSandbox);

@@ -275,6 +275,7 @@ public final class SeedRunner {
     for (Anomaly anomaly : run.anomalies()) {
       anomaly.proof().listEvidence().forEach(cited -> citedKeys.add(cited.key()));
     }
+    citedKeys.addAll(ClearedSegments.listResetKeys(executor.getSteps()));
     List<MissingWrite> missingWrites =
         LostWrites.findMissingWrites(run.history(), key -> !citedKeys.contains(key));
     List<SuspectedWrite> suspectedWrites =

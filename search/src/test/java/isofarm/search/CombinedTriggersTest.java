@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import isofarm.config.Campaign;
 import isofarm.execution.Release;
+import isofarm.history.run.RaceMode;
 import isofarm.history.step.Action;
 import isofarm.history.step.RaceBlock;
 import isofarm.history.step.Step;
@@ -90,7 +91,9 @@ class CombinedTriggersTest {
             new StatementForms(Map.of(), List.of(""), List.of("rebuild")));
     return LongStream.range(0, 1000)
         .mapToObj(
-            seed -> RunGenerator.selectUsableFeatures(campaign, info, StrategyName.PORTFOLIO, seed))
+            seed ->
+                RunGenerator.selectUsableFeatures(
+                    campaign, info, StrategyName.PORTFOLIO, seed, RaceMode.NONE))
         .filter(usable -> !usable.features().isEmpty() && usable.tasks().contains("rebuild"))
         .count();
   }

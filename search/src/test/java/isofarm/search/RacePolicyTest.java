@@ -42,10 +42,10 @@ class RacePolicyTest {
 
     assertThat(modes.subList(0, 2)).containsExactly(RaceMode.NONE, RaceMode.SCENARIOS);
     assertThat(modes).doesNotContain(RaceMode.STATEMENTS);
-    assertThat(modes).filteredOn(RaceMode::needsSandbox).hasSize(700);
-    assertThat(modes).filteredOn(RaceMode.PREEMPTIONS::equals).hasSize(43);
-    assertThat(modes).filteredOn(RaceMode.MULTICORE::equals).hasSize(12);
-    assertThat(modes).filteredOn(RaceMode.STRESS::equals).hasSize(12);
+    assertThat(modes).filteredOn(RaceMode.SCENARIOS::equals).hasSize(700);
+    assertThat(modes).filteredOn(RaceMode.PREEMPTIONS::equals).hasSize(46);
+    assertThat(modes).filteredOn(RaceMode.MULTICORE::equals).hasSize(10);
+    assertThat(modes).filteredOn(RaceMode.STRESS::equals).hasSize(10);
   }
 
   @Test
@@ -84,7 +84,7 @@ class RacePolicyTest {
           runs[slot] = guide.chooseParameters(second * runs.length + slot, List.of(), true);
           endSeconds[slot] = second + (runs[slot].races().needsSandbox() ? 3 : 50);
         }
-        preemptionSeconds += runs[slot].races().needsSandbox() ? 1 : 0;
+        preemptionSeconds += runs[slot].races() == RaceMode.SCENARIOS ? 1 : 0;
       }
     }
     return preemptionSeconds / (3_600.0 * runs.length);

@@ -20,6 +20,18 @@ final class Actor {
   final long id;
   final List<Lock> locks = new ArrayList<>();
   boolean isClientThread;
+
+  /** That of the native site that the actor is passing; otherwise 0. */
+  long operandAddress;
+
+  /** That of the latest sampled access. */
+  Contention contention = Contention.UNKNOWN;
+
+  /**
+   * The address of the latest sampled read that raced, unless an atomic instruction has followed.
+   */
+  long racingReadAddress;
+
   private long armingCount;
 
   Actor(long id) {
@@ -35,6 +47,7 @@ final class Actor {
 
   /** Called before the atomic instruction of {@code site} accesses {@code address}. */
   void recordAtomic(GuestThread thread, Site site, long address) {
+    racingReadAddress = 0;
     boolean wasHeld = locks.removeIf(lock -> lock.address() == address);
     if (site.acquiresLock && locks.size() < MAX_LOCK_COUNT) {
       locks.add(new Lock(address, 0));

@@ -10,6 +10,7 @@ package isofarm.sandbox.preempt;
  * @param threadId identifies the thread, or in Go the goroutine, within this run
  * @param isClientThread whether that thread has received data from a client
  * @param lockCount how many locks the thread is known to hold
+ * @param address the operand of a native instruction, in the thread's process; otherwise 0
  */
 public record Hit(
     int node,
@@ -18,4 +19,18 @@ public record Hit(
     int hitCount,
     long threadId,
     boolean isClientThread,
-    int lockCount) {}
+    int lockCount,
+    Contention contention,
+    long address) {
+  public Hit(
+      int node,
+      String location,
+      SiteKind kind,
+      int hitCount,
+      long threadId,
+      boolean isClientThread,
+      int lockCount) {
+    this(
+        node, location, kind, hitCount, threadId, isClientThread, lockCount, Contention.UNKNOWN, 0);
+  }
+}

@@ -157,7 +157,15 @@ public final class Preemptions {
       if (hitCount > 0 && selected == null) {
         Hit hit =
             new Hit(
-                node, location, kind, hitCount, actor.id, actor.isClientThread, actor.locks.size());
+                node,
+                location,
+                kind,
+                hitCount,
+                actor.id,
+                actor.isClientThread,
+                actor.locks.size(),
+                kind == SiteKind.SHARED_ACCESS ? actor.contention : Contention.UNKNOWN,
+                kind == SiteKind.SYSTEM_CALL ? 0 : actor.operandAddress);
         if (trigger.selectsHit(hit)) {
           selected = entry;
           entry.hit = hit;

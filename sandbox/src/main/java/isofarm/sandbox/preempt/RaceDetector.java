@@ -93,6 +93,7 @@ final class RaceDetector {
 
   /** Returns false if no other thread can reach {@code address}. */
   boolean recordAccess(GuestThread thread, Actor actor, Site site, long address) {
+    actor.contention = Contention.NONE;
     Word word = findWord(thread, address);
     long stackOffset = address - thread.tracee.registers.getValue(RSP);
     if ((stackOffset >= 0 && stackOffset < STACK_DISTANCE)
@@ -109,10 +110,15 @@ final class RaceDetector {
     int siteCount = 0;
     for (Access other : accesses) {
       if (isRace(access, other)) {
+        actor.contention =
+            actor.racingReadAddress == address ? Contention.RACING_AFTER_READ : Contention.RACING;
         markSite(site);
         markSite(other.site());
       }
       siteCount += other.site() == site ? 1 : 0;
+    }
+    if (actor.contention != Contention.NONE && !site.isWrite()) {
+      actor.racingReadAddress = address;
     }
     // Of two accesses by different threads, one is by another thread than any later access.
     if (siteCount < 2 && !accesses.contains(access)) {

@@ -245,17 +245,23 @@ public final class SiteTraps {
 
     Predicate<Trigger> needsSite = trigger -> trigger.needsSite(site);
     SiteKind kind = site.type == Site.Type.ACCESS ? SiteKind.SHARED_ACCESS : SiteKind.ATOMIC;
+    long operand =
+        site.type == Site.Type.ENTRY
+            ? 0
+            : site.computeOperandAddress(thread.tracee.registers, address);
+    actor.operandAddress = operand;
     if (!isResumed && offerHit(thread, actor, stack, kind, needsSite)) {
+      actor.operandAddress = 0;
       suspendedAddresses.put(thread, address);
       returnToSite(thread, address);
       return Outcome.SUSPENDED;
     }
     boolean isSuspended = false;
     if (site.type == Site.Type.ATOMIC) {
-      actor.recordAtomic(
-          thread, site, site.computeOperandAddress(thread.tracee.registers, address));
+      actor.recordAtomic(thread, site, operand);
       isSuspended = offerHit(thread, actor, stack, SiteKind.AFTER_ATOMIC, needsSite);
     }
+    actor.operandAddress = 0;
     preemptions.countPass(thread, needsSite, site, stack, getMaxRepetitionCount(site));
     displacedInstruction.startInstruction(thread, site, address);
     if (!isSuspended) {

@@ -64,11 +64,21 @@ final class LocationSelector {
   /** The locations of one critical section differ only for code that ignores its lock. */
   private static final double LOCKED_COST = 4;
 
-  /** These points differ from the next atomic instruction only if a plain access races. */
-  private static final double PLAIN_ACCESS_COST = 3;
+  /** A lock and the fields that it protects mostly lie within this many bytes. */
+  private static final int BLOCK_SIZE = 128;
+
+  private static final double RELATED_FACTOR = 12;
+  private static final int RARE_BLOCK_DIVISOR = 3;
+  private static final int MAX_BLOCK_COUNT = 50_000;
 
   /** Leaves most fillers to the background work that follows them. */
   private static final double FILLER_CLIENT_FACTOR = 0.2;
+
+  /** An attempt with up to this many times the mean weight counts as so many attempts. */
+  private static final double MAX_EXCESS = 4;
+
+  /** An attempt that aborts or blocks passes few points, so a total falls only slowly. */
+  private static final double TOTAL_DECAY = 0.93;
 
   /** The weight of the latest attempt in the mean of a kind's total weights. */
   private static final double MEAN_GAIN = 0.2;
@@ -106,6 +116,10 @@ final class LocationSelector {
   private final double[] meanWeights = new double[StepKind.values().length];
   private final Map<Long, LockState> locksByThread = new HashMap<>();
   private final Set<Point> attemptPoints = new HashSet<>();
+  private final Set<Long> attemptBlocks = new HashSet<>();
+  private final Map<Long, Integer> attemptCountsByBlock = new HashMap<>();
+  private int attemptCount;
+  private Set<Long> relatedBlocks = Set.of();
   private final double[] attemptWeights = new double[StepKind.values().length];
   private boolean hasSeenSecondThread;
   private boolean hasFillerWokenThread;
@@ -115,13 +129,13 @@ final class LocationSelector {
   private int stepHitCount;
 
   LocationSelector(SeededRandom random, LongSupplier clock, Predicate<String> isTried) {
-    this(random, clock, isTried, 0.5);
+    this(random, clock, isTried, 0.4);
   }
 
   /**
    * @param clock reads the target time in milliseconds
    * @param isTried names the locations that earlier runs have tried most
-   * @param rate the sum of the probabilities in an attempt that has at least the mean weight
+   * @param rate the probability of a preemption in an attempt that has at least the mean weight
    */
   LocationSelector(
       SeededRandom random, LongSupplier clock, Predicate<String> isTried, double rate) {
@@ -169,15 +183,17 @@ final class LocationSelector {
     if (stepKind == StepKind.FILLER && point.isInStatement) {
       return false; // No transaction conflicts with a filler.
     }
-    double cost =
-        (isInCriticalSection ? LOCKED_COST : 1)
-            * (hit.kind() == SiteKind.SHARED_ACCESS || hit.kind() == SiteKind.AFTER_ATOMIC
-                ? PLAIN_ACCESS_COST
-                : 1);
+    double cost = (isInCriticalSection ? LOCKED_COST : 1) * getCost(hit);
+    if (hit.address() != 0) {
+      attemptBlocks.add(hit.address() / BLOCK_SIZE);
+    }
     // The sum over the hits of a loop or of a periodic timer converges, so later code is reached.
     double share = 1 / (cost * hit.hitCount() * hit.hitCount());
     double charge = 1 + cost * (point.initialCount + point.preemptionCount);
-    double weight = share / (charge * charge);
+    double weight =
+        share
+            / (charge * charge)
+            * (relatedBlocks.contains(hit.address() / BLOCK_SIZE) ? RELATED_FACTOR : 1);
     int kind = stepKind.ordinal();
     attemptWeights[kind] += weight;
     attemptPoints.add(point);
@@ -204,12 +220,48 @@ final class LocationSelector {
     return state.hasIncreased;
   }
 
+  /**
+   * A point after an atomic instruction, or at a plain access, differs from the next atomic
+   * instruction only if a plain access races. Few runs have plain accesses, so they prefer those.
+   */
+  private static double getCost(Hit hit) {
+    return switch (hit.kind()) {
+      case ATOMIC, SYSTEM_CALL -> 1;
+      case AFTER_ATOMIC -> 3;
+      case SHARED_ACCESS ->
+          switch (hit.contention()) {
+            case NONE -> 30;
+            case UNKNOWN, RACING -> 2;
+            case RACING_AFTER_READ -> 0.15;
+          };
+    };
+  }
+
+  /**
+   * Prefers the points that touch what the current attempt of {@code outer} has touched, and few of
+   * its other attempts. Such memory belongs to a key, and not to the whole store.
+   */
+  void relateTo(LocationSelector outer) {
+    relatedBlocks =
+        outer.attemptBlocks.stream()
+            .filter(
+                block ->
+                    RARE_BLOCK_DIVISOR * outer.attemptCountsByBlock.getOrDefault(block, 0)
+                        <= outer.attemptCount)
+            .collect(Collectors.toSet());
+  }
+
   /** A job whose length is unknown runs to its end once, so that its late points are known too. */
   private double computeProbability(Point point, double weight) {
     double meanWeight = meanWeights[stepKind.ordinal()];
     double totalWeight = point.totalWeights[stepKind.ordinal()];
     if (totalWeight > 0 || (stepKind == StepKind.STATEMENT && meanWeight > 0)) {
-      return Math.min(MAX_PROBABILITY, rate * weight / Math.max(totalWeight, meanWeight));
+      double excess = Math.max(1, Math.min(MAX_EXCESS, totalWeight / meanWeight));
+      double missRate = StrictMath.pow(1 - rate, excess);
+      double total = Math.max(totalWeight, meanWeight) / (1 - missRate);
+      // The condition that no earlier point was selected leaves a smaller total.
+      double passedWeight = attemptWeights[stepKind.ordinal()] - weight;
+      return Math.min(MAX_PROBABILITY, weight / Math.max(total - passedWeight, missRate * total));
     }
     return point.isNew ? firstProbability * weight : 0;
   }
@@ -255,7 +307,11 @@ final class LocationSelector {
   /** Ends an attempt that has suspended no thread. */
   void recordMiss() {
     attemptPoints.forEach(
-        point -> point.totalWeights[point.attemptKind] = attemptWeights[point.attemptKind]);
+        point ->
+            point.totalWeights[point.attemptKind] =
+                Math.max(
+                    attemptWeights[point.attemptKind],
+                    TOTAL_DECAY * point.totalWeights[point.attemptKind]));
     for (int kind = 0; kind < meanWeights.length; kind++) {
       if (attemptWeights[kind] > 0) {
         meanWeights[kind] +=
@@ -273,6 +329,11 @@ final class LocationSelector {
 
   private void clearAttempt() {
     attemptPoints.clear();
+    if (attemptCountsByBlock.size() < MAX_BLOCK_COUNT) {
+      attemptCount++;
+      attemptBlocks.forEach(block -> attemptCountsByBlock.merge(block, 1, Integer::sum));
+    }
+    attemptBlocks.clear();
     Arrays.fill(attemptWeights, 0);
   }
 }

@@ -28,6 +28,7 @@ final class Scenario {
   private final SeededRandom random;
   private final boolean hasBackgroundWork;
   private final boolean suspendsBackground;
+  private final boolean hasSleep;
 
   /** The segments that have yet to end, in order. */
   private final List<Segment> segments = new ArrayList<>();
@@ -41,25 +42,42 @@ final class Scenario {
       ProgramRunner runner,
       Stimuli stimuli,
       boolean hasBackgroundWork,
+      boolean isStoreEmpty,
       SeededRandom random) {
     this.programs = programs;
     this.runner = runner;
     this.stimuli = stimuli;
     this.hasBackgroundWork = hasBackgroundWork;
     this.random = random;
-    suspendsBackground = hasBackgroundWork && random.drawChance(55);
-    addPreparation();
-    List<Program> pair = programs.createPair();
+    suspendsBackground = random.drawChance(hasBackgroundWork ? 55 : 12);
+    if (!isStoreEmpty) {
+      addPreparation();
+    }
+    // Without fillers before it, a sleep costs little.
+    hasSleep = !suspendsBackground && random.drawChance(35);
+    List<Program> pair =
+        (hasSleep || hasBackgroundWork) && random.drawChance(40)
+            ? programs.createReaderAndWriter()
+            : programs.createPair(isStoreEmpty);
     first = runner.createCursor(pair.get(0));
     second = runner.createCursor(pair.get(1));
-    if (suspendsBackground) {
-      if (random.drawChance(50)) {
+    if (suspendsBackground && hasBackgroundWork && random.drawChance(18)) {
+      // Timeouts and retention limits need no preemption, but a conflict that spans them.
+      segments.add(drawPrefix(first));
+      segments.add(random.drawChance(75) ? createRest(second) : drawPrefix(second));
+      segments.add(stimuli.drawLongSleep());
+      if (random.drawChance(40)) {
+        segments.add(createProgram(programs.createWriter()));
+      }
+    } else if (suspendsBackground) {
+      if (random.drawChance(40)) {
         segments.add(drawPrefix(first));
       }
-      if (random.drawChance(50)) {
+      if (random.drawChance(40)) {
         segments.add(random.drawChance(70) ? createRest(second) : drawPrefix(second));
       }
-      segments.add(stimuli.drawStimulus(programs).asArmed());
+      segments.add(
+          (hasBackgroundWork ? stimuli.drawStimulus(programs) : stimuli.drawSleep()).asArmed());
     } else {
       if (random.drawChance(25)) {
         segments.add(drawPrefix(second));
@@ -73,10 +91,10 @@ final class Scenario {
   /** Gives the keys older versions, moves them to the disk, and caches them; each only at times. */
   private void addPreparation() {
     addSerially(createProgram(programs.createPreload()));
-    if (hasBackgroundWork && random.drawChance(15)) {
+    if (hasBackgroundWork && random.drawChance(programs.hasTasks() ? 40 : 15)) {
       addSerially(stimuli.drawBriefStimulus(programs));
     }
-    if (random.drawChance(suspendsBackground ? 35 : 10)) {
+    if (random.drawChance(suspendsBackground ? 30 : 10)) {
       addSerially(createProgram(programs.createWriter()));
     }
     if (random.drawChance(15)) {
@@ -84,8 +102,12 @@ final class Scenario {
     }
   }
 
+  /** Damage can show only after further commits, background work or a recovery. */
   private void addFinalRead() {
-    if (hasBackgroundWork && random.drawChance(15)) {
+    if (random.drawChance(suspendsBackground ? 25 : 5)) {
+      addSerially(createProgram(programs.createWriter()));
+    }
+    if (hasBackgroundWork && random.drawChance(programs.hasTasks() ? 40 : 15)) {
       addSerially(stimuli.drawBriefStimulus(programs));
     }
     segments.addAll(stimuli.drawRestart());
@@ -139,18 +161,20 @@ final class Scenario {
     if (random.drawChance(suspendsBackground ? 45 : 8)) {
       inner.add(createProgram(programs.createObserver()));
     }
-    if (random.drawChance(suspendsBackground ? 75 : 90)) {
-      inner.add(random.drawChance(65) ? createRest(second) : drawPrefix(second));
+    Segment stimulus =
+        hasBackgroundWork && random.drawChance(suspendsBackground ? 40 : 90)
+            ? stimuli.drawBriefStimulus(programs)
+            : hasSleep ? Stimuli.createBriefSleep() : null;
+    // An open transaction keeps most background work from discarding anything.
+    Segment partner =
+        random.drawChance(stimulus == null ? 60 : 90) ? createRest(second) : drawPrefix(second);
+    if (random.drawChance(suspendsBackground ? 75 : 92)) {
+      inner.add(partner);
     }
     if (suspendsBackground && random.drawChance(60)) {
       inner.add(random.drawChance(65) ? createRest(first) : drawPrefix(first));
     }
-    // Without fillers before it, a sleep costs little.
-    Segment stimulus =
-        hasBackgroundWork && random.drawChance(suspendsBackground ? 40 : 90)
-            ? stimuli.drawBriefStimulus(programs)
-            : !suspendsBackground && random.drawChance(30) ? Stimuli.createBriefSleep() : null;
-    if (random.drawChance(stimulus == null ? 10 : 50)) {
+    if (random.drawChance(stimulus != null || suspendsBackground ? 60 : 10)) {
       inner.add(createProgram(programs.createWriter()));
     }
     if (stimulus != null) {
@@ -162,8 +186,13 @@ final class Scenario {
     if (random.drawChance(20)) {
       random.shuffleElements(inner);
     }
-    if (preemptionCount < MAX_PREEMPTION_COUNT && random.drawChance(40)) {
-      int index = random.drawIndex(inner.size());
+    // A nested preemption before a stimulus would mostly resume the thread before it too.
+    if (random.drawChance(stimulus == null ? 70 : 25)) {
+      Segment preferred = stimulus == null ? partner : stimulus;
+      int index =
+          inner.contains(preferred) && random.drawChance(50)
+              ? inner.indexOf(preferred)
+              : random.drawIndex(inner.size());
       inner.set(index, inner.get(index).asArmed());
     }
     inner.addAll(stimuli.drawRestart());

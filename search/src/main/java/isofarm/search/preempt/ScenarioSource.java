@@ -24,6 +24,7 @@ import isofarm.search.swarm.SettingsSampler;
 import isofarm.search.workload.Program;
 import isofarm.search.workload.ScenarioPrograms;
 import isofarm.search.workload.Workload;
+import isofarm.shim.Feature;
 import java.util.List;
 import java.util.Set;
 import java.util.function.LongSupplier;
@@ -34,8 +35,11 @@ public final class ScenarioSource implements StatementSource {
   /** A scenario has at most this many open programs. */
   private static final int SESSION_COUNT = 6;
 
-  /** By run, the scenarios with background work. Each takes as long as five others. */
-  private static final List<Integer> STIMULUS_PERCENTS = List.of(10, 25, 50);
+  /** The scenarios with fillers or tasks. Each takes as long as five others. */
+  private static final int STIMULUS_PERCENT = 25;
+
+  /** By run, the scenarios that start by clearing the store, if the target can do that. */
+  private static final List<Integer> CLEARING_PERCENTS = List.of(0, 0, 30);
 
   /** Most scenarios lack what only lengthens a case, or changes when the target's buffers fill. */
   private static final int PLAIN_PERCENT = 75;
@@ -52,11 +56,14 @@ public final class ScenarioSource implements StatementSource {
           Parameter.WEAKER_LEVELS,
           Parameter.TASK_SERIES);
 
-  /** About four of five attempts suspend a thread. The others measure the weights. */
-  private static final double ATTEMPT_RATE = 1.6;
+  /** The attempts that suspend no thread measure the weights. */
+  private static final double ATTEMPT_RATE = 0.8;
 
   /** The armed fillers, while only timers have started the target's background work. */
   private static final int SAMPLED_FILLER_PERCENT = 25;
+
+  /** A second preemption mostly needs a commit, so only this share of the others is armed. */
+  private static final int NESTED_STATEMENT_PERCENT = 20;
 
   /** Ends a run whose transactions fail before their first operation. */
   private static final int STEPS_PER_OPERATION_LIMIT = 20;
@@ -69,7 +76,7 @@ public final class ScenarioSource implements StatementSource {
   private final SleepBudget sleeps;
   private final Stimuli stimuli;
   private final Set<SiteKind> kinds;
-  private final int stimulusPercent;
+  private final int clearingPercent;
   private final int operationLimit;
 
   /** A location is new as the second one of a pair, however often it has been the first. */
@@ -107,9 +114,11 @@ public final class ScenarioSource implements StatementSource {
     operationLimit = limits.operationCount();
     runner = new ProgramRunner(Math.min(SESSION_COUNT, limits.sessionCount()), random);
     sleeps = new SleepBudget(random);
-    stimuli = new Stimuli(runner, sleeps, target, random);
+    clearingPercent =
+        workload.hasFeature(Feature.RESET) ? random.drawElement(CLEARING_PERCENTS) : 0;
+    // A history must not use a key on both sides of a clearing, as fillers would.
+    stimuli = new Stimuli(runner, sleeps, target, clearingPercent == 0, random);
     kinds = LocationSelector.drawSiteKinds(random);
-    stimulusPercent = random.drawElement(STIMULUS_PERCENTS);
     firstSelector =
         new LocationSelector(
             random,
@@ -170,13 +179,14 @@ public final class ScenarioSource implements StatementSource {
       settings = settings.withFirstLevels(INCIDENTAL_PARAMETERS);
     }
     listener.acceptRound(settings, stepCount);
-    scenario =
-        new Scenario(
-            new ScenarioPrograms(workload, settings),
-            runner,
-            stimuli,
-            random.drawChance(stimulusPercent),
-            random);
+    ScenarioPrograms programs = new ScenarioPrograms(workload, settings);
+    boolean clears = scenario != null && random.drawChance(clearingPercent);
+    boolean isStoreEmpty = scenario == null || clears;
+    boolean hasBackgroundWork = !isStoreEmpty && random.drawChance(STIMULUS_PERCENT);
+    scenario = new Scenario(programs, runner, stimuli, hasBackgroundWork, isStoreEmpty, random);
+    if (clears) {
+      return new Release(0, new Action.Clear());
+    }
     return scenario.chooseRelease();
   }
 
@@ -185,6 +195,7 @@ public final class ScenarioSource implements StatementSource {
     if (scenario == null
         || scenario.isFinished()
         || !release.equals(latestRelease)
+        || release.action() instanceof Action.Clear
         || !scenario.getSegment().isArmed()) {
       return;
     }
@@ -195,8 +206,16 @@ public final class ScenarioSource implements StatementSource {
                 || random.drawChance(SAMPLED_FILLER_PERCENT)))) {
       return;
     }
+    boolean isNestedStatement = kind == StepKind.STATEMENT && scenario.getPreemptionCount() > 0;
+    if (isNestedStatement
+        && release.request().verb() != Verb.COMMIT
+        && release.request().verb() != Verb.MAINTAIN
+        && !random.drawChance(NESTED_STATEMENT_PERCENT)) {
+      return;
+    }
     LocationSelector selector = getSelector(scenario);
-    if (!scenario.getSegment().equals(attemptSegment) && attemptSelector != null) {
+    if ((isNestedStatement || !scenario.getSegment().equals(attemptSegment))
+        && attemptSelector != null) {
       attemptSelector.recordMiss();
     }
     attemptSegment = scenario.getSegment();
@@ -229,6 +248,7 @@ public final class ScenarioSource implements StatementSource {
       return null;
     }
     attemptSelector = null;
+    nestedSelector.relateTo(selector);
     var unused = selector.recordPreemption(hit);
     return new Action.Preempt(
         current.addSuspension(), hit.location(), hit.hitCount(), !hit.isClientThread(), List.of());

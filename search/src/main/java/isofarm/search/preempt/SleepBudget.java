@@ -50,9 +50,15 @@ final class SleepBudget {
     if (remainingHitCount <= 0) {
       return 0;
     }
-    return random.drawChance(LONG_PERCENT)
+    return remainingHitCount > MAX_HIT_COUNT && random.drawChance(LONG_PERCENT)
         ? longMillis
         : random.drawLogUniform(MIN_MILLIS, MAX_SHORT_MILLIS);
+  }
+
+  /** Returns the length of a sleep without preemptions, which costs a tenth of an armed one. */
+  int drawLongMillis() {
+    return random.drawLogUniform(
+        MAX_SHORT_MILLIS, Math.min(MAX_MILLIS, GROWTH_FACTOR * longMillis));
   }
 
   /** Records the hits of an armed step. {@code isPreempted} if one of them has ended it. */

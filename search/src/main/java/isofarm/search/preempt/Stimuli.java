@@ -21,8 +21,9 @@ final class Stimuli {
 
   private static final int NODE = 1;
 
-  /** A run's most fillers in a row. One of these suits the size of the target's buffers. */
-  private static final List<Integer> FILLER_LIMITS = List.of(3, 3, 3, 6, 6, 6, 12, 12, 40);
+  /** The fillers in a row. Larger buffers of a target fill over several scenarios. */
+  private static final List<Integer> FILLER_COUNTS =
+      List.of(1, 2, 2, 2, 3, 3, 3, 4, 4, 5, 6, 8, 12, 24);
 
   /** A restart takes as long as several scenarios, or as hundreds. */
   private static final List<Integer> RESTART_PERCENTS = List.of(0, 2, 20);
@@ -32,12 +33,17 @@ final class Stimuli {
   private final SleepBudget sleeps;
   private final TargetSpec target;
   private final List<FaultType> killTypes;
-  private final int fillerLimit;
+  private final boolean usesFillers;
   private final int restartPercent;
   private final int fillerKeyCount;
   private int fillerCount;
 
-  Stimuli(ProgramRunner runner, SleepBudget sleeps, TargetSpec target, SeededRandom random) {
+  Stimuli(
+      ProgramRunner runner,
+      SleepBudget sleeps,
+      TargetSpec target,
+      boolean usesFillers,
+      SeededRandom random) {
     this.runner = runner;
     this.sleeps = sleeps;
     this.target = target;
@@ -46,7 +52,7 @@ final class Stimuli {
         target.faults().stream()
             .filter(type -> type == FaultType.KILL || type == FaultType.POWER_LOSS)
             .toList();
-    fillerLimit = random.drawElement(FILLER_LIMITS);
+    this.usesFillers = usesFillers;
     // Few keys keep compactions cheap, and many fill the levels.
     fillerKeyCount = random.drawChance(70) ? 4 : Integer.MAX_VALUE;
     restartPercent = killTypes.isEmpty() ? 0 : random.drawElement(RESTART_PERCENTS);
@@ -70,17 +76,23 @@ final class Stimuli {
     if (programs.hasTasks() && random.drawChance(60)) {
       return createTasks(programs);
     }
-    int sleepMillis = sleeps.drawSleepMillis();
-    Segment fillers =
-        createFillers(programs, sleepMillis > 0 && random.drawChance(25) ? 0 : drawFillerCount());
-    return sleepMillis == 0
-        ? fillers
-        : fillers.appendSegment(
-            Segment.ofActions(Kind.STIMULUS, List.of(new Action.Sleep(sleepMillis))));
+    return createFillers(programs, random.drawChance(10) ? 0 : drawFillerCount())
+        .appendSegment(drawSleep());
+  }
+
+  /** Returns an empty segment if the run cannot afford a sleep. */
+  Segment drawSleep() {
+    int millis = sleeps.drawSleepMillis();
+    return Segment.ofActions(
+        Kind.STIMULUS, millis == 0 ? List.of() : List.of(new Action.Sleep(millis)));
+  }
+
+  Segment drawLongSleep() {
+    return Segment.ofActions(Kind.STIMULUS, List.of(new Action.Sleep(sleeps.drawLongMillis())));
   }
 
   private int drawFillerCount() {
-    return random.drawLogUniform(1 + fillerLimit / 6, fillerLimit);
+    return usesFillers ? random.drawElement(FILLER_COUNTS) : 0;
   }
 
   private Segment createTasks(ScenarioPrograms programs) {

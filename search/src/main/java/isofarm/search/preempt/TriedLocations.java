@@ -25,8 +25,13 @@ public final class TriedLocations {
   private static final int FILTER_WORD_COUNT = 256;
 
   private static final int MAX_LOCATION_COUNT = 100_000;
+  private static final int RANKING_GROWTH_DIVISOR = 32;
 
   private final Map<Integer, Integer> countsByHash = new HashMap<>();
+
+  private int[] mostTriedHashes = {};
+  private long feedbackCount;
+  private long rankedFeedbackCount;
 
   private static int hashLocation(String location) {
     return (location.hashCode() * 0x9e3779b9) >>> COUNT_BITS;
@@ -46,6 +51,7 @@ public final class TriedLocations {
   }
 
   public void addCounts(List<Integer> entries) {
+    feedbackCount++;
     for (int entry : entries) {
       if (countsByHash.size() < MAX_LOCATION_COUNT
           || countsByHash.containsKey(entry >>> COUNT_BITS)) {
@@ -57,17 +63,30 @@ public final class TriedLocations {
   /** Returns the filter for the run of {@code seed}; empty before the first feedback. */
   public List<Integer> createFilter(long seed) {
     int[] words = new int[FILTER_WORD_COUNT];
-    countsByHash.entrySet().stream()
-        .sorted(
-            Map.Entry.<Integer, Integer>comparingByValue()
-                .reversed()
-                .thenComparing(Map.Entry.comparingByKey()))
-        .limit(Math.min(MAX_ENTRY_COUNT, countsByHash.size() / 2))
-        .mapToInt(each -> chooseBit(each.getKey(), seed))
-        .forEach(bit -> words[bit / Integer.SIZE] |= 1 << (bit % Integer.SIZE));
+    for (int hash : getMostTriedHashes()) {
+      int bit = chooseBit(hash, seed);
+      words[bit / Integer.SIZE] |= 1 << (bit % Integer.SIZE);
+    }
     return Arrays.stream(words).allMatch(word -> word == 0)
         ? List.of()
         : Arrays.stream(words).boxed().toList();
+  }
+
+  /** Every lease needs a filter, so the ranking waits until the feedback has grown noticeably. */
+  private int[] getMostTriedHashes() {
+    if (feedbackCount > rankedFeedbackCount + rankedFeedbackCount / RANKING_GROWTH_DIVISOR) {
+      rankedFeedbackCount = feedbackCount;
+      mostTriedHashes =
+          countsByHash.entrySet().stream()
+              .sorted(
+                  Map.Entry.<Integer, Integer>comparingByValue()
+                      .reversed()
+                      .thenComparing(Map.Entry.comparingByKey()))
+              .limit(Math.min(MAX_ENTRY_COUNT, countsByHash.size() / 2))
+              .mapToInt(Map.Entry::getKey)
+              .toArray();
+    }
+    return mostTriedHashes;
   }
 
   static boolean containsLocation(List<Integer> filter, String location, long seed) {

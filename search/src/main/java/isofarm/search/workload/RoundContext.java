@@ -143,7 +143,12 @@ public final class RoundContext {
             && valueSize > 0
             && key.writtenByteCount + valueSize <= PADDED_BYTE_LIMIT
             && random.drawChance(70);
-    String value = workload.createValue(isPadded ? valueSize : 0);
+    return createValueWrite(key, isPadded ? valueSize : 0);
+  }
+
+  /** The same with a value that is padded to {@code size} bytes. */
+  Request createValueWrite(Key key, int size) {
+    String value = workload.createValue(size);
     if (key.isList) {
       return createAppend(key, value);
     }

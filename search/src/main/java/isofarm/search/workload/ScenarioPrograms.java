@@ -22,6 +22,15 @@ public final class ScenarioPrograms {
   }
 
   private static final int[] SHAPE_WEIGHTS = {30, 22, 30, 8, 10};
+
+  /** The first inserts create a structure, and the first reads find none to lock. */
+  private static final int[] EMPTY_STORE_WEIGHTS = {15, 50, 5, 25, 5};
+
+  private static final int MAX_BURST_COUNT = 8;
+
+  /** Six such versions fill a page of 8 KB. */
+  private static final int BURST_VALUE_SIZE = 1_500;
+
   private static final int KEY_COUNT = 2;
   private static final int TRANSACTION_COUNT = 4;
   private static final int MAX_RANDOM_ACCESS_COUNT = 3;
@@ -58,10 +67,11 @@ public final class ScenarioPrograms {
   }
 
   /** Returns two conflicting transactions, in random order. */
-  public List<Program> createPair() {
+  public List<Program> createPair(boolean isStoreEmpty) {
     TransactionBuilder one = new TransactionBuilder(round);
     TransactionBuilder other = new TransactionBuilder(round);
-    switch (Shape.values()[random.drawWeightedIndex(SHAPE_WEIGHTS)]) {
+    switch (Shape.values()[
+        random.drawWeightedIndex(isStoreEmpty ? EMPTY_STORE_WEIGHTS : SHAPE_WEIGHTS)]) {
       case SAME_KEY -> {
         addUpdate(one);
         addUpdate(other);
@@ -87,6 +97,15 @@ public final class ScenarioPrograms {
     random.shuffleElements(pair);
     round.assignModes(pair);
     return pair;
+  }
+
+  /**
+   * Returns a reader and a writer. A reader commits whatever it has seen, which is then checked.
+   */
+  public List<Program> createReaderAndWriter() {
+    TransactionBuilder writer = new TransactionBuilder(round);
+    round.keys.forEach(writer::addWrite);
+    return List.of(createObserver(), writer.buildAuxiliaryProgram());
   }
 
   private static void addReadAndWrite(TransactionBuilder transaction, Key read, Key written) {
@@ -129,18 +148,39 @@ public final class ScenarioPrograms {
     return transaction.buildAuxiliaryProgram();
   }
 
-  /** Returns a transaction that updates or deletes keys, or inserts enough to split a page. */
+  /**
+   * Returns a transaction that updates or deletes keys, or inserts enough to split a page, or
+   * several that leave old versions to prune.
+   */
   public Program createWriter() {
+    if (random.drawChance(20)) {
+      return createBurst();
+    }
     TransactionBuilder transaction = new TransactionBuilder(round);
     if (random.drawChance(15)) {
       for (int count = random.drawLogUniform(1, MAX_INSERT_COUNT); count > 0; count--) {
         transaction.addRequest(round.createValueWrite(round.group.createFillerKey(), false));
       }
     } else {
-      (random.drawChance(50) ? round.keys : List.of(round.drawKey()))
+      (random.drawChance(75) ? round.keys : List.of(round.drawKey()))
           .forEach(transaction::addWrite);
     }
     return transaction.buildAuxiliaryProgram();
+  }
+
+  private Program createBurst() {
+    Key key = round.drawKey();
+    int valueSize = key.isList || random.drawChance(50) ? 0 : BURST_VALUE_SIZE;
+    List<Statement> statements = new ArrayList<>();
+    for (int count = random.drawInteger(2, MAX_BURST_COUNT); count > 0; count--) {
+      TransactionBuilder transaction = new TransactionBuilder(round);
+      if (!key.isList) {
+        transaction.addRequest(new Request(Verb.GET, key.name, ""));
+      }
+      transaction.addRequest(round.createValueWrite(key, valueSize));
+      statements.addAll(transaction.buildAuxiliaryProgram().statements());
+    }
+    return new Program(statements, false);
   }
 
   /** Reads by key and by range, because a cache or an index can be wrong for only one of them. */

@@ -148,7 +148,7 @@ public final class Workload {
     return target;
   }
 
-  boolean hasFeature(Feature feature) {
+  public boolean hasFeature(Feature feature) {
     return target.features().contains(feature);
   }
 

@@ -66,6 +66,9 @@ final class ScenarioSlices {
       }
     }
     startIndex = findOpenIndexes(transactions).previousClearBit(startIndex);
+    if (startIndex > 0 && steps.get(startIndex - 1).action() instanceof Action.Clear) {
+      startIndex--;
+    }
     if (startIndex >= 0 && steps.size() - startIndex <= MAX_STEP_COUNT) {
       indexes.set(startIndex, steps.size());
     }
