@@ -13,4 +13,9 @@ public record TaskReport(
   public TaskReport(String workerId, long taskId, TaskResult result) {
     this(workerId, taskId, result, null);
   }
+
+  /** Returns whether the leader verifies and stores a schedule before it records this report. */
+  public boolean hasSchedule() {
+    return result instanceof TaskResult.Reduced || result instanceof TaskResult.Shrunk;
+  }
 }

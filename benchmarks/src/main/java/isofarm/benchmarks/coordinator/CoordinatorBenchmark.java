@@ -228,7 +228,7 @@ public final class CoordinatorBenchmark implements Callable<Integer> {
   private void measureFailovers(CoordinatorProcesses cluster, WorkerFleet fleet)
       throws IOException, InterruptedException, ExecutionException {
     for (int repeat = 0; repeat < repeatCount; repeat++) {
-      for (String signal : List.of("KILL", "STOP")) {
+      for (String signal : List.of("STOP", "KILL")) {
         Thread.sleep(warmUp.toMillis());
         String leaderId = cluster.findLeader().id();
         cluster.sendSignal(leaderId, signal);

@@ -18,23 +18,21 @@ import org.eclipse.jetty.server.SecureRequestCustomizer;
 import org.eclipse.jetty.server.Server;
 import org.eclipse.jetty.server.ServerConnector;
 import org.eclipse.jetty.util.ssl.SslContextFactory;
-import org.eclipse.jetty.util.thread.QueuedThreadPool;
 import org.jspecify.annotations.Nullable;
 
 /** The HTTP server of one replica. */
 public final class ApiServer implements AutoCloseable {
-  /** More than the sum of the admission limits, so that heartbeats always find a thread. */
-  private static final int MAX_THREAD_COUNT = 256;
-
   private static final int ACCEPT_QUEUE_SIZE = 4096;
 
   /** Longer than a long poll. */
   private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(90);
 
   private final Javalin javalin;
+  private final RequestExecutors executors;
   private final AtomicBoolean isStopping;
 
-  private ApiServer(Javalin javalin, AtomicBoolean isStopping) {
+  private ApiServer(Javalin javalin, RequestExecutors executors, AtomicBoolean isStopping) {
+    this.executors = executors;
     this.javalin = javalin;
     this.isStopping = isStopping;
   }
@@ -50,6 +48,7 @@ public final class ApiServer implements AutoCloseable {
       InetSocketAddress address,
       @Nullable SSLContext tls) {
     AtomicBoolean isStopping = new AtomicBoolean();
+    RequestExecutors executors = new RequestExecutors();
     Javalin javalin =
         Javalin.create(
             config -> {
@@ -59,10 +58,10 @@ public final class ApiServer implements AutoCloseable {
               config.http.compressionStrategy = CompressionStrategy.NONE;
               config.jetty.addConnector(
                   (server, http) -> createConnector(server, http, address, tls));
-              addRoutes(config, services, authenticator, isStopping::get);
+              addRoutes(config, services, authenticator, executors, isStopping::get);
             });
     try {
-      return new ApiServer(javalin.start(), isStopping);
+      return new ApiServer(javalin.start(), executors, isStopping);
     } catch (JavalinException e) {
       javalin.stop();
       Throwable cause = Objects.requireNonNullElse(e.getCause(), e);
@@ -74,23 +73,23 @@ public final class ApiServer implements AutoCloseable {
   public void close() {
     isStopping.set(true);
     javalin.stop();
+    executors.close();
   }
 
   private static void addRoutes(
       JavalinConfig config,
       Services services,
       Authenticator authenticator,
+      RequestExecutors executors,
       BooleanSupplier isStopping) {
-    QueuedThreadPool threads = new QueuedThreadPool(MAX_THREAD_COUNT);
-    threads.setName("http");
-    config.jetty.threadPool = threads;
-    config.jetty.modifyServer(server -> server.setHandler(new SmallBodyHandler()));
+    config.jetty.threadPool = executors.blocking;
+    config.jetty.modifyServer(server -> server.setHandler(new SmallBodyHandler(executors)));
     config.jetty.modifyServer(server -> server.setErrorHandler(new JsonErrorHandler()));
     config.jetty.modifyServletContextHandler(
         handler -> handler.setErrorHandler(new JsonErrorHandler()));
     RequestMetrics requests = new RequestMetrics();
     config.requestLogger.http(requests::recordReply);
-    Router router = new Router(config.routes, services, authenticator, threads, isStopping);
+    Router router = new Router(config.routes, services, authenticator, executors, isStopping);
     new WorkerRoutes(services, router).addRoutes();
     new ReadRoutes(services, router).addRoutes(new Metrics(services, requests));
     new BundleRoutes(services, router).addRoutes();

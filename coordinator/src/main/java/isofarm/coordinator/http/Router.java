@@ -27,6 +27,7 @@ import java.io.UncheckedIOException;
 import java.time.Instant;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
@@ -49,7 +50,7 @@ final class Router {
   private final ClockConsensus clocks;
   private final DecodeBudget decodeBudget;
   private final Authenticator authenticator;
-  private final Executor executor;
+  private final RequestExecutors executors;
   private final BooleanSupplier isStopping;
 
   /** Returns a value to send as JSON, a future of such a value, or {@link Written#ALREADY}. */
@@ -66,7 +67,7 @@ final class Router {
       RoutesConfig routes,
       Services services,
       Authenticator authenticator,
-      Executor executor,
+      RequestExecutors executors,
       BooleanSupplier isStopping) {
     this.isStopping = isStopping;
     this.routes = routes;
@@ -74,7 +75,7 @@ final class Router {
     this.clocks = services.clocks();
     this.decodeBudget = services.decodeBudget();
     this.authenticator = authenticator;
-    this.executor = executor;
+    this.executors = executors;
     routes.exception(Exception.class, (failure, context) -> writeFailure(context, failure));
     routes.exception(
         io.javalin.http.HttpResponseException.class,
@@ -92,8 +93,7 @@ final class Router {
         path,
         roles,
         context -> {
-          long term = state.requireOpen().term();
-          requireLeader(context);
+          long term = requireLeader(context);
           try {
             return action.handleRequest(context);
           } catch (ApiException e) {
@@ -110,12 +110,13 @@ final class Router {
    * Throws unless this replica leads, and exchanges {@link LogMark}s with the client. A mark can
    * keep campaigns from passing, so only those of the worker and the admin token count.
    */
-  void requireLeader(Context context) {
-    state.requireLeader();
+  long requireLeader(Context context) {
+    long term = state.requireLeader();
     if (Authenticator.getRole(context).includesRole(Role.WORKER)) {
       state.getRollbacks().checkMark(LogMark.parseHeader(context.header(LogMark.HEADER)));
       context.attribute(MARK_ATTRIBUTE, true);
     }
+    return term;
   }
 
   /** Adds a route that every replica answers. */
@@ -140,6 +141,9 @@ final class Router {
           RequestMetrics.labelRequest(context, route);
           Object reply = decodeBudget.runRequest(() -> action.handleRequest(context));
           if (reply instanceof CompletableFuture<?> future) {
+            Executor executor =
+                executors.selectExecutor(
+                    ServletContextRequest.getServletContextRequest(context.req()));
             context.future(
                 () ->
                     future.handleAsync(
@@ -153,6 +157,20 @@ final class Router {
       // Without a handler, Javalin answers HEAD with 200.
       routes.head(path, handler);
     }
+  }
+
+  /** Runs the blocking part of a frequent request on a thread that may block. */
+  <T> CompletableFuture<T> runBlocking(Callable<CompletableFuture<T>> action) {
+    return CompletableFuture.completedFuture(action)
+        .thenComposeAsync(
+            unused -> {
+              try {
+                return decodeBudget.runRequest(action);
+              } catch (Exception e) {
+                return CompletableFuture.failedFuture(e);
+              }
+            },
+            executors.blocking);
   }
 
   /** Passes the caller's time, if the request has one, to the {@link ClockConsensus}. */

@@ -2,6 +2,7 @@ package isofarm.coordinator.http;
 
 import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
 import org.eclipse.jetty.http.HttpStatus;
 import org.eclipse.jetty.io.Content;
 import org.eclipse.jetty.io.EofException;
@@ -20,21 +21,46 @@ import org.jspecify.annotations.Nullable;
 final class SmallBodyHandler extends Handler.Wrapper {
   static final int MAX_BYTE_COUNT = 32 << 10;
 
+  private final RequestExecutors executors;
+
+  SmallBodyHandler(RequestExecutors executors) {
+    this.executors = executors;
+  }
+
+  static boolean hasSmallBody(Request request) {
+    return request.getLength() > 0 && request.getLength() <= MAX_BYTE_COUNT;
+  }
+
+  /** Lets the selector's thread read a request, since its handler runs on another. */
+  @Override
+  public InvocationType getInvocationType() {
+    return InvocationType.NON_BLOCKING;
+  }
+
   @Override
   public boolean handle(Request request, Response response, Callback callback) {
-    if (request.getLength() <= 0 || request.getLength() > MAX_BYTE_COUNT) {
-      forwardRequest(request, response, callback);
+    if (!hasSmallBody(request)) {
+      dispatchRequest(request, response, callback);
     } else {
       Content.Source.asByteBuffer(
           request,
-          Promise.from(
-              body -> forwardRequest(new BufferedRequest(request, body), response, callback),
+          Promise.Invocable.from(
+              InvocationType.NON_BLOCKING,
+              body -> dispatchRequest(new BufferedRequest(request, body), response, callback),
               failure -> {
                 request.getConnectionMetaData().getConnection().getEndPoint().close(failure);
                 callback.failed(new EofException(failure));
               }));
     }
     return true;
+  }
+
+  private void dispatchRequest(Request request, Response response, Callback callback) {
+    try {
+      executors.selectExecutor(request).execute(() -> forwardRequest(request, response, callback));
+    } catch (RejectedExecutionException e) {
+      callback.failed(e);
+    }
   }
 
   private void forwardRequest(Request request, Response response, Callback callback) {
@@ -65,7 +91,10 @@ final class SmallBodyHandler extends Handler.Wrapper {
     }
   }
 
-  /** Completes a small last write at once, and sends a copy of its content. */
+  /**
+   * Completes a small last write, and each write of a frequent request, at once, and sends a copy
+   * of its content.
+   */
   private static final class BufferedResponse extends Response.Wrapper {
     private volatile CompletableFuture<?> lastWrite = CompletableFuture.completedFuture(null);
 
@@ -75,13 +104,15 @@ final class SmallBodyHandler extends Handler.Wrapper {
 
     @Override
     public void write(boolean isLast, @Nullable ByteBuffer content, Callback callback) {
-      if (!isLast || isCommitted() || BufferUtil.length(content) > MAX_BYTE_COUNT) {
+      if (!RequestExecutors.isFrequent(getRequest())
+          && (!isLast || isCommitted() || BufferUtil.length(content) > MAX_BYTE_COUNT)) {
         super.write(isLast, content, callback);
         return;
       }
-      Callback.Completable completion = new Callback.Completable();
-      lastWrite = completion;
-      super.write(true, content == null ? null : BufferUtil.copy(content), completion);
+      ByteBuffer copy = content == null ? null : BufferUtil.copy(content);
+      lastWrite =
+          lastWrite.thenCompose(
+              unused -> Callback.Completable.with(done -> super.write(isLast, copy, done)));
       callback.succeeded();
     }
   }

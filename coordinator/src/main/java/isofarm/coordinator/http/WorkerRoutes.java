@@ -71,7 +71,13 @@ final class WorkerRoutes {
     addMessageRoute(
         "/v1/exchanges",
         MAX_UNLIMITED_EXCHANGE_BYTES,
-        context -> dispatcher.exchangeTasks(readLargeJson(context, Exchange.class)));
+        context -> {
+          Exchange exchange = readLargeJson(context, Exchange.class);
+          return RequestBodies.getLength(context) <= SmallBodyHandler.MAX_BYTE_COUNT
+                  && exchange.reports().stream().anyMatch(TaskReport::hasSchedule)
+              ? router.runBlocking(() -> dispatcher.exchangeTasks(exchange))
+              : dispatcher.exchangeTasks(exchange);
+        });
     addMessageRoute(
         "/v1/leases", context -> dispatcher.leaseTask(readLargeJson(context, LeaseRequest.class)));
     addMessageRoute(

@@ -191,8 +191,11 @@ public final class ReplicatedState {
     return status;
   }
 
-  /** Throws unless this replica leads and has applied every command of earlier terms. */
-  public void requireLeader() {
+  /**
+   * Throws unless this replica leads and has applied every command of earlier terms, and returns
+   * its term.
+   */
+  public long requireLeader() {
     ReplicaStatus status = requireOpen();
     Confirmation last = confirmation;
     if (!status.isOpenLeader()
@@ -201,6 +204,7 @@ public final class ReplicatedState {
       throw new ApiException(
           ErrorCode.NOT_LEADER, "replica " + status.id() + " is not the leader of a majority");
     }
+    return status.term();
   }
 
   /** Throws unless this replica has led without interruption since {@code term}. */

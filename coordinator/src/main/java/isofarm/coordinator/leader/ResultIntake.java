@@ -19,7 +19,6 @@ import isofarm.history.finding.RunOrigin;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 
@@ -69,14 +68,10 @@ public final class ResultIntake {
     if (reports.isEmpty()) {
       return CompletableFuture.completedFuture(List.of());
     }
-    List<Optional<Command.GrantLease>> grants =
-        state.readLocal(
-            view -> reports.stream().map(each -> view.findGrant(each.taskId())).toList());
     List<String> blobs = new ArrayList<>();
     List<Command.RecordResult> commands = new ArrayList<>();
-    for (int index = 0; index < reports.size(); index++) {
-      TaskReport report = reports.get(index);
-      Command.GrantLease grant = grants.get(index).orElse(null);
+    for (TaskReport report : reports) {
+      Command.GrantLease grant = state.getMachine().findGrant(report.taskId()).orElse(null);
       if (grant == null || !grant.slot().worker().id().equals(report.workerId())) {
         // Only the state machine's answer matters.
         commands.add(new Command.RecordResult(report.workerId(), report.taskId(), RELEASED));

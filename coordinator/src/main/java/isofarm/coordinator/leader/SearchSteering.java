@@ -93,11 +93,15 @@ public final class SearchSteering {
   }
 
   /** Returns the coverage counts by campaign id, and forgets the campaigns that have ended. */
-  synchronized Map<String, Integer> countPatterns() {
+  Map<String, Integer> countPatterns() {
+    return countPatterns(state.readLocal(StateView::listActiveCampaignIds));
+  }
+
+  private synchronized Map<String, Integer> countPatterns(Set<String> activeIds) {
     Map<String, Integer> counts = new TreeMap<>();
     campaigns.forEach(
         (id, steering) -> counts.put(id, steering.guide.summarizeCoverage().patternCount()));
-    campaigns.keySet().retainAll(state.readLocal(StateView::listActiveCampaignIds));
+    campaigns.keySet().retainAll(activeIds);
     return counts;
   }
 

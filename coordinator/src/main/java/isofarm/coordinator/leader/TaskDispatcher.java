@@ -171,7 +171,8 @@ public final class TaskDispatcher {
   }
 
   /**
-   * The results are committed first, because they can create the slots' next jobs.
+   * A result is committed before the decision, because it can create the slot's next job or free a
+   * budget. That of a seed does neither, and only precedes the grants in the log.
    *
    * @param continuation runs on the scheduler thread
    */
@@ -182,23 +183,20 @@ public final class TaskDispatcher {
       throws IOException {
     CompletableFuture<List<ResultStatus>> recorded = recordResults(reports);
     Object arrivalKey = new Object();
-    arrivals.put(arrivalKey, slots);
-    return recorded
-        .whenComplete(
-            (statuses, failure) -> {
-              if (failure != null) {
-                arrivals.remove(arrivalKey);
-              }
-            })
-        .thenComposeAsync(
-            statuses -> {
-              arrivals.remove(arrivalKey);
-              slots.forEach(slot -> idleSlots.endWait(slot, false));
-              return granter
-                  .requestGrants(slots)
-                  .thenCompose(grants -> continuation.apply(new ExchangeReply(statuses, grants)));
-            },
-            state.getScheduler());
+    CompletableFuture<?> precondition = CompletableFuture.completedFuture(arrivalKey);
+    if (!reports.stream().allMatch(report -> report.result() instanceof TaskResult.Fuzzed)) {
+      arrivals.put(arrivalKey, slots);
+      precondition = recorded.whenComplete((statuses, failure) -> arrivals.remove(arrivalKey));
+    }
+    return precondition.thenComposeAsync(
+        unused -> {
+          slots.forEach(slot -> idleSlots.endWait(slot, false));
+          return granter
+              .requestGrants(slots)
+              .thenCombine(recorded, (grants, statuses) -> new ExchangeReply(statuses, grants))
+              .thenCompose(continuation);
+        },
+        state.getScheduler());
   }
 
   private CompletableFuture<List<ResultStatus>> recordResults(List<TaskReport> reports)

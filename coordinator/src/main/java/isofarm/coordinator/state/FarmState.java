@@ -48,7 +48,7 @@ final class FarmState {
   final NavigableMap<Long, Lease> leases = new TreeMap<>();
 
   /** The cache of {@link #getLeaseIndex}. */
-  @JsonIgnore private @Nullable LeaseIndex leaseIndex;
+  @JsonIgnore volatile @Nullable LeaseIndex leaseIndex;
 
   final NavigableMap<String, FindingRecord> findings = new TreeMap<>();
 
@@ -208,7 +208,7 @@ final class FarmState {
   }
 
   Lease getLease(long taskId) {
-    return requireNonNull(leases.get(taskId));
+    return getLeaseIndex().findLease(taskId).orElseThrow();
   }
 
   /**
@@ -233,13 +233,15 @@ final class FarmState {
   }
 
   LeaseIndex getLeaseIndex() {
-    if (leaseIndex == null) {
-      leaseIndex = new LeaseIndex();
+    LeaseIndex index = leaseIndex;
+    if (index == null) {
+      index = new LeaseIndex();
       for (Lease lease : leases.values()) {
-        leaseIndex.addLease(lease, getNow());
+        index.addLease(lease, getNow());
       }
+      leaseIndex = index;
     }
-    return leaseIndex;
+    return index;
   }
 
   static ApiException describeMissing(String kind, String id) {

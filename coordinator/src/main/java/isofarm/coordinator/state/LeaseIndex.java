@@ -14,12 +14,14 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The leases by campaign, by request and by slot, so that no frequent query reads all of them. It
- * is derived from {@link FarmState#leases}, and is not stored.
+ * is derived from {@link FarmState#leases}, and is not stored. Only {@link #findLease(long)} may be
+ * called without the state's lock.
  */
 final class LeaseIndex {
   /**
@@ -28,6 +30,7 @@ final class LeaseIndex {
    */
   private static final long VACANCY_DELAY_MILLIS = 1_000;
 
+  private final Map<Long, Lease> leasesByTaskId = new ConcurrentHashMap<>();
   private final Map<String, CampaignLeases> campaignsById = new HashMap<>();
   private final Map<String, WorkerLeases> workersById = new HashMap<>();
 
@@ -76,6 +79,7 @@ final class LeaseIndex {
   void addLease(Lease lease, long nowMillis) {
     CampaignLeases campaign = getCampaign(lease.getTask().campaignId());
     campaign.leases.add(lease);
+    leasesByTaskId.put(lease.getTask().taskId(), lease);
     WorkerLeases worker =
         workersById.computeIfAbsent(lease.getWorkerId(), id -> new WorkerLeases());
     worker.leasesByRequestId.put(lease.grant.requestId(), lease);
@@ -90,6 +94,7 @@ final class LeaseIndex {
   void removeLease(Lease lease, long nowMillis) {
     CampaignLeases campaign = getCampaign(lease.getTask().campaignId());
     campaign.leases.remove(lease);
+    leasesByTaskId.remove(lease.getTask().taskId());
     campaign.lastEndMillis = nowMillis;
     WorkerLeases worker = requireNonNull(workersById.get(lease.getWorkerId()));
     worker.leasesByRequestId.remove(lease.grant.requestId());
@@ -130,6 +135,10 @@ final class LeaseIndex {
         }
       }
     }
+  }
+
+  Optional<Lease> findLease(long taskId) {
+    return Optional.ofNullable(leasesByTaskId.get(taskId));
   }
 
   Optional<Lease> findLease(String workerId, String requestId) {

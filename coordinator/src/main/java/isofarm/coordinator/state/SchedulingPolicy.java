@@ -40,6 +40,11 @@ public final class SchedulingPolicy {
    */
   private static final long MAX_HEARTBEATS_PER_SECOND = 625;
 
+  /** A worker with many slots notices a silent leader by its exchanges, and lists many tasks. */
+  private static final long MAX_LISTED_SLOTS_PER_SECOND = 10_000;
+
+  private static final long MAX_SLOT_HEARTBEAT_MILLIS = 1_600;
+
   private static final int HEARTBEATS_PER_LEASE_TIMEOUT = 12;
 
   /** A job other than a seed gets a second worker once its holder's heartbeat is this late. */
@@ -59,10 +64,13 @@ public final class SchedulingPolicy {
 
   SchedulingPolicy(FarmState state, Timeouts timeouts) {
     this.state = state;
+    long workerMillis = 1000L * state.workers.size() / MAX_HEARTBEATS_PER_SECOND;
+    long slotMillis =
+        Math.min(
+            MAX_SLOT_HEARTBEAT_MILLIS, 1000L * state.liveSlotCount / MAX_LISTED_SLOTS_PER_SECOND);
     this.heartbeatMillis =
         Math.min(
-            Math.max(
-                MIN_HEARTBEAT_MILLIS, 1000L * state.workers.size() / MAX_HEARTBEATS_PER_SECOND),
+            Math.max(MIN_HEARTBEAT_MILLIS, Math.max(workerMillis, slotMillis)),
             timeouts.lease().toMillis() / HEARTBEATS_PER_LEASE_TIMEOUT);
   }
 

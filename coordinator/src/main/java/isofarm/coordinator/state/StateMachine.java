@@ -64,6 +64,14 @@ public final class StateMachine implements Application {
     return state.cacheEpoch;
   }
 
+  /** Returns the grant of a current lease. It waits for the lock only to build the index. */
+  public Optional<Command.GrantLease> findGrant(long taskId) {
+    LeaseIndex index = state.leaseIndex;
+    return (index != null ? index : readState(view -> view.state.getLeaseIndex()))
+        .findLease(taskId)
+        .map(lease -> lease.grant);
+  }
+
   /** Runs {@code query} on the local state. Its result must not retain the view. */
   public synchronized <T> T readState(Function<StateView, T> query) {
     if (!state.needsConversion) {
@@ -80,12 +88,12 @@ public final class StateMachine implements Application {
     return query.apply(new StateView(convertedCopy));
   }
 
+  /** Parses {@code command} outside the lock, which takes longer than applying it. */
   @Override
-  public synchronized byte[] applyCommand(byte[] command) {
+  public byte[] applyCommand(byte[] command) {
     try {
       int format = readFormat(command);
-      if (legacy != null && format == LegacyStateMachine.FORMAT) {
-        legacy.applyEntry(Json.MAPPER.readTree(command));
+      if (format == LegacyStateMachine.FORMAT && applyLegacyEntry(command)) {
         return new byte[0];
       }
       if (!LogEntry.hasPresentRecords(format)) {
@@ -97,6 +105,13 @@ public final class StateMachine implements Application {
       // A skipped command would make this replica diverge, so an unreadable one is an Error.
       throw new IOError(e);
     }
+  }
+
+  private synchronized boolean applyLegacyEntry(byte[] command) throws IOException {
+    if (legacy != null) {
+      legacy.applyEntry(Json.MAPPER.readTree(command));
+    }
+    return legacy != null;
   }
 
   /** Applies a parsed command. A refused command changes only the clock. */

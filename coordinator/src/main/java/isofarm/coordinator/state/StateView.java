@@ -115,16 +115,14 @@ public final class StateView {
     return Definitions.listQualifiedIds(state, task);
   }
 
-  public Optional<Command.GrantLease> findGrant(long taskId) {
-    return Optional.ofNullable(state.leases.get(taskId)).map(lease -> lease.grant);
-  }
-
   public boolean isLeased(long taskId) {
     return state.leases.containsKey(taskId);
   }
 
   public Optional<Task> findLeasedTask(String workerId, long taskId) {
-    return Optional.ofNullable(state.leases.get(taskId))
+    return state
+        .getLeaseIndex()
+        .findLease(taskId)
         .filter(lease -> lease.getWorkerId().equals(workerId))
         .map(Lease::getTask);
   }

@@ -41,6 +41,7 @@ import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.util.ProtoUtils;
+import org.jspecify.annotations.Nullable;
 
 /** One run of a Ratis server behind a recovery gate. No type of Ratis appears in its interface. */
 public final class RaftNode implements AutoCloseable {
@@ -54,6 +55,11 @@ public final class RaftNode implements AutoCloseable {
   private final RaftRequests requests;
   private final CommandBatcher batcher;
   private volatile boolean pausesElections;
+
+  /** The cache of {@link #listMembers}, which each request to the replica calls. */
+  private volatile @Nullable Members lastMembers;
+
+  private record Members(RaftConfiguration membership, List<Peer> peers) {}
 
   /** Repairs the log in {@code directory}, loads it into {@code state} and starts the server. */
   public RaftNode(
@@ -266,7 +272,13 @@ public final class RaftNode implements AutoCloseable {
 
   /** Returns the members, sorted by id; during a change, both the old and the new ones. */
   public List<Peer> listMembers() {
-    return convertPeers(division.getRaftConf().getAllPeers());
+    RaftConfiguration membership = division.getRaftConf();
+    Members members = lastMembers;
+    if (members == null || !members.membership.equals(membership)) {
+      members = new Members(membership, convertPeers(membership.getAllPeers()));
+      lastMembers = members;
+    }
+    return members.peers;
   }
 
   /** Returns each membership of which a commit needs a majority: during a change, two. */

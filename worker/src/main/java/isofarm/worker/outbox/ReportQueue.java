@@ -35,12 +35,11 @@ final class ReportQueue {
     this.link = link;
   }
 
-  /** Returns whether the leader records {@code report} without verifying or storing a schedule. */
+  /** Returns whether {@code report} would not delay the others of a batch. */
   static boolean isSmall(TaskReport report) {
-    TaskResult result = report.result();
-    return result instanceof TaskResult.ReplayOutput output
+    return report.result() instanceof TaskResult.ReplayOutput output
         ? output.content().length <= MAX_SMALL_REPLAY_BYTES
-        : !(result instanceof TaskResult.Reduced || result instanceof TaskResult.Shrunk);
+        : !report.hasSchedule();
   }
 
   synchronized void addReport(TaskReport report, Runnable onDelivered) {
