@@ -145,6 +145,25 @@ class FaultShrinkTest {
     assertThat(causes.get(1).variant()).endsWith("+commit:before-faults");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void nativeFindingContinuesInTheSandboxIfItFailsThere(boolean failsInSandbox) throws Exception {
+    Finding finding = recordAroundFaults("3 GET account; 3 COMMIT", Scripts.LOST_UPDATE);
+    Replayer replayer =
+        build.failWhen(
+            (schedule, mode) ->
+                hasAction(schedule, Action.Kill.class)
+                    && (failsInSandbox || SandboxSteps.findSeed(schedule).isEmpty()));
+    Shrinker shrinker = Shrunk.createShrinker(finding, replayer, ShrinkListener.NONE);
+    shrinker.setSandboxCheck(() -> true);
+
+    ReducedFinding reduced = shrinker.reduceFinding(finding.counterexample(), 0).orElseThrow();
+
+    assertThat(SandboxSteps.findSeed(reduced.counterexample().steps()).isPresent())
+        .isEqualTo(failsInSandbox);
+    assertThat(reduced.cause().key()).isEqualTo("missed-conflict+fault:kill");
+  }
+
   /** The stored seed fails only with the earliest kill and a transaction on another key. */
   @Test
   void sandboxedFindingIsReducedFromItsHistoryIfNoSliceFails() throws Exception {

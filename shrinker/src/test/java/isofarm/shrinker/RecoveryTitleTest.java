@@ -119,6 +119,20 @@ class RecoveryTitleTest {
     assertThat(cause.key()).isEqualTo("wrong-version+fault:kill");
   }
 
+  /**
+   * The commit of session 1 is lost, so the read of session 2 misses it although it comes later.
+   */
+  @Test
+  void cycleThroughALostCommitIsInTheGroupOfThatLoss() throws Exception {
+    Cause cause =
+        classifySchedule(
+            surroundKill("2 GET z; 1 GET y; 1 PUT x 1; 1 COMMIT", "2 GET x; 2 PUT y 2; 2 COMMIT"),
+            ConsistencyModel.SERIALIZABLE,
+            steps -> replayOnStore(steps, Integer.MAX_VALUE, false));
+
+    assertThat(cause.key()).isEqualTo("wrong-version+fault:kill");
+  }
+
   /** Without real-time order, the first put may supersede the blind one that follows it. */
   @Test
   void lossThatNoQuietPeriodCouldProveGetsNone() throws Exception {

@@ -180,7 +180,8 @@ public final class ScheduleReplay {
                     step.reply(),
                     step.delay(),
                     step.raced(),
-                    step.isRequest() ? instance.getDriver().formatSql(step) : null))
+                    step.isRequest() ? instance.getDriver().formatSql(step) : null,
+                    step.effects()))
         .toList();
   }
 

@@ -69,6 +69,19 @@ class SandboxFaultTest {
         .isEmpty();
   }
 
+  /** A retest learns from the effects how many calls the build makes. */
+  @Test
+  void attachingSqlKeepsEffects() throws Exception {
+    List<Step> steps =
+        List.of(parseSteps("0 killafter 1 2").get(0).withEffects(List.of("occurred")));
+    try (Target target =
+            Targets.openTarget(
+                TestTargets.createMirrorSpec(1, TestTargets.LONG_TIMEOUT, ""), directory);
+        Instance instance = target.startInstance()) {
+      assertThat(ScheduleReplay.attachSql(instance, steps)).isEqualTo(steps);
+    }
+  }
+
   @Test
   void deferredKillFollowsItsOutputs() throws Exception {
     assertSameSteps(

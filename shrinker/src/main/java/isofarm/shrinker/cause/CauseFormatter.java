@@ -277,7 +277,9 @@ public final class CauseFormatter {
       return phenomenon.title.replace(' ', '-');
     }
     WorkloadFeature first = Collections.min(conditions, SIGNIFICANCE).feature();
-    if (first == WorkloadFeature.PAUSE_POINT) {
+    if (first.rank == Rank.FAULT && phenomenon == Phenomenon.CORRUPT_READ) {
+      return phenomenon.title.replace(' ', '-'); // A write that is applied twice is not a lost one.
+    } else if (first == WorkloadFeature.PAUSE_POINT) {
       return INTERMEDIATE_KEY; // Its effect depends on the statement that runs next.
     }
     Family family = phenomenon.family;

@@ -5,6 +5,7 @@ import isofarm.history.step.Request;
 import isofarm.history.step.Step;
 import isofarm.history.step.Transaction;
 import isofarm.history.step.Verb;
+import isofarm.shrinker.feature.FaultSites;
 import isofarm.shrinker.feature.OperationEdits;
 import isofarm.shrinker.phenomenon.Access;
 import isofarm.shrinker.phenomenon.Occurrence;
@@ -80,6 +81,21 @@ record ScheduleRewrites(Trace trace, Access write, Access peer) {
                   .buildSchedule();
             })
         .toList();
+  }
+
+  /** Returns {@code trace} with its faults ended, and then a reader of all written keys. */
+  static Schedule addFinalReads(Trace trace, Request begin) {
+    int lastIndex = trace.countSteps() - 1;
+    ScheduleEditor editor = trace.createEditor();
+    FaultSites.listRecoveryActions(trace, trace.countSteps(), List.of(1))
+        .forEach(action -> editor.insertAfter(lastIndex, ScheduleEditor.createStep(0, action)));
+    List<Request> reads =
+        trace.getSteps().stream()
+            .filter(step -> step.isOperation() && step.request().verb().isWrite())
+            .map(step -> new Request(Verb.GET, step.request().first(), ""))
+            .distinct()
+            .toList();
+    return editor.insertTransaction(lastIndex, begin, reads).buildSchedule();
   }
 
   /**

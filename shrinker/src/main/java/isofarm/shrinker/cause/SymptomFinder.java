@@ -11,6 +11,7 @@ import isofarm.shrinker.phenomenon.Access;
 import isofarm.shrinker.phenomenon.Occurrence;
 import isofarm.shrinker.phenomenon.Phenomenon;
 import isofarm.shrinker.phenomenon.PhenomenonDetector;
+import isofarm.shrinker.phenomenon.PhenomenonDetector.SnapshotTime;
 import isofarm.shrinker.phenomenon.Trace;
 import isofarm.shrinker.reduction.SearchContext;
 import isofarm.shrinker.schedule.Recording;
@@ -22,6 +23,7 @@ import isofarm.shrinker.trial.FailureMatcher;
 import isofarm.shrinker.trial.FailureMatcher.Criterion;
 import isofarm.shrinker.trial.Oracle;
 import isofarm.shrinker.trial.Trial;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.HashSet;
@@ -39,20 +41,29 @@ record SymptomFinder(SearchContext context, BuildProbes probes) {
   /** Observing every prefix takes quadratic time. */
   private static final int MAX_OBSERVED_STEP_COUNT = 40;
 
+  private static final List<Phenomenon> INCORRECT_READS =
+      List.of(Phenomenon.DIRTY_READ, Phenomenon.CORRUPT_READ, Phenomenon.STALE_READ);
+
   private record Candidate(Phenomenon phenomenon, Occurrence occurrence) {
     Symptom toSymptom() {
       return new Symptom(phenomenon, occurrence.toRecording(phenomenon));
     }
   }
 
-  private PhenomenonDetector createDetector() throws InterruptedException {
-    return new PhenomenonDetector(probes.findSnapshotTime());
+  /** The probes for the snapshot time take 24 replays, which many findings do not need. */
+  private PhenomenonDetector createDetector(boolean needsSnapshotTime) throws InterruptedException {
+    return new PhenomenonDetector(
+        needsSnapshotTime ? probes.findSnapshotTime() : SnapshotTime.BEGIN);
+  }
+
+  private PhenomenonDetector createDetector(Phenomenon phenomenon) throws InterruptedException {
+    return createDetector(PhenomenonDetector.dependsOnSnapshotTime(phenomenon));
   }
 
   Oracle createOracle(Symptom symptom) throws InterruptedException {
     return symptom.phenomenon() == null
         ? new FailureMatcher(context.model(), symptom.recording(), Criterion.SAME_KIND)
-        : createDetector().createOracle(symptom.phenomenon());
+        : createDetector(symptom.phenomenon()).createOracle(symptom.phenomenon());
   }
 
   /** Returns the recording of one replay of {@code schedule}, if it shows {@code symptom}. */
@@ -115,7 +126,11 @@ record SymptomFinder(SearchContext context, BuildProbes probes) {
     }
     Trace trace = new Trace(recording.schedule());
     List<Candidate> candidates =
-        streamCandidates(createDetector(), trace, isRelevant, phenomena.toArray(Phenomenon[]::new))
+        streamCandidates(
+                createDetector(PhenomenonDetector.dependsOnSnapshotTime(trace)),
+                trace,
+                isRelevant,
+                phenomena.toArray(Phenomenon[]::new))
             .sorted(
                 Comparator.comparingInt(
                     each ->
@@ -165,14 +180,24 @@ record SymptomFinder(SearchContext context, BuildProbes probes) {
     if (schedule.countSteps() > MAX_OBSERVED_STEP_COUNT) {
       return Optional.empty();
     }
-    PhenomenonDetector detector = createDetector();
+    PhenomenonDetector detector = createDetector(/* needsSnapshotTime= */ false);
     return findHit(
             schedule.hasFault()
-                ? ScheduleRewrites.listAppendsAsReads(minimal.locateCore().trace())
+                ? listFaultObservations(minimal)
                 : ScheduleRewrites.listObservedPrefixes(minimal.locateCore(), context.begin()),
             (prefix, replay) ->
                 findIncorrectRead(detector, prefix.mapReplay(replay)).map(Symptom::recording))
         .flatMap(hit -> findIncorrectRead(detector, hit.schedule()));
+  }
+
+  /** A lost commit also shows as a missed conflict, if its transaction is part of a cycle. */
+  private List<Schedule> listFaultObservations(Symptom minimal) {
+    Trace trace = minimal.locateCore().trace();
+    List<Schedule> schedules = new ArrayList<>(ScheduleRewrites.listAppendsAsReads(trace));
+    if (minimal.phenomenon() == null || !INCORRECT_READS.contains(minimal.phenomenon())) {
+      schedules.add(ScheduleRewrites.addFinalReads(trace, context.begin()));
+    }
+    return schedules;
   }
 
   /** A read that waited for a lock may show a bug of its own. */
@@ -184,13 +209,7 @@ record SymptomFinder(SearchContext context, BuildProbes probes) {
         read ->
             read.transaction().id() == transactions.get(transactions.size() - 1).id()
                 && !read.hasWaited();
-    return streamCandidates(
-            detector,
-            trace,
-            isObserver,
-            Phenomenon.DIRTY_READ,
-            Phenomenon.CORRUPT_READ,
-            Phenomenon.STALE_READ)
+    return streamCandidates(detector, trace, isObserver, INCORRECT_READS.toArray(Phenomenon[]::new))
         .findFirst()
         .map(Candidate::toSymptom);
   }
@@ -221,7 +240,7 @@ record SymptomFinder(SearchContext context, BuildProbes probes) {
       return Optional.empty();
     }
     Phenomenon basic = rewrite.get().phenomenon();
-    return findHit(List.of(rewrite.get().schedule()), createDetector().createOracle(basic))
+    return findHit(List.of(rewrite.get().schedule()), createDetector(basic).createOracle(basic))
         .map(hit -> new Symptom(basic, hit));
   }
 

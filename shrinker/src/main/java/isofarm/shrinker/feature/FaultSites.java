@@ -16,6 +16,8 @@ public final class FaultSites {
   /** The default {@code statement_timeout}, which exceeds a failover. */
   private static final int MAX_OUTAGE_WAIT_MILLIS = 10_000;
 
+  private static final int PROLONGED_FAULT_MILLIS = 3_000;
+
   private FaultSites() {}
 
   static boolean makesNodeUnreachable(Site site) {
@@ -79,10 +81,29 @@ public final class FaultSites {
             ? site.index() - 1
             : site.index();
     List<Action> recovery = listRecoveryActions(site.getTrace(), site.index(), List.of(node));
-    return List.of(
-        editor ->
-            recovery.forEach(
-                action -> editor.insertAfter(index - 1, ScheduleEditor.createStep(0, action))));
+    // A read that waited can have served only to prolong the fault beyond a timeout.
+    List<Action> laterRecovery =
+        Stream.concat(Stream.of(new Action.Sleep(PROLONGED_FAULT_MILLIS)), recovery.stream())
+            .toList();
+    return Stream.of(recovery, laterRecovery)
+        .<Edit>map(
+            actions ->
+                editor ->
+                    actions.forEach(
+                        action ->
+                            editor.insertAfter(index - 1, ScheduleEditor.createStep(0, action))))
+        .limit(SandboxSteps.findSeed(site.getTrace().getSteps()).isPresent() ? 2 : 1)
+        .toList();
+  }
+
+  /**
+   * Returns whether this statement is outside the core of a schedule with faults. It then mostly
+   * supplies time or messages, which another verb or key would change.
+   */
+  static boolean isIncidental(Site site) {
+    return site.getTrace().getFaults().getFaultCount() > 0
+        && !site.occurrence().core().isEmpty()
+        && !site.isCore();
   }
 
   /**

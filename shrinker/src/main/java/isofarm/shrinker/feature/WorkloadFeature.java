@@ -118,21 +118,13 @@ public enum WorkloadFeature {
       hasVerb(Verb.ROLLBACK).or(site -> Reply.isAborted(site.getStep().reply())),
       InterleavingEdits::removeAbort),
   DELETE(Rank.EVENT, "a delete", hasVerb(Verb.DELETE), OperationEdits::replaceWrite),
-  SCAN(
-      Rank.EVENT,
-      "a scan",
-      hasVerb(Verb.SCAN).and(site -> !site.isUndone()),
-      OperationEdits::replaceScan),
+  SCAN(Rank.EVENT, "a scan", hasEssentialVerb(Verb.SCAN), OperationEdits::replaceScan),
   LOCKING_READ(
       Rank.EVENT,
       "a locking read",
-      hasVerb(Verb.GETFORUPDATE).and(site -> !site.isUndone()),
+      hasEssentialVerb(Verb.GETFORUPDATE),
       OperationEdits::replaceLockingRead),
-  APPEND(
-      Rank.EVENT,
-      "an append",
-      hasVerb(Verb.APPEND).and(site -> !site.isUndone()),
-      OperationEdits::replaceWrite),
+  APPEND(Rank.EVENT, "an append", hasEssentialVerb(Verb.APPEND), OperationEdits::replaceWrite),
   READ_ONLY(
       Rank.EVENT,
       "a read-only transaction",
@@ -214,6 +206,10 @@ public enum WorkloadFeature {
 
   private static Predicate<Site> hasVerb(Verb verb) {
     return site -> site.getStep().hasVerb(verb);
+  }
+
+  private static Predicate<Site> hasEssentialVerb(Verb verb) {
+    return hasVerb(verb).and(site -> !site.isUndone() && !FaultSites.isIncidental(site));
   }
 
   private static Predicate<Site> hasAction(Class<? extends Action> type) {

@@ -3,6 +3,7 @@ package isofarm.shrinker.phenomenon;
 import isofarm.execution.replay.Replay;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Step;
+import isofarm.history.step.Transaction;
 import isofarm.history.step.TransactionMode;
 import isofarm.history.step.Verb;
 import isofarm.shrinker.schedule.Recording;
@@ -27,6 +28,27 @@ public record PhenomenonDetector(SnapshotTime snapshotTime) {
 
   private static final Comparator<Access> GRANT_ORDER =
       Comparator.comparingInt(Access::replyIndex).thenComparingInt(Access::stepIndex);
+
+  /** Returns whether detectors with different snapshot times can disagree on {@code phenomenon}. */
+  public static boolean dependsOnSnapshotTime(Phenomenon phenomenon) {
+    return switch (phenomenon) {
+      case CONCURRENT_WRITES, READ_AFTER_SNAPSHOT, UNVALIDATED_READ, UNVALIDATED_READ_OF_WRITER ->
+          true;
+      default -> false;
+    };
+  }
+
+  /** They agree on {@code trace} unless two of its transactions overlap. */
+  public static boolean dependsOnSnapshotTime(Trace trace) {
+    int latestEndIndex = -1;
+    for (Transaction transaction : trace.listTransactions()) {
+      if (transaction.id() <= latestEndIndex) {
+        return true;
+      }
+      latestEndIndex = Math.max(latestEndIndex, transaction.endIndex());
+    }
+    return false;
+  }
 
   public Oracle createOracle(Phenomenon phenomenon) {
     return new PhenomenonOracle(this, phenomenon, id -> true);

@@ -1,16 +1,23 @@
 package isofarm.shrinker.reduction;
 
 import isofarm.config.TargetSpec;
+import isofarm.history.step.Action;
+import isofarm.history.step.Step;
+import isofarm.history.step.Verb;
 import isofarm.shrinker.schedule.Schedule;
+import isofarm.shrinker.schedule.ScheduleEditor;
 import isofarm.shrinker.schedule.Unit;
 import isofarm.shrinker.schedule.WeakerFaults;
+import isofarm.shrinker.trial.Neighborhood;
 import java.util.List;
 import java.util.function.Function;
 
-/** The pass that replaces each fault by the weakest one under which the failure remains. */
+/** The passes that replace each fault or task by the weakest step that keeps the failure. */
 final class FaultWeakening {
   /** Each replacement costs a replay, so the needless faults are removed first. */
   private static final int MAX_FAULT_COUNT = 6;
+
+  private static final int TASK_MILLIS = 5;
 
   private FaultWeakening() {}
 
@@ -18,6 +25,19 @@ final class FaultWeakening {
     TargetSpec target = reduction.getContext().evaluator().getTargetSpec();
     while (target != null && weakenOneFault(reduction, target)) {
       // The replacement may have a weaker form too.
+    }
+  }
+
+  /** Between faults, a task may serve only to let time pass, and would then name a group. */
+  static void replaceTasksBySleeps(Reduction reduction) throws InterruptedException {
+    Schedule schedule = reduction.getSchedule();
+    if (schedule.isShort()
+        && schedule.hasFault()
+        && Neighborhood.hasMembers(schedule)
+        && schedule.getSteps().stream().anyMatch(step -> step.hasVerb(Verb.MAINTAIN))
+        && reduction.markEdit(Verb.MAINTAIN)) {
+      Step sleep = ScheduleEditor.createStep(0, new Action.Sleep(TASK_MILLIS));
+      reduction.adoptVariant(schedule.mapSteps(step -> step.hasVerb(Verb.MAINTAIN) ? sleep : step));
     }
   }
 

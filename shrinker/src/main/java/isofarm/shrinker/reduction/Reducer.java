@@ -24,6 +24,7 @@ public record Reducer(List<ReductionPass> passes) {
               UnitRemoval::removeUnits,
               DiskFaultPasses::simplifyFaults,
               FaultWeakening::weakenFaults,
+              FaultWeakening::replaceTasksBySleeps,
               Reducer::redirectReads,
               RacePasses::narrowRace,
               PreemptionPasses::replacePreemptions,

@@ -1,5 +1,7 @@
 package isofarm.shrinker.slice;
 
+import isofarm.base.InconclusiveException;
+import isofarm.base.InvalidInputException;
 import isofarm.history.proof.Anomaly;
 import isofarm.history.proof.TargetFailure;
 import isofarm.history.run.ReplayMode;
@@ -16,6 +18,7 @@ import isofarm.shrinker.schedule.Insertions;
 import isofarm.shrinker.schedule.Recording;
 import isofarm.shrinker.schedule.Rewrites;
 import isofarm.shrinker.schedule.Schedule;
+import isofarm.shrinker.schedule.ScheduleEditor;
 import isofarm.shrinker.statistics.SequentialTest;
 import isofarm.shrinker.trial.BudgetExceededException;
 import isofarm.shrinker.trial.FailureMatcher;
@@ -292,6 +295,10 @@ public final class SliceSearch {
     if (Neighborhood.hasMembers(finding.schedule())) {
       return runStages(List.of(new Stage(ReplayMode.ACCELERATED, false, slices.listExactSlices())));
     }
+    Optional<Recording> sandboxed = searchInSandbox(slices);
+    if (sandboxed.isPresent()) {
+      return sandboxed;
+    }
     List<Stage> reused = new ArrayList<>();
     if (finding.failure() instanceof Anomaly) {
       // A frequent bug that needs no fault has sightings next to every fault.
@@ -310,6 +317,28 @@ public final class SliceSearch {
     List<Supplier<Schedule>> fresh =
         slices.listSlices(context.getEffortFactor() * context.getEffortFactor());
     return runStages(List.of(new Stage(ReplayMode.FRESH, false, fresh)));
+  }
+
+  /**
+   * A run has native faults while the check of the sandbox is pending. Its case would take minutes
+   * of real timeouts, and be statistical. A later attempt stays native.
+   */
+  private Optional<Recording> searchInSandbox(FaultSlices slices) throws InterruptedException {
+    if (context.effort() > 0
+        || !(finding.failure() instanceof Anomaly)
+        || !context.evaluator().canPreempt()) {
+      return Optional.empty();
+    }
+    Schedule seed = Schedule.fromSteps(List.of(ScheduleEditor.createStep(0, new Action.Seed(1))));
+    List<Supplier<Schedule>> seeded =
+        slices.listExactSlices().stream()
+            .<Supplier<Schedule>>map(slice -> () -> Insertions.insertSeedOf(slice.get(), seed))
+            .toList();
+    try {
+      return runStages(List.of(new Stage(ReplayMode.ACCELERATED, false, seeded)));
+    } catch (InvalidInputException | InconclusiveException e) {
+      return Optional.empty(); // The sandbox cannot serve this schedule, but a native replay can.
+    }
   }
 
   private Optional<Recording> searchPlainSlices(List<ReplayMode> modes)
