@@ -36,3 +36,23 @@ One replica, selected by the hash, keeps the list of peers in memory. Its loss c
 Any certificate of the cluster's authority opens the Raft port, so workers cannot have one, and existing clusters have none to give. A worker therefore
 generates a certificate and an access key at its first large download. It announces the certificate's hash and the key to a replica, which tells only
 holders of the worker token. Sending the worker token itself to peers was rejected: a worker may run with the admin token.
+
+## Measurements
+
+All on four cores of a busy machine, with `benchmarks/farm/bundle_spread.py`; [farm.md](../docs/performance/farm.md#bundles) has the main figures.
+
+- The link alone needs 22.4 s for 128 MiB at 50 Mbit/s. One worker took 23.5 s. Repeated requests add up to 2% to the bytes.
+- On links of 40 Gbit/s, one worker got 2 GiB in 11.9 s, and the build with 1% changed in 9.1 s with 3.8% of the bytes. Both include the replica's two
+  passes over the archive.
+- Independent frames cost space: PostgreSQL's programs grew from 20.0 to 22.3 MB. The earlier hash, as `submit` computes it, equalled the released packer's for
+  three directories.
+- 64 workers saturated the four cores, during a test run of the whole project. Replicas paused for seconds and lost their leader. Every worker still got
+  the bundle, in 173 to 310 s, where the link needs 34 s. That says nothing about real machines. The polls and handshakes cost each worker time whatever its rate; that was
+  not profiled. One run of a single worker beside 24 others on those cores took 45 s, and is not in the table.
+- With 100 workers, a leader change ended `submit`: the retry timeout counts from the start of a call, and the upload had outlasted it. It now tries three times.
+- `submit` ran without the optimizing compiler, so SHA-256 took about 8 s for each GiB. It now has that compiler; the gain was not measured by itself.
+
+## What is left
+
+The leader still sends the whole archive to its followers, also after a delta. That was 43 of the 48 s of a submission at 50 Mbit/s. A worker downloads one
+bundle at a time, and after a restart it serves only the bundles that it downloads anew.
