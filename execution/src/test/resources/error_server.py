@@ -2,7 +2,8 @@
 
 Usage: error_server.py PORT MODE
 
-The modes "close VERB,... RATE" and "unknown COMMIT RATE" fail that share of the statements.
+The modes "close VERB,... RATE" and "unknown COMMIT RATE" fail that share of the statements. With a FILE
+in which to count the starts, that count is their seed.
 The mode "report" takes a FILE to print at the first DELETE, and an EXIT_CODE, or 0 to go on.
 """
 
@@ -32,6 +33,11 @@ delete_numbers = itertools.count()
 valid_threads = set()
 mutex = threading.Lock()
 random.seed(1)
+if MODE.startswith(("close ", "unknown ")) and len(sys.argv) > 3:
+    # With one seed for all starts, equal runs would repeat each outcome instead of sampling the rate.
+    with open(sys.argv[3], "ab", buffering=0) as starts:
+        starts.write(b".")
+        random.seed(starts.tell())
 # A blocked SIGCONT still resumes the process, and stays pending as the record of a pause.
 signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGCONT])
 if MODE.endswith("-after-warning"):

@@ -47,8 +47,13 @@ class ErrorClassificationTest {
       throws Exception {
     Path script = Path.of(getClass().getResource("/error_server.py").toURI());
     String text =
-        "target: {command: [python3, -S, '%s', '{port}', '%s'], %s}\nisolation: serializable\n%s"
-            .formatted(script, mode, targetKeys, String.join("\n", campaignLines));
+        "target: {command: [python3, -S, '%s', '{port}', '%s', '%s'], %s}\nisolation: serializable\n%s"
+            .formatted(
+                script,
+                mode,
+                directory.resolve("starts"),
+                targetKeys,
+                String.join("\n", campaignLines));
     target =
         Targets.openTarget(
             CampaignFile.readCampaign(Files.writeString(directory.resolve("c.yaml"), text))
