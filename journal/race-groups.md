@@ -12,6 +12,7 @@ names, and why two races shared one. A second name fails a night although the fi
 | The same race was named `lambda$commitWrites$2`. | The window lay in a closure, whose number also changes with an edit. | A closure has the name of its function. | one name |
 | Badger's race had three groups: `commitAndSend`, `doWrites` and `writeRequests`. | The window runs through the goroutines that the commit waits for. | A preemption moves to the client's thread if the failure stays. | one name |
 | It later had a fourth, `writeToLSM`. | A reader sees half of a commit only late in the window. | The move is also tried with a reader that reads again after the resumption. | one name |
+| And a fifth form, with `doWrites` suspended while it was idle. | The next commit then waits in its own window. | The preemption moves to the first statement that waits for the thread. | one name |
 | A client's race also had a group "and background work". | Its sleep fired no timer, but let the suspension time out. | Such a sleep is no condition. | |
 
 Two more changes follow from the code and have only unit tests. Stacks are cut at 16 frames, and were compared from their outer ends, so two points of a deep

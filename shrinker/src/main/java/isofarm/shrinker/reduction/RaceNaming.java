@@ -14,6 +14,8 @@ import isofarm.shrinker.schedule.Schedule;
 import isofarm.shrinker.schedule.ScheduleEditor;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.stream.IntStream;
 
 /**
  * Names each preemption by the innermost call that contains the whole window in which it causes the
@@ -42,9 +44,10 @@ public final class RaceNaming {
   private static void moveToClient(Reduction reduction, int position) throws InterruptedException {
     Suspension suspension = listSuspensions(reduction).get(position);
     Schedule schedule = reduction.getSchedule();
-    if (!suspension.preempt().background()
-        || suspension.anchorIndex() < 0
-        || !schedule.getStep(suspension.anchorIndex()).isBlocked()) {
+    if (!suspension.preempt().background() || suspension.anchorIndex() < 0) {
+      return;
+    } else if (!schedule.getStep(suspension.anchorIndex()).isBlocked()) {
+      moveToWaiter(reduction, suspension);
       return;
     }
     for (int rank = 1; rank <= MAX_CLIENT_RANK; rank++) {
@@ -61,6 +64,33 @@ public final class RaceNaming {
       List<Step> steps =
           PreemptionSteps.replacePreemption(rereading.get().getSteps(), suspension.index(), moved);
       if (PreemptionPasses.adoptRace(reduction, rereading.get().withSteps(steps))) {
+        Reducer.FINDINGS.runPasses(reduction);
+        return;
+      }
+    }
+  }
+
+  /** A worker thread that is suspended while it is idle stops the next statement in its window. */
+  private static void moveToWaiter(Reduction reduction, Suspension suspension)
+      throws InterruptedException {
+    Schedule schedule = reduction.getSchedule();
+    OptionalInt waiterIndex =
+        IntStream.range(suspension.index(), suspension.endIndex())
+            .filter(index -> index + schedule.getStep(index).delay() >= suspension.endIndex())
+            .findFirst();
+    if (waiterIndex.isEmpty() || listSuspensions(reduction).size() > 1) {
+      return;
+    }
+    Schedule moved =
+        new ScheduleEditor(schedule)
+            .moveStep(suspension.index(), waiterIndex.getAsInt())
+            .buildSchedule();
+    for (int rank = 1; rank <= MAX_CLIENT_RANK; rank++) {
+      if (adoptPreemption(
+          reduction,
+          moved,
+          waiterIndex.getAsInt(),
+          suspension.preempt().withMove(Move.CLIENT, rank))) {
         Reducer.FINDINGS.runPasses(reduction);
         return;
       }
