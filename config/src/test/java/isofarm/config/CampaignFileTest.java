@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZonedDateTime;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -68,6 +69,16 @@ class CampaignFileTest {
         .hasMessageContaining("nightly.yaml:4: seeds: expected a positive integer");
     assertThatThrownBy(() -> readText(MINIMAL + "core_time: 1h\nseeds: 40\n"))
         .hasMessageContaining("nightly.yaml:5: seeds: expected either seeds or core_time");
+  }
+
+  @Test
+  void readsAPriorityFromOneToAMillion() throws IOException {
+    assertThat(readText(MINIMAL).priority()).isOne();
+    assertThat(readText(MINIMAL + "priority: 10\n").priority()).isEqualTo(10);
+    for (String text : List.of("0", "-1", "1.5", "high", "1000001")) {
+      assertThatThrownBy(() -> readText(MINIMAL + "priority: " + text + "\n"))
+          .hasMessageContaining("nightly.yaml:4: priority: expected a priority from 1 to 1000000");
+    }
   }
 
   @ParameterizedTest

@@ -4,8 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import isofarm.api.campaign.Submission;
 import isofarm.api.status.Member;
+import isofarm.api.work.Exchange;
 import isofarm.api.work.LeaseRequest;
+import isofarm.api.work.ReplayBatch;
+import isofarm.api.work.Task;
 import isofarm.api.work.WorkerIdentity;
 import isofarm.base.Json;
 import isofarm.coordinator.setup.ClusterDirectory;
@@ -102,6 +106,42 @@ class HttpRobustnessTest {
                 Thread.getAllStackTraces().values().stream()
                     .flatMap(Arrays::stream)
                     .noneMatch(frame -> frame.getClassName().endsWith(".HttpOutput")));
+  }
+
+  @Test
+  void workersThatStopReadingLargeRepliesDelayNoOtherExchange() throws Exception {
+    String campaignId =
+        cluster.admin.submitCampaign(
+            new Submission(
+                "key", Samples.createCampaign(Duration.ofHours(1)), 1, null, false, false));
+    cluster.worker.uploadFinding(
+        campaignId, Samples.createUpload("key", 1, Samples.createLostUpdate(3)));
+    long ownerId = cluster.reduceFinding().taskId();
+    byte[] content = new byte[4 << 20];
+    new Random(1).nextBytes(content);
+    cluster.worker.exchangeReplays(
+        new ReplayBatch(
+            TestCluster.WORKER.id(),
+            ownerId,
+            List.of(new ReplayBatch.Entry(1, content)),
+            List.of(),
+            List.of(),
+            Duration.ZERO));
+    Exchange exchange =
+        new Exchange(
+            TestCluster.WORKER, List.of(), List.of(new Exchange.SlotRequest(1, "r", true)));
+    String body = Json.MAPPER.writeValueAsString(exchange);
+
+    for (int index = 0; index < Runtime.getRuntime().availableProcessors() + 2; index++) {
+      openSocket(
+          "POST /v1/exchanges HTTP/1.1\r\nHost: localhost\r\nAuthorization: %s\r\nContent-Length: %d\r\n\r\n%s"
+              .formatted(readAuthorization(), body.length(), body));
+      sockets.get(index).setSoTimeout((int) TIMEOUT.toMillis());
+      assertThat(sockets.get(index).getInputStream().readNBytes(12)).asString().endsWith("200");
+    }
+
+    Task task = cluster.worker.exchangeTasks(exchange).grants().get(0).task();
+    assertThat(Arrays.equals(((Task.Replay) task).content(), content)).isTrue();
   }
 
   @Test

@@ -108,6 +108,30 @@ class SubmitIT {
   }
 
   @Test
+  void nameAndPriorityOverrideTheFile() throws Exception {
+    client.listCampaigns();
+
+    IsofarmProcess.runIsofarm(
+        root,
+        "submit",
+        campaignFile,
+        "--config",
+        cluster.path(),
+        "--name",
+        "pull-7",
+        "--priority",
+        "3");
+
+    assertThat(client.getDefinition("pull-7").campaign().priority()).isEqualTo(3);
+    assertThat(
+            IsofarmProcess.runIsofarm(
+                    root, "submit", campaignFile, "--config", cluster.path(), "--priority", "0")
+                .stderr())
+        .contains("expected a priority from 1 to 1000000, got '0'");
+    assertThat(client.listCampaigns()).hasSize(1);
+  }
+
+  @Test
   void submitTokenActsOnlyOnItsOwnCampaignsAndNames() throws Exception {
     ClusterInitializer.writeHostDirectories(cluster);
     Path config = cluster.path().resolve("submit");

@@ -109,7 +109,9 @@ final class SmallBodyHandler extends Handler.Wrapper {
         super.write(isLast, content, callback);
         return;
       }
-      ByteBuffer copy = content == null ? null : BufferUtil.copy(content);
+      // The caller continues at the position of the content, so the copy must consume it.
+      ByteBuffer copy =
+          content == null ? null : ByteBuffer.allocate(content.remaining()).put(content).flip();
       lastWrite =
           lastWrite.thenCompose(
               unused -> Callback.Completable.with(done -> super.write(isLast, copy, done)));
