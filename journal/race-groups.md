@@ -18,6 +18,17 @@ names, and why two races shared one. A second name fails a night although the fi
 Two more changes follow from the code and have only unit tests. Stacks are cut at 16 frames, and were compared from their outer ends, so two points of a deep
 call had no common frame. A window was extended over plain accesses only if the finding's own point was one.
 
+## A muted race on a changed build
+
+Nights alternated between builds with `-O1` and `-O2`. Two of five failed for the muted race, because "the waived build fails far less often": the failing location
+there was not the most similar one, so 1 of 16 replays used it. The comparison now measures the waived build at the location where it has failed. That needs the same
+function, since an older race elsewhere in the statement must not cover an added one.
+
+## Open
+
+- With a drain of 40 s on two overloaded cores, three of six nights of a JVM race did not pass, because findings of the muted race stayed unreduced.
+- A masked case of one race had a group of its own, "and background work", because filler commits that it did not need had stayed.
+
 ## Rejected
 
 - **Muting every race that fails on the muted build.** It needs no names, but a second, older race that a later night finds would pass.

@@ -15,6 +15,7 @@ import isofarm.history.step.Action;
 import isofarm.history.step.PreemptionSteps;
 import isofarm.history.step.Reply;
 import isofarm.history.step.SandboxSteps;
+import isofarm.history.step.SourceFrame;
 import isofarm.history.step.Step;
 import isofarm.history.step.Suspension;
 import isofarm.shrinker.retest.BuildComparator;
@@ -34,6 +35,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A rebuilt target has another execution under the seed of a case. */
 class SeededRetestTest {
@@ -260,6 +263,42 @@ class SeededRetestTest {
         .isEqualTo(ReplayOutcome.REPRODUCED);
     assertThat(BuildComparator.compareBuilds(measured, buggy, fixed).outcome())
         .isEqualTo(ReplayOutcome.ABSENT);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"commit, true", "begin, false"})
+  void raceIsComparedAtTheOlderBuildsLocationInItsFunction(String function, boolean isSameRace)
+      throws Exception {
+    Case race =
+        createCase(
+            new ReplayCounts(10, 10, new ReplayCounts(4, 4)),
+            createPreemption("atomic:new", "commit"),
+            new Action.ResumeThread(1));
+    Action.Preempt olderPoint = createPreemption("atomic:old", function);
+    Replayer tested = new SynchronousReplayer((steps, mode) -> replayWithPreemptions(buggy, steps));
+    Replayer older =
+        new SynchronousReplayer(
+            (steps, mode) ->
+                findRank(steps) == 2
+                        || steps.stream()
+                            .anyMatch(
+                                step ->
+                                    step.action() instanceof Action.Preempt each
+                                        && each.location().equals(olderPoint.location()))
+                    ? replayWithPreemptions(
+                        buggy, PreemptionSteps.mapPreemptions(steps, unused -> olderPoint))
+                    : replayWithPreemptions(fixed, steps));
+
+    assertThat(
+            BuildComparator.compareBuilds(race, tested, older)
+                .reason()
+                .contains("on the tested build"))
+        .isEqualTo(!isSameRace);
+  }
+
+  private static Action.Preempt createPreemption(String location, String function) {
+    return new Action.Preempt(
+        1, location, 1, true, List.of(new SourceFrame(function, "", 1, false)));
   }
 
   @Test

@@ -5,11 +5,16 @@ import static isofarm.history.finding.AbsenceRule.MINIMUM_RUN_COUNT;
 import isofarm.execution.replay.Replayer;
 import isofarm.history.finding.AbsenceRule;
 import isofarm.history.finding.Case;
+import isofarm.history.finding.Counterexample;
 import isofarm.history.finding.Label;
 import isofarm.history.finding.ReplayCounts;
+import isofarm.history.step.Action.Preempt;
+import isofarm.history.step.PreemptionSteps;
+import isofarm.history.step.Suspension;
 import isofarm.shrinker.retest.ReplayReport.Outcome;
 import isofarm.verdict.ReplayOutcome;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 
 /**
@@ -50,7 +55,7 @@ public final class BuildComparator {
   private final Replayer testedBuild;
   private final Replayer olderBuild;
   private final ReplaySeries tested;
-  private final ReplaySeries older;
+  private ReplaySeries older;
   private final long startNanos;
 
   private BuildComparator(Case stored, Replayer testedBuild, Replayer olderBuild) {
@@ -95,7 +100,32 @@ public final class BuildComparator {
         return compareBuilds(extended, testedBuild, olderBuild);
       }
     }
+    Counterexample olderFailure = older.getOwnFailure();
+    if (olderFailure != null && hasMovedRace(olderFailure)) {
+      // The rate of the stored schedule there would measure how well its location was guessed.
+      older = createSeries(stored.withCounterexample(stored.origin(), olderFailure), olderBuild);
+    }
     return compareRates();
+  }
+
+  /**
+   * Whether {@code failure} has the stored preemptions, in their functions but at other locations.
+   */
+  private boolean hasMovedRace(Counterexample failure) {
+    List<Preempt> own = listPreemptions(stored.counterexample());
+    List<Preempt> moved = listPreemptions(failure);
+    return !own.equals(moved)
+        && moved.stream().noneMatch(Preempt::isMissed)
+        && own.stream()
+            .map(PreemptionSteps::nameFunction)
+            .toList()
+            .equals(moved.stream().map(PreemptionSteps::nameFunction).toList());
+  }
+
+  private static List<Preempt> listPreemptions(Counterexample counterexample) {
+    return Suspension.listSuspensions(counterexample.steps()).stream()
+        .map(Suspension::preempt)
+        .toList();
   }
 
   private boolean isReliable() throws InterruptedException {
