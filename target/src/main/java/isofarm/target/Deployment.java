@@ -1,5 +1,6 @@
 package isofarm.target;
 
+
 import isofarm.base.InconclusiveException;
 import isofarm.base.InvalidInputException;
 import isofarm.config.TargetSpec;
@@ -138,6 +139,9 @@ public interface Deployment extends FaultController, AutoCloseable {
   default boolean isRestored() {
     return false;
   }
+
+  /** Called after an exact replay. All replays with one {@code replayKey} must have one trace, restored or not. */
+  default void recordReplay(long replayKey) {}
 
   default RefusedFeatures getRefusedFeatures() {
     return RefusedFeatures.NONE;

@@ -1,5 +1,6 @@
 package isofarm.target;
 
+
 import static java.util.Objects.requireNonNull;
 
 import isofarm.base.InconclusiveException;
@@ -108,6 +109,13 @@ public final class Instance implements AutoCloseable {
   /** Returns whether this instance is sandboxed, and only a timer or a client can make it run. */
   public boolean isSandboxIdle() {
     return deployment != null && getSeed().isPresent() && deployment.isIdle();
+  }
+
+  /** See {@link Deployment#recordReplay}. */
+  public void recordReplay(long replayKey) {
+    if (deployment != null) {
+      deployment.recordReplay(replayKey);
+    }
   }
 
   /** See {@link Deployment#isRestored}. */

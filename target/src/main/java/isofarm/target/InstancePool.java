@@ -1,5 +1,6 @@
 package isofarm.target;
 
+
 import isofarm.config.ExecutionMode;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -78,6 +79,12 @@ public final class InstancePool implements AutoCloseable {
   public Instance startSandboxedInstance(@Nullable StartSeed seed) throws InterruptedException {
     limit.acquirePermit();
     return startInstance(target.withMode(ExecutionMode.SANDBOX), seed);
+  }
+
+  /** Returns a fresh native instance that can have no disk fault, and so writes faster. Discard it. */
+  public Instance startInstanceWithoutDiskFaults() throws InterruptedException {
+    limit.acquirePermit();
+    return startInstance(target, StartSeed.WITHOUT_DISK_FAULTS);
   }
 
   public boolean usesSandbox() {

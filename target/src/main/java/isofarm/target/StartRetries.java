@@ -1,5 +1,6 @@
 package isofarm.target;
 
+
 import isofarm.base.InconclusiveException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -23,14 +24,14 @@ final class StartRetries {
   /** Throws the exception of the last attempt if no attempt succeeds. */
   static Instance startInstance(Target target, @Nullable StartSeed seed)
       throws InterruptedException {
-    if (seed != null) {
+    if (seed != null && target.getSpec().usesSandbox()) {
       // A sandbox would repeat the same execution.
       return target.startInstance(seed);
     }
     long startNanos = System.nanoTime();
     for (int attemptCount = 1; ; attemptCount++) {
       try {
-        return target.startInstance();
+        return seed == null ? target.startInstance() : target.startInstance(seed);
       } catch (InconclusiveException e) {
         boolean isTimedOut =
             System.nanoTime() - startNanos > target.getSpec().startTimeout().toNanos();

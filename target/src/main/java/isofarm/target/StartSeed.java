@@ -1,26 +1,30 @@
 package isofarm.target;
 
+
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What fixes the execution of a sandboxed instance. A native one ignores it.
+ * What fixes the execution of a sandboxed instance. A native one uses only {@code omitsDiskFaults}.
  *
  * @param yieldPoints those of a recording; null for all that the launcher has learned so far
  * @param skipsProbes whether the start of a cluster ends without a commit
  * @param needsRealStart whether the instance must be no restored snapshot
+ * @param omitsDiskFaults whether a native instance runs without the interception that those need
  */
 public record StartSeed(
-    int value, @Nullable List<String> yieldPoints, boolean skipsProbes, boolean needsRealStart) {
+    int value, @Nullable List<String> yieldPoints, boolean skipsProbes, boolean needsRealStart, boolean omitsDiskFaults) {
+ public static final StartSeed WITHOUT_DISK_FAULTS = new StartSeed(0, null, false, false, true);
+
   public StartSeed(int value) {
     this(value, null, false);
   }
 
   public StartSeed(int value, @Nullable List<String> yieldPoints, boolean skipsProbes) {
-    this(value, yieldPoints, skipsProbes, false);
+    this(value, yieldPoints, skipsProbes, false, false);
   }
 
   public StartSeed withRealStart(boolean isNeeded) {
-    return new StartSeed(value, yieldPoints, skipsProbes, isNeeded);
+    return new StartSeed(value, yieldPoints, skipsProbes, isNeeded, omitsDiskFaults);
   }
 }

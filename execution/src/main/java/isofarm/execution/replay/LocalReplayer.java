@@ -100,7 +100,7 @@ public final class LocalReplayer implements Replayer, AutoCloseable {
             .map(
                 action ->
                     new StartSeed(
-                        action.seed(), action.yieldPoints(), action.skipsProbes(), needsRealStart))
+                        action.seed(), action.yieldPoints(), action.skipsProbes()).withRealStart(needsRealStart))
             .orElse(null);
     return seed != null || (!pool.usesSandbox() && SandboxSteps.needsSandbox(schedule))
         ? pool.startSandboxedInstance(seed)
@@ -200,6 +200,7 @@ public final class LocalReplayer implements Replayer, AutoCloseable {
       isReusable = !RaceBlock.isRepeated(schedule) && replay.isComplete();
       if (mode == ReplayMode.FRESH && ScheduleReplay.isExact(instance, schedule)) {
         replay = replay.withTraceHash(instance.getTraceHash());
+ instance.recordReplay(hashReplay(instance, schedule));
       }
       if (instance.getDriver().formatSql(new Step(1, Request.COMMIT, Reply.OK, 0)) == null
           || schedule.size() > MAX_STEPS_WITH_SQL) {
@@ -213,6 +214,15 @@ public final class LocalReplayer implements Replayer, AutoCloseable {
         pool.discardInstance(instance);
       }
     }
+  }
+
+  /** A replay also depends on the recorded replies and their delays, for which it waits. */
+  private static long hashReplay(Instance instance, List<Step> schedule) {
+    long hash = instance.getDriver().getStatementTimeout().toNanos();
+    for (Step step : schedule) {
+      hash = Traces.hashAction(hash + step.hashCode(), step.action());
+    }
+    return hash;
   }
 
   private @Nullable Replay replayWithTrainedTimeout(

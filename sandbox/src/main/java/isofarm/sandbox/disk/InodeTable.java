@@ -1,5 +1,7 @@
 package isofarm.sandbox.disk;
 
+import isofarm.sandbox.linux.FileStatus;
+
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import java.io.IOException;
@@ -15,8 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The inodes of a data directory that a call has used. */
 final class InodeTable {
-  private static final int TYPE_DIRECTORY = 4;
-  private static final int TYPE_REGULAR = 8;
+  
 
   final Path guestDirectory;
   final Path hostDirectory;
@@ -61,28 +62,18 @@ final class InodeTable {
    * result is a regular file or a directory.
    */
   @Nullable DiskFile findFile(Path guestPath, Path hostPath, boolean isEntry) throws IOException {
-    Map<String, Object> status;
-    try {
-      status =
-          Files.readAttributes(
-              hostPath,
-              "unix:ino,mode,size",
-              isEntry ? new LinkOption[] {NOFOLLOW_LINKS} : new LinkOption[0]);
-    } catch (FileSystemException e) {
-      // The guest's own call fails too.
+    FileStatus status = (isEntry ? FileStatus.findEntryStatus(hostPath) : FileStatus.findStatus(hostPath)).orElse(null);
+    // Without a status, the guest's own call fails too.
+    if (status == null || (!isEntry && !status.isRegular() && !status.isDirectory())) {
       return null;
     }
-    int type = (Integer) status.getOrDefault("mode", 0) >> 12;
-    if (!isEntry && type != TYPE_REGULAR && type != TYPE_DIRECTORY) {
-      return null;
-    }
-    long size = type == TYPE_REGULAR ? (Long) status.getOrDefault("size", 0L) : 0;
+    long size = status.isRegular() ? status.size() : 0;
     Inode inode =
         inodes.computeIfAbsent(
-            (Long) status.getOrDefault("ino", 0L),
+            status.inode(),
             number -> new Inode(number, getHostPath(guestPath), size));
     return new DiskFile(
-        formatName(guestPath), size, type == TYPE_REGULAR, type == TYPE_DIRECTORY, inode, hostPath);
+        formatName(guestPath), size, status.isRegular(), status.isDirectory(), inode, hostPath);
   }
 
   @Nullable Inode findInode(long number) {

@@ -1,5 +1,7 @@
 package isofarm.sandbox.linux;
 
+import java.nio.charset.StandardCharsets;
+
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -11,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 public record FileStatus(
     long device, long inode, int mode, long size, long modificationTime, long changeTime) {
   private static final int STAT_SIZE = 144;
-  private static final int TYPE_SHIFT = 12;
+  private static final int AT_FDCWD = -100;
+ private static final int TYPE_SHIFT = 12;
 
   /** Follows symbolic links. */
   public static Optional<FileStatus> findStatus(Path file) {
@@ -19,6 +22,11 @@ public record FileStatus(
     return Libc.readFileStatus(file, Libc.getBytes(status)) == 0
         ? Optional.of(decodeStatus(status))
         : Optional.empty();
+  }
+
+  /** Follows no final symbolic link. */
+  public static Optional<FileStatus> findEntryStatus(Path file) {
+    return Optional.ofNullable(findEntryStatus(AT_FDCWD, (file + "\0").getBytes(StandardCharsets.UTF_8)));
   }
 
   /** Takes the arguments of {@link Libc#readEntryStatus}. */
@@ -61,7 +69,7 @@ public record FileStatus(
     ByteBuffer times =
         Libc.createStructure(32).putLong(seconds).putLong(nanos).putLong(seconds).putLong(nanos);
     if (Libc.utimensat(
-            -100 /* AT_FDCWD */,
+            AT_FDCWD,
             file.toString(),
             Libc.getBytes(times),
             isSymbolicLink() ? 0x100 /* AT_SYMLINK_NOFOLLOW */ : 0)

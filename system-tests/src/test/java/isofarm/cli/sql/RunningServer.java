@@ -1,5 +1,7 @@
 package isofarm.cli.sql;
 
+import isofarm.target.StartSeed;
+
 import isofarm.config.TargetSpec;
 import isofarm.target.process.ProcessLauncher;
 import isofarm.target.sql.SqlDatabase;
@@ -22,8 +24,7 @@ final class RunningServer implements AutoCloseable {
     launcher = new ProcessLauncher(spec, directory, false);
     SqlServerLauncher servers = new SqlServerLauncher(spec, database.commands(), launcher);
     endpoint =
-        servers.startServer(
-            deployment ->
+        servers.startServer(new StartSeed(0), deployment ->
                 deployment.connectNode(
                     1,
                     (process, timeout) -> {

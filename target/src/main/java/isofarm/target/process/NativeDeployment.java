@@ -1,5 +1,6 @@
 package isofarm.target.process;
 
+
 import isofarm.base.EnumNames;
 import isofarm.base.InconclusiveException;
 import isofarm.base.InvalidInputException;
@@ -67,7 +68,7 @@ public final class NativeDeployment implements Deployment {
    * @param alwaysRedirects whether connections to real ports are redirected even if the command
    *     names only proxies, and datagrams are observed
    */
-  void startCommands(List<String> command, Map<String, String> environment, boolean alwaysRedirects)
+  void startCommands(List<String> command, Map<String, String> environment, boolean alwaysRedirects, boolean omitsDiskFaults)
       throws IOException, InterruptedException {
     List<String> names =
         Placeholders.listNames(
@@ -101,7 +102,7 @@ public final class NativeDeployment implements Deployment {
         }
       }
       getProcess(node).setExtraEnvironment(environment);
-      getProcess(node).startCommand(command, values, spec.faults());
+      getProcess(node).startCommand(command, values, omitsDiskFaults ? List.of() : spec.faults());
       startups.add(new ServerStartup(getProcess(node)));
     }
   }

@@ -1,5 +1,6 @@
 package isofarm.target.process;
 
+
 import isofarm.base.InconclusiveException;
 import isofarm.base.InvalidInputException;
 import isofarm.config.FaultType;
@@ -180,10 +181,8 @@ public final class ProcessLauncher implements Launcher, AutoCloseable {
    *
    * @throws InconclusiveException if a node exits or is not ready within {@code start_timeout}
    */
-  public <T> T startDeployment(
-      List<String> command, DirectoryInitializer initializer, DeploymentConnector<T> connector)
-      throws InterruptedException {
-    return startDeployment(command, Map.of(), initializer, connector);
+  public <T> T startDeployment(List<String> command, DirectoryInitializer initializer, DeploymentConnector<T> connector) throws InterruptedException {
+    return startDeployment(command, Map.of(), initializer, false, connector);
   }
 
   @Override
@@ -193,14 +192,13 @@ public final class ProcessLauncher implements Launcher, AutoCloseable {
       StartSeed seed,
       DeploymentConnector<T> connector)
       throws InterruptedException {
-    return startDeployment(command, environment, DirectoryInitializer.EMPTY, connector);
+    return startDeployment(command, environment, DirectoryInitializer.EMPTY, seed.omitsDiskFaults(), connector);
   }
 
   /** Starts a deployment whose processes get {@code environment} besides {@code target.env}. */
   public <T> T startDeployment(
       List<String> command,
-      Map<String, String> environment,
-      DirectoryInitializer initializer,
+      Map<String, String> environment, DirectoryInitializer initializer, boolean omitsDiskFaults,
       DeploymentConnector<T> connector)
       throws InterruptedException {
     int foreignListenerCount = 0;
@@ -211,7 +209,7 @@ public final class ProcessLauncher implements Launcher, AutoCloseable {
       }
       NativeDeployment deployment = new NativeDeployment(spec, processes);
       try {
-        deployment.startCommands(command, environment, alwaysRedirects);
+        deployment.startCommands(command, environment, alwaysRedirects, omitsDiskFaults);
         checkOpen();
         if (deployment.awaitListeners() || delegatesListening) {
           return connector.connectToDeployment(deployment);

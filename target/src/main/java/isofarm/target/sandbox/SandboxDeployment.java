@@ -1,5 +1,6 @@
 package isofarm.target.sandbox;
 
+
 import isofarm.base.Durations;
 import isofarm.base.InconclusiveException;
 import isofarm.base.InvalidInputException;
@@ -54,6 +55,8 @@ final class SandboxDeployment implements Deployment {
   private final boolean isStart;
 
   private final boolean isRestored;
+ private final SnapshotPolicy policy;
+ private final StartedSandbox.Key startKey;
 
   private final List<SandboxNode> nodes = new ArrayList<>();
   private final SandboxLinks links;
@@ -66,7 +69,7 @@ final class SandboxDeployment implements Deployment {
    * deployment has done so.
    */
   SandboxDeployment(
-      ProcessLauncher launcher, SandboxHost host, StartedSandbox started, StartSeed seed)
+      ProcessLauncher launcher, SandboxHost host, StartedSandbox started, StartSeed seed, SnapshotPolicy policy)
       throws InterruptedException {
     this.launcher = launcher;
     this.host = host;
@@ -74,6 +77,8 @@ final class SandboxDeployment implements Deployment {
     skipsProbes = seed.skipsProbes();
     isStart = !started.isReady();
     isRestored = started.isRestored();
+ this.policy = policy;
+ startKey = started.key;
     spec = launcher.getSpec();
     clock = host.getClock();
     started.nodes.forEach(setup -> nodes.add(new SandboxNode(host, setup)));
@@ -114,6 +119,14 @@ final class SandboxDeployment implements Deployment {
   @Override
   public boolean isRestored() {
     return isRestored;
+  }
+
+  @Override
+  public void recordReplay(long replayKey) {
+    String traceHash = getTraceHash();
+    if (traceHash != null) {
+      policy.compareTrace(Choices.combineKeys(startKey.hashCode(), replayKey), isRestored, traceHash);
+    }
   }
 
   @Override

@@ -1,5 +1,6 @@
 package isofarm.target.sandbox;
 
+
 import isofarm.base.Durations;
 import isofarm.base.InconclusiveException;
 import isofarm.base.InvalidInputException;
@@ -205,7 +206,7 @@ public final class SandboxLauncher implements Launcher, AutoCloseable {
     }
     return connector.connectToDeployment(
         new SandboxDeployment(
-            processLauncher, createHost(started.sandbox, closeAction), started, seed));
+            processLauncher, createHost(started.sandbox, closeAction), started, seed, policy));
   }
 
   /** Returns false if the sandbox has become unusable. */

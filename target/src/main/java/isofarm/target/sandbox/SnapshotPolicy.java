@@ -1,5 +1,12 @@
 package isofarm.target.sandbox;
 
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -10,7 +17,9 @@ final class SnapshotPolicy {
   /** Snapshots end after this many failures, unless more restores have succeeded. */
   private static final int MAX_FAILURE_COUNT = 3;
 
-  private enum State {
+  private static final int MAX_REPLAY_COUNT = 2000;
+
+ private enum State {
     /** A target that starts only once would not gain from a snapshot. */
     UNUSED,
     UNVERIFIED,
@@ -22,6 +31,11 @@ final class SnapshotPolicy {
   private State state = State.UNUSED;
   private int failureCount;
   private long restoreCount;
+
+  /** By the key of a replay, the least recently used first. */
+  private final Map<Long, ReplayTraces> tracesByReplay = new LinkedHashMap<>(16, 0.75f, true);
+
+  private record ReplayTraces(List<String> realHashes, Set<String> restoredHashes) {}
 
   /** Called once for each real start that may have a snapshot. */
   synchronized boolean needsSnapshot() {
@@ -56,6 +70,23 @@ final class SnapshotPolicy {
 
   synchronized void recordRestore() {
     restoreCount++;
+  }
+
+  /** Ends the use of snapshots if two real starts of one replay agree, and a restored instance does not. */
+  synchronized void compareTrace(long replayKey, boolean isRestored, String traceHash) {
+    ReplayTraces traces = tracesByReplay.computeIfAbsent(replayKey, unused -> new ReplayTraces(new ArrayList<>(), new HashSet<>()));
+    if (tracesByReplay.size() > MAX_REPLAY_COUNT) {
+      tracesByReplay.remove(tracesByReplay.keySet().iterator().next());
+    }
+    List<String> realHashes = traces.realHashes();
+    if (isRestored && traces.restoredHashes().size() < 2) {
+      traces.restoredHashes().add(traceHash);
+    } else if (!isRestored && realHashes.size() < 2) {
+      realHashes.add(traceHash);
+    }
+    if (realHashes.size() == 2 && realHashes.get(0).equals(realHashes.get(1)) && !realHashes.containsAll(traces.restoredHashes())) {
+      disableSnapshots("a replay had another trace on a restored instance than on real starts");
+    }
   }
 
   synchronized void recordFailure(RuntimeException failure) {

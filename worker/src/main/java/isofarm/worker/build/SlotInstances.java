@@ -1,5 +1,7 @@
 package isofarm.worker.build;
 
+import isofarm.config.FaultType;
+
 import static java.util.Objects.requireNonNull;
 
 import isofarm.base.InconclusiveException;
@@ -102,7 +104,7 @@ public final class SlotInstances implements AutoCloseable {
       return;
     }
     InstancePool pool = preparePool(1).instances();
-    if (!pool.usesSandbox() && parameters.mode() != RunMode.SANDBOX) {
+    if (!pool.usesSandbox() && parameters.mode() != RunMode.SANDBOX && !omitsDiskFaults(parameters)) {
       // The run's instance starts while another slot checks.
       startInstances(pool);
     }
@@ -111,16 +113,31 @@ public final class SlotInstances implements AutoCloseable {
 
   /** Returns a fresh instance, which the caller passes to {@link #returnInstance}. */
   public Instance acquireInstanceForRun(RaceMode races, long seed) throws InterruptedException {
-    SlotPool pool = preparePool(races.countCores(getCampaign().target()));
-    if (build.listTriages().stream().noneMatch(Triage::hasWork)) {
-      closePools(other -> !other.equals(pool));
-    }
+    SlotPool pool = preparePoolForRun(races);
     if (pool.spec().usesSandbox()) {
       pool.instances().evictIdleInstances();
       return pool.instances().startSandboxedInstance(new StartSeed(SandboxSteps.deriveSeed(seed)));
     }
     startInstances(pool.instances());
     return pool.instances().acquireFreshInstance();
+  }
+
+  /** Like {@link #acquireInstanceForRun}, for a run that {@link #omitsDiskFaults}. No replay can reuse the instance. */
+  public Instance startInstanceWithoutDiskFaults(RaceMode races) throws InterruptedException {
+    return preparePoolForRun(races).instances().startInstanceWithoutDiskFaults();
+  }
+
+  private SlotPool preparePoolForRun(RaceMode races) throws InterruptedException {
+    SlotPool pool = preparePool(races.countCores(getCampaign().target()));
+    if (build.listTriages().stream().noneMatch(Triage::hasWork)) {
+      closePools(other -> !other.equals(pool));
+    }
+    return pool;
+  }
+
+  /** Whether the campaign has disk faults, but a run with {@code parameters} injects none. */
+  public boolean omitsDiskFaults(RunParameters parameters) {
+    return parameters.mode() == RunMode.PLAIN && getCampaign().target().faults().stream().anyMatch(FaultType::isDiskFault);
   }
 
   private void startInstances(InstancePool pool) throws InterruptedException {

@@ -1,5 +1,6 @@
 package isofarm.target.sql.server;
 
+
 import static java.nio.file.attribute.PosixFilePermissions.asFileAttribute;
 import static java.nio.file.attribute.PosixFilePermissions.fromString;
 
@@ -56,15 +57,10 @@ public final class SqlServerLauncher implements SqlServers {
   @Override
   public <T> T startServer(StartSeed seed, DeploymentConnector<T> connector)
       throws InterruptedException {
-    return startServer(connector);
-  }
-
-  /** Starts a fresh server, and returns the result of {@code connector} once it listens. */
-  public <T> T startServer(DeploymentConnector<T> connector) throws InterruptedException {
+    
     Template source = getTemplate();
     return launcher.startDeployment(
-        source.serverCommand(),
-        new DirectoryInitializer() {
+        source.serverCommand(), Map.of(), new DirectoryInitializer() {
           @Override
           public void initializeDirectory(Path dataDirectory)
               throws IOException, InterruptedException {
@@ -75,8 +71,7 @@ public final class SqlServerLauncher implements SqlServers {
           public void cleanAfterKill(Path dataDirectory) throws IOException, InterruptedException {
             commands.cleanAfterKill(dataDirectory);
           }
-        },
-        connector);
+        }, seed.omitsDiskFaults(), connector);
   }
 
   private Template getTemplate() throws InterruptedException {
