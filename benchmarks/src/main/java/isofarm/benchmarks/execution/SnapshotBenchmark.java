@@ -1,5 +1,7 @@
 package isofarm.benchmarks.execution;
 
+import isofarm.history.step.SandboxSteps;
+
 import isofarm.config.Campaign;
 import isofarm.config.CampaignFile;
 import isofarm.config.ExecutionMode;
@@ -78,11 +80,12 @@ public final class SnapshotBenchmark implements Callable<Integer> {
             new SearchGuide(checked)
                 .chooseParameters(seed, List.of(), true)
                 .withLength(Math.max(1, operationCount), Duration.ofDays(1));
-        Sample first = runSeed(pool, checked, new StartSeed(seed), parameters);
+        StartSeed start = new StartSeed(SandboxSteps.deriveSeed(seed, parameters.races().needsSandbox()));
+ Sample first = runSeed(pool, checked, seed, start, parameters);
         restored.add(first);
         if (!omitsRealStarts) {
           Sample second =
-              runSeed(pool, checked, new StartSeed(seed).withRealStart(true), parameters);
+              runSeed(pool, checked, seed, start.withRealStart(true), parameters);
           real.add(second);
           if (first.traceHash() != null && !Objects.equals(first.traceHash(), second.traceHash())) {
             differenceCount++;
@@ -110,14 +113,14 @@ public final class SnapshotBenchmark implements Callable<Integer> {
   }
 
   private Sample runSeed(
-      InstancePool pool, Campaign campaign, StartSeed seed, RunParameters parameters)
+      InstancePool pool, Campaign campaign, int seed, StartSeed start, RunParameters parameters)
       throws InterruptedException {
     long startNanos = System.nanoTime();
-    Instance instance = pool.startSandboxedInstance(seed);
+    Instance instance = pool.startSandboxedInstance(start);
     long readyNanos = System.nanoTime();
     if (operationCount > 0) {
       SeedRunner.runSeed(
-          instance, Duration.ZERO, campaign, seed.value(), parameters, RunListener.NONE);
+          instance, Duration.ZERO, campaign, seed, parameters, RunListener.NONE);
     }
     String hash = instance.getTraceHash();
     long endNanos = System.nanoTime();

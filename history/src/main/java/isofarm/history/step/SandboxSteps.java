@@ -13,6 +13,7 @@ public final class SandboxSteps {
   public static final int VARIED_START_COUNT = 8;
 
   private static final int START_SHIFT = 24;
+ private static final int WITHOUT_AGENT = 1 << 6;
   private static final int RUNS_PER_START_BITS = 12;
 
   private SandboxSteps() {}
@@ -21,8 +22,19 @@ public final class SandboxSteps {
    * Returns the sandbox seed of the run of {@code runSeed}, which is not negative. Consecutive runs
    * share a start, and so a snapshot, and a long campaign still has many.
    */
-  public static int deriveSeed(long runSeed) {
-    return combineSeeds((int) (runSeed >>> RUNS_PER_START_BITS), runSeed);
+  public static int deriveSeed(long runSeed, boolean hasPreemptions) {
+    int startSeed = (int) (runSeed >>> RUNS_PER_START_BITS) & (WITHOUT_AGENT - 1);
+    return combineSeeds(hasPreemptions ? startSeed : startSeed | WITHOUT_AGENT, runSeed);
+  }
+
+  /** Returns whether the JVMs of a start load the agent that preemptions need. It costs a fifth of their time. */
+  public static boolean usesAgent(int startSeed) {
+    return (startSeed & WITHOUT_AGENT) == 0;
+  }
+
+  /** Returns one of {@link #VARIED_START_COUNT} start seeds that use the agent if {@code startSeed} does. */
+  public static int varyStartSeed(int startSeed, int number) {
+    return (startSeed & WITHOUT_AGENT) | number % VARIED_START_COUNT;
   }
 
   /** Returns the high bits of {@code seed}. The others apply only once the nodes are ready. */

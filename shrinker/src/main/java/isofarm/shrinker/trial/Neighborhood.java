@@ -53,7 +53,7 @@ public final class Neighborhood {
     // A rate must hold for other starts too. A search is faster on the stored one's snapshot.
     int startSeed =
         scope == Scope.OTHERS
-            ? number % SandboxSteps.VARIED_START_COUNT
+            ? SandboxSteps.varyStartSeed(SandboxSteps.getStartSeed(stored.seed()), number)
             : SandboxSteps.getStartSeed(stored.seed());
     // Another build has other locations. Every second member uses the most similar one there.
     int rank = number % 2 == 1 ? 0 : 1 + number / 2;

@@ -33,12 +33,12 @@ final class NodeSetup {
       List<String> command,
       Map<String, String> environment,
       Path workingDirectory,
-      int port) {
+      int port, boolean usesAgent) {
     this.command = command;
     this.port = port;
     node =
         sandbox.addNode(
-            new NodeOptions(command, environment, workingDirectory, this::appendOutput));
+            new NodeOptions(command, environment, workingDirectory, this::appendOutput, usesAgent));
   }
 
   private void appendOutput(byte[] bytes) {

@@ -309,7 +309,7 @@ public final class SandboxLauncher implements Launcher, AutoCloseable {
     environment.putAll(spec.env());
     SandboxNode node =
         new SandboxNode(
-            host, new NodeSetup(host.getSandbox(), command, environment, TEMPLATE_DIRECTORY, 0));
+            host, new NodeSetup(host.getSandbox(), command, environment, TEMPLATE_DIRECTORY, 0, /* usesAgent= */ false));
     node.startCommand();
     if (!host.getClock().runUntil(node::hasExited, spec.startTimeout().toNanos())) {
       throw new IOException(

@@ -1,5 +1,7 @@
 package isofarm.target.sandbox;
 
+import isofarm.history.step.SandboxSteps;
+
 import isofarm.config.FaultType;
 import isofarm.config.TargetSpec;
 import isofarm.sandbox.Sandbox;
@@ -71,7 +73,7 @@ final class StartedSandbox {
     }
     CrashScanner.addToEnvironment(environment);
     return new NodeSetup(
-        sandbox, words, environment, paths.getWorkingDirectory(), placeholders.getClientPort(node));
+        sandbox, words, environment, paths.getWorkingDirectory(), placeholders.getClientPort(node), SandboxSteps.usesAgent(key.startSeed()));
   }
 
   boolean isReady() {

@@ -116,7 +116,7 @@ public final class SlotInstances implements AutoCloseable {
     SlotPool pool = preparePoolForRun(races);
     if (pool.spec().usesSandbox()) {
       pool.instances().evictIdleInstances();
-      return pool.instances().startSandboxedInstance(new StartSeed(SandboxSteps.deriveSeed(seed)));
+      return pool.instances().startSandboxedInstance(new StartSeed(SandboxSteps.deriveSeed(seed, races.needsSandbox())));
     }
     startInstances(pool.instances());
     return pool.instances().acquireFreshInstance();

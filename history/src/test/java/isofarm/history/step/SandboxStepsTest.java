@@ -1,0 +1,33 @@
+package isofarm.history.step;
+
+import static isofarm.history.step.SandboxSteps.deriveSeed;
+import static isofarm.history.step.SandboxSteps.getStartSeed;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Arrays;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SandboxStepsTest {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void consecutiveRunsShareFewStarts(boolean hasPreemptions) {
+    int[] seeds = LongStream.range(0, 10_000).mapToInt(run -> deriveSeed(run, hasPreemptions)).toArray();
+
+    assertThat(Arrays.stream(seeds).distinct()).hasSize(seeds.length);
+    assertThat(Arrays.stream(seeds).map(SandboxSteps::getStartSeed).distinct()).hasSize(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, -1, 1 << 18, Long.MAX_VALUE})
+  void exactlyTheRunsWithPreemptionsAndTheirVariationsUseTheAgent(long runSeed) {
+    for (boolean hasPreemptions : new boolean[] {false, true}) {
+      int seed = deriveSeed(runSeed, hasPreemptions);
+
+      assertThat(seed).isNotNegative();
+      assertThat(SandboxSteps.usesAgent(getStartSeed(seed))).isEqualTo(hasPreemptions);
+      assertThat(SandboxSteps.usesAgent(SandboxSteps.varyStartSeed(getStartSeed(seed), 77))).isEqualTo(hasPreemptions);
+    }
+  }
+}
