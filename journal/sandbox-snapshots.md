@@ -30,7 +30,7 @@ Recreated files get other inode numbers, so guests now see numbers in the order 
 Undoing a change below a mounted overlay is undefined in the kernel.
 
 **Verification.** The first snapshot of a target runs a probe twice, on the saved processes and on a restored copy: commits on each node, a sleep, and a
-restart. Different traces end the use of snapshots.
+restart. Different traces end the use of snapshots. So does a replay whose trace on a restored instance differs from that of two real starts of its label.
 
 ## What the tests found
 
@@ -45,4 +45,33 @@ at some moment.
 ## Results
 
 `benchmarks/run snapshots CAMPAIGN` runs each seed on a restored instance and on a real start, alternately, and compares the trace hashes.
-[docs/sandbox-platforms.md](../docs/sandbox-platforms.md#measurements) has the current figures.
+[docs/performance/sandbox.md](../docs/performance/sandbox.md) has the current figures. The phases of a restore, in ms, as means of 200 on a machine at twice its capacity:
+
+| target | files | Java state | forks | shared memory and descriptors | threads | connecting again | kill afterwards |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| the stand-in, three JVMs | 0.6 | 1.4 | 9.9 | 1.9 | 9.3 | 13.3 | 12.8 |
+| etcd with its shims, six processes | 0.7 | 1.5 | 17.7 | 2.7 | 12.8 | 13.9 | 20.1 |
+| PostgreSQL | 4.0 | 0.6 | 11.3 | 5.6 | 0 | 22.3 | 7.8 |
+| MariaDB | 3.6 | 0.3 | 4.3 | 1.5 | 1.3 | 3.7 | 5.6 |
+
+Forks, kills and much of the connection are the kernel's copies of page tables and pages. Only a restore in place would avoid them, and a kill destroys that place.
+
+## What was not built
+
+One campaign on `replicated` with all bugs (90 s and a drain of 40 s on 4 busy cores) logged the time of each start and step:
+
+| | count | seconds |
+| --- | ---: | ---: |
+| restores | 1,983 | 78 |
+| real starts that took a snapshot | 21 | 27 |
+| real starts for labels and checks | 76 | 93 |
+| the steps of the replays | 2,059 | 184 |
+| of those, in a prefix that any earlier replay had | | 78 |
+
+- **Snapshots of prefixes**, and branches before a commit or a fault, could save at most those 78 of 382 seconds, or 38 ms a replay, if every prefix had a snapshot
+  for free. Taking one costs more than a restore, and it would need the executor's and the clients' state too.
+- **Snapshots for restarts** give each incarnation the same process id and early random bytes, which can cause false anomalies, and never equal a real restart.
+  The prototype saved 5 to 25% with them. Instead, runs without preemptions omit the JVM's agent: a start of three JVMs took 801 ms instead of 1,032, and a restore 49 instead of 64
+  (medians of 3 or 4). A bit of the start seed records that, so a reduction that removes the last preemption keeps its execution.
+- **Native data directories on tmpfs.** MariaDB maps its redo log only there, and a sync of 0.4 µs closes the windows of a group commit, so the default would test
+  another database. Sandboxed data is in memory already, with modeled syncs.

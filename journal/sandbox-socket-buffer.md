@@ -38,8 +38,21 @@ One core, load average 150 to 190 on 32 cores, three runs each, alternating with
 The native rate varied by a factor of three under that load. MariaDB's own rate went from 3,839, 3,819 and 5,328 to 8,202, 9,983 and
 10,162. A ratio near 1 is possible because the sandbox has no kernel TCP. [sandbox-supervisor.md](sandbox-supervisor.md) has later figures.
 
-## What remains
+## What remained
 
 `read` is not redirected: glibc sets its number with the two-byte `xor eax, eax`. Go, musl and static programs have no patched site, and
 neither does a C library that makes all cancellable calls through one function. They are only slower. Of MariaDB's 3.5 stops, about two are no
 system call; its 100 patched instructions are the likely cause.
+
+## A second round
+
+Counts of each call and stop showed what remained. `Redirection` now replaces up to six bytes, if no jump of the function leads into them.
+
+| change | stops a statement |
+| --- | --- |
+| `rdtsc` before `shl rdx, 32` reads the shared page, and traps only when its budget of reads has ended | MySQL 13.2 to 2.6 |
+| glibc's `read`; the socket that epoll reports first is published; a private `FUTEX_WAKE` without a waiter returns at once | RocksDB 5.3 to 3.5 |
+| Go's `write` and empty `read`; the kernel's timer slack of 50 µs for sleeps below 1 ms, which Go's monitor thread makes every 20 µs | etcd 168 to 104 |
+
+Go's reads with data still stop, because only the stop shows which goroutine serves a client. A wake-up with a waiter still stops, because it is the
+scheduling point at which the woken thread can overtake the waker. `fallocate` now reserves only its last byte: etcd's 64 MB took 23 ms at each start.

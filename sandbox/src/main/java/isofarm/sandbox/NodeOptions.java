@@ -17,8 +17,13 @@ public record NodeOptions(
     List<String> command,
     Map<String, String> environment,
     Path workingDirectory,
-    Consumer<byte[]> output, boolean usesAgent) {
-  public NodeOptions(List<String> command, Map<String, String> environment, Path workingDirectory, Consumer<byte[]> output) {
+    Consumer<byte[]> output,
+    boolean usesAgent) {
+  public NodeOptions(
+      List<String> command,
+      Map<String, String> environment,
+      Path workingDirectory,
+      Consumer<byte[]> output) {
     this(command, environment, workingDirectory, output, true);
   }
 

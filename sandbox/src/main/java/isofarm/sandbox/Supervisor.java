@@ -108,7 +108,9 @@ final class Supervisor implements AutoCloseable {
           Tracee tracee =
               machine.init.startProgram(
                   options.command(),
-                  options.usesAgent() ? AgentHost.addOption(options.environment()) : options.environment(),
+                  options.usesAgent()
+                      ? AgentHost.addOption(options.environment())
+                      : options.environment(),
                   options.workingDirectory());
           GuestThread thread = machine.processes.addFirstProcess(node, tracee);
           VirtualFile output = new OutputFile(options.output());

@@ -9,8 +9,8 @@
  *
  * <p>The packages, each of which uses only earlier ones: {@code error}, {@code linux}, {@code
  * namespace}, {@code time}, {@code schedule}, {@code file}, {@code network}, {@code guest}, {@code
- * code}, {@code spin} and {@code call}. journal/sandbox-supervisor.md has the reasons and the
- * measurements.
+ * code}, {@code spin}, {@code call} and {@code snapshot}. journal/sandbox-supervisor.md has the
+ * reasons and the measurements.
  */
 @NullMarked
 package isofarm.sandbox;

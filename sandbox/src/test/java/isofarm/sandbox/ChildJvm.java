@@ -34,6 +34,8 @@ public final class ChildJvm {
         Sandbox sandbox = Sandbox.create(SandboxOptions.ofSeed(1));
         Programs.startNode(sandbox, "sh", "-c", "sleep 7003 & wait");
         sandbox.runFor(SECOND);
+        sandbox.takeSnapshot();
+        sandbox.restoreSnapshot();
         System.out.println("started");
         System.in.read();
       }

@@ -233,7 +233,8 @@ class IsolationTest {
     try {
       assertThat(jvm.inputReader().readLine()).isEqualTo("started");
       List<ProcessHandle> processes = jvm.descendants().toList();
-      assertThat(processes).hasSize(4);
+      // The two processes of the namespaces, and the shell and its child with their templates.
+      assertThat(processes).hasSize(6);
 
       jvm.destroyForcibly().waitFor();
 

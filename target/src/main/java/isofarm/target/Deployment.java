@@ -1,6 +1,5 @@
 package isofarm.target;
 
-
 import isofarm.base.InconclusiveException;
 import isofarm.base.InvalidInputException;
 import isofarm.config.TargetSpec;
@@ -140,7 +139,10 @@ public interface Deployment extends FaultController, AutoCloseable {
     return false;
   }
 
-  /** Called after an exact replay. All replays with one {@code replayKey} must have one trace, restored or not. */
+  /**
+   * Called after an exact replay. All replays with one {@code replayKey} must have one trace,
+   * restored or not.
+   */
   default void recordReplay(long replayKey) {}
 
   default RefusedFeatures getRefusedFeatures() {

@@ -1,6 +1,5 @@
 package isofarm.target;
 
-
 import static java.util.Objects.requireNonNull;
 
 import isofarm.base.InconclusiveException;

@@ -1,6 +1,5 @@
 package isofarm.target;
 
-
 import isofarm.config.ExecutionMode;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -81,7 +80,9 @@ public final class InstancePool implements AutoCloseable {
     return startInstance(target.withMode(ExecutionMode.SANDBOX), seed);
   }
 
-  /** Returns a fresh native instance that can have no disk fault, and so writes faster. Discard it. */
+  /**
+   * Returns a fresh native instance that can have no disk fault, and so writes faster. Discard it.
+   */
   public Instance startInstanceWithoutDiskFaults() throws InterruptedException {
     limit.acquirePermit();
     return startInstance(target, StartSeed.WITHOUT_DISK_FAULTS);

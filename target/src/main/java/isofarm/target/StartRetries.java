@@ -1,6 +1,5 @@
 package isofarm.target;
 
-
 import isofarm.base.InconclusiveException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;

@@ -1,6 +1,5 @@
 package isofarm.target;
 
-
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -13,8 +12,12 @@ import org.jspecify.annotations.Nullable;
  * @param omitsDiskFaults whether a native instance runs without the interception that those need
  */
 public record StartSeed(
-    int value, @Nullable List<String> yieldPoints, boolean skipsProbes, boolean needsRealStart, boolean omitsDiskFaults) {
- public static final StartSeed WITHOUT_DISK_FAULTS = new StartSeed(0, null, false, false, true);
+    int value,
+    @Nullable List<String> yieldPoints,
+    boolean skipsProbes,
+    boolean needsRealStart,
+    boolean omitsDiskFaults) {
+  public static final StartSeed WITHOUT_DISK_FAULTS = new StartSeed(0, null, false, false, true);
 
   public StartSeed(int value) {
     this(value, null, false);

@@ -1,12 +1,11 @@
 package isofarm.benchmarks.execution;
 
-import isofarm.history.step.SandboxSteps;
-
 import isofarm.config.Campaign;
 import isofarm.config.CampaignFile;
 import isofarm.config.ExecutionMode;
 import isofarm.execution.doctor.Preflight;
 import isofarm.history.run.RunParameters;
+import isofarm.history.step.SandboxSteps;
 import isofarm.search.RunListener;
 import isofarm.search.SearchGuide;
 import isofarm.search.SeedRunner;
@@ -80,12 +79,12 @@ public final class SnapshotBenchmark implements Callable<Integer> {
             new SearchGuide(checked)
                 .chooseParameters(seed, List.of(), true)
                 .withLength(Math.max(1, operationCount), Duration.ofDays(1));
-        StartSeed start = new StartSeed(SandboxSteps.deriveSeed(seed, parameters.races().needsSandbox()));
- Sample first = runSeed(pool, checked, seed, start, parameters);
+        StartSeed start =
+            new StartSeed(SandboxSteps.deriveSeed(seed, parameters.races().needsSandbox()));
+        Sample first = runSeed(pool, checked, seed, start, parameters);
         restored.add(first);
         if (!omitsRealStarts) {
-          Sample second =
-              runSeed(pool, checked, seed, start.withRealStart(true), parameters);
+          Sample second = runSeed(pool, checked, seed, start.withRealStart(true), parameters);
           real.add(second);
           if (first.traceHash() != null && !Objects.equals(first.traceHash(), second.traceHash())) {
             differenceCount++;
@@ -119,8 +118,7 @@ public final class SnapshotBenchmark implements Callable<Integer> {
     Instance instance = pool.startSandboxedInstance(start);
     long readyNanos = System.nanoTime();
     if (operationCount > 0) {
-      SeedRunner.runSeed(
-          instance, Duration.ZERO, campaign, seed, parameters, RunListener.NONE);
+      SeedRunner.runSeed(instance, Duration.ZERO, campaign, seed, parameters, RunListener.NONE);
     }
     String hash = instance.getTraceHash();
     long endNanos = System.nanoTime();

@@ -87,7 +87,8 @@ public final class FuzzCommand implements Callable<Integer> {
   }
 
   private Campaign checkSetup(Target target, Campaign campaign) throws InterruptedException {
-    try (Instance instance = target.startInstance(SandboxSteps.deriveSeed(seed, /* hasPreemptions= */ false))) {
+    try (Instance instance =
+        target.startInstance(SandboxSteps.deriveSeed(seed, /* hasPreemptions= */ false))) {
       return Preflight.checkInstance(instance, campaign);
     }
   }
@@ -97,7 +98,8 @@ public final class FuzzCommand implements Callable<Integer> {
     TargetSpec spec = parameters.mode().selectExecution(campaign.target());
     Target target = opened.withSettingsOf(spec);
     for (int attempt = 1; ; attempt++) {
-      try (Instance instance = target.startInstance(SandboxSteps.deriveSeed(seed, parameters.races().needsSandbox()))) {
+      try (Instance instance =
+          target.startInstance(SandboxSteps.deriveSeed(seed, parameters.races().needsSandbox()))) {
         RunOutput output =
             new RunOutput(
                 outputDirectory,

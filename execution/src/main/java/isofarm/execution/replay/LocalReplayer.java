@@ -99,8 +99,8 @@ public final class LocalReplayer implements Replayer, AutoCloseable {
         SandboxSteps.findSeedAction(schedule)
             .map(
                 action ->
-                    new StartSeed(
-                        action.seed(), action.yieldPoints(), action.skipsProbes()).withRealStart(needsRealStart))
+                    new StartSeed(action.seed(), action.yieldPoints(), action.skipsProbes())
+                        .withRealStart(needsRealStart))
             .orElse(null);
     return seed != null || (!pool.usesSandbox() && SandboxSteps.needsSandbox(schedule))
         ? pool.startSandboxedInstance(seed)
@@ -200,7 +200,7 @@ public final class LocalReplayer implements Replayer, AutoCloseable {
       isReusable = !RaceBlock.isRepeated(schedule) && replay.isComplete();
       if (mode == ReplayMode.FRESH && ScheduleReplay.isExact(instance, schedule)) {
         replay = replay.withTraceHash(instance.getTraceHash());
- instance.recordReplay(hashReplay(instance, schedule));
+        instance.recordReplay(hashReplay(instance, schedule));
       }
       if (instance.getDriver().formatSql(new Step(1, Request.COMMIT, Reply.OK, 0)) == null
           || schedule.size() > MAX_STEPS_WITH_SQL) {

@@ -13,7 +13,7 @@ public final class SandboxSteps {
   public static final int VARIED_START_COUNT = 8;
 
   private static final int START_SHIFT = 24;
- private static final int WITHOUT_AGENT = 1 << 6;
+  private static final int WITHOUT_AGENT = 1 << 6;
   private static final int RUNS_PER_START_BITS = 12;
 
   private SandboxSteps() {}
@@ -27,12 +27,18 @@ public final class SandboxSteps {
     return combineSeeds(hasPreemptions ? startSeed : startSeed | WITHOUT_AGENT, runSeed);
   }
 
-  /** Returns whether the JVMs of a start load the agent that preemptions need. It costs a fifth of their time. */
+  /**
+   * Returns whether the JVMs of a start load the agent that preemptions need. It costs a fifth of
+   * their time.
+   */
   public static boolean usesAgent(int startSeed) {
     return (startSeed & WITHOUT_AGENT) == 0;
   }
 
-  /** Returns one of {@link #VARIED_START_COUNT} start seeds that use the agent if {@code startSeed} does. */
+  /**
+   * Returns one of {@link #VARIED_START_COUNT} start seeds that use the agent if {@code startSeed}
+   * does.
+   */
   public static int varyStartSeed(int startSeed, int number) {
     return (startSeed & WITHOUT_AGENT) | number % VARIED_START_COUNT;
   }

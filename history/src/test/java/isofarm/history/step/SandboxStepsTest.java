@@ -13,7 +13,8 @@ class SandboxStepsTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void consecutiveRunsShareFewStarts(boolean hasPreemptions) {
-    int[] seeds = LongStream.range(0, 10_000).mapToInt(run -> deriveSeed(run, hasPreemptions)).toArray();
+    int[] seeds =
+        LongStream.range(0, 10_000).mapToInt(run -> deriveSeed(run, hasPreemptions)).toArray();
 
     assertThat(Arrays.stream(seeds).distinct()).hasSize(seeds.length);
     assertThat(Arrays.stream(seeds).map(SandboxSteps::getStartSeed).distinct()).hasSize(3);
@@ -27,7 +28,8 @@ class SandboxStepsTest {
 
       assertThat(seed).isNotNegative();
       assertThat(SandboxSteps.usesAgent(getStartSeed(seed))).isEqualTo(hasPreemptions);
-      assertThat(SandboxSteps.usesAgent(SandboxSteps.varyStartSeed(getStartSeed(seed), 77))).isEqualTo(hasPreemptions);
+      assertThat(SandboxSteps.usesAgent(SandboxSteps.varyStartSeed(getStartSeed(seed), 77)))
+          .isEqualTo(hasPreemptions);
     }
   }
 }

@@ -1,13 +1,10 @@
 package isofarm.sandbox.disk;
 
-import isofarm.sandbox.linux.FileStatus;
-
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
+import isofarm.sandbox.linux.FileStatus;
 import java.io.IOException;
-import java.nio.file.FileSystemException;
 import java.nio.file.Files;
-import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -17,7 +14,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The inodes of a data directory that a call has used. */
 final class InodeTable {
-  
 
   final Path guestDirectory;
   final Path hostDirectory;
@@ -62,7 +58,9 @@ final class InodeTable {
    * result is a regular file or a directory.
    */
   @Nullable DiskFile findFile(Path guestPath, Path hostPath, boolean isEntry) throws IOException {
-    FileStatus status = (isEntry ? FileStatus.findEntryStatus(hostPath) : FileStatus.findStatus(hostPath)).orElse(null);
+    FileStatus status =
+        (isEntry ? FileStatus.findEntryStatus(hostPath) : FileStatus.findStatus(hostPath))
+            .orElse(null);
     // Without a status, the guest's own call fails too.
     if (status == null || (!isEntry && !status.isRegular() && !status.isDirectory())) {
       return null;
@@ -70,8 +68,7 @@ final class InodeTable {
     long size = status.isRegular() ? status.size() : 0;
     Inode inode =
         inodes.computeIfAbsent(
-            status.inode(),
-            number -> new Inode(number, getHostPath(guestPath), size));
+            status.inode(), number -> new Inode(number, getHostPath(guestPath), size));
     return new DiskFile(
         formatName(guestPath), size, status.isRegular(), status.isDirectory(), inode, hostPath);
   }

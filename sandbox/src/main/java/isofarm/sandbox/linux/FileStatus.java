@@ -1,9 +1,8 @@
 package isofarm.sandbox.linux;
 
-import java.nio.charset.StandardCharsets;
-
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -14,7 +13,7 @@ public record FileStatus(
     long device, long inode, int mode, long size, long modificationTime, long changeTime) {
   private static final int STAT_SIZE = 144;
   private static final int AT_FDCWD = -100;
- private static final int TYPE_SHIFT = 12;
+  private static final int TYPE_SHIFT = 12;
 
   /** Follows symbolic links. */
   public static Optional<FileStatus> findStatus(Path file) {
@@ -26,7 +25,8 @@ public record FileStatus(
 
   /** Follows no final symbolic link. */
   public static Optional<FileStatus> findEntryStatus(Path file) {
-    return Optional.ofNullable(findEntryStatus(AT_FDCWD, (file + "\0").getBytes(StandardCharsets.UTF_8)));
+    return Optional.ofNullable(
+        findEntryStatus(AT_FDCWD, (file + "\0").getBytes(StandardCharsets.UTF_8)));
   }
 
   /** Takes the arguments of {@link Libc#readEntryStatus}. */

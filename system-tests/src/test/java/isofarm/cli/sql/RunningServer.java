@@ -1,8 +1,7 @@
 package isofarm.cli.sql;
 
-import isofarm.target.StartSeed;
-
 import isofarm.config.TargetSpec;
+import isofarm.target.StartSeed;
 import isofarm.target.process.ProcessLauncher;
 import isofarm.target.sql.SqlDatabase;
 import isofarm.target.sql.dialect.Endpoint;
@@ -24,7 +23,9 @@ final class RunningServer implements AutoCloseable {
     launcher = new ProcessLauncher(spec, directory, false);
     SqlServerLauncher servers = new SqlServerLauncher(spec, database.commands(), launcher);
     endpoint =
-        servers.startServer(new StartSeed(0), deployment ->
+        servers.startServer(
+            new StartSeed(0),
+            deployment ->
                 deployment.connectNode(
                     1,
                     (process, timeout) -> {

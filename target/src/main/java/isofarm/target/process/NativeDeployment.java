@@ -1,6 +1,5 @@
 package isofarm.target.process;
 
-
 import isofarm.base.EnumNames;
 import isofarm.base.InconclusiveException;
 import isofarm.base.InvalidInputException;
@@ -68,7 +67,11 @@ public final class NativeDeployment implements Deployment {
    * @param alwaysRedirects whether connections to real ports are redirected even if the command
    *     names only proxies, and datagrams are observed
    */
-  void startCommands(List<String> command, Map<String, String> environment, boolean alwaysRedirects, boolean omitsDiskFaults)
+  void startCommands(
+      List<String> command,
+      Map<String, String> environment,
+      boolean alwaysRedirects,
+      boolean omitsDiskFaults)
       throws IOException, InterruptedException {
     List<String> names =
         Placeholders.listNames(

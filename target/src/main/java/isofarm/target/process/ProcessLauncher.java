@@ -1,6 +1,5 @@
 package isofarm.target.process;
 
-
 import isofarm.base.InconclusiveException;
 import isofarm.base.InvalidInputException;
 import isofarm.config.FaultType;
@@ -181,7 +180,9 @@ public final class ProcessLauncher implements Launcher, AutoCloseable {
    *
    * @throws InconclusiveException if a node exits or is not ready within {@code start_timeout}
    */
-  public <T> T startDeployment(List<String> command, DirectoryInitializer initializer, DeploymentConnector<T> connector) throws InterruptedException {
+  public <T> T startDeployment(
+      List<String> command, DirectoryInitializer initializer, DeploymentConnector<T> connector)
+      throws InterruptedException {
     return startDeployment(command, Map.of(), initializer, false, connector);
   }
 
@@ -192,13 +193,16 @@ public final class ProcessLauncher implements Launcher, AutoCloseable {
       StartSeed seed,
       DeploymentConnector<T> connector)
       throws InterruptedException {
-    return startDeployment(command, environment, DirectoryInitializer.EMPTY, seed.omitsDiskFaults(), connector);
+    return startDeployment(
+        command, environment, DirectoryInitializer.EMPTY, seed.omitsDiskFaults(), connector);
   }
 
   /** Starts a deployment whose processes get {@code environment} besides {@code target.env}. */
   public <T> T startDeployment(
       List<String> command,
-      Map<String, String> environment, DirectoryInitializer initializer, boolean omitsDiskFaults,
+      Map<String, String> environment,
+      DirectoryInitializer initializer,
+      boolean omitsDiskFaults,
       DeploymentConnector<T> connector)
       throws InterruptedException {
     int foreignListenerCount = 0;

@@ -33,7 +33,8 @@ final class NodeSetup {
       List<String> command,
       Map<String, String> environment,
       Path workingDirectory,
-      int port, boolean usesAgent) {
+      int port,
+      boolean usesAgent) {
     this.command = command;
     this.port = port;
     node =

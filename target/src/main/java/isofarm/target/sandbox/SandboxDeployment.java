@@ -1,6 +1,5 @@
 package isofarm.target.sandbox;
 
-
 import isofarm.base.Durations;
 import isofarm.base.InconclusiveException;
 import isofarm.base.InvalidInputException;
@@ -55,8 +54,8 @@ final class SandboxDeployment implements Deployment {
   private final boolean isStart;
 
   private final boolean isRestored;
- private final SnapshotPolicy policy;
- private final StartedSandbox.Key startKey;
+  private final SnapshotPolicy policy;
+  private final StartedSandbox.Key startKey;
 
   private final List<SandboxNode> nodes = new ArrayList<>();
   private final SandboxLinks links;
@@ -69,7 +68,11 @@ final class SandboxDeployment implements Deployment {
    * deployment has done so.
    */
   SandboxDeployment(
-      ProcessLauncher launcher, SandboxHost host, StartedSandbox started, StartSeed seed, SnapshotPolicy policy)
+      ProcessLauncher launcher,
+      SandboxHost host,
+      StartedSandbox started,
+      StartSeed seed,
+      SnapshotPolicy policy)
       throws InterruptedException {
     this.launcher = launcher;
     this.host = host;
@@ -77,8 +80,8 @@ final class SandboxDeployment implements Deployment {
     skipsProbes = seed.skipsProbes();
     isStart = !started.isReady();
     isRestored = started.isRestored();
- this.policy = policy;
- startKey = started.key;
+    this.policy = policy;
+    startKey = started.key;
     spec = launcher.getSpec();
     clock = host.getClock();
     started.nodes.forEach(setup -> nodes.add(new SandboxNode(host, setup)));
@@ -125,7 +128,8 @@ final class SandboxDeployment implements Deployment {
   public void recordReplay(long replayKey) {
     String traceHash = getTraceHash();
     if (traceHash != null) {
-      policy.compareTrace(Choices.combineKeys(startKey.hashCode(), replayKey), isRestored, traceHash);
+      policy.compareTrace(
+          Choices.combineKeys(startKey.hashCode(), replayKey), isRestored, traceHash);
     }
   }
 

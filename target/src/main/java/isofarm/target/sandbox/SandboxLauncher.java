@@ -1,6 +1,5 @@
 package isofarm.target.sandbox;
 
-
 import isofarm.base.Durations;
 import isofarm.base.InconclusiveException;
 import isofarm.base.InvalidInputException;
@@ -309,7 +308,14 @@ public final class SandboxLauncher implements Launcher, AutoCloseable {
     environment.putAll(spec.env());
     SandboxNode node =
         new SandboxNode(
-            host, new NodeSetup(host.getSandbox(), command, environment, TEMPLATE_DIRECTORY, 0, /* usesAgent= */ false));
+            host,
+            new NodeSetup(
+                host.getSandbox(),
+                command,
+                environment,
+                TEMPLATE_DIRECTORY,
+                0,
+                /* usesAgent= */ false));
     node.startCommand();
     if (!host.getClock().runUntil(node::hasExited, spec.startTimeout().toNanos())) {
       throw new IOException(

@@ -6,7 +6,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -19,7 +18,7 @@ final class SnapshotPolicy {
 
   private static final int MAX_REPLAY_COUNT = 2000;
 
- private enum State {
+  private enum State {
     /** A target that starts only once would not gain from a snapshot. */
     UNUSED,
     UNVERIFIED,
@@ -72,9 +71,14 @@ final class SnapshotPolicy {
     restoreCount++;
   }
 
-  /** Ends the use of snapshots if two real starts of one replay agree, and a restored instance does not. */
+  /**
+   * Ends the use of snapshots if two real starts of one replay agree, and a restored instance does
+   * not.
+   */
   synchronized void compareTrace(long replayKey, boolean isRestored, String traceHash) {
-    ReplayTraces traces = tracesByReplay.computeIfAbsent(replayKey, unused -> new ReplayTraces(new ArrayList<>(), new HashSet<>()));
+    ReplayTraces traces =
+        tracesByReplay.computeIfAbsent(
+            replayKey, unused -> new ReplayTraces(new ArrayList<>(), new HashSet<>()));
     if (tracesByReplay.size() > MAX_REPLAY_COUNT) {
       tracesByReplay.remove(tracesByReplay.keySet().iterator().next());
     }
@@ -84,7 +88,9 @@ final class SnapshotPolicy {
     } else if (!isRestored && realHashes.size() < 2) {
       realHashes.add(traceHash);
     }
-    if (realHashes.size() == 2 && realHashes.get(0).equals(realHashes.get(1)) && !realHashes.containsAll(traces.restoredHashes())) {
+    if (realHashes.size() == 2
+        && realHashes.get(0).equals(realHashes.get(1))
+        && !realHashes.containsAll(traces.restoredHashes())) {
       disableSnapshots("a replay had another trace on a restored instance than on real starts");
     }
   }

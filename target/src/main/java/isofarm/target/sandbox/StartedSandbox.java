@@ -1,9 +1,8 @@
 package isofarm.target.sandbox;
 
-import isofarm.history.step.SandboxSteps;
-
 import isofarm.config.FaultType;
 import isofarm.config.TargetSpec;
+import isofarm.history.step.SandboxSteps;
 import isofarm.sandbox.Sandbox;
 import isofarm.sandbox.spin.YieldPoint;
 import isofarm.target.crash.CrashScanner;
@@ -73,7 +72,12 @@ final class StartedSandbox {
     }
     CrashScanner.addToEnvironment(environment);
     return new NodeSetup(
-        sandbox, words, environment, paths.getWorkingDirectory(), placeholders.getClientPort(node), SandboxSteps.usesAgent(key.startSeed()));
+        sandbox,
+        words,
+        environment,
+        paths.getWorkingDirectory(),
+        placeholders.getClientPort(node),
+        SandboxSteps.usesAgent(key.startSeed()));
   }
 
   boolean isReady() {

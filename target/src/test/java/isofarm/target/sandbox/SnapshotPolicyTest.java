@@ -1,6 +1,5 @@
 package isofarm.target.sandbox;
 
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
@@ -27,7 +26,8 @@ class SnapshotPolicyTest {
 
   @ParameterizedTest
   @CsvSource({"a, a, a, false", "b, a, a, true", "c, a, b, false"})
-  void restoredTraceMustEqualThatOfTwoRealStarts(String restored, String first, String second, boolean isDisabled) {
+  void restoredTraceMustEqualThatOfTwoRealStarts(
+      String restored, String first, String second, boolean isDisabled) {
     policy.compareTrace(1, true, restored);
     policy.compareTrace(2, true, "another replay");
     policy.compareTrace(1, false, first);

@@ -1,13 +1,12 @@
 package isofarm.worker.build;
 
-import isofarm.config.FaultType;
-
 import static java.util.Objects.requireNonNull;
 
 import isofarm.base.InconclusiveException;
 import isofarm.base.InvalidInputException;
 import isofarm.config.Campaign;
 import isofarm.config.ExecutionMode;
+import isofarm.config.FaultType;
 import isofarm.config.TargetSpec;
 import isofarm.execution.ActionSupport;
 import isofarm.execution.FeatureSupport;
@@ -104,7 +103,9 @@ public final class SlotInstances implements AutoCloseable {
       return;
     }
     InstancePool pool = preparePool(1).instances();
-    if (!pool.usesSandbox() && parameters.mode() != RunMode.SANDBOX && !omitsDiskFaults(parameters)) {
+    if (!pool.usesSandbox()
+        && parameters.mode() != RunMode.SANDBOX
+        && !omitsDiskFaults(parameters)) {
       // The run's instance starts while another slot checks.
       startInstances(pool);
     }
@@ -116,13 +117,18 @@ public final class SlotInstances implements AutoCloseable {
     SlotPool pool = preparePoolForRun(races);
     if (pool.spec().usesSandbox()) {
       pool.instances().evictIdleInstances();
-      return pool.instances().startSandboxedInstance(new StartSeed(SandboxSteps.deriveSeed(seed, races.needsSandbox())));
+      return pool.instances()
+          .startSandboxedInstance(
+              new StartSeed(SandboxSteps.deriveSeed(seed, races.needsSandbox())));
     }
     startInstances(pool.instances());
     return pool.instances().acquireFreshInstance();
   }
 
-  /** Like {@link #acquireInstanceForRun}, for a run that {@link #omitsDiskFaults}. No replay can reuse the instance. */
+  /**
+   * Like {@link #acquireInstanceForRun}, for a run that {@link #omitsDiskFaults}. No replay can
+   * reuse the instance.
+   */
   public Instance startInstanceWithoutDiskFaults(RaceMode races) throws InterruptedException {
     return preparePoolForRun(races).instances().startInstanceWithoutDiskFaults();
   }
@@ -137,7 +143,8 @@ public final class SlotInstances implements AutoCloseable {
 
   /** Whether the campaign has disk faults, but a run with {@code parameters} injects none. */
   public boolean omitsDiskFaults(RunParameters parameters) {
-    return parameters.mode() == RunMode.PLAIN && getCampaign().target().faults().stream().anyMatch(FaultType::isDiskFault);
+    return parameters.mode() == RunMode.PLAIN
+        && getCampaign().target().faults().stream().anyMatch(FaultType::isDiskFault);
   }
 
   private void startInstances(InstancePool pool) throws InterruptedException {

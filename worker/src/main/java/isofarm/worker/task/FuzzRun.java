@@ -82,7 +82,10 @@ final class FuzzRun implements RunListener {
   private RunResult executeAttempt(TargetSpec target, RunParameters parameters)
       throws InterruptedException {
     runner.builds().selectSettings(target);
-    Instance instance = instances.omitsDiskFaults(parameters) ? instances.startInstanceWithoutDiskFaults(parameters.races()) : instances.acquireInstanceForRun(parameters.races(), task.seed());
+    Instance instance =
+        instances.omitsDiskFaults(parameters)
+            ? instances.startInstanceWithoutDiskFaults(parameters.races())
+            : instances.acquireInstanceForRun(parameters.races(), task.seed());
     boolean isReusable = false;
     try {
       RunOrigin origin =
@@ -97,7 +100,10 @@ final class FuzzRun implements RunListener {
           SeedRunner.runSeed(
               instance, startTime, instances.getCheckedCampaign(), task.seed(), parameters, this);
       // A race run has lowered the priority of its instance.
-      isReusable = result.failure() == null && !instances.omitsDiskFaults(parameters) && !parameters.races().racesStatements();
+      isReusable =
+          result.failure() == null
+              && !instances.omitsDiskFaults(parameters)
+              && !parameters.races().racesStatements();
       return result;
     } finally {
       triage.closeRun(task.seed(), !parameters.races().racesStatements());

@@ -1,6 +1,5 @@
 package isofarm.target.sql.server;
 
-
 import static java.nio.file.attribute.PosixFilePermissions.asFileAttribute;
 import static java.nio.file.attribute.PosixFilePermissions.fromString;
 
@@ -57,10 +56,12 @@ public final class SqlServerLauncher implements SqlServers {
   @Override
   public <T> T startServer(StartSeed seed, DeploymentConnector<T> connector)
       throws InterruptedException {
-    
+
     Template source = getTemplate();
     return launcher.startDeployment(
-        source.serverCommand(), Map.of(), new DirectoryInitializer() {
+        source.serverCommand(),
+        Map.of(),
+        new DirectoryInitializer() {
           @Override
           public void initializeDirectory(Path dataDirectory)
               throws IOException, InterruptedException {
@@ -71,7 +72,9 @@ public final class SqlServerLauncher implements SqlServers {
           public void cleanAfterKill(Path dataDirectory) throws IOException, InterruptedException {
             commands.cleanAfterKill(dataDirectory);
           }
-        }, seed.omitsDiskFaults(), connector);
+        },
+        seed.omitsDiskFaults(),
+        connector);
   }
 
   private Template getTemplate() throws InterruptedException {
