@@ -26,6 +26,9 @@ function, since an older race elsewhere in the statement must not cover an added
 
 ## Open
 
+- A window's width depends on the statements and the compiler. On a build with `-O1`, one finding of the native engine's `race-8` was named `release_intent`, a callee
+  of the muted `store_writes`, and failed that night and all later ones. Its comparison still had 1 hit in 16, so only a unit test shows the gain of the change above.
+  Left to try: name a finding after a known cause's function if that is in its stack and its schedule also fails at a location of that call.
 - With a drain of 40 s on two overloaded cores, three of six nights of a JVM race did not pass, because findings of the muted race stayed unreduced.
 - A masked case of one race had a group of its own, "and background work", because filler commits that it did not need had stayed.
 
