@@ -161,9 +161,9 @@ final class PlainReplay {
       }
       case "kill" -> killServer();
       case "start" -> startServer();
-      case "connect", "await-recovery", "batch", "clear", "repeat" -> {
+      case "connect", "await-recovery", "batch", "clear", "repeat", "seed" -> {
         // A session connects on first use, and the server prints its port after its recovery.
-        // A race block runs once, on an empty store.
+        // A race block runs once, on an empty store. Only the sandbox uses a seed.
       }
       default ->
           throw new IllegalArgumentException(

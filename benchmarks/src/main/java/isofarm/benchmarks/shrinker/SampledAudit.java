@@ -7,6 +7,7 @@ import isofarm.history.proof.Anomaly;
 import isofarm.history.proof.Failure;
 import isofarm.history.run.ReplayMode;
 import isofarm.history.step.Action;
+import isofarm.history.step.SandboxSteps;
 import isofarm.history.step.Step;
 import isofarm.shrinker.statistics.SequentialTest;
 import isofarm.shrinker.statistics.SequentialTest.Decision;
@@ -18,8 +19,8 @@ import java.util.stream.IntStream;
 
 /**
  * Measures reproduction rates where {@link PlainReplay} cannot: for races, batches, several nodes,
- * crashes and hangs. It uses the product's replayer on fresh instances, with the removals of {@link
- * CaseAudit}.
+ * sandboxed faults and sleeps, crashes and hangs. It uses the product's replayer on fresh
+ * instances, with the removals of {@link CaseAudit}.
  */
 public final class SampledAudit implements AutoCloseable {
   public static final int RUN_COUNT = 10;
@@ -45,12 +46,20 @@ public final class SampledAudit implements AutoCloseable {
   public static boolean isRequiredFor(Case published) {
     return published.origin().target().nodes() > 1
         || !(published.counterexample().failure() instanceof Anomaly)
+        || dependsOnSandbox(published.counterexample().steps())
         || published.counterexample().steps().stream()
             .anyMatch(
                 step ->
                     step.raced()
                         || step.action() instanceof Action.Batch
                         || step.action() instanceof Action.Repeat);
+  }
+
+  /** A plain client must replay a sandboxed case whose steps are statements alone. */
+  private static boolean dependsOnSandbox(List<Step> steps) {
+    return SandboxSteps.findSeed(steps).isPresent()
+        && steps.stream()
+            .anyMatch(step -> !step.isRequest() && !(step.action() instanceof Action.Seed));
   }
 
   /** Returns how many of {@link #RUN_COUNT} replays show the signature. */
