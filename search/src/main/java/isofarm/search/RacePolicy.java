@@ -15,6 +15,9 @@ final class RacePolicy {
   /** Where runs can use the sandbox, the share of the others that race natively. */
   private static final double NATIVE_SHARE = 0.08;
 
+  /** The same on a cluster with faults, whose other runs are shorter and whose starts cost more. */
+  private static final double CLUSTER_NATIVE_SHARE = 0.025;
+
   /** Of a requested {@code race_share}, one part in this many is native. */
   private static final int NATIVE_PERIOD = 6;
 
@@ -113,8 +116,9 @@ final class RacePolicy {
           : RaceMode.PREEMPTIONS;
     }
     long index = isFarm ? runCount++ : loneIndex;
+    double nativeShare = hasFaults && !hasOneNode ? CLUSTER_NATIVE_SHARE : NATIVE_SHARE;
     double defaultShare =
-        isTargetSerial ? SERIAL_TARGET_SHARE : canPreempt ? NATIVE_SHARE : DEFAULT_SHARE;
+        isTargetSerial ? SERIAL_TARGET_SHARE : canPreempt ? nativeShare : DEFAULT_SHARE;
     double share =
         requestedShare != null
             ? (requestedShare - preemptionShare) / (1 - preemptionShare)

@@ -89,6 +89,7 @@ public final class SeedRunner {
   private final ClearedSegments segments;
   private final WriteAudit audit;
   private final Set<ConsistencyModel> violatedModels = EnumSet.noneOf(ConsistencyModel.class);
+  private final DamagedKeys damagedKeys = new DamagedKeys();
   private final Set<SightingKey> reportedSightings = new HashSet<>();
   private final Map<String, List<SourceFrame>> stacksByLocation = new HashMap<>();
 
@@ -365,8 +366,7 @@ public final class SeedRunner {
     Transactions transactions = Transactions.splitSteps(steps);
     List<Step> described = describePreemptions(steps);
     Fingerprinter fingerprinter = new Fingerprinter(described, transactions, generator.getRounds());
-    listener.acceptSightings(
-        described,
+    List<Sighting> sightings =
         failures.keySet().stream()
             .map(
                 failure ->
@@ -377,6 +377,13 @@ public final class SeedRunner {
                             ? Checker.countProvingSteps(
                                 transactions, anomaly, failures.getOrDefault(failure, 0))
                             : steps.size()))
-            .toList());
+            .toList();
+    // A native sighting may not replay, so a later one of the same keys is a further chance.
+    if (generator.hasOutages() && instance.getSeed().isPresent()) {
+      sightings = damagedKeys.selectFirstSightings(sightings);
+    }
+    if (!sightings.isEmpty()) {
+      listener.acceptSightings(described, sightings);
+    }
   }
 }
