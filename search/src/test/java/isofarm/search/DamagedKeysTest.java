@@ -1,13 +1,13 @@
 package isofarm.search;
 
-import isofarm.history.proof.TargetFailure;
-import isofarm.history.finding.Fingerprint;
-import isofarm.config.ConsistencyModel;
-import isofarm.history.proof.Anomaly;
-import isofarm.history.proof.Proof;
-import isofarm.history.proof.Observation;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import isofarm.config.ConsistencyModel;
+import isofarm.history.finding.Fingerprint;
+import isofarm.history.proof.Anomaly;
+import isofarm.history.proof.Observation;
+import isofarm.history.proof.Proof;
+import isofarm.history.proof.TargetFailure;
 import isofarm.history.step.Verb;
 import java.util.List;
 import java.util.stream.Stream;
@@ -16,7 +16,9 @@ import org.junit.jupiter.api.Test;
 class DamagedKeysTest {
   private static Sighting createSighting(int stepCount, String... keys) {
     Proof proof =
-        new Proof(List.of(), Stream.of(keys).map(key -> new Observation(0, 0, Verb.GET, key, null)).toList());
+        new Proof(
+            List.of(),
+            Stream.of(keys).map(key -> new Observation(0, 0, Verb.GET, key, null)).toList());
     return new Sighting(
         new Anomaly("lost-commit", "", "lost-commit", ConsistencyModel.SERIALIZABLE, proof),
         new Fingerprint("lost-commit", List.of(), 1),

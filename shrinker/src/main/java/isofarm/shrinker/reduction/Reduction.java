@@ -173,6 +173,7 @@ public final class Reduction {
   public boolean isCostly() {
     return current.isCostly()
         || mode == ReplayMode.FRESH
+        || (getSchedule().hasSeveralNodes() && Neighborhood.hasMembers(getSchedule()))
         || context.evaluator().countAffordableReplays(mode) < SLOW_REPLAY_COUNT;
   }
 
