@@ -45,4 +45,10 @@ Merging failed because the order of blocked commits and the outcome of a disconn
 | wait | where it showed | change |
 | --- | --- | --- |
 | The classifier waited 2 s and then 10 s to learn whether a stale read is a loss | 85 of 480 core-seconds on an `lsm` build, and 13 s for each such reduction | It first checks whether the same replies after 10 s would prove anything |
-| One in eight runs with sightings audits its missing writes | a drain of 14 s that waited only for one such run | A run that ends with its campaign skips that sample. A run without sightings is always audited |
+| One in eight runs with sightings audits its missing writes | a drain of 14 s that waited only for one such run | A run within `statement_timeout` of the end skips that sample. A run without sightings is always audited |
+
+## Sightings of stress runs
+
+A stress run records when each statement was released and answered, but not when it took effect. Its slices were replayed with their races, and then searched for a preemption.
+Of about 930 such sightings of the drill's four plain bugs, 22 missed in the first attempt. Their second took 20 to 47 s, and two missed in all four, which would violate P5.
+A slice is now first replayed without a race in 48 random orders that the history permits. All 22 are reduced in the first attempt, in 0.2 to 2 s.

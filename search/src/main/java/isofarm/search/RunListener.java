@@ -2,6 +2,7 @@ package isofarm.search;
 
 import isofarm.history.run.RunStatistics;
 import isofarm.history.step.Step;
+import java.time.Duration;
 import java.util.List;
 
 /** Observes a run on the thread that executes it. The run is paused during each call. */
@@ -25,9 +26,9 @@ public interface RunListener {
     return true;
   }
 
-  /** Returns whether the run's slot is needed, so that optional waits should not start. */
-  default boolean isOverdue() {
-    return false;
+  /** Returns whether an optional wait of {@code duration} would delay no other work. */
+  default boolean hasTimeFor(Duration duration) {
+    return true;
   }
 
   /** Returns whether an interrupt ends the run like a time limit, instead of discarding it. */

@@ -268,7 +268,7 @@ public final class SeedRunner {
     boolean isFurtherProofDue =
         !model.implies(ConsistencyModel.STRONG_SNAPSHOT_ISOLATION)
             && run.stepCount() % FAILED_RUNS_PER_AUDIT == 0
-            && !listener.isOverdue();
+            && listener.hasTimeFor(instance.getDriver().getStatementTimeout());
     if (executor.hasTerminalFailure() || (!reportedSightings.isEmpty() && !isFurtherProofDue)) {
       return;
     }

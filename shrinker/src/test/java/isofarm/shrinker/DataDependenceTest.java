@@ -11,6 +11,7 @@ import isofarm.history.step.RaceBlock;
 import isofarm.history.step.Step;
 import isofarm.history.step.Verb;
 import isofarm.standin.engine.Bug;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
@@ -84,6 +85,28 @@ class DataDependenceTest {
         .as(Scripts.formatScript(result.counterexample().steps()))
         .isLessThanOrEqualTo(5);
     assertThat(result.label()).isNotEqualTo(Label.FLAKY);
+  }
+
+  /** The commit of session 2 was released first, and took effect after the read of session 1. */
+  @Test
+  void freeRunningHistoryIsReducedInTheOrderInWhichItsStatementsTookEffect() throws Exception {
+    List<Step> serial =
+        common
+            .recordFinding("2 GET x; 2 PUT x 1; 1 GET x; 1 PUT x 2; 2 COMMIT; 1 COMMIT")
+            .counterexample()
+            .steps();
+    List<Step> history = new ArrayList<>();
+    for (int index : new int[] {0, 1, 2, 6, 3, 4, 5, 7}) {
+      Step step = serial.get(index);
+      history.add(
+          new Step(
+              step.session(), step.action(), step.reply(), index == 6 ? 3 : 0, index != 7, null));
+    }
+    Counterexample sighting = new Counterexample(history, common.findAnomalies(history).get(0));
+
+    ReducedFinding reduced = common.createShrinker().reduceFinding(sighting, 0).orElseThrow();
+
+    assertThat(reduced.counterexample().steps()).hasSize(8).noneMatch(Step::raced);
   }
 
   @Test

@@ -118,11 +118,7 @@ public final class HistorySlices {
    * writes. There is no such slice if a sparse one is short and has all earlier appends.
    */
   List<Supplier<Schedule>> listCompactSlices() {
-    BitSet indexes = collectAnchorSteps();
-    transactions.listTransactions().stream()
-        .filter(writesInWindow())
-        .forEach(writer -> setIndexes(indexes, writer.stepIndexes()));
-    Schedule whole = history.selectWithSetUp(indexes);
+    Schedule whole = sliceWithWindowWriters();
     Predicate<Request> isAppend =
         request -> request.verb() == Verb.APPEND && citedKeys.contains(request.first());
     long appenderCount =
@@ -130,14 +126,35 @@ public final class HistorySlices {
             .filter(each -> each.endIndex() < windowStart)
             .filter(each -> streamRequests(each).anyMatch(isAppend))
             .count();
-    if (whole.isShort() && appenderCount <= MAX_KEPT_APPENDER_COUNT) {
-      return List.of();
-    }
-    Schedule compact =
-        whole.isShort()
-            ? whole
-            : whole.removeSteps(step -> step.isOperation() && !coversCitedKey(step.request()));
-    return List.of(() -> InitialValues.insertInitialValues(compact, citedKeys));
+    return whole.isShort() && appenderCount <= MAX_KEPT_APPENDER_COUNT
+        ? List.of()
+        : List.of(() -> compactSlice(whole));
+  }
+
+  private Schedule sliceWithWindowWriters() {
+    BitSet indexes = collectAnchorSteps();
+    transactions.listTransactions().stream()
+        .filter(writesInWindow())
+        .forEach(writer -> setIndexes(indexes, writer.stepIndexes()));
+    return history.selectWithSetUp(indexes);
+  }
+
+  private Schedule compactSlice(Schedule slice) {
+    return InitialValues.insertInitialValues(
+        slice.isShort()
+            ? slice
+            : slice.removeSteps(step -> step.isOperation() && !coversCitedKey(step.request())),
+        citedKeys);
+  }
+
+  /** Returns the {@link Linearizations} of the anchors with the writers of their keys. */
+  List<Supplier<Schedule>> listSerialSlices() {
+    return Linearizations.listOrders(history, sliceSparsely(writesInWindow()));
+  }
+
+  /** Like {@link #listSerialSlices}, after a put of the values that the anchors found. */
+  List<Supplier<Schedule>> listCompactSerialSlices() {
+    return Linearizations.listOrders(history, compactSlice(sliceWithWindowWriters()));
   }
 
   /**

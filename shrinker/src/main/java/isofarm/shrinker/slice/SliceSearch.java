@@ -110,11 +110,7 @@ public final class SliceSearch {
     Optional<Recording> block = repeatUnknownOutcome();
     Optional<Recording> result = block.isEmpty() ? block : searchBlock(block.get());
     if (result.isEmpty() && isFreeRunning()) {
-      // A bug that needs no race shows in a narrow slice at once.
-      result =
-          runStages(
-              List.of(
-                  new Stage(modes.get(0), false, new HistorySlices(finding).listSparseSlices())));
+      result = searchWithoutRace(modes.get(0));
       result = result.isPresent() ? result : convertRace(finding);
     }
     result = result.isPresent() ? result : searchOwnProof(modes);
@@ -164,11 +160,24 @@ public final class SliceSearch {
         1 - Math.pow(MISS_PROBABILITY, 1 / attemptCount), MISS_PROBABILITY);
   }
 
-  private boolean isFreeRunning() throws InterruptedException {
+  private boolean isFreeRunning() {
     Schedule history = finding.schedule();
     return !history.hasFault()
-        && 2 * history.getSteps().stream().filter(Step::raced).count() > history.countSteps()
-        && context.evaluator().canPreempt();
+        && 2 * history.getSteps().stream().filter(Step::raced).count() > history.countSteps();
+  }
+
+  /** A bug that needs no race shows in some order of a narrow slice. */
+  private Optional<Recording> searchWithoutRace(ReplayMode mode) throws InterruptedException {
+    HistorySlices slices = new HistorySlices(finding);
+    Optional<Recording> result =
+        runStages(
+            List.of(
+                new Stage(mode, false, slices.listSerialSlices()),
+                new Stage(mode, false, slices.listSparseSlices())));
+    return result.isPresent()
+        ? result
+        : runStages(
+            List.of(new Stage(mode, Criterion.SAME_KEY, false, slices.listCompactSerialSlices())));
   }
 
   /** Later attempts take the statistical path at once. */

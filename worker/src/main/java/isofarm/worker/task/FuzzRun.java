@@ -164,12 +164,13 @@ final class FuzzRun implements RunListener {
                 task.seed(),
                 Duration.ofNanos(runner.clock().getNanos() - startNanos),
                 getAttempt().startTime);
-    return !isOverdue() && !isFlooded;
+    return hasTimeFor(Duration.ZERO) && !isFlooded;
   }
 
   @Override
-  public boolean isOverdue() {
-    return held.isEnding() || runner.clock().hasElapsed(getAttempt().startNanos, task.timeLimit());
+  public boolean hasTimeFor(Duration duration) {
+    return !held.isEnding()
+        && !runner.clock().hasElapsed(getAttempt().startNanos, task.timeLimit().minus(duration));
   }
 
   TaskResult.Fuzzed createResult(
