@@ -137,12 +137,16 @@ final class LabelCheck {
         >= 140;
   }
 
-  /** A series has 20 runs, and 9 more for each miss, up to 60. That of a hang has at least 5. */
+  /**
+   * A series has 20 runs, and 9 more for each miss, up to 60. That of a hang has at least 5, and
+   * that of a sandboxed case without a miss has 10.
+   */
   private static boolean hasPassedSeries(JsonNode published) {
     int runCount = published.at("/replays/runs").asInt();
     int missCount = runCount - published.at("/replays/hits").asInt();
     boolean isHang = published.path("anomaly").asText().equals("hang");
+    boolean isExact = published.path("replays").has("neighborhood") && missCount == 0;
     return 10 * missCount <= runCount
-        && runCount >= (isHang ? 5 : Math.min(60, 20 + 9 * missCount));
+        && runCount >= (isHang ? 5 : isExact ? 10 : Math.min(60, 20 + 9 * missCount));
   }
 }
