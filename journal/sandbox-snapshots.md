@@ -27,7 +27,8 @@ Recreated files get other inode numbers, so guests now see numbers in the order 
 `getppid`, `getpgid` and signals to groups, and writes the `siginfo` of `SIGCHLD`. Templates are forked twice, so that no guest sees them as children.
 
 **Refuse, and start for real.** Zombies, vforks, System V semaphores, and new names or layers in an overlay are detected, and cause a real start.
-Undoing a change below a mounted overlay is undefined in the kernel.
+Undoing a change below a mounted overlay is undefined in the kernel. Three things are neither restored nor detected, except by the comparison of traces: options that
+`getsockopt` reads from a socket of the snapshot, the mask of its signalfds, and extended attributes.
 
 **Verification.** The first snapshot of a target runs a probe twice, on the saved processes and on a restored copy: commits on each node, a sleep, and a
 restart. Different traces end the use of snapshots. So does a replay whose trace on a restored instance differs from that of two real starts of its label.

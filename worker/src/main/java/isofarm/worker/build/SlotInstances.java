@@ -178,7 +178,8 @@ public final class SlotInstances implements AutoCloseable {
     return runOnPool(
         1,
         pool -> {
-          Instance instance = pool.instances().startFreshInstance();
+          // A snapshot would still run the old program.
+          Instance instance = pool.spec().usesSandbox() ? pool.instances().startSandboxedInstance(new StartSeed(0).withRealStart(true)) : pool.instances().startFreshInstance();
           String reply = instance.getInfo().build();
           pool.instances().releaseInstance(instance);
           return reply;
