@@ -136,7 +136,7 @@ class ClientHandler(socketserver.StreamRequestHandler):
             os._exit(8)
         elif verb == "GET" and "clock" in options:
             return encode_bulk(str(time.time()))
-        elif verb == "GET" and "spin" in options:
+        elif verb == "GET" and ("spin" in options or (is_restart and "spin-after-restart" in options)):
             libc, lock = ctypes.CDLL(None), ctypes.c_int()
             libc.pthread_spin_init(ctypes.byref(lock), 0)
             libc.pthread_spin_lock(ctypes.byref(lock))

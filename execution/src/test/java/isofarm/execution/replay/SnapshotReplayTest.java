@@ -100,6 +100,21 @@ class SnapshotReplayTest {
   }
 
   @Test
+  void spinAfterARestartDoesNotPreventSnapshots() throws Exception {
+    try (Target target = openTarget(createMirrorSpec("spin-after-restart"));
+        InstancePool pool = new InstancePool(target, 0)) {
+      List<Boolean> restorations = new ArrayList<>();
+      for (int seed = 1; seed <= 6; seed++) {
+        Instance instance = pool.startSandboxedInstance(new StartSeed(seed, List.of(), false));
+        restorations.add(instance.isRestored());
+        pool.releaseInstance(instance);
+      }
+
+      assertThat(restorations).startsWith(false).endsWith(true);
+    }
+  }
+
+  @Test
   void acceleratedReplayIsTheExecutionOfARealStart() throws Exception {
     List<Step> schedule = parseSteps("0 seed 5; " + STEPS);
     try (Target target = openTarget(createMirrorSpec("random"));

@@ -9,7 +9,6 @@ import isofarm.sandbox.Sandbox;
 import isofarm.sandbox.SandboxOptions;
 import isofarm.sandbox.Script;
 import isofarm.sandbox.error.SandboxException;
-import isofarm.sandbox.error.SnapshotException;
 import isofarm.sandbox.spin.EndlessLoops;
 import isofarm.sandbox.spin.YieldPoint;
 import isofarm.target.DeploymentConnector;
@@ -170,9 +169,9 @@ public final class SandboxLauncher implements Launcher, AutoCloseable {
             yieldPoints.addAll(sandbox.getLearnedYieldPoints());
             nextPoints.addAll(yieldPoints);
             return Optional.empty();
-          } else if (usesSnapshot
+          } else if (policy.needsSnapshot()
+              && usesSnapshot
               && isInstance
-              && policy.needsSnapshot()
               && !takeSnapshot(started, seed, connector)) {
             return Optional.empty();
           }
@@ -233,30 +232,32 @@ public final class SandboxLauncher implements Launcher, AutoCloseable {
       throws InterruptedException {
     boolean isVerified = false;
     try {
-      Set<String> outcomes = new HashSet<>();
-      for (int count = 0; count < 2; count++) {
-        try (Instance instance =
-            (Instance) connectNodes(started, seed, connector, isIntact -> {})) {
-          outcomes.add(SnapshotProbe.runProbe((RoutingDriver) instance.getDriver()));
-        }
-        boolean hasSpun = !started.sandbox.getLearnedYieldPoints().isEmpty();
-        if (hasSpun && !keepYieldPoints(started.sandbox)) {
-          policy.recordFailure(
-              new SnapshotException("a thread spun, so traces cannot be compared"));
-        }
-        started.restoreSnapshot();
-        if (hasSpun) {
-          return true;
-        }
-      }
-      isVerified = outcomes.size() == 1;
-      if (!isVerified) {
+      List<String> saved = runProbe(started, seed, connector);
+      List<String> restored = runProbe(started, seed, connector);
+      int stageCount = Math.min(saved.size(), restored.size());
+      if (!saved.subList(0, stageCount).equals(restored.subList(0, stageCount))) {
         policy.disableSnapshots("a restored instance had another trace than the saved one");
+        return false;
+      } else if (stageCount == 0) {
+        policy.recordUndecidedProbe();
       }
-      return isVerified;
+      isVerified = stageCount > 0;
+      return true;
     } finally {
       policy.finishVerification(isVerified);
     }
+  }
+
+  private List<String> runProbe(
+      StartedSandbox started, StartSeed seed, DeploymentConnector<?> connector)
+      throws InterruptedException {
+    List<String> stages;
+    try (Instance instance = (Instance) connectNodes(started, seed, connector, isIntact -> {})) {
+      stages = SnapshotProbe.runProbe((RoutingDriver) instance.getDriver());
+    }
+    keepYieldPoints(started.sandbox);
+    started.restoreSnapshot();
+    return stages;
   }
 
   /** Keeps a sandbox with a snapshot for a later run. */
@@ -372,12 +373,9 @@ public final class SandboxLauncher implements Launcher, AutoCloseable {
     }
   }
 
-  /**
-   * Later runs start with the points that {@code sandbox} learned, except those of one address.
-   * Returns whether one is new.
-   */
-  private boolean keepYieldPoints(Sandbox sandbox) {
-    return yieldPoints.addAll(
+  /** Later runs start with the points that {@code sandbox} learned, except those of one address. */
+  private void keepYieldPoints(Sandbox sandbox) {
+    yieldPoints.addAll(
         sandbox.getLearnedYieldPoints().stream().filter(point -> !point.isGenerated()).toList());
   }
 

@@ -21,7 +21,7 @@ final class SnapshotCache {
       ((OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean()).getTotalMemorySize()
           / 8;
 
-  private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(2);
   private static final AtomicLong TOTAL_BYTES = new AtomicLong();
 
   /** One stay of a sandbox in the cache. */

@@ -18,6 +18,9 @@ final class SnapshotPolicy {
 
   private static final int MAX_REPLAY_COUNT = 2000;
 
+  /** Each such probe can teach the later ones a yield point. */
+  private static final int MAX_UNDECIDED_COUNT = 10;
+
   private enum State {
     /** A target that starts only once would not gain from a snapshot. */
     UNUSED,
@@ -29,6 +32,7 @@ final class SnapshotPolicy {
 
   private State state = State.UNUSED;
   private int failureCount;
+  private int undecidedCount;
   private long restoreCount;
 
   /** By the key of a replay, the least recently used first. */
@@ -36,7 +40,7 @@ final class SnapshotPolicy {
 
   private record ReplayTraces(List<String> realHashes, Set<String> restoredHashes) {}
 
-  /** Called once for each real start that may have a snapshot. */
+  /** Called once for each real start. */
   synchronized boolean needsSnapshot() {
     boolean isFirst = state == State.UNUSED;
     state = isFirst ? State.UNVERIFIED : state;
@@ -56,6 +60,14 @@ final class SnapshotPolicy {
   synchronized void finishVerification(boolean isVerified) {
     if (state == State.VERIFYING) {
       state = isVerified ? State.VERIFIED : State.UNVERIFIED;
+    }
+  }
+
+  /** Called if a thread spun so early in a verification that no trace could be compared. */
+  synchronized void recordUndecidedProbe() {
+    if (++undecidedCount == MAX_UNDECIDED_COUNT) {
+      disableSnapshots(
+          "a thread spun in each attempt to compare a restored instance with the saved one");
     }
   }
 

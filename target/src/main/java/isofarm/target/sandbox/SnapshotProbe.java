@@ -8,6 +8,8 @@ import isofarm.target.NodeState;
 import isofarm.target.TargetFailureException;
 import isofarm.target.routing.RoutingDriver;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 
 /** A short run whose trace must be equal on a saved instance and on its restored copy. */
 final class SnapshotProbe {
@@ -19,15 +21,17 @@ final class SnapshotProbe {
   private SnapshotProbe() {}
 
   /**
-   * Commits on each node, before and after a restart if the campaign has kills. Returns the
-   * outcome.
+   * Commits on each node, before and after a restart if the campaign has kills. Returns the outcome
+   * of each of those stages in which no thread has spun yet.
    */
-  static String runProbe(RoutingDriver driver) throws InterruptedException {
+  static List<String> runProbe(RoutingDriver driver) throws InterruptedException {
     Deployment deployment = driver.getDeployment();
     StringBuilder outcome = new StringBuilder();
+    List<String> stages = new ArrayList<>();
     try {
       commitWrites(driver, outcome);
       driver.getClock().sleepNanos(SLEEP.toNanos());
+      addStage(stages, outcome, deployment);
       if (deployment.getSpec().faults().stream()
           .anyMatch(fault -> fault.isDiskFault() || fault == FaultType.KILL)) {
         driver.changeNodeState(1, NodeState.KILLED);
@@ -39,7 +43,15 @@ final class SnapshotProbe {
     } catch (TargetFailureException e) {
       outcome.append("failure ");
     }
-    return outcome.append(deployment.getTraceHash()).toString();
+    addStage(stages, outcome, deployment);
+    return stages;
+  }
+
+  private static void addStage(List<String> stages, StringBuilder outcome, Deployment deployment) {
+    String traceHash = deployment.getTraceHash();
+    if (traceHash != null) {
+      stages.add(outcome + traceHash);
+    }
   }
 
   private static void commitWrites(RoutingDriver driver, StringBuilder outcome)

@@ -179,7 +179,10 @@ public final class SlotInstances implements AutoCloseable {
         1,
         pool -> {
           // A snapshot would still run the old program.
-          Instance instance = pool.spec().usesSandbox() ? pool.instances().startSandboxedInstance(new StartSeed(0).withRealStart(true)) : pool.instances().startFreshInstance();
+          Instance instance =
+              pool.spec().usesSandbox()
+                  ? pool.instances().startSandboxedInstance(new StartSeed(0).withRealStart(true))
+                  : pool.instances().startFreshInstance();
           String reply = instance.getInfo().build();
           pool.instances().releaseInstance(instance);
           return reply;
