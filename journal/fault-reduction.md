@@ -36,3 +36,23 @@ runs, and each of their native cases needed about 45 starts of a cluster.
 `isolated-leader-reads` and `read-before-term-commit` both give a stale read that needs an unreachable node and a read during the fault, so the second was a duplicate.
 They differ in whether the commit precedes the fault. In the group's key, that position would split every bug that permits both. It is in the variant instead, which gets a case
 of its own, and among the conditions by which triage explains a sighting.
+
+## Groups of one bug
+
+Ten bugs of `replicated`, each alone for 30 s on 8 idle cores, had 19 groups. These were the reasons, each now removed by its own rule:
+
+| second group | rule |
+| --- | --- |
+| a kill, where an unreachable node suffices; a power loss, where a kill does | The reduction replaces each fault by a weaker one. |
+| "missed read conflict", where one commit of a cycle was lost | The classification reads all written keys after the recovery, and takes an incorrect read for the symptom. |
+| "a read during the fault", where the blocked read only prolonged the fault | A second edit ends the fault 3 s later. |
+| "an append", "a scan" or "the task gc" outside the symptom, which supplied time or messages | Such a statement is no condition, and a sleep of 5 ms may replace a task. |
+| an anomaly without a phenomenon, where two writers overlapped (on `durable`) | The reduction serializes the transactions between faults. |
+
+A lost write also showed again at each later read of its key: one run gave 114 sightings of a few writes. The later ones lie behind unrelated outages, so their narrow slices pass,
+and 13 were still waiting after a drain of 60 s. A sandboxed run with faults now reports one sighting for each key.
+
+## Native findings
+
+Runs are native while the check of the sandbox is pending. On 16 workers with one slot each, that gave four native cases, with labels of up to 82 replays, and a drain of 227 s. The first
+attempt at such a finding now replays its slices in the sandbox, and continues there after a hit.

@@ -14,6 +14,8 @@ import isofarm.history.step.Request;
 import isofarm.history.step.Step;
 import isofarm.history.step.Verb;
 import isofarm.shrinker.cause.CauseClassifier;
+import isofarm.shrinker.schedule.Reordering;
+import isofarm.shrinker.schedule.Schedule;
 import isofarm.standin.engine.Bug;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -131,6 +133,18 @@ class RecoveryTitleTest {
             steps -> replayOnStore(steps, Integer.MAX_VALUE, false));
 
     assertThat(cause.key()).isEqualTo("wrong-version+fault:kill");
+  }
+
+  @Test
+  void writersThatOverlapBeforeAKillAreSerialized() {
+    List<Step> overlapping =
+        surroundKill("1 PUT x 1; 2 PUT x 2; 1 COMMIT; 2 COMMIT", "3 GET x; 3 COMMIT");
+
+    assertThat(Reordering.serializeBetweenFaults(Schedule.fromSteps(overlapping)).getSteps())
+        .isEqualTo(surroundKill("1 PUT x 1; 1 COMMIT; 2 PUT x 2; 2 COMMIT", "3 GET x; 3 COMMIT"));
+    List<Step> spanning = surroundKill("1 PUT x 1; 2 GET x; 2 COMMIT", "1 COMMIT");
+    assertThat(Reordering.serializeBetweenFaults(Schedule.fromSteps(spanning)).getSteps())
+        .isEqualTo(spanning);
   }
 
   /** Without real-time order, the first put may supersede the blind one that follows it. */

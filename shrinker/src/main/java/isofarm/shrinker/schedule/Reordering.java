@@ -123,6 +123,26 @@ public final class Reordering {
     return sortSteps(schedule, index -> positions[index]);
   }
 
+  /** Runs each transaction that spans no fault or wait without interruption, at its last step. */
+  public static Schedule serializeBetweenFaults(Schedule schedule) {
+    List<Step> steps = new ArrayList<>(schedule.getSteps());
+    int[] positions = IntStream.range(0, steps.size()).toArray();
+    for (Transaction transaction :
+        Transactions.splitSteps(schedule.getSteps()).listTransactions()) {
+      int lastIndex = transaction.stepIndexes().intStream().max().orElseThrow();
+      int endIndex = Math.min(transaction.endIndex(), steps.size() - 1);
+      if (IntStream.rangeClosed(transaction.id(), endIndex)
+          .allMatch(index -> steps.get(index).session() != 0)) {
+        for (int index : transaction.stepIndexes()) {
+          Step step = steps.get(index);
+          positions[index] = lastIndex;
+          steps.set(index, new Step(step.session(), step.action(), step.reply(), 0));
+        }
+      }
+    }
+    return sortSteps(schedule.withSteps(steps), index -> positions[index]);
+  }
+
   /** Releases each blocked step after the step during which its reply arrived. */
   public static Schedule releaseAtReplies(Schedule schedule) {
     List<Step> steps = schedule.getSteps();

@@ -4,6 +4,7 @@ import isofarm.config.TargetSpec;
 import isofarm.history.step.Action;
 import isofarm.history.step.Step;
 import isofarm.history.step.Verb;
+import isofarm.shrinker.schedule.Reordering;
 import isofarm.shrinker.schedule.Schedule;
 import isofarm.shrinker.schedule.ScheduleEditor;
 import isofarm.shrinker.schedule.Unit;
@@ -12,19 +13,27 @@ import isofarm.shrinker.trial.Neighborhood;
 import java.util.List;
 import java.util.function.Function;
 
-/** The passes that replace each fault or task by the weakest step that keeps the failure. */
-final class FaultWeakening {
+/** The passes that bring the findings of one bug with faults to one form, and so to one group. */
+final class FaultPasses {
   /** Each replacement costs a replay, so the needless faults are removed first. */
   private static final int MAX_FAULT_COUNT = 6;
 
   private static final int TASK_MILLIS = 5;
 
-  private FaultWeakening() {}
+  private FaultPasses() {}
 
   static void weakenFaults(Reduction reduction) throws InterruptedException {
     TargetSpec target = reduction.getContext().evaluator().getTargetSpec();
     while (target != null && weakenOneFault(reduction, target)) {
       // The replacement may have a weaker form too.
+    }
+  }
+
+  /** An overlap of two writers leaves their order open, and so hides which write a fault lost. */
+  static void serializeTransactions(Reduction reduction) throws InterruptedException {
+    Schedule schedule = reduction.getSchedule();
+    if (schedule.isShort() && schedule.hasFault() && reduction.markEdit(Reordering.class)) {
+      reduction.adoptCandidate(Reordering.serializeBetweenFaults(schedule));
     }
   }
 
@@ -49,7 +58,7 @@ final class FaultWeakening {
             .filter(root -> schedule.getStep(root.getFirstIndex()).action().startsFault())
             .toList();
     for (Unit fault : faults.size() <= MAX_FAULT_COUNT ? faults : List.<Unit>of()) {
-      if (reduction.markEdit(List.of(FaultWeakening.class, schedule.getId(fault.getFirstIndex())))
+      if (reduction.markEdit(List.of(FaultPasses.class, schedule.getId(fault.getFirstIndex())))
           && reduction
               .adoptFirstCandidate(
                   WeakerFaults.listReplacements(schedule, fault, target), Function.identity())
