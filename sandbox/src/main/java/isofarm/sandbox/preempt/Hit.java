@@ -33,4 +33,14 @@ public record Hit(
     this(
         node, location, kind, hitCount, threadId, isClientThread, lockCount, Contention.UNKNOWN, 0);
   }
+
+  /** See {@link Contention#NONE}. */
+  public boolean isUncontended() {
+    return contention == Contention.NONE;
+  }
+
+  /** See {@link Contention#RACING_AFTER_READ}. */
+  public boolean isRacingAfterRead() {
+    return contention == Contention.RACING_AFTER_READ;
+  }
 }

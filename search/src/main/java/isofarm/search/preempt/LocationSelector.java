@@ -228,12 +228,7 @@ final class LocationSelector {
     return switch (hit.kind()) {
       case ATOMIC, SYSTEM_CALL -> 1;
       case AFTER_ATOMIC -> 3;
-      case SHARED_ACCESS ->
-          switch (hit.contention()) {
-            case NONE -> 30;
-            case UNKNOWN, RACING -> 2;
-            case RACING_AFTER_READ -> 0.15;
-          };
+      case SHARED_ACCESS -> hit.isUncontended() ? 30 : hit.isRacingAfterRead() ? 0.15 : 2;
     };
   }
 
