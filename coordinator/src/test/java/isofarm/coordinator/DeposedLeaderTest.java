@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import isofarm.api.CoordinatorClient;
+import isofarm.api.campaign.Submission;
 import isofarm.api.status.Member;
 import isofarm.coordinator.http.ApiServer;
 import isofarm.coordinator.http.Authenticator;
+import isofarm.coordinator.leader.RollbackDetector;
 import isofarm.coordinator.setup.ClusterConfig;
 import isofarm.coordinator.setup.ClusterDirectory;
 import isofarm.coordinator.setup.ClusterInitializer;
@@ -22,6 +24,22 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class DeposedLeaderTest {
+  @Test
+  void replyAfterTheEndOfATermDoesNotIndicateARollback(@TempDir Path root) {
+    InMemoryCoordinator coordinator = new InMemoryCoordinator(root);
+    String campaignId =
+        coordinator.submitCampaign(
+            new Submission(
+                "key", Samples.createCampaign(Duration.ofHours(1)), 1, null, false, false));
+    RollbackDetector deposed = coordinator.getServices().state().getRollbacks();
+    coordinator.changeLeader();
+    coordinator.advanceTime(Duration.ofSeconds(10));
+
+    coordinator.getServices().state().getRollbacks().checkMark(deposed.createMark());
+
+    assertThat(coordinator.getReport(campaignId).summary().restoreCount()).isZero();
+  }
+
   @Test
   void unknownCampaignIsNotReportedFromAnEndedTerm(@TempDir Path root) throws Exception {
     List<Member> members = ClusterInitializer.allocateLoopbackMembers(1);

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param leaderId the leader known to this replica, or null
  * @param waitingFor why the recovery gate is closed, as a sentence for operators; null once open
+ * @param appliedIndex read before {@code term}, so that no later term has written its entry
  * @param missingBlobCount referenced blobs of which this replica has no intact copy
  */
 public record ReplicaStatus(

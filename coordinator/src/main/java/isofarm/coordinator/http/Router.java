@@ -216,8 +216,10 @@ final class Router {
   }
 
   private void writeJson(Context context, Object value) {
-    if (context.attribute(MARK_ATTRIBUTE) != null) {
-      context.header(LogMark.HEADER, state.getRollbacks().createMark().formatHeader());
+    LogMark mark =
+        context.attribute(MARK_ATTRIBUTE) == null ? null : state.getRollbacks().createMark();
+    if (mark != null) {
+      context.header(LogMark.HEADER, mark.formatHeader());
     }
     try {
       context.contentType("application/json").result(Json.MAPPER.writeValueAsBytes(value));

@@ -3,6 +3,7 @@ package isofarm.coordinator.leader;
 import isofarm.api.LogMark;
 import isofarm.coordinator.command.Command;
 import isofarm.coordinator.state.StateView;
+import isofarm.replication.ReplicaStatus;
 import java.security.SecureRandom;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -45,9 +46,16 @@ public final class RollbackDetector {
     }
   }
 
-  /** Returns the mark for a reply that is about to be sent. */
-  public LogMark createMark() {
-    return new LogMark(leadership.id(), getAppliedIndex());
+  /**
+   * Returns the mark for a reply that is about to be sent, or null once the term has ended. The log
+   * can then have entries after the successor's {@code startIndex}.
+   */
+  public @Nullable LogMark createMark() {
+    Leadership current = leadership;
+    ReplicaStatus status = state.getReplica().getStatus();
+    return status.term() == current.term()
+        ? new LogMark(current.id(), status.appliedIndex())
+        : null;
   }
 
   /** Blocks only to record a rollback. This replica must be the confirmed leader. */

@@ -229,13 +229,14 @@ final class Incarnation implements AutoCloseable {
   }
 
   ReplicaStatus getStatus(ReplicaStatus.DiskUsage disk) {
+    long appliedIndex = node.getAppliedIndex();
     return new ReplicaStatus(
         selfId,
         node.getRole(),
         node.getTerm(),
         node.getLeaderId().orElse(null),
         describeWait(),
-        node.getAppliedIndex(),
+        appliedIndex,
         node.listMembers(),
         blobs.repair().getMissingCount(),
         disk);
