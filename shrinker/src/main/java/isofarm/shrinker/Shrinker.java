@@ -19,6 +19,7 @@ import isofarm.shrinker.reduction.RacePasses;
 import isofarm.shrinker.reduction.Reducer;
 import isofarm.shrinker.reduction.Reduction;
 import isofarm.shrinker.reduction.SearchContext;
+import isofarm.shrinker.reduction.SeedRemoval;
 import isofarm.shrinker.reduction.Stabilizer;
 import isofarm.shrinker.schedule.Recording;
 import isofarm.shrinker.schedule.ScheduleOrder;
@@ -203,6 +204,13 @@ public final class Shrinker {
     Optional<ReducedFinding> reduced =
         checkpoint == null ? Optional.empty() : reduceFinding(checkpoint, effort);
     return reduced.isPresent() ? reduced : reduceFinding(finding, effort);
+  }
+
+  /** Returns {@code seeded} without its seed, if that always fails. The replayer must be native. */
+  public Optional<Counterexample> findNativeForm(Counterexample seeded)
+      throws InterruptedException {
+    return SeedRemoval.findNativeForm(createContext(0), Recording.fromCounterexample(seeded))
+        .map(Recording::toCounterexample);
   }
 
   /**

@@ -243,7 +243,18 @@ public sealed interface Command {
       String targetLog,
       @Nullable Instant sightedAt,
       Outcome.@Nullable Reduced reduction)
-      implements Command {}
+      implements Command {
+    /** Returns the origin of {@code schedule}, which is native once it has lost its seed step. */
+    public RunOrigin selectOrigin(ScheduleRef schedule) {
+      boolean hasLostSeed =
+          origin.target().faults().isEmpty()
+              && Boolean.TRUE.equals(history.hasFaultOrSeed())
+              && Boolean.FALSE.equals(schedule.hasFaultOrSeed());
+      return hasLostSeed
+          ? origin.withTarget(origin.target().withExecution(null), origin.build())
+          : origin;
+    }
+  }
 
   /** Offers a verified schedule to a finding's registers. The result is the best size. */
   record SaveCheckpoint(

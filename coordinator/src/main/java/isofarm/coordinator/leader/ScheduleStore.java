@@ -117,10 +117,14 @@ public final class ScheduleStore {
     }
     Counterexample schedule =
         finding.checkpoint() == null ? readReducedSchedule(findingId) : readBestSchedule(findingId);
+    RunOrigin origin =
+        finding.checkpoint() == null
+            ? finding.upload().origin()
+            : finding.upload().selectOrigin(finding.checkpoint());
     return Case.forPendingFinding(
         findingId,
         finding.groupId(),
-        new Finding(finding.upload().origin().hideSecrets(), schedule),
+        new Finding(origin.hideSecrets(), schedule),
         finding.upload().origin().maskLog(finding.upload().targetLog()));
   }
 
@@ -159,7 +163,7 @@ public final class ScheduleStore {
     return new Case(
         caseId,
         finding.groupId(),
-        finding.upload().origin().hideSecrets(),
+        finding.upload().selectOrigin(reference.schedule()).hideSecrets(),
         schedule.counterexample(),
         reference.label(),
         reference.replays(),

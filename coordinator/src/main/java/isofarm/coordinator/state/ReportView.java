@@ -195,7 +195,7 @@ public final class ReportView {
         member.getAnomaly(),
         member.getSignature(),
         finding.upload.origin().seed(),
-        finding.upload.origin().target().resolveExecution(),
+        finding.upload.selectOrigin(published.schedule()).target().resolveExecution(),
         published.label(),
         published.minimal(),
         published.replays(),

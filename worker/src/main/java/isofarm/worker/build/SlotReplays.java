@@ -72,6 +72,12 @@ public final class SlotReplays {
     instances.selection.set(recorded);
   }
 
+  /** Returns whether a schedule of a sandboxed run may get a native case. */
+  public boolean permitsNativeCase() {
+    TargetSpec target = instances.getCampaign().target();
+    return target.execution() == null && target.faults().isEmpty() && target.nodes() == 1;
+  }
+
   /** Returns the settings under which a replay needs no new instance. */
   public Map<String, String> getPoolSettings() {
     return instances.getPoolSettings();

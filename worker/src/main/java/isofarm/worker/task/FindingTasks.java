@@ -3,17 +3,22 @@ package isofarm.worker.task;
 import isofarm.api.work.ShrunkCase;
 import isofarm.api.work.Task;
 import isofarm.api.work.TaskResult;
+import isofarm.config.TargetSpec;
 import isofarm.execution.replay.Replayer;
 import isofarm.history.finding.Counterexample;
 import isofarm.history.finding.Finding;
 import isofarm.history.finding.Minimality;
 import isofarm.history.finding.ReplayCounts;
 import isofarm.history.format.FindingFormat;
+import isofarm.history.step.SandboxSteps;
 import isofarm.shrinker.LabeledSchedule;
 import isofarm.shrinker.MinimalCase;
 import isofarm.shrinker.ReducedFinding;
+import isofarm.shrinker.ShrinkListener;
 import isofarm.shrinker.Shrinker;
 import isofarm.shrinker.publication.LabelSeries;
+import isofarm.shrinker.reduction.SeedRemoval;
+import isofarm.shrinker.schedule.Recording;
 import isofarm.worker.build.SlotReplays;
 import isofarm.worker.outbox.CoordinatorLink;
 import java.util.ArrayList;
@@ -54,11 +59,16 @@ record FindingTasks(CoordinatorLink link, SlotReplays replays, Replayer replayer
   }
 
   TaskResult publishCase(Task.Publish task) throws InterruptedException {
-    Counterexample finding = openFinding(task).counterexample();
+    Finding stored = openFinding(task);
+    Counterexample finding = stored.counterexample();
+    Counterexample checkpoint = task.hasCheckpoint() ? downloadCheckpoint(task) : null;
     ReducedFinding reduced =
         new ReducedFinding(
-            link.awaitCall(api -> api.getReducedSchedule(task.findingId())), task.cause());
-    Counterexample checkpoint = task.hasCheckpoint() ? downloadCheckpoint(task) : null;
+            selectExecution(
+                stored.origin().target(),
+                link.awaitCall(api -> api.getReducedSchedule(task.findingId())),
+                checkpoint),
+            task.cause());
     try (CheckpointSender sender = new CheckpointSender(link, task)) {
       Shrinker shrinker = replays.createShrinker(sender, replayer);
       shrinker.setFlakyCaseCount(task.flakyCaseCount());
@@ -72,6 +82,27 @@ record FindingTasks(CoordinatorLink link, SlotReplays replays, Replayer replayer
               .publishCase(finding, reduced, checkpoint, task.missCount())
               .map(FindingTasks::convertCase));
     }
+  }
+
+  /**
+   * Returns the native form of {@code reduced} if a plain bug was sighted in the sandbox, and else
+   * {@code reduced}. From here on, a schedule without a seed step runs natively.
+   */
+  private Counterexample selectExecution(
+      TargetSpec recorded, Counterexample reduced, @Nullable Counterexample checkpoint)
+      throws InterruptedException {
+    if (!replays.permitsNativeCase()
+        || !SeedRemoval.isPlain(Recording.fromCounterexample(reduced))) {
+      return reduced;
+    }
+    replays.selectSettings(recorded.withExecution(null));
+    Optional<Counterexample> plain =
+        replays.createShrinker(ShrinkListener.NONE, replayer).findNativeForm(reduced);
+    if (plain.isEmpty()
+        && (checkpoint == null || SandboxSteps.findSeed(checkpoint.steps()).isPresent())) {
+      replays.selectSettings(recorded);
+    }
+    return plain.orElse(reduced);
   }
 
   /** An introduced cause has passed on a waived build, so a single one needs no comparison. */
