@@ -23,6 +23,9 @@ A free slot went to the campaign with the fewest leased cores. With simulated wo
 A run that was told to end counted as a free slot for only 5 s. A run cannot end during its target's start, so the next run was told to end, and
 then the next: in a test, both runs of a campaign were ended for one slot. For seeds it now counts for 30 s.
 
+The first version also ended the runs of a campaign with `seeds`, whose floor counts results instead of time. An independent test got exit code 0
+from three seeds, two of which had ended after 1% of their operations. No other campaign ends such a run now.
+
 ## Not built
 
 A new campaign takes the oldest runs wherever they are, so every machine opens its build. Preferring machines that have the build would save

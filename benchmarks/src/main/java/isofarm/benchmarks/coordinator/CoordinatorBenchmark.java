@@ -1,5 +1,6 @@
 package isofarm.benchmarks.coordinator;
 
+import isofarm.api.campaign.CampaignState;
 import isofarm.api.campaign.Submission;
 import isofarm.api.report.CampaignSummary;
 import isofarm.api.report.SeedCounts;
@@ -129,11 +130,14 @@ public final class CoordinatorBenchmark implements Callable<Integer> {
           scenario == Scenario.NIGHT
               ? new NightScenario(cluster, workerCount).reportResults(resultCount)
               : runFleet(cluster, campaignId);
-      List<SeedCounts> seeds =
-          cluster.admin.listCampaigns().stream().map(CampaignSummary::seeds).toList();
-      long completedCount = seeds.stream().mapToLong(SeedCounts::completed).sum();
-      // Only a cancellation abandons seeds.
-      long issuedCount = seeds.stream().mapToLong(each -> each.issued() - each.abandoned()).sum();
+      long completedCount = 0;
+      long issuedCount = 0;
+      for (CampaignSummary campaign : cluster.admin.listCampaigns()) {
+        SeedCounts seeds = campaign.seeds();
+        completedCount += seeds.completed();
+        issuedCount +=
+            seeds.issued() - (campaign.state() == CampaignState.CANCELLED ? seeds.abandoned() : 0);
+      }
       System.out.printf(
           "acknowledged %d results; completed %d of %d seeds%n",
           acknowledgedCount, completedCount, issuedCount);

@@ -164,7 +164,9 @@ public final class VictimSelection {
     return isInterruptible
         && (taker.equals(holder)
             ? victim.ageMillis() >= computeOwnAgeMillis(job)
-            : yieldsSlot(holder, taker) && victim.ageMillis() >= computeSharedAgeMillis(job));
+            : !victim.isCounted()
+                && yieldsSlot(holder, taker)
+                && victim.ageMillis() >= computeSharedAgeMillis(job));
   }
 
   /**

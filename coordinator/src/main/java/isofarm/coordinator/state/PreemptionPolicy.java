@@ -102,6 +102,8 @@ final class PreemptionPolicy {
     return new RunningJob(
         lease.getTask(),
         lease.getTask() instanceof Task.FindingTask && !scheduling.getJob(lease).isRequired(),
+        lease.getTask() instanceof Task.Fuzz run
+            && state.getCampaign(run.campaignId()).getCampaign().seedCount() != null,
         lease.grant.slot(),
         state.getNow() - lease.startMillis,
         isEnding,

@@ -77,6 +77,24 @@ class FairSharesTest {
   }
 
   @Test
+  void campaignWithASeedCountYieldsSlotsOnlyAtTheEndsOfItsRuns() {
+    addWorkers(1, 4);
+    meanRunStepCount = 10_000;
+    farm.submitCampaign(
+        Samples.createCampaign(Duration.ofHours(8)).withFloor(null, 100), null, false);
+    runSteps(4);
+    leaseCount = 0;
+
+    String id = submitCampaign("pr", 1);
+    runSteps(200);
+    assertThat(leaseCount).as("the runs that ended").isZero();
+
+    workers.get(0).get(0).remainingStepCount = 1;
+    runSteps(1);
+    assertThat(countSlots(id)).isOne();
+  }
+
+  @Test
   void slotsKeepTheirBuilds() {
     addWorkers(25, 16);
     submitCampaign("night", 10);
