@@ -13,7 +13,7 @@ slice of the ordinary rounds has hundreds of steps and many preemptions. Slices 
 | change | why | own gain |
 | --- | --- | --- |
 | Scenarios: a preload, two transactions and a final read on new keys | The scenario is the slice, of 15 to 50 steps. | 7 groups; a slice takes 50 ms and a reduction 1 s |
-| Warm-ups of 1 to 16 fillers before a slice | Earlier scenarios matter only through the phase of the background work. | not measured alone |
+| Warm-ups before a slice: 1 to 16 fillers, or as many as a probe replay needs to reach a background location | Earlier scenarios matter only through the phase of the background work. | not measured alone |
 | A point's probability is its share of the weight of a whole transaction | With a rate for each statement, `BEGIN` got 30 preemptions for each one in `COMMIT`. | not measured alone |
 | Only the innermost critical section is cheap | The engine holds a lock of the session in every statement, so `BEGIN` still got 12 times as many. | not measured alone |
 | Blind appends and locking reads in updates of one key | Validation of a plain read hid two lost updates. With the next row: | `race-8` in 5 of 13 runs instead of 0 |

@@ -31,7 +31,6 @@ final class PreemptionShare {
   private int preemptionRunCount;
   private long nowNanos;
   private double share;
-  private double preemptionSeconds;
   private double owedSeconds;
 
   /** The runs of any other mode than {@code countedMode} use the time of ordinary runs. */
@@ -43,7 +42,6 @@ final class PreemptionShare {
   void advanceClock(long nanos) {
     double seconds = runCount == 0 ? 0 : (nanos - nowNanos) / 1e9;
     nowNanos = nanos;
-    preemptionSeconds += seconds * preemptionRunCount;
     owedSeconds += seconds * (share * runCount - preemptionRunCount);
     double limit = MAX_OWED_SECONDS_PER_RUN * Math.max(1, runCount);
     owedSeconds = Math.max(-limit, Math.min(limit, owedSeconds));
@@ -54,11 +52,6 @@ final class PreemptionShare {
       }
       finishRun(oldest.getKey());
     }
-  }
-
-  /** Returns the slot time that preemption runs have had. */
-  double getPreemptionSeconds() {
-    return preemptionSeconds;
   }
 
   /** Sets their share from now on, and returns whether the next run should be one of them. */

@@ -30,7 +30,7 @@ final class RacePolicy {
   private static final double RAISED_SHARE = 0.7;
 
   private static final double RAISED_SHARE_WITH_FAULTS = 0.5;
-  private static final double INITIAL_PREEMPTION_SECONDS = 40;
+  private static final double INITIAL_PREEMPTION_SECONDS = 30;
 
   /** On one node, one preemption run in this many has the ordinary rounds instead of scenarios. */
   private static final int ROUNDS_PERIOD = 16;
@@ -61,6 +61,10 @@ final class RacePolicy {
   private long runCount;
   private long preemptionRunCount;
   private boolean hasKnownRace;
+
+  /** Without starts and triage, which can take all of the first minute on a slow target. */
+  private double preemptionSeconds;
+
   final PreemptionShare timeShare;
 
   /** Some runtimes start one thread for each core, so this makes every race run use several. */
@@ -90,8 +94,7 @@ final class RacePolicy {
       return isAlwaysSandboxed ? requestedShare : requestedShare - requestedShare / NATIVE_PERIOD;
     } else if (!hasDefaultShare || isTargetSerial) {
       return hasDefaultShare ? SERIAL_TARGET_SHARE : 0;
-    } else if (hasKnownRace
-        || (hasOneNode && timeShare.getPreemptionSeconds() < INITIAL_PREEMPTION_SECONDS)) {
+    } else if (hasKnownRace || (hasOneNode && preemptionSeconds < INITIAL_PREEMPTION_SECONDS)) {
       return hasFaults ? RAISED_SHARE_WITH_FAULTS : RAISED_SHARE;
     }
     return hasFaults ? PREEMPTION_SHARE_WITH_FAULTS : PREEMPTION_SHARE;
@@ -150,6 +153,7 @@ final class RacePolicy {
   }
 
   void acceptFeedback(RaceMode mode, RunFeedback feedback) {
+    preemptionSeconds += mode.needsSandbox() ? feedback.runTime().toNanos() / 1e9 : 0;
     if (mode == RaceMode.MULTICORE || mode.needsSandbox()) {
       isTargetSerial = feedback.isTargetSerial();
     } else {

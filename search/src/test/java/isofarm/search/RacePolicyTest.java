@@ -79,7 +79,9 @@ class RacePolicyTest {
       for (int slot = 0; slot < runs.length; slot++) {
         if (endSeconds[slot] == second) {
           if (runs[slot] != null) {
-            guide.acceptFeedback(runs[slot], RunFeedback.EMPTY);
+            guide.acceptFeedback(
+                runs[slot],
+                new RunFeedback(Duration.ZERO, Duration.ofSeconds(3), 0, 0, new byte[0]));
           }
           runs[slot] = guide.chooseParameters(second * runs.length + slot, List.of(), true);
           endSeconds[slot] = second + (runs[slot].races().needsSandbox() ? 3 : 50);

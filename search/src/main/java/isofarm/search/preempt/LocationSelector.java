@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /**
@@ -49,6 +50,12 @@ final class LocationSelector {
   /** The preemptions with which a location that earlier runs have tried most starts. */
   private static final int TRIED_COUNT = 6;
 
+  /** The same for the shim library and the JDBC adapter, which are not under test. */
+  private static final int ADAPTER_COUNT = 50;
+
+  private static final Pattern ADAPTER_LOCATION =
+      Pattern.compile("java:isofarm[./](shim|jdbc)[./]");
+
   /** The runs that use plain accesses too, which cost up to ten times as many stops. */
   private static final int PLAIN_ACCESS_PERCENT = 30;
 
@@ -68,6 +75,7 @@ final class LocationSelector {
   private static final int BLOCK_SIZE = 128;
 
   private static final double RELATED_FACTOR = 12;
+  private static final int RARE_POINT_DIVISOR = 50;
   private static final int RARE_BLOCK_DIVISOR = 3;
   private static final int MAX_BLOCK_COUNT = 50_000;
 
@@ -88,7 +96,7 @@ final class LocationSelector {
     final int initialCount;
     int preemptionCount;
     boolean isNew = true;
-    boolean isInStatement;
+    int statementCount;
 
     /** The kind of the latest step that reached it. */
     int attemptKind;
@@ -127,6 +135,7 @@ final class LocationSelector {
   private long stepStartMillis;
   private StepKind stepKind = StepKind.STATEMENT;
   private int stepHitCount;
+  private int statementCount;
 
   LocationSelector(SeededRandom random, LongSupplier clock, Predicate<String> isTried) {
     this(random, clock, isTried, 0.4);
@@ -156,6 +165,7 @@ final class LocationSelector {
   void startStep(StepKind kind) {
     stepSeed = random.drawSeed();
     stepKind = kind;
+    statementCount += kind == StepKind.STATEMENT ? 1 : 0;
     stepStartMillis = clock.getAsLong();
     stepHitCount = 0;
     locksByThread.clear();
@@ -177,11 +187,15 @@ final class LocationSelector {
         && (hit.hitCount() > 1 || clock.getAsLong() - stepStartMillis < SKIPPED_MILLIS)) {
       return false;
     }
-    hasFillerWokenThread |= stepKind == StepKind.FILLER && !hit.isClientThread();
     Point point = getPoint(hit);
-    point.isInStatement |= stepKind == StepKind.STATEMENT && hit.isClientThread();
-    if (stepKind == StepKind.FILLER && point.isInStatement) {
-      return false; // No transaction conflicts with a filler.
+    point.statementCount += stepKind == StepKind.STATEMENT ? 1 : 0;
+    if (stepKind == StepKind.FILLER) {
+      // A thread of a pool runs statements without reading from a client.
+      if (point.statementCount
+          > (hit.isClientThread() ? 0 : 1 + statementCount / RARE_POINT_DIVISOR)) {
+        return false; // No transaction conflicts with a filler.
+      }
+      hasFillerWokenThread |= !hit.isClientThread();
     }
     double cost = (isInCriticalSection ? LOCKED_COST : 1) * getCost(hit);
     if (hit.address() != 0) {
@@ -266,7 +280,11 @@ final class LocationSelector {
         pointsByLocation.computeIfAbsent(hit.location(), unused -> new ArrayList<>(1));
     int hitClass = Math.min(hit.hitCount(), HIT_CLASS_COUNT) - 1;
     while (points.size() <= hitClass) {
-      points.add(new Point(isTried.test(hit.location()) ? TRIED_COUNT : 0));
+      points.add(
+          new Point(
+              ADAPTER_LOCATION.matcher(hit.location()).lookingAt()
+                  ? ADAPTER_COUNT
+                  : isTried.test(hit.location()) ? TRIED_COUNT : 0));
     }
     return points.get(hitClass);
   }

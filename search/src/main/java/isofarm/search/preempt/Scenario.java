@@ -28,7 +28,7 @@ final class Scenario {
   private final SeededRandom random;
   private final boolean hasBackgroundWork;
   private final boolean suspendsBackground;
-  private final boolean hasSleep;
+  private final boolean hasCheapStimulus;
 
   /** The segments that have yet to end, in order. */
   private final List<Segment> segments = new ArrayList<>();
@@ -54,9 +54,9 @@ final class Scenario {
       addPreparation();
     }
     // Without fillers before it, a sleep costs little.
-    hasSleep = !suspendsBackground && random.drawChance(35);
+    hasCheapStimulus = !suspendsBackground && random.drawChance(35);
     List<Program> pair =
-        (hasSleep || hasBackgroundWork) && random.drawChance(40)
+        (hasCheapStimulus || hasBackgroundWork) && random.drawChance(40)
             ? programs.createReaderAndWriter()
             : programs.createPair(isStoreEmpty);
     first = runner.createCursor(pair.get(0));
@@ -91,10 +91,13 @@ final class Scenario {
   /** Gives the keys older versions, moves them to the disk, and caches them; each only at times. */
   private void addPreparation() {
     addSerially(createProgram(programs.createPreload()));
-    if (hasBackgroundWork && random.drawChance(programs.hasTasks() ? 40 : 15)) {
+    boolean deletes = programs.hasDeletes() && random.drawChance(suspendsBackground ? 75 : 25);
+    if (hasBackgroundWork && random.drawChance(programs.hasTasks() || deletes ? 40 : 15)) {
       addSerially(stimuli.drawBriefStimulus(programs));
     }
-    if (random.drawChance(suspendsBackground ? 30 : 10)) {
+    if (deletes) {
+      addSerially(createProgram(programs.createDeletion()));
+    } else if (random.drawChance(suspendsBackground ? 30 : 10)) {
       addSerially(createProgram(programs.createWriter()));
     }
     if (random.drawChance(15)) {
@@ -110,7 +113,7 @@ final class Scenario {
     if (hasBackgroundWork && random.drawChance(programs.hasTasks() ? 40 : 15)) {
       addSerially(stimuli.drawBriefStimulus(programs));
     }
-    segments.addAll(stimuli.drawRestart());
+    segments.addAll(stimuli.drawRestart(suspendsBackground || hasBackgroundWork));
     addSerially(createProgram(programs.createFinalRead()));
   }
 
@@ -164,7 +167,7 @@ final class Scenario {
     Segment stimulus =
         hasBackgroundWork && random.drawChance(suspendsBackground ? 40 : 90)
             ? stimuli.drawBriefStimulus(programs)
-            : hasSleep ? Stimuli.createBriefSleep() : null;
+            : hasCheapStimulus ? stimuli.drawCheapStimulus(programs) : null;
     // An open transaction keeps most background work from discarding anything.
     Segment partner =
         random.drawChance(stimulus == null ? 60 : 90) ? createRest(second) : drawPrefix(second);
@@ -195,7 +198,7 @@ final class Scenario {
               : random.drawIndex(inner.size());
       inner.set(index, inner.get(index).asArmed());
     }
-    inner.addAll(stimuli.drawRestart());
+    inner.addAll(stimuli.drawRestart(suspendsBackground));
     return inner;
   }
 

@@ -12,7 +12,7 @@ final class SleepBudget {
   private static final int MIN_MILLIS = 500;
   private static final int MAX_SHORT_MILLIS = 5_000;
   private static final int MAX_MILLIS = 310_000;
-  private static final int LONG_PERCENT = 12;
+  private static final int LONG_PERCENT = 20;
 
   /** The sleeps may have as many hits as the statements, and this many more. */
   private static final int INITIAL_HIT_COUNT = 10_000;

@@ -20,20 +20,27 @@ final class Stimuli {
   static final int SLEEP_MILLIS = 1_100;
 
   private static final int NODE = 1;
+  private static final int MAX_FILLER_COUNT = 40;
 
   /** The fillers in a row. Larger buffers of a target fill over several scenarios. */
   private static final List<Integer> FILLER_COUNTS =
       List.of(1, 2, 2, 2, 3, 3, 3, 4, 4, 5, 6, 8, 12, 24);
 
   /** A restart takes as long as several scenarios, or as hundreds. */
-  private static final List<Integer> RESTART_PERCENTS = List.of(0, 2, 20);
+  private static final List<Integer> RESTART_PERCENTS = List.of(1, 4, 12);
+
+  /** A race with a checkpoint or with the removal of a log shows only after a recovery. */
+  private static final int BACKGROUND_RESTART_FACTOR = 4;
+
+  /** By run. The larger one suits buffers of a megabyte. */
+  private static final List<Integer> FILLER_FACTORS = List.of(1, 1, 1, 1, 1, 6);
 
   private final ProgramRunner runner;
   private final SeededRandom random;
   private final SleepBudget sleeps;
   private final TargetSpec target;
   private final List<FaultType> killTypes;
-  private final boolean usesFillers;
+  private final int fillerFactor;
   private final int restartPercent;
   private final int fillerKeyCount;
   private int fillerCount;
@@ -52,7 +59,7 @@ final class Stimuli {
         target.faults().stream()
             .filter(type -> type == FaultType.KILL || type == FaultType.POWER_LOSS)
             .toList();
-    this.usesFillers = usesFillers;
+    fillerFactor = usesFillers ? random.drawElement(FILLER_FACTORS) : 0;
     // Few keys keep compactions cheap, and many fill the levels.
     fillerKeyCount = random.drawChance(70) ? 4 : Integer.MAX_VALUE;
     restartPercent = killTypes.isEmpty() ? 0 : random.drawElement(RESTART_PERCENTS);
@@ -67,7 +74,14 @@ final class Stimuli {
     return random.drawChance(25) ? fillers : fillers.appendSegment(createBriefSleep());
   }
 
-  static Segment createBriefSleep() {
+  /** The same without fillers. */
+  Segment drawCheapStimulus(ScenarioPrograms programs) {
+    return programs.hasTasks() && random.drawChance(50)
+        ? createTasks(programs)
+        : createBriefSleep();
+  }
+
+  private static Segment createBriefSleep() {
     return Segment.ofActions(Kind.STIMULUS, List.of(new Action.Sleep(SLEEP_MILLIS)));
   }
 
@@ -92,7 +106,7 @@ final class Stimuli {
   }
 
   private int drawFillerCount() {
-    return usesFillers ? random.drawElement(FILLER_COUNTS) : 0;
+    return Math.min(MAX_FILLER_COUNT, fillerFactor * random.drawElement(FILLER_COUNTS));
   }
 
   private Segment createTasks(ScenarioPrograms programs) {
@@ -120,8 +134,9 @@ final class Stimuli {
   }
 
   /** Returns a kill or a power loss with its recovery; mostly, and without such faults, nothing. */
-  List<Segment> drawRestart() {
-    if (!random.drawChance(restartPercent)) {
+  List<Segment> drawRestart(boolean followsBackgroundWork) {
+    if (!random.drawChance(
+        restartPercent * (followsBackgroundWork ? BACKGROUND_RESTART_FACTOR : 1))) {
       return List.of();
     }
     Action kill =

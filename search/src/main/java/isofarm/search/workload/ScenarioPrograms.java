@@ -3,6 +3,7 @@ package isofarm.search.workload;
 import isofarm.history.step.Request;
 import isofarm.history.step.Verb;
 import isofarm.history.step.VolumeFiller;
+import isofarm.search.swarm.Parameter;
 import isofarm.search.swarm.SeededRandom;
 import isofarm.search.swarm.Settings;
 import isofarm.shim.Feature;
@@ -93,6 +94,7 @@ public final class ScenarioPrograms {
         addRandomAccesses(other);
       }
     }
+    addNeighborInsert(other);
     List<Program> pair = new ArrayList<>(List.of(one.buildProgram(true), other.buildProgram(true)));
     random.shuffleElements(pair);
     round.assignModes(pair);
@@ -105,7 +107,15 @@ public final class ScenarioPrograms {
   public List<Program> createReaderAndWriter() {
     TransactionBuilder writer = new TransactionBuilder(round);
     round.keys.forEach(writer::addWrite);
+    addNeighborInsert(writer);
     return List.of(createObserver(), writer.buildAuxiliaryProgram());
+  }
+
+  /** An insert changes the index, which an update of an existing row may not. */
+  private void addNeighborInsert(TransactionBuilder transaction) {
+    if (random.drawChance(30)) {
+      transaction.addRequest(round.createValueWrite(round.group.createFillerKey(), false));
+    }
   }
 
   private static void addReadAndWrite(TransactionBuilder transaction, Key read, Key written) {
@@ -168,6 +178,21 @@ public final class ScenarioPrograms {
     return transaction.buildAuxiliaryProgram();
   }
 
+  /** Returns whether the scenario is about deleted keys. */
+  public boolean hasDeletes() {
+    return round.settings.isEnabled(Parameter.DELETES) && !first.isList;
+  }
+
+  /** Leaves tombstones for background work to discard, which later writes then replace. */
+  public Program createDeletion() {
+    TransactionBuilder transaction = new TransactionBuilder(round);
+    for (Key key : second.isList || random.drawChance(50) ? List.of(first) : round.keys) {
+      transaction.addRequest(new Request(Verb.GET, key.name, ""));
+      transaction.addRequest(round.createDelete(key));
+    }
+    return transaction.buildAuxiliaryProgram();
+  }
+
   private Program createBurst() {
     Key key = round.drawKey();
     int valueSize = key.isList || random.drawChance(50) ? 0 : BURST_VALUE_SIZE;
@@ -187,7 +212,7 @@ public final class ScenarioPrograms {
   public Program createFinalRead() {
     TransactionBuilder transaction = new TransactionBuilder(round);
     round.keys.forEach(key -> transaction.addRequest(new Request(Verb.GET, key.name, "")));
-    if (round.workload.hasFeature(Feature.SCAN) && random.drawChance(40)) {
+    if (round.workload.hasFeature(Feature.SCAN) && random.drawChance(60)) {
       transaction.addRequest(KeySpace.createPrefixScan(first.rangePrefix));
     }
     return transaction.buildAuxiliaryProgram();

@@ -98,27 +98,34 @@ public final class RaceNaming {
   }
 
   /**
-   * Lets the last transaction that commits during {@code suspension} read again after it. A reader
+   * Lets the last transaction that reads during {@code suspension} read again after it. A reader
    * that sees a part of a commit late in its window sees none of it earlier, and then all of it.
    */
   private static Optional<Schedule> repeatReads(Schedule schedule, Suspension suspension) {
-    int commitIndex = suspension.endIndex() - 1;
-    while (commitIndex > suspension.index()
-        && !schedule.getStep(commitIndex).hasVerb(Verb.COMMIT)) {
-      commitIndex--;
+    int readIndex = suspension.endIndex() - 1;
+    while (readIndex > suspension.index() && !isRead(schedule.getStep(readIndex))) {
+      readIndex--;
     }
-    if (commitIndex == suspension.index() || suspension.endIndex() == schedule.countSteps()) {
+    if (readIndex == suspension.index() || suspension.endIndex() == schedule.countSteps()) {
       return Optional.empty();
     }
-    int session = schedule.getStep(commitIndex).session();
+    int session = schedule.getStep(readIndex).session();
     ScheduleEditor editor = new ScheduleEditor(schedule);
-    for (Step step : schedule.getSteps().subList(suspension.index(), commitIndex)) {
-      if (step.session() == session && step.isOperation() && step.request().verb().isRead()) {
+    for (int index = suspension.index(); index < suspension.endIndex(); index++) {
+      Step step = schedule.getStep(index);
+      if (step.session() == session && isRead(step)) {
         editor.insertAfter(
             suspension.endIndex(), ScheduleEditor.createStep(session, step.request()));
+      } else if (step.session() == session && index > readIndex && step.hasVerb(Verb.COMMIT)) {
+        editor.moveStep(index, suspension.endIndex());
+        break;
       }
     }
-    return Optional.of(editor.moveStep(commitIndex, suspension.endIndex()).buildSchedule());
+    return Optional.of(editor.buildSchedule());
+  }
+
+  private static boolean isRead(Step step) {
+    return step.isOperation() && step.request().verb().isRead();
   }
 
   private static void findEnclosingCall(Reduction reduction, int position)

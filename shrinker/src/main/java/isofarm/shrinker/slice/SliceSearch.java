@@ -201,17 +201,24 @@ public final class SliceSearch {
   }
 
   private Optional<Recording> searchScenarioSlices() throws InterruptedException {
-    ScenarioSlices scenario = new ScenarioSlices(finding);
     // A bug that needs no preemption has sightings among them too.
-    Supplier<Schedule> plain = () -> new HistorySlices(finding).sliceWithWriters();
-    return runStages(
-        List.of(
-            new Stage(ReplayMode.ACCELERATED, Criterion.SAME_KEY, false, List.of(plain)),
-            new Stage(
-                scenario.hasFault() ? ReplayMode.FRESH : ReplayMode.ACCELERATED,
-                Criterion.SAME_KEY,
-                false,
-                scenario.listSlices())));
+    Optional<Recording> result =
+        runExactStage(
+            ReplayMode.ACCELERATED, List.of(() -> new HistorySlices(finding).sliceWithWriters()));
+    Schedule scenario = new ScenarioSlice(finding).createSlice().orElse(null);
+    if (result.isPresent() || scenario == null) {
+      return result;
+    }
+    ReplayMode mode = scenario.hasFault() ? ReplayMode.FRESH : ReplayMode.ACCELERATED;
+    result = runExactStage(mode, List.of(() -> scenario));
+    return result.isPresent()
+        ? result
+        : runExactStage(mode, new WarmUps(scenario).listSlices(context));
+  }
+
+  private Optional<Recording> runExactStage(ReplayMode mode, List<Supplier<Schedule>> slices)
+      throws InterruptedException {
+    return runStages(List.of(new Stage(mode, Criterion.SAME_KEY, false, slices)));
   }
 
   /**

@@ -2,45 +2,32 @@ package isofarm.shrinker.slice;
 
 import isofarm.history.proof.Anomaly;
 import isofarm.history.step.Action;
-import isofarm.history.step.Request;
 import isofarm.history.step.Step;
 import isofarm.history.step.Suspension;
 import isofarm.history.step.Transaction;
-import isofarm.history.step.TransactionMode;
 import isofarm.history.step.Transactions;
 import isofarm.history.step.Verb;
 import isofarm.history.step.VolumeFiller;
 import isofarm.shrinker.schedule.Recording;
 import isofarm.shrinker.schedule.Schedule;
-import isofarm.shrinker.schedule.ScheduleEditor;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
-import java.util.function.Supplier;
-import java.util.stream.Stream;
 
 /**
- * The slices of a history whose races are separate scenarios. A scenario starts at the first write
+ * The slice of a history whose races are separate scenarios. A scenario starts at the first write
  * of its keys, where no transaction is open and no thread is suspended. Earlier scenarios matter
  * only through the phase of the target's background work.
  */
-final class ScenarioSlices {
+final class ScenarioSlice {
   private static final int MAX_STEP_COUNT = 600;
-
-  /** The fillers that precede the scenario, in the order in which they are tried. */
-  private static final List<Integer> WARM_UP_COUNTS = List.of(1, 2, 4, 6, 3, 5, 7, 8, 10, 16);
-
-  /** A warm-up ends with a sleep that fires the short timers, and shifts the others' phases. */
-  private static final int MIN_SLEEP_MILLIS = 1_100;
-
-  private static final int SLEEP_MILLIS_PER_FILLER = 350;
 
   private final Schedule history;
   private final BitSet indexes = new BitSet();
 
-  ScenarioSlices(Recording finding) {
+  ScenarioSlice(Recording finding) {
     history = finding.schedule();
     List<Step> steps = history.getSteps();
     Transactions transactions = Transactions.splitSteps(steps);
@@ -88,28 +75,11 @@ final class ScenarioSlices {
     return open;
   }
 
-  boolean hasFault() {
-    return streamSteps().anyMatch(step -> step.action().startsFault());
-  }
-
-  private Stream<Step> streamSteps() {
-    return indexes.stream().mapToObj(history::getStep);
-  }
-
-  /** Returns the scenario alone, and then after each warm-up if it has background work. */
-  List<Supplier<Schedule>> listSlices() {
-    List<Supplier<Schedule>> slices = new ArrayList<>();
-    if (!indexes.isEmpty()) {
-      slices.add(this::createSlice);
-    }
-    if (streamSteps().anyMatch(VolumeFiller::startsBackgroundWork)) {
-      WARM_UP_COUNTS.forEach(count -> slices.add(() -> addWarmUp(createSlice(), count)));
-    }
-    return slices;
-  }
-
   /** Keeps the tasks before the first transaction, which create indexes. */
-  private Schedule createSlice() {
+  Optional<Schedule> createSlice() {
+    if (indexes.isEmpty()) {
+      return Optional.empty();
+    }
     BitSet kept = (BitSet) indexes.clone();
     for (int index = 0; index < history.countSteps(); index++) {
       Step step = history.getStep(index);
@@ -119,23 +89,6 @@ final class ScenarioSlices {
         break;
       }
     }
-    return PreemptionClosure.extendSleeps(history.selectWithSetUp(kept));
-  }
-
-  private static Schedule addWarmUp(Schedule slice, int fillerCount) {
-    Request begin = TransactionMode.findDefaultBegin(slice.getSteps()).orElse(null);
-    if (begin == null) {
-      return slice;
-    }
-    int session = slice.findUnusedSession();
-    int index = slice.getStep(0).action() instanceof Action.Seed ? 0 : -1;
-    ScheduleEditor editor = new ScheduleEditor(slice);
-    for (int number = 0; number < fillerCount; number++) {
-      for (Request request : List.of(begin, VolumeFiller.createWrite(number), Request.COMMIT)) {
-        editor.insertAfter(index, ScheduleEditor.createStep(session, request));
-      }
-    }
-    Action sleep = new Action.Sleep(MIN_SLEEP_MILLIS + SLEEP_MILLIS_PER_FILLER * fillerCount);
-    return editor.insertAfter(index, ScheduleEditor.createStep(0, sleep)).buildSchedule();
+    return Optional.of(PreemptionClosure.extendSleeps(history.selectWithSetUp(kept)));
   }
 }
