@@ -33,6 +33,11 @@ Undoing a change below a mounted overlay is undefined in the kernel. Three thing
 **Verification.** The first snapshot of a target runs a probe twice, on the saved processes and on a restored copy: commits on each node, a sleep, and a
 restart. Different traces end the use of snapshots. So does a replay whose trace on a restored instance differs from that of two real starts of its label.
 
+**Sightings need a real start.** An independent model tester got exit code 1 from a correct C server in two ways: a `flock` through a duplicated descriptor
+outlived a kill, because the template shared the description, and `mremap` reached bytes of a memfd beyond the saved mapping. The probe did neither, and a finding
+that no label reproduces still fails a campaign. Both are now refused. Since there will be other such states, the first sighting of each kind on a snapshot is replayed
+on a real start before it is offered. If that passes, the seed is repeated on a real start, and the second such case ends the use of snapshots.
+
 ## What the tests found
 
 - `/proc/self/maps` differs after a fork, because the kernel no longer merges a grown heap with its inherited part. `grep` reads it. The supervisor

@@ -3,8 +3,10 @@
 Arguments: port, then an option. With "timeouts", it refuses old transactions and closes idle
 connections, which is correct. With "purge", it forgets conflicts after half an hour, which is not.
 With "lease", it exits after a pause of half a minute, which is correct.
+With "socket-option", it exits if its listener has an option that only an earlier process has set.
 """
 import os
+import socket
 import socketserver
 import sys
 import threading
@@ -15,6 +17,7 @@ lock = threading.Lock()
 # By key, the (commit number, time, value) of each version.
 versions: dict[str, list[tuple[int, float, str]]] = {}
 commit_count = 0
+has_keepalive = False
 
 
 class Handler(socketserver.StreamRequestHandler):
@@ -34,6 +37,8 @@ class Handler(socketserver.StreamRequestHandler):
         return self.rfile.read(int(self.rfile.readline()[1:]) + 2)[:-2].decode("latin-1")
 
     def execute_request(self, verb: str, key: str = "", value: str = "") -> str:
+        if verb == "PUT" and option == "socket-option" and not key.startswith("~"):
+            enable_keepalive()
         if verb == "BEGIN":
             self.snapshot, self.begin_time = commit_count, time.time()
             self.writes: dict[str, str] = {}
@@ -70,6 +75,14 @@ class Server(socketserver.ThreadingTCPServer):
     request_queue_size = 512
 
 
+def enable_keepalive() -> None:
+    global has_keepalive
+    if server.socket.getsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE) != has_keepalive:
+        os._exit(9)
+    server.socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+    has_keepalive = True
+
+
 def renew_lease() -> None:
     renewal_time = time.monotonic()
     while True:
@@ -81,4 +94,5 @@ def renew_lease() -> None:
 
 if option == "lease":
     threading.Thread(target=renew_lease, daemon=True).start()
-Server(("127.0.0.1", int(port)), Handler).serve_forever(poll_interval=600)
+server = Server(("127.0.0.1", int(port)), Handler)
+server.serve_forever(poll_interval=600)

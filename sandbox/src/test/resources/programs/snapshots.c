@@ -205,3 +205,22 @@ CASE(watches_and_flags) {
   SHOW(fcntl(ends[0], F_GETFL));
   fcntl(ends[0], F_SETFL, O_NONBLOCK);
 }
+
+/* Neither of these can be restored, and neither may behave differently for that. */
+CASE(refused_later_lock) {
+  int locked = create_file("locked", ""), copy = dup(locked);
+  wait_for_snapshot();
+  flock(locked, LOCK_EX);
+  close(locked);
+  close(copy);
+  exit(flock(open("locked", O_RDWR), LOCK_EX | LOCK_NB) != 0);
+}
+
+CASE(refused_closed_mapping) {
+  int memory = memfd_create("memory", 0);
+  ftruncate(memory, 8192);
+  char *mapping = mmap(NULL, 4096, PROT_READ | PROT_WRITE, MAP_SHARED, memory, 0);
+  close(memory);
+  wait_for_snapshot();
+  exit(((char *)mremap(mapping, 4096, 8192, MREMAP_MAYMOVE))[4096]++);
+}

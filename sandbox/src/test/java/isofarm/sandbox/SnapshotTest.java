@@ -30,6 +30,7 @@ class SnapshotTest {
     return Programs.runNatively(directory, List.of(program.toString()))
         .output()
         .lines()
+        .filter(name -> !name.startsWith("refused_"))
         .map(name -> program + " " + name)
         .toList();
   }
@@ -118,6 +119,30 @@ class SnapshotTest {
     assertThatThrownBy(() -> script.runWithSnapshot(SECOND, 1, 1))
         .isInstanceOf(SnapshotException.class)
         .hasMessageContaining("created");
+  }
+
+  @Test
+  void lockOfASharedDescriptionEndsTheSnapshotButNotTheRun() throws Exception {
+    SnapshotScript script =
+        createScript(
+            Programs.compileProgram(directory, "snapshots").toString(), "refused_later_lock");
+
+    assertThat(script.runWithSnapshot(SECOND, 1))
+        .containsExactly(script.runWithoutSnapshot(SECOND, 1));
+    assertThatThrownBy(() -> script.runWithSnapshot(SECOND, 1, 1))
+        .isInstanceOf(SnapshotException.class)
+        .hasMessageContaining("locked");
+  }
+
+  @Test
+  void mappingOfAFileOfUnknownSizePreventsTheSnapshot() throws Exception {
+    SnapshotScript script =
+        createScript(
+            Programs.compileProgram(directory, "snapshots").toString(), "refused_closed_mapping");
+
+    assertThatThrownBy(() -> script.runWithSnapshot(SECOND, 1, 1))
+        .isInstanceOf(SnapshotException.class)
+        .hasMessageContaining("memfd:memory");
   }
 
   @Test

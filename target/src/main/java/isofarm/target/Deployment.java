@@ -145,6 +145,17 @@ public interface Deployment extends FaultController, AutoCloseable {
    */
   default void recordReplay(long replayKey) {}
 
+  /**
+   * Returns whether the nodes have been saved or restored, either of which could change their
+   * behavior.
+   */
+  default boolean hasSnapshot() {
+    return false;
+  }
+
+  /** Called after a failure that a real start does not have. The snapshot is not used again. */
+  default void rejectSnapshot() {}
+
   default RefusedFeatures getRefusedFeatures() {
     return RefusedFeatures.NONE;
   }

@@ -117,6 +117,18 @@ public final class Instance implements AutoCloseable {
     }
   }
 
+  /** See {@link Deployment#hasSnapshot}. */
+  public boolean hasSnapshot() {
+    return deployment != null && deployment.hasSnapshot();
+  }
+
+  /** See {@link Deployment#rejectSnapshot}. */
+  public void rejectSnapshot() {
+    if (deployment != null) {
+      deployment.rejectSnapshot();
+    }
+  }
+
   /** See {@link Deployment#isRestored}. */
   public boolean isRestored() {
     return deployment != null && deployment.isRestored();

@@ -17,10 +17,12 @@ import static isofarm.sandbox.linux.Syscall.SEMTIMEDOP;
 import isofarm.sandbox.guest.GuestProcess;
 import isofarm.sandbox.guest.GuestThread;
 import isofarm.sandbox.guest.Machine;
+import isofarm.sandbox.linux.FileStatus;
 import isofarm.sandbox.linux.Libc;
 import java.nio.ByteBuffer;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.function.LongConsumer;
 
 /**
  * flock and System V semaphores. The kernel keeps their state, and only the waiting is emulated.
@@ -66,6 +68,9 @@ final class LockCalls {
   /** The lock commands of fcntl. */
   long lockRange(GuestThread thread) {
     int command = thread.getIntArgument(1);
+    if (command == F_OFD_SETLK || command == F_OFD_SETLKW) {
+      announceLock(thread);
+    }
     if (command == F_SETLK || command == F_OFD_SETLK) {
       return finishAttempt(thread, PASS_THROUGH, false);
     }
@@ -104,7 +109,16 @@ final class LockCalls {
                     || isWaitingFor(thread.lockOwnerPid, ownerPid, visitedPids));
   }
 
+  private void announceLock(GuestThread thread) {
+    LongConsumer listener = machine.lockListener;
+    if (listener != null) {
+      FileStatus.findStatus(PathArgument.fromDescriptor(thread, 0).getBaseLink(thread))
+          .ifPresent(file -> listener.accept(file.inode()));
+    }
+  }
+
   private long lockFile(GuestThread thread) {
+    announceLock(thread);
     int operation = thread.getIntArgument(1);
     if (!thread.isRetry) {
       // A conversion releases the old lock even if it then has to wait.

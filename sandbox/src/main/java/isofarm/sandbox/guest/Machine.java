@@ -15,6 +15,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** The state of one instance. */
 public final class Machine {
@@ -43,6 +45,12 @@ public final class Machine {
    * timestamp.
    */
   public final Set<Long> mappedInodes = new HashSet<>();
+
+  /**
+   * Learns the inode number of a file before a guest locks one of its descriptions. Null without a
+   * snapshot.
+   */
+  public @Nullable LongConsumer lockListener;
 
   public final Network network;
 

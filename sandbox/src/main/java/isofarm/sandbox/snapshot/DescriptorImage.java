@@ -104,6 +104,10 @@ final class DescriptorImage {
     return images;
   }
 
+  boolean isInherited() {
+    return isInherited;
+  }
+
   boolean hasFlock() {
     return locks.stream().anyMatch(lock -> lock.kind().equals("FLOCK"));
   }

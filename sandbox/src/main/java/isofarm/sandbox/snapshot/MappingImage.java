@@ -168,6 +168,9 @@ final class MappingImage {
         || !parts.savedRanges.add(
             List.of(mapping.path(), mapping.fileId(), mapping.offset(), area.getSize()))) {
       return;
+    } else if (!mapping.path().startsWith("/dev/zero") && !mapping.path().startsWith("/SYSV")) {
+      // Without a descriptor the file's size is unknown, and mremap can reach the rest of it.
+      throw new SnapshotException("the target has mapped and closed " + mapping.path());
     } else if (area.isSwapped() || (area.getProtection() & 3) != 3) {
       throw new SnapshotException(
           "the shared mapping of " + mapping.path() + " is swapped out or not writable");

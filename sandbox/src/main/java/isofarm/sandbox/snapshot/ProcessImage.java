@@ -151,4 +151,14 @@ final class ProcessImage {
         * Long.parseLong(
             ProcFiles.readStatusField(template.hostTid, "RssAnon").replace("kB", "").strip());
   }
+
+  boolean inheritsDescription(long inode) {
+    return descriptors.stream()
+        .anyMatch(descriptor -> descriptor.isInherited() && descriptor.status.inode() == inode);
+  }
+
+  void killTemplate() {
+    Libc.callKernel(KILL, template.hostTid, SIGKILL, 0, 0);
+    template.reapThread();
+  }
 }

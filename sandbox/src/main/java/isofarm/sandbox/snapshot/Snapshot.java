@@ -34,6 +34,7 @@ public final class Snapshot {
   private final int lastPid;
   private final int layerCount;
   private final long byteCount;
+  private boolean hasTemplates = true;
 
   /**
    * Saves the instance, which can continue afterwards.
@@ -71,9 +72,21 @@ public final class Snapshot {
     files.saveFiles();
     // A watch reports the supervisor's reads too.
     machine.watchFiles.forEach(WatchFile::discardEvents);
+    machine.lockListener = this::releaseDescriptions;
     heap = new HeapImage(root);
     byteCount =
         store.getByteCount() + processes.stream().mapToLong(ProcessImage::measureBytes).sum();
+  }
+
+  /**
+   * A description that a template shares would keep its lock after a kill, so the snapshot ends.
+   */
+  private void releaseDescriptions(long inode) {
+    if (hasTemplates
+        && processes.stream().anyMatch(process -> process.inheritsDescription(inode))) {
+      hasTemplates = false;
+      processes.forEach(ProcessImage::killTemplate);
+    }
   }
 
   private void requireNoSemaphores() {
@@ -91,7 +104,10 @@ public final class Snapshot {
   public void restoreInstance() throws IOException {
     InitProcess init = machine.init;
     requireNoSemaphores();
-    if (init.overlays.getLayerCount() != layerCount) {
+    if (!hasTemplates) {
+      throw new SnapshotException(
+          "the target locked a file through a deleted, shared or read-only descriptor");
+    } else if (init.overlays.getLayerCount() != layerCount) {
       throw new SnapshotException(
           "the target changed a file outside its data directory, its working directory and /tmp");
     }

@@ -55,7 +55,7 @@ final class SandboxDeployment implements Deployment {
 
   private final boolean isRestored;
   private final SnapshotPolicy policy;
-  private final StartedSandbox.Key startKey;
+  private final StartedSandbox started;
 
   private final List<SandboxNode> nodes = new ArrayList<>();
   private final SandboxLinks links;
@@ -81,7 +81,7 @@ final class SandboxDeployment implements Deployment {
     isStart = !started.isReady();
     isRestored = started.isRestored();
     this.policy = policy;
-    startKey = started.key;
+    this.started = started;
     spec = launcher.getSpec();
     clock = host.getClock();
     started.nodes.forEach(setup -> nodes.add(new SandboxNode(host, setup)));
@@ -129,7 +129,21 @@ final class SandboxDeployment implements Deployment {
     String traceHash = getTraceHash();
     if (traceHash != null) {
       policy.compareTrace(
-          Choices.combineKeys(startKey.hashCode(), replayKey), isRestored, traceHash);
+          Choices.combineKeys(started.key.hashCode(), replayKey), isRestored, traceHash);
+    }
+  }
+
+  @Override
+  public boolean hasSnapshot() {
+    return started.getSnapshotBytes() > 0;
+  }
+
+  /** A run in which a thread spun differs from every other anyway. */
+  @Override
+  public void rejectSnapshot() {
+    started.forgetSnapshot();
+    if (getTraceHash() != null) {
+      policy.recordRejection();
     }
   }
 

@@ -32,6 +32,7 @@ final class SnapshotPolicy {
 
   private State state = State.UNUSED;
   private int failureCount;
+  private int rejectionCount;
   private int undecidedCount;
   private long restoreCount;
 
@@ -68,6 +69,16 @@ final class SnapshotPolicy {
     if (++undecidedCount == MAX_UNDECIDED_COUNT) {
       disableSnapshots(
           "a thread spun in each attempt to compare a restored instance with the saved one");
+    }
+  }
+
+  /**
+   * Called for a failure that a real start does not show. The first may have had an inexact
+   * recording.
+   */
+  synchronized void recordRejection() {
+    if (++rejectionCount > 1) {
+      disableSnapshots("the target failed on a snapshot, but not on a real start");
     }
   }
 

@@ -94,6 +94,10 @@ final class StartedSandbox {
     snapshotBytes = sandbox.takeSnapshot();
   }
 
+  void forgetSnapshot() {
+    snapshotBytes = 0;
+  }
+
   void restoreSnapshot() {
     sandbox.restoreSnapshot();
     isRestored = true;

@@ -20,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
@@ -68,6 +69,7 @@ public final class Build {
   /** By the target's settings and mode, least recently used first. */
   private final Map<ProfileKey, Profile> profiles = new LinkedHashMap<>(4, 1, true);
 
+  private final Set<String> confirmedKinds = ConcurrentHashMap.newKeySet();
   private final ReentrantLock setupLock = new ReentrantLock();
   private volatile @Nullable Campaign checkedCampaign;
 
@@ -211,5 +213,10 @@ public final class Build {
     retryNanosByWaivedId.put(
         waivedId,
         nowNanos + Math.max(MINIMUM_BACKOFF.toNanos(), BACKOFF_FACTOR * (nowNanos - startNanos)));
+  }
+
+  /** Returns the mutable set of the kinds of failure that have occurred without a snapshot. */
+  public Set<String> getConfirmedKinds() {
+    return confirmedKinds;
   }
 }

@@ -117,9 +117,7 @@ public final class SlotInstances implements AutoCloseable {
     SlotPool pool = preparePoolForRun(races);
     if (pool.spec().usesSandbox()) {
       pool.instances().evictIdleInstances();
-      return pool.instances()
-          .startSandboxedInstance(
-              new StartSeed(SandboxSteps.deriveSeed(seed, races.needsSandbox())));
+      return pool.instances().startSandboxedInstance(createStartSeed(races, seed));
     }
     startInstances(pool.instances());
     return pool.instances().acquireFreshInstance();
@@ -131,6 +129,18 @@ public final class SlotInstances implements AutoCloseable {
    */
   public Instance startInstanceWithoutDiskFaults(RaceMode races) throws InterruptedException {
     return preparePoolForRun(races).instances().startInstanceWithoutDiskFaults();
+  }
+
+  /** Like {@link #acquireInstanceForRun}, for a sandboxed run that must use a real start. */
+  public Instance startSandboxWithoutSnapshot(RaceMode races, long seed)
+      throws InterruptedException {
+    return preparePoolForRun(races)
+        .instances()
+        .startSandboxedInstance(createStartSeed(races, seed).withRealStart(true));
+  }
+
+  private static StartSeed createStartSeed(RaceMode races, long seed) {
+    return new StartSeed(SandboxSteps.deriveSeed(seed, races.needsSandbox()));
   }
 
   private SlotPool preparePoolForRun(RaceMode races) throws InterruptedException {

@@ -50,6 +50,9 @@ final class FuzzRun implements RunListener {
   private @Nullable Attempt attempt;
   private long sightingCount;
 
+  /** The current attempt has had a sighting that only its snapshot may have caused. */
+  private boolean isAttemptRejected;
+
   /** The run in one mode. */
   private record Attempt(
       Instance instance, RunOrigin origin, Duration startTime, long startNanos) {}
@@ -82,10 +85,24 @@ final class FuzzRun implements RunListener {
   private RunResult executeAttempt(TargetSpec target, RunParameters parameters)
       throws InterruptedException {
     runner.builds().selectSettings(target);
-    Instance instance =
-        instances.omitsDiskFaults(parameters)
-            ? instances.startInstanceWithoutDiskFaults(parameters.races())
-            : instances.acquireInstanceForRun(parameters.races(), task.seed());
+    RunResult result =
+        executeOnInstance(
+            instances.omitsDiskFaults(parameters)
+                ? instances.startInstanceWithoutDiskFaults(parameters.races())
+                : instances.acquireInstanceForRun(parameters.races(), task.seed()),
+            target,
+            parameters);
+    return isAttemptRejected
+        ? executeOnInstance(
+            instances.startSandboxWithoutSnapshot(parameters.races(), task.seed()),
+            target,
+            parameters)
+        : result;
+  }
+
+  private RunResult executeOnInstance(
+      Instance instance, TargetSpec target, RunParameters parameters) throws InterruptedException {
+    isAttemptRejected = false;
     boolean isReusable = false;
     try {
       RunOrigin origin =
@@ -118,6 +135,10 @@ final class FuzzRun implements RunListener {
   @Override
   public void acceptSightings(List<Step> steps, List<Sighting> sightings) {
     RunOrigin origin = getAttempt().origin;
+    isAttemptRejected = isAttemptRejected || !confirmSightings(steps, sightings);
+    if (isAttemptRejected) {
+      return;
+    }
     sightings.forEach(
         sighting -> sightingCounts.merge(sighting.fingerprint().key(), 1, Integer::sum));
     boolean needsLog =
@@ -148,6 +169,20 @@ final class FuzzRun implements RunListener {
     sightingCount += sightings.size();
   }
 
+  private boolean confirmSightings(List<Step> steps, List<Sighting> sightings) {
+    Instance instance = getAttempt().instance;
+    try {
+      if (new RealStartCheck(build, getAttempt().origin.model(), held::recordProgress)
+          .confirmSightings(instance, steps, sightings)) {
+        return true;
+      }
+      instance.rejectSnapshot();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+    return false;
+  }
+
   @Override
   public boolean acceptProgress(RunStatistics statistics) {
     held.recordProgress();
@@ -169,7 +204,8 @@ final class FuzzRun implements RunListener {
 
   @Override
   public boolean hasTimeFor(Duration duration) {
-    return !held.isEnding()
+    return !isAttemptRejected
+        && !held.isEnding()
         && !runner.clock().hasElapsed(getAttempt().startNanos, task.timeLimit().minus(duration));
   }
 
