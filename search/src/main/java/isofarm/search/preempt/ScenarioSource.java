@@ -39,7 +39,7 @@ public final class ScenarioSource implements StatementSource {
   private static final int STIMULUS_PERCENT = 25;
 
   /** By run, the scenarios that start by clearing the store, if the target can do that. */
-  private static final List<Integer> CLEARING_PERCENTS = List.of(0, 0, 30);
+  private static final List<Integer> CLEARING_PERCENTS = List.of(0, 0, 50);
 
   /** Most scenarios lack what only lengthens a case, or changes when the target's buffers fill. */
   private static final int PLAIN_PERCENT = 75;
