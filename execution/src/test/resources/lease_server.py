@@ -2,9 +2,10 @@
 
 Usage: lease_server.py PORT ENDING [MESSAGE]
 
-After a gap of 200 ms in its execution, it prints MESSAGE and ends as ENDING says: "exit", "raise",
-or the name of a signal. "GET closeMILLIS" closes its port and connections for that time, and
-"GET exit" ends it with code 1.
+After a gap of 200 ms in its execution, it prints MESSAGE, with a line break for each "|", and ends
+as ENDING says: "exit", "raise", or the name of a signal. "GET closeMILLIS" closes its port and
+connections for that time, "GET unlisten" closes only its port, for good, and "GET exit" ends
+it with code 1.
 """
 
 import os
@@ -20,7 +21,7 @@ port, ending, *message = sys.argv[1:]
 
 def end_process():
     if message:
-        print(*message, flush=True)
+        print(*(text.replace("|", "\n") for text in message), flush=True)
     if ending == "raise":
         raise KeyError("index")
     if ending != "exit":
@@ -31,19 +32,23 @@ def end_process():
 def serve_clients():
     """Returns for how many seconds the port must stay closed."""
     with socket.create_server(("127.0.0.1", int(port))) as listener:
-        connections = []
+        sockets = [listener]
         while True:
             start_time = time.monotonic()
-            readable, _, _ = select.select([listener, *connections], [], [], 0.05)
+            readable, _, _ = select.select(sockets, [], [], 0.05)
             if time.monotonic() - start_time > 0.2:
                 end_process()
             for connection in readable:
                 if connection is listener:
-                    connections.append(listener.accept()[0])
+                    sockets.append(listener.accept()[0])
                 elif not (words := connection.recv(4096).decode().split("\r\n")[2::2]):
-                    connections.remove(connection)
+                    sockets.remove(connection)
                 elif words == ["GET", "exit"]:
                     os._exit(1)
+                elif words == ["GET", "unlisten"]:
+                    sockets.remove(listener)
+                    listener.close()
+                    connection.sendall(b"$-1\r\n")
                 elif words[-1].startswith("close"):
                     return float(words[-1].removeprefix("close")) / 1000
                 else:

@@ -28,6 +28,19 @@ final class PauseLog {
       Pattern.compile(
           "(?i)watchdog|\\blease|fenc(ed|ing)|timed? ?-?out|deadline|expired|\\bstall|stuck|\\bpause");
 
+  /** The functions at the end of a crash's summary. */
+  private static final Pattern LOCATION_TEXT = Pattern.compile("(?: in \\S+)+$");
+
+  /** A pause runs every handler of a timeout, so only these names of functions show an intent. */
+  private static final Pattern WATCHDOG_FUNCTION = Pattern.compile("(?i)watchdog|fenc(e|ing)");
+
+  /** The errors of language runtimes, by which no watchdog ends a process. */
+  private static final Pattern RUNTIME_ERROR_TEXT =
+      Pattern.compile(
+          "(?i)(null|nil) ?pointer|nil map|concurrent ?(map|modification)|(index|bounds) ?out ?of"
+              + "|divide by zero|with overflow|on a `None` value|ClassCastException"
+              + "|\\b(Key|Index|Attribute|Type|Name|ZeroDivision)Error");
+
   private static final Pattern DEFECT_TEXT =
       Pattern.compile(
           "(?i)corrupt|checksum|assert|invariant|inconsisten|null ?pointer|panic|exception|traceback");
@@ -101,9 +114,14 @@ final class PauseLog {
     int tailIndex = log.indexOf(resumption.logTail);
     String output = tailIndex < 0 ? log : log.substring(tailIndex + resumption.logTail.length());
     String lastLine = output.strip().lines().reduce((first, second) -> second).orElse("");
-    return EXPIRY_TEXT.matcher(crash.findSummary().orElse(lastLine)).find()
-        || (crash.findSummary().isEmpty()
-            && !crash.cause().contains(ABORT_SIGNAL_TEXT)
-            && !DEFECT_TEXT.matcher(output).find());
+    String summary = crash.findSummary().orElse(lastLine);
+    if (RUNTIME_ERROR_TEXT.matcher(summary).find()) {
+      return false;
+    } else if (crash.findSummary().isPresent()) {
+      return EXPIRY_TEXT.matcher(LOCATION_TEXT.matcher(summary).replaceFirst("")).find()
+          || WATCHDOG_FUNCTION.matcher(summary).find();
+    }
+    return EXPIRY_TEXT.matcher(lastLine).find()
+        || (!crash.cause().contains(ABORT_SIGNAL_TEXT) && !DEFECT_TEXT.matcher(output).find());
   }
 }

@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The closed ports and the exits with which a correct node can react to a fault that has ended. */
 class DelayedFaultEffectTest {
@@ -75,6 +76,14 @@ class DelayedFaultEffectTest {
   }
 
   @Test
+  void portThatStaysClosedBesideOpenConnectionsIsCrash() throws Exception {
+    String steps = "1 BEGIN; 1 GET unlisten; 2 BEGIN; 1 COMMIT; 3 BEGIN";
+
+    assertThat(replaySteps(RECOVERED_FAULT + steps, "exit").failures())
+        .containsExactly(TargetFailureException.REFUSED_CONNECTION);
+  }
+
+  @Test
   void portThatClosesWithoutAFaultIsCrash() throws Exception {
     assertThat(replaySteps("1 BEGIN; 1 GET close300", "exit").failures())
         .containsExactly(TargetFailureException.REFUSED_CONNECTION);
@@ -86,6 +95,8 @@ class DelayedFaultEffectTest {
     "exit, 'this node was absent, and leaves the cluster'",
     "exit, 'panic: the lease has expired'",
     "SIGABRT, 'watchdog: no tick for 200 ms'",
+    "exit, 'panic: no tick for too long||goroutine 1 [running]:|main.runWatchdog()'",
+    "exit, 'the lease has expired; exiting to prevent corruption'",
     "SIGKILL, ''"
   })
   void deliberateExitAfterAPauseOnlyEndsTheRun(String ending, String message) throws Exception {
@@ -99,6 +110,10 @@ class DelayedFaultEffectTest {
   @CsvSource({
     "exit, 'fatal: corrupt index'",
     "exit, 'assertion failed: term >= 0'",
+    "exit, 'panic: commit index decreased||goroutine 1 [running]:|main.handleTimeout()'",
+    "exit, 'panic: runtime error: index out of range||goroutine 1 [running]:|main.runWatchdog()'",
+    "exit, 'java.lang.NullPointerException: \"this.lease\" is null| at db.Node.tick(Node.java:1)'",
+    "exit, 'Traceback (most recent call last):|KeyError: deadline'",
     "raise, ''",
     "SIGABRT, ''",
     "SIGSEGV, 'the lease has expired'"
@@ -107,6 +122,13 @@ class DelayedFaultEffectTest {
     assertThat(replaySteps(LONG_PAUSE, ending, message).failures())
         .singleElement()
         .isInstanceOf(TargetFailure.Crash.class);
+  }
+
+  @Test
+  @ExpectedToFail(value = "silent-exit-after-pause", withExceptions = AssertionError.class)
+  void assertionAboutATimeoutVariableIsCrash() throws Exception {
+    assertThat(replaySteps(LONG_PAUSE, "SIGABRT", "assertion failed: timeouts >= 0").failures())
+        .isNotEmpty();
   }
 
   @ParameterizedTest

@@ -156,6 +156,17 @@ final class NodeClient {
     }
   }
 
+  /** Throws unless the node of {@code target}, this client's driver, accepts a new connection. */
+  void checkNewConnection(Driver target) throws InterruptedException {
+    int localNumber = sessionsByLocalNumber.size();
+    sessionsByLocalNumber.add(WaitGraph.UNKNOWN_SESSION);
+    try {
+      target.openSession(localNumber);
+    } finally {
+      target.closeSession(localNumber);
+    }
+  }
+
   private int getLocalNumber(int session) {
     if (localNumbers.putIfAbsent(session, sessionsByLocalNumber.size()) == null) {
       sessionsByLocalNumber.add(session);

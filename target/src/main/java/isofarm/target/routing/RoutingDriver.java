@@ -24,6 +24,7 @@ import isofarm.target.TargetInfo;
 import isofarm.target.WaitGraph;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -55,6 +56,10 @@ public final class RoutingDriver implements Driver {
 
   private final Map<Integer, Reply> undeliveredReplies = new LinkedHashMap<>();
   private final Set<NodeClient> busyClients = new LinkedHashSet<>();
+
+  /** The nodes that have refused a session outside a disruption, and accepted none since. */
+  private final BitSet refusingNodes = new BitSet();
+
   private BooleanSupplier disruptionCheck;
   private Runnable refusalListener = () -> {};
   private Duration recoveryTimeout = Duration.ZERO;
@@ -120,15 +125,16 @@ public final class RoutingDriver implements Driver {
   }
 
   private NodeClient createClient(int node) {
-    return new NodeClient(node, this::handleSessionFailure);
+    return new NodeClient(node, (session, failure) -> handleSessionFailure(node, session, failure));
   }
 
   /** A live node may refuse clients, or leave them unanswered, until it has recovered. */
-  private void handleSessionFailure(int session, TargetFailureException failure)
+  private void handleSessionFailure(int node, int session, TargetFailureException failure)
       throws InterruptedException {
     deployment.checkProcesses();
     if (session > 0 && !disruptionCheck.getAsBoolean()) {
       requireLateRefusal(failure);
+      refusingNodes.set(node);
     }
   }
 
@@ -400,17 +406,22 @@ public final class RoutingDriver implements Driver {
     for (NodeClient client : clients) {
       Driver driver = client.findReadyDriver();
       if (driver != null) {
-        checkNodeHealth(driver);
+        checkNodeHealth(client, driver);
       }
     }
   }
 
   /** Each refused attempt takes the time for which a dying node's exit is awaited. */
-  private void checkNodeHealth(Driver driver) throws InterruptedException {
+  private void checkNodeHealth(NodeClient client, Driver driver) throws InterruptedException {
     long startNanos = clock.getNanos();
     while (true) {
       try {
         driver.checkHealth();
+        // The connection of that check can outlive the node's listener.
+        if (refusingNodes.get(client.getNode())) {
+          client.checkNewConnection(driver);
+          refusingNodes.clear(client.getNode());
+        }
         return;
       } catch (TargetFailureException e) {
         // A member of a cluster may report that it is not ready during any election.
