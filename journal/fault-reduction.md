@@ -47,6 +47,8 @@ Ten bugs of `replicated`, each alone for 30 s on 8 idle cores, had 19 groups. Th
 | "missed read conflict", where one commit of a cycle was lost | The classification reads all written keys after the recovery, and takes an incorrect read for the symptom. |
 | "a read during the fault", where the blocked read only prolonged the fault | A second edit ends the fault 3 s later. |
 | "an append", "a scan" or "the task gc" outside the symptom, which supplied time or messages | Such a statement is no condition, and a sleep of 5 ms may replace a task. |
+| "a kill and a sync error" beside "a sync error" (on the native engine) | A kill is not in the key beside a fault that includes one. |
+| a crash without a report, once for each feature that started the interrupted flush (the same) | Its key has only the faults. |
 | an anomaly without a phenomenon, where two writers overlapped (on `durable`) | The reduction serializes the transactions between faults. |
 
 A lost write also showed again at each later read of its key: one run gave 114 sightings of a few writes. The later ones lie behind unrelated outages, so their narrow slices pass,

@@ -164,6 +164,32 @@ class FaultShrinkTest {
     assertThat(reduced.cause().key()).isEqualTo("missed-conflict+fault:kill");
   }
 
+  @Test
+  void killBesideAPowerLossSeparatesOnlyVariants() throws Exception {
+    Action.Kill powerLoss = new Action.Kill(1, /* losesPower= */ true);
+    List<Cause> causes = new ArrayList<>();
+    for (List<Action.Kill> kills :
+        List.of(List.of(powerLoss), List.of(new Action.Kill(1), powerLoss))) {
+      List<Step> steps = new ArrayList<>();
+      kills.stream()
+          .flatMap(kill -> Stream.of(kill, kill.createEnd()))
+          .forEach(action -> steps.add(new Step(0, action, Reply.OK, 0)));
+      steps.addAll(Scripts.parseScript(Scripts.LOST_UPDATE, build.getIsolation()));
+      List<Step> history = build.recordSteps(steps);
+      Replayer needsAll =
+          build.failWhen(
+              (schedule, mode) -> schedule.stream().map(Step::action).toList().containsAll(kills));
+      causes.add(
+          build
+              .createClassifier()
+              .classifyCounterexample(
+                  new Counterexample(history, build.findAnomalies(history).get(0)), needsAll));
+    }
+
+    assertThat(causes).extracting(Cause::key).containsOnly("missed-conflict+fault:power-loss");
+    assertThat(causes.get(1).variant()).contains("+fault:kill");
+  }
+
   /** The stored seed fails only with the earliest kill and a transaction on another key. */
   @Test
   void sandboxedFindingIsReducedFromItsHistoryIfNoSliceFails() throws Exception {

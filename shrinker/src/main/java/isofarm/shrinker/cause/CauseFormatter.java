@@ -14,6 +14,7 @@ import isofarm.history.step.Step;
 import isofarm.history.step.Transactions;
 import isofarm.history.step.Verb;
 import isofarm.shrinker.feature.FaultShape;
+import isofarm.shrinker.feature.FaultSites;
 import isofarm.shrinker.feature.TriggerCondition;
 import isofarm.shrinker.feature.WorkloadFeature;
 import isofarm.shrinker.feature.WorkloadFeature.Rank;
@@ -93,6 +94,7 @@ public final class CauseFormatter {
         selectKeyConditions(
             conditions.stream()
                 .filter(each -> !isEarlierHistory(each, phenomenon, minimal))
+                .filter(each -> !FaultSites.isImplied(each, conditions))
                 .toList());
     Recording recording = result.symptom().recording();
     if (recording.isRepeated() || recording.schedule().hasPreemption()) {
@@ -166,19 +168,22 @@ public final class CauseFormatter {
   }
 
   /**
-   * Returns the faults and the first other feature. Without a phenomenon, the steps that break an
-   * invariant and those that meet it are not told apart.
+   * Returns the faults, or else the first feature. Without a phenomenon, the steps that break an
+   * invariant and those that meet it are not told apart, and many features can start the background
+   * work that a fault interrupts.
    */
   private static List<TriggerCondition> selectFirstConditions(List<TriggerCondition> conditions) {
-    return Stream.concat(
-            conditions.stream().filter(each -> each.feature().rank == Rank.FAULT),
-            conditions.stream()
-                .map(TriggerCondition::feature)
-                .filter(feature -> feature.rank != Rank.FAULT && feature.rank != Rank.DETAIL)
-                .sorted()
-                .limit(1)
-                .map(TriggerCondition::new))
-        .toList();
+    List<TriggerCondition> faults =
+        conditions.stream().filter(each -> each.feature().rank == Rank.FAULT).toList();
+    return faults.isEmpty()
+        ? conditions.stream()
+            .map(TriggerCondition::feature)
+            .filter(feature -> feature.rank != Rank.DETAIL)
+            .sorted()
+            .limit(1)
+            .map(TriggerCondition::new)
+            .toList()
+        : faults;
   }
 
   /** Returns where the step at {@code index} lies, as text that follows a noun. */

@@ -18,6 +18,9 @@ public final class FaultSites {
 
   private static final int PROLONGED_FAULT_MILLIS = 3_000;
 
+  private static final String WRITE_ERROR_NAME = "write error";
+  private static final String SYNC_ERROR_NAME = "sync error";
+
   private FaultSites() {}
 
   static boolean makesNodeUnreachable(Site site) {
@@ -44,11 +47,19 @@ public final class FaultSites {
   static String nameFault(Site site) {
     if (site.getStep().action() instanceof Action.DiskError error) {
       return switch (error.kind()) {
-        case SHORTEN_WRITE, FILL_DISK, FAIL_WRITE -> "write error";
-        case FAIL_SYNC, FAIL_WRITEBACK -> "sync error";
+        case SHORTEN_WRITE, FILL_DISK, FAIL_WRITE -> WRITE_ERROR_NAME;
+        case FAIL_SYNC, FAIL_WRITEBACK -> SYNC_ERROR_NAME;
       };
     }
     return site.getStep().action().getName();
+  }
+
+  /** Returns whether {@code condition} is a kill, and another names a fault that includes one. */
+  public static boolean isImplied(TriggerCondition condition, List<TriggerCondition> conditions) {
+    return condition.equals(new TriggerCondition(WorkloadFeature.FAULT, "kill"))
+        && Stream.of("power-loss", WRITE_ERROR_NAME, SYNC_ERROR_NAME)
+            .anyMatch(
+                name -> conditions.contains(new TriggerCondition(WorkloadFeature.FAULT, name)));
   }
 
   /** Returns whether the same fault has hit the same node before. */
