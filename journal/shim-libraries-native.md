@@ -39,3 +39,25 @@ the user's store, and one renderer serves three languages. It reuses the Python 
 transaction that the minimal case leaves open, so the script ends with rollbacks. Everything that one plain run cannot decide calls `isofarm replay`.
 
 Debian 12 packages no store that is written in Rust, so the Rust example uses the `lmdb` crate.
+
+## An independent trial
+
+A tester who had written none of this connected RocksDB's `TransactionDB` in C++ (45 lines) and a small two-phase-locking store in Go, from the unpacked archive and the manual,
+at a load average of 100 to 245 on 32 cores. Both compiled and passed `doctor` at the first attempt. A planted missing read lock gave a case in 35 s and 26 s, whose title or timeline
+named the bug's condition; the exported tests were red, and green after the fix. The manual was wrong in one point: every case with a sandbox seed exports as a call of `isofarm replay`.
+
+Eight campaigns of 60 s on correct stores gave no failure in 225,000 transactions. They had `go build -race`, ThreadSanitizer, batches on a store that blocks, deadlocks left to the
+client, lock timeouts, slow commits, kills, pauses and preemptions. A key with zero, 0xFF, line ends and each language's delimiters survived all three exports.
+
+Reading the libraries gave these wrong answers:
+
+| wrong answer | cause | change |
+| --- | --- | --- |
+| green on the broken build, 10 of 10 runs | the script waited 100 ms after a blocked step, so a commit of 40 ms ended before the statement that had to overlap it; a wait that started or ended later changed the order too | with lock waits, the next step starts when `WAITS` lists every busy session. A `PING` line waits where the reply was recorded. Red in 10 of 10 |
+| green on the broken build after a step of over 2 s (by reading) | a fixed step timeout | the case's `statement_timeout`, which is not paid again for a step that is queued behind an overdue one |
+| red on a fixed build that leaves deadlocks to its clients, as the protocol allows | read locks turn a lost update into a deadlock, and nothing ended it | the script's end closes all waiters but one, as the Python export does |
+| red on a fixed build that no longer aborts a transaction (by reading) | the script never ended it | a `ROLLBACK` line after each recorded abort |
+| red on LMDB under AddressSanitizer | the store has no close function, so it was a leak | the C++ test ends with `_exit`. It and the Go test also ignore errors in removing the open store's directory |
+| ThreadSanitizer reported the C library, which is a crash of the target | a disconnect closed a thread's `/proc` file while `WAITS` read it | a second mutex; no report in 4,100 disconnects during waits, against one within 2,400 |
+
+Rejected: shortening the wait for a new lock wait with `WAITS`. A slow commit and a lock timeout of the recorded build look the same, and the test would pass the broken build again.

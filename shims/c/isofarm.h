@@ -93,8 +93,10 @@ static inline int isofarm_serve(isofarm_store store, int port);
 
 /* Runs a script of `isofarm export --format cpp` on an empty store. Returns 1, after a message, if
  * the anomaly recurs, a call of the store fails, or a statement never ends, and otherwise 0. With
- * needs_order, the anomaly needs the recorded real-time order, which a new lock wait changes. */
-static inline int isofarm_run_case(isofarm_store store, bool needs_order, const char* script);
+ * needs_order, the anomaly needs the recorded real-time order, which a new lock wait changes. A
+ * step without an asterisk counts as blocked after timeout_millis. */
+static inline int isofarm_run_case(isofarm_store store, bool needs_order, long timeout_millis,
+                                   const char* script);
 
 /* Exported tests call this function. Define it in your shim. */
 isofarm_store isofarm_open_store(const char* data_directory);
@@ -248,6 +250,8 @@ typedef struct isofarm_job {
 
 typedef struct {
   isofarm_store store;
+  /* Keeps each stat_file open while WAITS reads it. Locked before mutex. */
+  pthread_mutex_t waits_mutex;
   pthread_mutex_t mutex;      /* Guards the rest, the batches and the sessions' shared fields. */
   pthread_cond_t changed;     /* A transaction has ended, or a job with a reply buffer. */
   isofarm_session** sessions; /* By identifier; null where one has ended. */
@@ -296,6 +300,7 @@ static inline struct timespec isofarm_compute_deadline(long timeout_micros) {
 static inline isofarm_server* isofarm_create_server(isofarm_store store) {
   isofarm_server* server = (isofarm_server*)isofarm_allocate(sizeof *server);
   server->store = store;
+  pthread_mutex_init(&server->waits_mutex, NULL);
   pthread_mutex_init(&server->mutex, NULL);
   isofarm_initialize_condition(&server->changed);
   return server;
@@ -429,12 +434,14 @@ static inline void isofarm_set_in_store(isofarm_session* session, bool is_in_sto
   pthread_mutex_unlock(&session->server->mutex);
 }
 
-/* The kernel makes a waiter runnable inside the call that releases its lock, so the list is never
- * stale. The holder is unknown, and no session has identifier 0. */
-static inline void isofarm_list_waits(isofarm_session* sender) {
+/* Sets sender's results to the elements of WAITS, and returns the number of waiters. The kernel
+ * makes a waiter runnable inside the call that releases its lock, so the list is never stale. The
+ * holder is unknown, and no session has identifier 0. */
+static inline size_t isofarm_collect_waits(isofarm_session* sender) {
   isofarm_server* server = sender->server;
   size_t waiter_count = 0;
   sender->results.size = 0;
+  pthread_mutex_lock(&server->waits_mutex);
   pthread_mutex_lock(&server->mutex);
   for (size_t id = 0; id < server->session_capacity; id++) {
     isofarm_session* session = server->sessions[id];
@@ -447,17 +454,15 @@ static inline void isofarm_list_waits(isofarm_session* sender) {
     const char* name_end =
         pread(stat_file, stat, sizeof stat - 1, 0) > 0 ? strrchr(stat, ')') : NULL;
     pthread_mutex_lock(&server->mutex);
-    session = server->sessions[id];
-    if (name_end && name_end[2] == 'S' && session && session->is_in_store &&
-        session->job_count == job_count) {
+    if (name_end && name_end[2] == 'S' && session->is_in_store && session->job_count == job_count) {
       isofarm_append_integer(&sender->results, ':', id);
       isofarm_append_integer(&sender->results, ':', 0);
       waiter_count++;
     }
   }
   pthread_mutex_unlock(&server->mutex);
-  isofarm_append_integer(&sender->reply, '*', 2 * waiter_count);
-  isofarm_append(&sender->reply, sender->results.data, sender->results.size);
+  pthread_mutex_unlock(&server->waits_mutex);
+  return waiter_count;
 }
 
 /* ---- Statements ---- */
@@ -607,7 +612,8 @@ static inline const char* isofarm_execute_request(isofarm_session* session,
   } else if (isofarm_matches(request, "TASKS", 0)) {
     isofarm_append_words(&session->reply, store->tasks ? store->tasks : "");
   } else if (isofarm_matches(request, "WAITS", 0)) {
-    isofarm_list_waits(session);
+    isofarm_append_integer(&session->reply, '*', 2 * isofarm_collect_waits(session));
+    isofarm_append(&session->reply, session->results.data, session->results.size);
   } else if (isofarm_matches(request, "BATCH", 1)) {
     isofarm_execute_batch(session, request->words[1]);
   } else if (isofarm_matches(request, "ROLLBACK", 0)) {
@@ -733,9 +739,11 @@ static inline void isofarm_cancel_session(isofarm_session* session) {
 /* Waits until a cancelled session has rolled back. */
 static inline void isofarm_free_session(isofarm_session* session) {
   pthread_join(session->thread, NULL);
+  pthread_mutex_lock(&session->server->waits_mutex);
   pthread_mutex_lock(&session->server->mutex);
   session->server->sessions[session->id] = NULL;
   pthread_mutex_unlock(&session->server->mutex);
+  pthread_mutex_unlock(&session->server->waits_mutex);
   pthread_cond_destroy(&session->wakeup);
   if (session->stat_file >= 0) close(session->stat_file);
   free(session->reply.data);
@@ -801,14 +809,16 @@ static inline int isofarm_serve(isofarm_store store, int port) {
 
 /* ---- Regression tests ---- */
 
+/* Without has_lock_waits, a statement counts as blocked after this time. */
 #define ISOFARM_BLOCKED_STEP_DELAY_MICROS 100000
-#define ISOFARM_STEP_TIMEOUT_MICROS 2000000
 #define ISOFARM_CASE_TIMEOUT_MICROS 30000000
 
 typedef struct {
   const char* line;
   size_t session_index;
   bool is_blocked, is_begin;
+  bool is_overdue;   /* Whether it blocked although the recorded step did not. */
+  bool is_cancelled; /* Whether its session was closed before the reply, to end a deadlock. */
   isofarm_buffer request, recorded_reply, reply;
 } isofarm_step;
 
@@ -866,21 +876,58 @@ static inline bool isofarm_await_steps(isofarm_server* server, const isofarm_ste
   return true;
 }
 
+/* Returns when each session is idle or blocked, or after timeout_micros. Requires the mutex.
+ * observer is a session without jobs. */
+static inline void isofarm_await_quiescence(isofarm_session* observer, const isofarm_step* steps,
+                                            size_t count, long timeout_micros) {
+  isofarm_server* server = observer->server;
+  if (!server->store.has_lock_waits) {
+    isofarm_await_steps(server, steps, count, ISOFARM_BLOCKED_STEP_DELAY_MICROS);
+    return;
+  }
+  for (; timeout_micros > 0; timeout_micros -= ISOFARM_PROGRESS_TIMEOUT_MICROS) {
+    size_t busy_count = 0;
+    for (size_t id = 1; id < server->session_capacity; id++) {
+      busy_count += server->sessions[id]->first_job != NULL;
+    }
+    pthread_mutex_unlock(&server->mutex);
+    size_t waiter_count = isofarm_collect_waits(observer);
+    pthread_mutex_lock(&server->mutex);
+    if (waiter_count == busy_count) return;
+    isofarm_await_steps(server, steps, count, ISOFARM_PROGRESS_TIMEOUT_MICROS);
+  }
+}
+
+/* Closes each session that has a step without a reply, except the first, because a store may leave
+ * a deadlock to its clients. Requires the mutex. */
+static inline void isofarm_end_deadlock(isofarm_server* server, isofarm_step* steps, size_t count) {
+  const isofarm_step* first_waiter = NULL;
+  for (isofarm_step* step = steps; step < steps + count; step++) {
+    if (step->reply.size > 0) continue;
+    if (!first_waiter) first_waiter = step;
+    step->is_cancelled = step->session_index != first_waiter->session_index;
+    server->sessions[step->session_index + 1]->is_closed = step->is_cancelled;
+  }
+}
+
 static inline int isofarm_check_replies(const isofarm_step* steps, size_t step_count,
                                         size_t session_count, bool has_valid_order) {
   bool* is_aborted = (bool*)isofarm_allocate(session_count * sizeof(bool));
   size_t recorded_count = 0, equal_count = 0, error_count = 0;
   for (const isofarm_step* step = steps; step < steps + step_count; step++) {
     const isofarm_buffer *reply = &step->reply, *recorded = &step->recorded_reply;
-    bool is_skipped = is_aborted[step->session_index] && !step->is_begin &&
-                      isofarm_has_prefix(reply, ISOFARM_REFUSAL);
-    is_aborted[step->session_index] = is_skipped || isofarm_has_prefix(reply, "-ABORTED");
-    if (isofarm_has_prefix(reply, "-") && !is_aborted[step->session_index]) {
+    recorded_count += recorded->size > 0;
+    if (step->is_cancelled) continue;
+    if (step->is_begin) is_aborted[step->session_index] = false;
+    /* The library refuses the remaining statements of an aborted transaction. */
+    bool is_skipped = is_aborted[step->session_index] && isofarm_has_prefix(reply, ISOFARM_REFUSAL);
+    if (isofarm_has_prefix(reply, "-ABORTED")) {
+      is_aborted[step->session_index] = true;
+    } else if (isofarm_has_prefix(reply, "-") && !is_skipped) {
       fprintf(stderr, "step \"%.*s\" failed: %s", (int)strcspn(step->line, "\n"), step->line,
               reply->data);
       error_count++;
     }
-    recorded_count += recorded->size > 0;
     equal_count += recorded->size > 0 && reply->size >= recorded->size &&
                    memcmp(reply->data, recorded->data, recorded->size) == 0;
   }
@@ -890,7 +937,8 @@ static inline int isofarm_check_replies(const isofarm_step* steps, size_t step_c
   return recurs || error_count > 0;
 }
 
-static inline int isofarm_run_case(isofarm_store store, bool needs_order, const char* script) {
+static inline int isofarm_run_case(isofarm_store store, bool needs_order, long timeout_millis,
+                                   const char* script) {
   size_t line_count = 1, step_count = 0, session_count = 1;
   for (const char* cursor = script; *cursor; cursor++) line_count += *cursor == '\n';
   isofarm_step* steps = (isofarm_step*)isofarm_allocate(line_count * sizeof *steps);
@@ -902,6 +950,7 @@ static inline int isofarm_run_case(isofarm_store store, bool needs_order, const 
   }
   isofarm_server* server = isofarm_create_server(store);
   for (size_t index = 0; index < session_count; index++) isofarm_open_session(server, -1);
+  isofarm_session* observer = isofarm_open_session(server, -1);
   bool keeps_order = true;
   pthread_mutex_lock(&server->mutex);
   for (size_t index = 0; index < step_count; index++) {
@@ -909,12 +958,17 @@ static inline int isofarm_run_case(isofarm_store store, bool needs_order, const 
     isofarm_session* session = server->sessions[step->session_index + 1];
     isofarm_enqueue_job(session, step->request.data, step->request.size)->reply = &step->reply;
     pthread_cond_signal(&session->wakeup);
-    if (!step->is_blocked) {
-      keeps_order &= isofarm_await_steps(server, step, 1, ISOFARM_STEP_TIMEOUT_MICROS);
+    for (const isofarm_step* earlier = steps; earlier < step; earlier++) {
+      step->is_overdue |= earlier->session_index == step->session_index && earlier->is_overdue &&
+                          earlier->reply.size == 0;
     }
-    /* The step may have unblocked earlier ones. */
-    isofarm_await_steps(server, steps, index + 1, ISOFARM_BLOCKED_STEP_DELAY_MICROS);
+    if (!step->is_blocked && !step->is_overdue) {
+      step->is_overdue = !isofarm_await_steps(server, step, 1, 1000 * timeout_millis);
+    }
+    keeps_order &= !step->is_overdue;
+    isofarm_await_quiescence(observer, steps, index + 1, 1000 * timeout_millis);
   }
+  isofarm_end_deadlock(server, steps, step_count);
   bool has_ended = isofarm_await_steps(server, steps, step_count, ISOFARM_CASE_TIMEOUT_MICROS);
   pthread_mutex_unlock(&server->mutex);
   if (!has_ended) { /* Its thread still uses the server and the steps. */
@@ -922,8 +976,8 @@ static inline int isofarm_run_case(isofarm_store store, bool needs_order, const 
     return 1;
   }
   int result = isofarm_check_replies(steps, step_count, session_count, keeps_order || !needs_order);
-  for (size_t id = 1; id <= session_count; id++) isofarm_cancel_session(server->sessions[id]);
-  for (size_t id = 1; id <= session_count; id++) isofarm_free_session(server->sessions[id]);
+  for (size_t id = 1; id <= session_count + 1; id++) isofarm_cancel_session(server->sessions[id]);
+  for (size_t id = 1; id <= session_count + 1; id++) isofarm_free_session(server->sessions[id]);
   for (isofarm_step* step = steps; step < steps + step_count; step++) {
     free(step->request.data);
     free(step->recorded_reply.data);

@@ -6,12 +6,13 @@ import (
 	"fmt"
 	"net/url"
 	"strings"
+	"sync"
 	"time"
 )
 
 const (
+	// Without HasLockWaits, a statement counts as blocked after this time.
 	blockedStepDelay = 100 * time.Millisecond
-	stepTimeout      = 2 * time.Second
 	caseTimeout      = 30 * time.Second
 )
 
@@ -23,45 +24,110 @@ type caseStep struct {
 	recordedReply []byte
 	reply         []byte
 	done          chan struct{}
+	// isCancelled says that the session was closed before the reply, to end a deadlock.
+	isCancelled bool
 }
 
 // RunCase runs a script of `isofarm export --format go` on an empty store. It returns an error if
 // the anomaly recurs, a call of the store fails, or a statement never ends.
 //
-// With needsOrder, the anomaly needs the recorded real-time order, which a new lock wait changes.
-func RunCase[T any](store Store[T], needsOrder bool, script string) error {
+// With needsOrder, the anomaly needs the recorded real-time order, which a new lock wait changes. A
+// step without an asterisk counts as blocked after timeoutMillis.
+func RunCase[T any](store Store[T], needsOrder bool, timeoutMillis int, script string) error {
 	steps, err := parseScript(script)
 	if err != nil {
 		return err
 	}
+	timeout := time.Duration(timeoutMillis) * time.Millisecond
 	server := newServer(store)
-	submitters := map[string]func(*caseStep){}
+	sessionsByName := map[string]*caseSession{}
 	keepsOrder := true
 	for index, step := range steps {
-		if submitters[step.sessionName] == nil {
-			queue := make(chan *caseStep, len(steps))
-			session, closeSession := server.openSession(len(steps), func(reply []byte) {
-				answered := <-queue
-				answered.reply = reply
-				close(answered.done)
-			})
-			defer closeSession()
-			submitters[step.sessionName] = func(next *caseStep) {
-				queue <- next
-				server.submitRequest(session, next.request)
+		session := sessionsByName[step.sessionName]
+		if session == nil {
+			session = server.openCaseSession(len(steps))
+			sessionsByName[step.sessionName] = session
+			defer session.closeSession()
+		}
+		isOverdue := session.overdueStep != nil && !session.overdueStep.hasReply()
+		session.submitStep(step)
+		if isOverdue || (!step.isBlocked && !awaitSteps(steps[index:index+1], timeout)) {
+			session.overdueStep, keepsOrder = step, false
+		}
+		server.awaitQuiescence(steps[:index+1], timeout)
+	}
+	// A store may leave a deadlock to its clients.
+	for index, name := range listWaiters(steps) {
+		if index > 0 {
+			for _, step := range steps {
+				step.isCancelled = step.isCancelled || (step.sessionName == name && !step.hasReply())
 			}
+			sessionsByName[name].closeSession()
 		}
-		submitters[step.sessionName](step)
-		if !step.isBlocked && !awaitSteps(steps[index:index+1], stepTimeout) {
-			keepsOrder = false
-		}
-		// The step may have unblocked earlier ones.
-		awaitSteps(steps[:index+1], blockedStepDelay)
 	}
 	if !awaitSteps(steps, caseTimeout) {
 		return fmt.Errorf("a statement did not end within %v", caseTimeout)
 	}
 	return checkReplies(steps, keepsOrder || !needsOrder)
+}
+
+type caseSession struct {
+	submitStep   func(*caseStep)
+	closeSession func()
+	// overdueStep is the latest step that blocked although the recorded one did not.
+	overdueStep *caseStep
+}
+
+func (server *server[T]) openCaseSession(capacity int) *caseSession {
+	queue := make(chan *caseStep, capacity)
+	session, closeSession := server.openSession(capacity, func(reply []byte) {
+		answered := <-queue
+		answered.reply = reply
+		close(answered.done)
+	})
+	var once sync.Once
+	return &caseSession{
+		submitStep: func(step *caseStep) {
+			queue <- step
+			server.submitRequest(session, step.request)
+		},
+		closeSession: func() { once.Do(closeSession) },
+	}
+}
+
+func (step *caseStep) hasReply() bool {
+	select {
+	case <-step.done:
+		return true
+	default:
+		return false
+	}
+}
+
+// listWaiters returns the names of the sessions that have a step without a reply.
+func listWaiters(steps []*caseStep) []string {
+	var names []string
+	isListed := map[string]bool{}
+	for _, step := range steps {
+		if !step.hasReply() && !isListed[step.sessionName] {
+			names, isListed[step.sessionName] = append(names, step.sessionName), true
+		}
+	}
+	return names
+}
+
+// awaitQuiescence returns when each of steps has replied or is blocked, or after timeout.
+func (server *server[T]) awaitQuiescence(steps []*caseStep, timeout time.Duration) {
+	if !server.store.HasLockWaits {
+		awaitSteps(steps, blockedStepDelay)
+		return
+	}
+	for start := time.Now(); time.Since(start) < timeout; time.Sleep(progressTimeout) {
+		count := len(listWaiters(steps))
+		if count == 0 || bytes.HasPrefix(server.listWaits(), appendInteger(nil, '*', 2*count)) {
+			return
+		}
+	}
 }
 
 func awaitSteps(steps []*caseStep, timeout time.Duration) bool {
@@ -81,15 +147,20 @@ func checkReplies(steps []*caseStep, hasValidOrder bool) error {
 	recordedCount, equalCount := 0, 0
 	abortedByName := map[string]bool{}
 	for _, step := range steps {
-		isSkipped := abortedByName[step.sessionName] && string(step.request[0]) != "BEGIN" &&
-			bytes.HasPrefix(step.reply, []byte(refusalPrefix))
-		abortedByName[step.sessionName] = isSkipped || isAbort(step.reply)
-		if step.reply[0] == '-' && !abortedByName[step.sessionName] {
-			return fmt.Errorf("step %q failed: %s", step.line, bytes.TrimSpace(step.reply))
+		reply := step.reply
+		if step.isCancelled {
+			reply = []byte("-CLOSED")
+		}
+		// The library refuses the remaining statements of an aborted transaction.
+		isAborted := isAbort(reply) || (abortedByName[step.sessionName] && string(step.request[0]) != "BEGIN")
+		abortedByName[step.sessionName] = isAborted
+		isSkipped := isAborted && bytes.HasPrefix(reply, []byte(refusalPrefix))
+		if reply[0] == '-' && !isAbort(reply) && !isSkipped && !step.isCancelled {
+			return fmt.Errorf("step %q failed: %s", step.line, bytes.TrimSpace(reply))
 		}
 		if step.recordedReply != nil {
 			recordedCount++
-			if bytes.HasPrefix(step.reply, step.recordedReply) {
+			if bytes.HasPrefix(reply, step.recordedReply) {
 				equalCount++
 			}
 		}

@@ -45,6 +45,7 @@ static isofarm_status end_transaction(isofarm_call* call) {
 
 isofarm_store isofarm_open_store(const char*) {
   isofarm_store store = {};
+  store.database = new char;  // Like a real handle, it is never freed, which is no leak to report.
   store.build = mode.c_str();
   store.levels = "snapshot-isolation read-committed";
   store.has_read_only = true;

@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /**
  * Renders a case as a test in Go, Rust or C++. The shim library runs a plain case in the test's
@@ -50,6 +51,8 @@ final class RegressionTest {
             exportedCase.id().replaceAll("[^A-Za-z0-9]", "_"),
             "needs_order",
             Boolean.toString(ReproductionCriteria.needsCommitOrder(exportedCase.counterexample())),
+            "timeout_millis",
+            Long.toString(exportedCase.origin().target().statementTimeout().toMillis()),
             "command",
             REPLAY_COMMAND,
             "content",
@@ -94,7 +97,7 @@ final class RegressionTest {
       if (decisiveSteps.contains(index)) {
         script.append(" => ").append(encodeWords(listLines(step.reply())));
       }
-      script.append('\n');
+      script.append('\n').append(renderCompletions(steps, index));
       if (step.hasVerb(Verb.COMMIT)
           || step.hasVerb(Verb.ROLLBACK)
           || Reply.isAborted(step.reply())) {
@@ -105,6 +108,23 @@ final class RegressionTest {
     }
     openSessions.forEach(session -> script.append("    ").append(session).append(" ROLLBACK\n"));
     return script.toString();
+  }
+
+  /**
+   * Returns a line for each blocked or aborted statement whose reply directly follows the step at
+   * {@code index}. Its session runs that line after the statement, so the script waits there. A
+   * fixed build need not abort the transaction, which the line must then end.
+   */
+  private static String renderCompletions(List<Step> steps, int index) {
+    return IntStream.rangeClosed(0, index)
+        .filter(earlier -> earlier + steps.get(earlier).delay() == index)
+        .mapToObj(steps::get)
+        .filter(step -> step.isBlocked() || Reply.isAborted(step.reply()))
+        .map(
+            step ->
+                "    %d %s\n"
+                    .formatted(step.session(), Reply.isAborted(step.reply()) ? "ROLLBACK" : "PING"))
+        .collect(joining());
   }
 
   /** Returns the RESP lines with which an equal reply starts. */

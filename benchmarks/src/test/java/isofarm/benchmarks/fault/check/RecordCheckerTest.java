@@ -56,6 +56,13 @@ class RecordCheckerTest {
     assertThat(findViolations(convertToExchanges(CALLS))).isEmpty();
   }
 
+  @Test
+  void acceptsTenHitsOfASandboxedCase() throws IOException {
+    String calls = CALLS.replace("runs:20,hits:20", "runs:10,hits:10,neighborhood:{runs:4,hits:4}");
+
+    assertThat(findViolations(calls)).isEmpty();
+  }
+
   @ParameterizedTest(name = "{2}")
   @CsvSource(
       delimiterString = " => ",
@@ -174,6 +181,8 @@ class RecordCheckerTest {
       'v',key:'k' => 'v',key:'l' => P5 a drained campaign has a case of every finding's cause
       type:'replay', => type:'reduce',finding_id:'d', => P5 a job gets a second holder only if
       runs:20,hits:20 => runs:10,hits:10 => P3 a case is flaky unless
+      runs:20,hits:20 => runs:9,hits:9,neighborhood:{runs:4,hits:4} => P3 a case is flaky unless
+      runs:20,hits:20 => runs:10,hits:9,neighborhood:{runs:4,hits:4} => P3 a case is flaky unless
       sighting_counts:{s: => sighting_counts:{t: => P4 a seed's result follows a saved finding
       totals:{ => totals:{lost_sighting_count:1, => P1 a campaign has no lost sighting
       max_instances:2 => max_instances:1 => a host uses at most max_instances slots
