@@ -25,6 +25,7 @@ of its writing; [the manual](../README.md#manual) describes the product as it is
 - [coordinator-flood-costs](coordinator-flood-costs.md): What a flood costs the leader
 - [crash-reports](crash-reports.md): Reports that the target prints
 - [deadline-clock](deadline-clock.md): Whose clock decides a deadline
+- [drain](drain.md): The drain
 - [evidence-in-the-coordinator](evidence-in-the-coordinator.md): The coordinator's side of the gate
 - [evidence-of-absence](evidence-of-absence.md): Evidence of absence
 - [exit-codes](exit-codes.md): When a campaign may exit 0

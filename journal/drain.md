@@ -52,3 +52,19 @@ Merging failed because the order of blocked commits and the outcome of a disconn
 A stress run records when each statement was released and answered, but not when it took effect. Its slices were replayed with their races, and then searched for a preemption.
 Of about 930 such sightings of the drill's four plain bugs, 22 missed in the first attempt. Their second took 20 to 47 s, and two missed in all four, which would violate P5.
 A slice is now first replayed without a race in 48 random orders that the history permits. All 22 are reduced in the first attempt, in 0.2 to 2 s.
+
+## Plain bugs of sandboxed runs
+
+Such a case kept its `seed` step, so it needed the sandbox for every replay. A publication now replays the reduced schedule natively, and continues there after seven hits in a row.
+The coordinator derives the case's mode from the missing step, so no stored record changed. Converting the finding instead was rejected: its history would no longer be that of its seed.
+
+## Result, and what is left
+
+On 12 unseen builds and 8 cores, the median drain is 7 s ([figures](../docs/performance/campaigns.md)). The changes were measured there only together. Of a median campaign's 960 core-seconds,
+runs took about 250, triage 450, publications with their remote replays 300, reduce jobs 50 and labels 55; slots that wait add to more than the cores.
+
+- Four drains reached 30 s. In two, a reduce job of 60 to 90 s, or its repetitions, began late; such a job is serial. In `je` and `locking`, each case cost 15 to 60 s, so first cases outlasted the fuzzing.
+- Six of nine missed bugs were in a reduced schedule or slipped out of one, so more fuzzing would not have helped. Causes do not tell them from a commoner bug.
+- A bug that needs 275 earlier commits is classified on a reused process, where it can get three causes. Each is then reduced again on fresh instances, in about 150 replays.
+- A first case on 4 cores takes 7 s: 2.4 s to its first reduction in a cold JVM, 1 s for that, and 3.5 s for the publication.
+- Not tried: a cache of a run's transactions for its slices, the executed code as a signature, and finishing further variants after a campaign's end.

@@ -199,7 +199,7 @@ class SchedulingTest {
 
   @Test
   @ExpectedToFail(value = "known-25", withExceptions = AssertionError.class)
-  void furtherVariantIsStillOfferedAfterAThirdOfTheFuzzingTime() {
+  void furtherVariantIsStillOfferedAfterTheDrain() {
     farm.labelFinding(campaignId, farm.publishCase(campaignId, "first", "g"));
     farm.addReducedFinding(campaignId, "second", "g");
 

@@ -105,6 +105,11 @@ public final class Summary {
         combined,
         score -> score.streamCases().filter(each -> each.bugNames().size() != 1).count(),
         score -> score.streamCases().count());
+    addRatio(
+        "groups per bug with a case, on the first night",
+        combined,
+        score -> score.groups().size(),
+        score -> score.listAddedBugs(Score.Group::hasCaseOf).size());
     addDistribution("several bugs: drain, s", combined, Score::drainSeconds);
   }
 
