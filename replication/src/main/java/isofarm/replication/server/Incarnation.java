@@ -84,7 +84,7 @@ final class Incarnation implements AutoCloseable {
     logMaintenance = new LogMaintenance(resources, node);
     leadershipTransfer = new LeadershipTransfer(resources, node, this::requestReport);
     membershipChange = new MembershipChange(resources, node, blobs, nonce, this::requestReport);
-    memberRemoval = new MemberRemoval(selfId, node, this::requestReport);
+    memberRemoval = new MemberRemoval(selfId, node, this::isOpen, this::requestReport);
   }
 
   private Set<String> listUnknownPeerIds() throws IOException {

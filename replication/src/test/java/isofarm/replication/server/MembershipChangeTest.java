@@ -145,6 +145,23 @@ class MembershipChangeTest {
   }
 
   @Test
+  void removedFollowerRestartsOnlyOnce() throws IOException {
+    try (LocalGroup group = LocalGroup.startGroup(root, 3, TUNING)) {
+      group.getPeers().forEach(peer -> group.awaitOpen(peer.id()));
+      String id = group.listFollowerIds().get(0);
+      List<Peer> others = group.getPeers().stream().filter(peer -> !peer.id().equals(id)).toList();
+
+      retryUntilAcknowledged(() -> group.awaitLeader().changeMembership(others).get());
+
+      awaitCondition()
+          .during(Duration.ofSeconds(2))
+          .untilAsserted(
+              () ->
+                  assertThat(group.getReplica(id).getStatus().waitingFor()).startsWith("waiting"));
+    }
+  }
+
+  @Test
   void outgoingLeaderTransfersItsLeadershipAndClosesAfterTheChange() throws IOException {
     try (LocalGroup group = LocalGroup.startGroup(root, 3, TUNING)) {
       String id = group.awaitLeaderId();
