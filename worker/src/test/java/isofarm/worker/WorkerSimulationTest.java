@@ -1,5 +1,6 @@
 package isofarm.worker;
 
+import isofarm.api.report.FindingState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import isofarm.api.report.CampaignReport;
@@ -86,6 +87,35 @@ class WorkerSimulationTest {
 
       assertThat(farm.listFindings()).isNotEmpty();
       assertThat(restarted.outbox().countUnsentSightings()).isZero();
+    }
+  }
+
+  @Test
+  void slotReturnsAShrinkThatItCannotDownloadAndFuzzesOffline() throws Exception {
+    try (SimulatedFarm farm = new SimulatedFarm(directory, 1, BUGS, DURATION, 1)) {
+      SimulatedFarm.SimulatedWorker worker = farm.workers.get(0);
+      worker.slots().get(0).runNextTask();
+      worker.context().outbox().flushOutbox();
+      worker.context().sendHeartbeat();
+      farm.replyMapping =
+          (methodName, reply) -> {
+            farm.beginOutage(Duration.ofSeconds(50));
+            return reply;
+          };
+
+      worker.slots().get(0).runNextTask();
+      worker.slots().get(0).runNextTask();
+
+      assertThat(Duration.ofNanos(farm.getNanos())).isLessThan(Duration.ofSeconds(50));
+      assertThat(farm.listTasks().get(1)).isInstanceOf(Task.FindingTask.class);
+      farm.replyMapping = (methodName, reply) -> reply;
+      farm.beginOutage(Duration.ZERO);
+      worker.context().sendHeartbeat();
+      worker.context().outbox().flushOutbox();
+      assertThat(farm.getReport().summary().totals().offlineSeedCount()).isOne();
+      assertThat(farm.listFindings())
+          .extracting(FindingSummary::state)
+          .containsOnly(FindingState.QUEUED);
     }
   }
 

@@ -1,5 +1,7 @@
 package isofarm.worker.outbox;
 
+import java.time.Duration;
+import isofarm.base.TimeSource;
 import isofarm.api.ApiException;
 import isofarm.api.CoordinatorUnavailableException;
 import isofarm.api.ErrorCode;
@@ -16,6 +18,9 @@ import org.slf4j.LoggerFactory;
  */
 public final class CoordinatorLink {
   private static final Logger LOGGER = LoggerFactory.getLogger(CoordinatorLink.class);
+
+  /** Longer than a failover, and than a flood's refusals for overload. */
+  private static final Duration INPUT_TIMEOUT = Duration.ofSeconds(30);
 
   /** A request with a reply. */
   public interface Query<T> {
@@ -82,6 +87,22 @@ public final class CoordinatorLink {
       }
       return Optional.empty();
     }
+  }
+
+  /**
+   * Returns the input of a task that has not started. After a long outage it throws {@link
+   * CoordinatorUnavailableException}, so that the slot can fuzz instead.
+   */
+  public <T> T awaitInput(Query<T> call, TimeSource clock) throws InterruptedException {
+    long startNanos = clock.getNanos();
+    do {
+      Optional<T> reply = probeWithCall(call);
+      if (reply.isPresent()) {
+        return reply.get();
+      }
+    } while (!clock.hasElapsed(startNanos, INPUT_TIMEOUT));
+    throw new CoordinatorUnavailableException(
+        "no leader sent the task's input within " + INPUT_TIMEOUT.toSeconds() + " s");
   }
 
   /** Returns the reply, however long an outage lasts. */

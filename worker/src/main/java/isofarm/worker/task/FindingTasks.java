@@ -1,5 +1,6 @@
 package isofarm.worker.task;
 
+import isofarm.base.TimeSource;
 import isofarm.api.work.ShrunkCase;
 import isofarm.api.work.Task;
 import isofarm.api.work.TaskResult;
@@ -29,7 +30,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The tasks that turn a stored finding into a case. */
-record FindingTasks(CoordinatorLink link, SlotReplays replays, Replayer replayer) {
+record FindingTasks(CoordinatorLink link, SlotReplays replays, Replayer replayer, TimeSource clock) {
   private static final Logger LOGGER = LoggerFactory.getLogger(FindingTasks.class);
 
   TaskResult reduceFinding(Task.Reduce task) throws InterruptedException {
@@ -66,7 +67,7 @@ record FindingTasks(CoordinatorLink link, SlotReplays replays, Replayer replayer
         new ReducedFinding(
             selectExecution(
                 stored.origin().target(),
-                link.awaitCall(api -> api.getReducedSchedule(task.findingId())),
+                link.awaitInput(api -> api.getReducedSchedule(task.findingId()), clock),
                 checkpoint),
             task.cause());
     try (CheckpointSender sender = new CheckpointSender(link, task)) {
@@ -149,12 +150,12 @@ record FindingTasks(CoordinatorLink link, SlotReplays replays, Replayer replayer
   /** Downloads the finding of {@code task}, and selects its settings for the task's replays. */
   private Finding openFinding(Task.FindingTask task) throws InterruptedException {
     Finding finding =
-        FindingFormat.decodeFinding(link.awaitCall(api -> api.downloadFinding(task.findingId())));
+        FindingFormat.decodeFinding(link.awaitInput(api -> api.downloadFinding(task.findingId()), clock));
     replays.selectSettings(finding.origin().target());
     return finding;
   }
 
   private Counterexample downloadCheckpoint(Task.FindingTask task) throws InterruptedException {
-    return link.awaitCall(api -> api.getBestSchedule(task.findingId()));
+    return link.awaitInput(api -> api.getBestSchedule(task.findingId()), clock);
   }
 }

@@ -1,5 +1,6 @@
 package isofarm.worker.task;
 
+import isofarm.api.CoordinatorUnavailableException;
 import isofarm.api.work.Task;
 import isofarm.api.work.TaskResult;
 import isofarm.api.work.WorkerIdentity;
@@ -62,7 +63,8 @@ public record TaskRunner(
           new FindingTasks(
               link,
               new SlotReplays(instances, waivedBuilds, clock, held::recordProgress),
-              replayer);
+              replayer,
+              clock);
       if (task instanceof Task.Reduce reduce) {
         return findings.reduceFinding(reduce);
       } else if (task instanceof Task.Publish publish) {
@@ -73,6 +75,8 @@ public record TaskRunner(
         return new CompareTask(this, compare, instances, replayer).compareBuilds(held);
       }
       return new RetestTask(this, (Task.Retest) task, instances).retestCase(replayer, held);
+    } catch (CoordinatorUnavailableException e) {
+      return new TaskResult.Released();
     } finally {
       held.forbidInterrupts();
     }
