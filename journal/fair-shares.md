@@ -18,6 +18,12 @@ A free slot went to the campaign with the fewest leased cores. With simulated wo
   disagree. Jobs other than seeds come in bursts, and end another campaign's run only after 10 s, unless their campaign has no slot.
 - **Starvation.** A campaign without a slot goes first after 30 s, divided by its share if that is below one slot.
 
+## Measurement
+
+`benchmarks/run coordinator shares` with 16,000 simulated slots, seeds of 10 s, 50 pull requests and a night of priority 50, twice. One pull request
+is replaced every 5 s. A new one had 90% of its share after at most 0.57 s, 3.6% and 3.4% of the leases changed build, arrivals included, and the night
+ran on 48.6% and 49.3% of the slots. The rules above were not measured apart. A real slot also needs the time to open the new build.
+
 ## What failed
 
 A run that was told to end counted as a free slot for only 5 s. A run cannot end during its target's start, so the next run was told to end, and

@@ -1,10 +1,10 @@
 package isofarm.worker;
 
-import isofarm.api.report.FindingState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import isofarm.api.report.CampaignReport;
 import isofarm.api.report.CampaignSummary;
+import isofarm.api.report.FindingState;
 import isofarm.api.report.FindingSummary;
 import isofarm.api.work.HeartbeatReply;
 import isofarm.api.work.Task;

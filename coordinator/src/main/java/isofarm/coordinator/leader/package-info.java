@@ -1,8 +1,9 @@
 /**
  * The services behind the HTTP routes.
  *
- * <p>Their own fields are soft state: pending heartbeats, upload reservations, search feedback,
- * replay jobs and long polls. A leader change loses it, which costs time but breaks no promise.
+ * <p>Their own fields are soft state: pending heartbeats, idle slots, upload reservations, search
+ * feedback, replay jobs and long polls. A leader change loses it, which costs time but breaks no
+ * promise.
  *
  * <p>Server threads verify and store uploads. The thread that applies the log runs nothing else.
  * One scheduler thread makes every decision, completes every commit, and publishes the view from

@@ -1,12 +1,12 @@
 package isofarm.worker.outbox;
 
-import java.time.Duration;
-import isofarm.base.TimeSource;
 import isofarm.api.ApiException;
 import isofarm.api.CoordinatorUnavailableException;
 import isofarm.api.ErrorCode;
 import isofarm.api.TrafficLog;
 import isofarm.api.WorkerApi;
+import isofarm.base.TimeSource;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;

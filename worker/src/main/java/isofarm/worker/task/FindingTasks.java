@@ -1,9 +1,9 @@
 package isofarm.worker.task;
 
-import isofarm.base.TimeSource;
 import isofarm.api.work.ShrunkCase;
 import isofarm.api.work.Task;
 import isofarm.api.work.TaskResult;
+import isofarm.base.TimeSource;
 import isofarm.config.TargetSpec;
 import isofarm.execution.replay.Replayer;
 import isofarm.history.finding.Counterexample;
@@ -30,7 +30,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The tasks that turn a stored finding into a case. */
-record FindingTasks(CoordinatorLink link, SlotReplays replays, Replayer replayer, TimeSource clock) {
+record FindingTasks(
+    CoordinatorLink link, SlotReplays replays, Replayer replayer, TimeSource clock) {
   private static final Logger LOGGER = LoggerFactory.getLogger(FindingTasks.class);
 
   TaskResult reduceFinding(Task.Reduce task) throws InterruptedException {
@@ -150,7 +151,8 @@ record FindingTasks(CoordinatorLink link, SlotReplays replays, Replayer replayer
   /** Downloads the finding of {@code task}, and selects its settings for the task's replays. */
   private Finding openFinding(Task.FindingTask task) throws InterruptedException {
     Finding finding =
-        FindingFormat.decodeFinding(link.awaitInput(api -> api.downloadFinding(task.findingId()), clock));
+        FindingFormat.decodeFinding(
+            link.awaitInput(api -> api.downloadFinding(task.findingId()), clock));
     replays.selectSettings(finding.origin().target());
     return finding;
   }
