@@ -68,3 +68,8 @@ runs took about 250, triage 450, publications with their remote replays 300, red
 - A bug that needs 275 earlier commits is classified on a reused process, where it can get three causes. Each is then reduced again on fresh instances, in about 150 replays.
 - A first case on 4 cores takes 7 s: 2.4 s to its first reduction in a cold JVM, 1 s for that, and 3.5 s for the publication.
 - Not tried: a cache of a run's transactions for its slices, the executed code as a signature, and finishing further variants after a campaign's end.
+
+## A case that needs two bugs
+
+Without the wait for variants, the demonstration once ended with a read skew's only case being a lost update of five operations, which needs both bugs. The plain read skew of four stayed pending.
+A drain now also waits for a variant that is shorter than every case of its cause, or that has the anomaly of the title while the only case has another.

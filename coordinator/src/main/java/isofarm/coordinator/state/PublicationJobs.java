@@ -40,6 +40,7 @@ final class PublicationJobs {
   private final Set<String> reliableVariants = new HashSet<>();
   private final Map<String, Label> labelsByCaseId = new HashMap<>();
   private final List<Cause> caseCauses = new ArrayList<>();
+  private final Set<String> caseSignatures = new HashSet<>();
   private boolean hasAcyclicCase;
   private int smallestOperationCount = Integer.MAX_VALUE;
 
@@ -76,7 +77,7 @@ final class PublicationJobs {
     RELIABLE_CASE,
     CASE_WITH_CYCLE,
     CASE_WITHOUT_CYCLE,
-    SHORTER_CASE
+    PLAINER_CASE
   }
 
   /**
@@ -164,6 +165,7 @@ final class PublicationJobs {
 
   private void addCase(FindingRecord finding, CaseRef published, Cause cause) {
     caseCauses.add(cause);
+    caseSignatures.add(finding.caseSignature);
     hasAcyclicCase |= !finding.upload.confirmable();
     labelsByCaseId.put(finding.id, published.label());
     int operationCount = published.schedule().size().operationCount();
@@ -247,9 +249,17 @@ final class PublicationJobs {
       // Only a case with a cycle can be confirmed.
       return Optional.of(Improvement.CASE_WITH_CYCLE);
     }
-    // The first case comes from the first finding, whose cycle can be needlessly long.
-    boolean isMuchShorter =
-        1.5 * candidate.getSchedule().size().operationCount() <= smallestOperationCount;
-    return Optional.of(Improvement.SHORTER_CASE).filter(unused -> missCount == 0 && isMuchShorter);
+    // The first case comes from the first finding, whose proof can also need another bug.
+    boolean isPlainer =
+        candidate.getSchedule().size().operationCount() < smallestOperationCount
+            || (hasOneCase && addsTitleAnomaly(candidate));
+    return Optional.of(Improvement.PLAINER_CASE).filter(unused -> missCount == 0 && isPlainer);
+  }
+
+  /** Returns whether {@code candidate} has the anomaly that names its cause, and no case has. */
+  private boolean addsTitleAnomaly(Candidate candidate) {
+    String anomaly = candidate.finding.upload.anomaly();
+    return candidate.cause.title().startsWith(anomaly.replace('-', ' '))
+        && caseSignatures.stream().noneMatch(signature -> signature.startsWith(anomaly));
   }
 }

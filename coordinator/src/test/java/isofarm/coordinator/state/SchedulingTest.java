@@ -15,11 +15,13 @@ import isofarm.api.work.Task;
 import isofarm.api.work.TaskReport;
 import isofarm.api.work.TaskResult;
 import isofarm.coordinator.Samples;
+import isofarm.coordinator.command.CaseRef;
 import isofarm.coordinator.command.Command;
 import isofarm.coordinator.command.Outcome;
 import isofarm.coordinator.leader.LeaderLoop;
 import isofarm.coordinator.queue.JobClass;
 import isofarm.coordinator.queue.Slot;
+import isofarm.history.finding.Cause;
 import isofarm.history.finding.Fingerprint;
 import isofarm.history.finding.Label;
 import java.io.IOException;
@@ -31,6 +33,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -172,6 +175,30 @@ class SchedulingTest {
 
     assertThat(farm.getSummary(campaignId).state()).isEqualTo(CampaignState.DRAINING);
     assertThat(farm.leaseTask("a")).isInstanceOf(Task.Publish.class);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "5, stale read, DRAINING",
+    "4, lost update, DRAINING",
+    "4, stale read, FINISHED",
+  })
+  void drainWaitsForAVariantThatIsShorterOrHasTheAnomalyOfItsTitle(
+      int caseOperationCount, String title, CampaignState expected) {
+    String firstId = farm.addReducedFinding(campaignId, "first", "g");
+    Cause cause = FarmDriver.createCause("g", "first");
+    CaseRef published = farm.createCase(caseOperationCount, Label.CONFIRMED, cause).shrunkCase();
+    farm.runTask(
+        new Task.Publish(0, campaignId, firstId, cause, false, 0),
+        new Outcome.Shrunk(published, "phantom:wr,rw", cause, null, null, null));
+    farm.labelFinding(campaignId, firstId);
+    farm.runTask(
+        new Task.Reduce(0, campaignId, farm.addFinding(campaignId, "second"), false, 0),
+        new Outcome.Reduced(farm.createSchedule(4), new Cause("g", "second", title, "")));
+
+    farm.advanceSeconds(602, "a");
+
+    assertThat(farm.getSummary(campaignId).state()).isEqualTo(expected);
   }
 
   @Test
