@@ -67,6 +67,7 @@ runs took about 250, triage 450, publications with their remote replays 300, red
 - Six of nine missed bugs were in a reduced schedule or slipped out of one, so more fuzzing would not have helped. Causes do not tell them from a commoner bug.
 - A bug that needs 275 earlier commits is classified on a reused process, where it can get three causes. Each is then reduced again on fresh instances, in about 150 replays.
 - A first case on 4 cores takes 7 s: 2.4 s to its first reduction in a cold JVM, 1 s for that, and 3.5 s for the publication.
+- On 1,000 workers the four bugs gave 22 groups. Most surplus groups have one case, from a rare classification or from a race or a preemption that a plain bug does not need.
 - Not tried: a cache of a run's transactions for its slices, the executed code as a signature, and finishing further variants after a campaign's end.
 
 ## A case that needs two bugs
