@@ -61,3 +61,12 @@ Reading the libraries gave these wrong answers:
 | ThreadSanitizer reported the C library, which is a crash of the target | a disconnect closed a thread's `/proc` file while `WAITS` read it | a second mutex; no report in 4,100 disconnects during waits, against one within 2,400 |
 
 Rejected: shortening the wait for a new lock wait with `WAITS`. A slow commit and a lock timeout of the recorded build look the same, and the test would pass the broken build again.
+
+After these changes, four more campaigns on correct stores, two of them in Rust, gave no failure in 158,000 transactions. All six exported tests of a RocksDB read that precedes its lock wait were red, and green
+after the fix. 111,000 random steps in batches gave the same replies as on their own connections, in all three libraries.
+
+Not fixed here: in two campaigns, a bug that needs only a lock wait also got groups that blame a suspended thread, once a thread of the Go library.
+
+The same trial compared `isofarm check` before and after `ExecutionWitness` and `CommitOrderGuess`. 7,500 checks of 2,500 generated histories, four fifths of them mutated, had equal exit codes and strongest models, and
+no verdict contradicted a brute-force search in the 1,040 that it could decide. With stale snapshots, scans and unknown commits, 5 of 156 checks and 2 of 598 selected ones changed, all from inconclusive to a pass. One was
+valid by construction, and a separate program confirmed an execution for the other six.
