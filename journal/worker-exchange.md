@@ -30,6 +30,8 @@ costs 300 to 600 µs, whatever it holds. So requests must carry several leases, 
   scheduler and the thread that applies the log too little time, and a commit took 60 to 120 ms on a leader that was 80% busy.
 - **The record checker** splits an exchange into the lease requests and reports that it already knew, so every rule applies unchanged. Each of
   its tests of a violation also runs on the record converted to exchanges.
+  A drill with 256 dead workers then showed that it lacked an older rule: a drain takes back a silent worker's seeds after 10 s. It now applies
+  that limit where a heartbeat's reply shows that the campaign had stopped fuzzing.
 
 ## Measurements
 

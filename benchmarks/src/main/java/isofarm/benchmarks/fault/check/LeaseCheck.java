@@ -16,6 +16,9 @@ final class LeaseCheck {
   /** The 3 s after which a job other than a seed gets a second holder, less one election. */
   private static final long BACKUP_MICROS = 2_000_000;
 
+  /** The silence after which a draining campaign takes back a seed; see docs/http-api.md. */
+  private static final long DRAIN_SILENCE_MICROS = 10_000_000;
+
   private static final long LATE_MICROS = 10_000_000;
 
   /** A lease whose reply takes this long can end because heartbeats omit it. */
@@ -112,10 +115,21 @@ final class LeaseCheck {
     }
     longestSilence = Math.max(longestSilence, nextGrant.repliedMicros() - heardMicros);
     boolean isSeed = lease.getType().equals("fuzz");
-    if (isSeed) {
+    boolean hasExpired = longestSilence >= timeoutMicros - EARLY_MICROS;
+    if (isSeed
+        && !hasExpired
+        && !isRestarted(lease, nextGrant)
+        && hasDrained(lease, heardMicros, nextGrant)) {
+      verdict.checkRule(
+          "P4 a drain reassigns a seed only after 10 s of silence",
+          longestSilence >= DRAIN_SILENCE_MICROS - EARLY_MICROS,
+          lease.getTask(),
+          longestSilence,
+          nextGrant);
+    } else if (isSeed) {
       verdict.checkRule(
           "P4 a seed is reassigned only after the lease timeout",
-          longestSilence >= timeoutMicros - EARLY_MICROS || isRestarted(lease, nextGrant),
+          hasExpired || isRestarted(lease, nextGrant),
           lease.getTask(),
           longestSilence,
           nextGrant);
@@ -188,6 +202,24 @@ final class LeaseCheck {
                         && !heartbeat.process().equals(lease.grant().process())
                         && heartbeat.sentMicros() > getLastCall(lease).sentMicros()
                         && heartbeat.sentMicros() < nextGrant.repliedMicros());
+  }
+
+  /**
+   * Returns whether a heartbeat's reply between {@code heardMicros} and {@code nextGrant} showed
+   * that the campaign of {@code lease} had stopped fuzzing.
+   */
+  private boolean hasDrained(RecordedLease lease, long heardMicros, RecordedCall nextGrant) {
+    return heartbeats.values().stream()
+        .flatMap(List::stream)
+        .filter(heartbeat -> record.isBefore(heardMicros, heartbeat.sentMicros()))
+        .filter(heartbeat -> record.isBefore(lease.grant().repliedMicros(), heartbeat.sentMicros()))
+        .filter(heartbeat -> !record.isBefore(nextGrant.repliedMicros(), heartbeat.repliedMicros()))
+        .map(heartbeat -> heartbeat.reply().path("fuzzing_campaign_ids"))
+        .anyMatch(
+            ids ->
+                ids.isArray()
+                    && ids.valueStream()
+                        .noneMatch(id -> id.asText().equals(lease.getCampaignId())));
   }
 
   private boolean isDeregistered(RecordedLease lease) {

@@ -121,6 +121,28 @@ class RecordCheckerTest {
   }
 
   @ParameterizedTest
+  @CsvSource({
+    "20,19,'',",
+    "20,19,'c2',",
+    "20,19,'c1',P4 a seed is reassigned only after the lease timeout",
+    "20,21,'',P4 a seed is reassigned only after the lease timeout",
+    "7,6,'',P4 a drain reassigns a seed only after 10 s"
+  })
+  void seedOfASilentWorkerIsReassignedEarlyOnlyInADrain(
+      int grantSecond, int heartbeatSecond, String fuzzingId, String expectedRule)
+      throws IOException {
+    String calls =
+        CALLS.replace("b | 70 |", "b | " + grantSecond + " |")
+            + "s | %d | POST /v1/heartbeats | {} | {fuzzing_campaign_ids:['%s']}\n"
+                .formatted(heartbeatSecond, fuzzingId);
+
+    assertThat(findViolations(calls))
+        .filteredOn(violation -> violation.startsWith("P4"))
+        .hasSize(expectedRule == null ? 0 : 1)
+        .allMatch(violation -> violation.startsWith(expectedRule));
+  }
+
+  @ParameterizedTest
   @ValueSource(ints = {5, 6})
   void rejectsPublicationWithoutCheckpointEvenAfterSmallerReduction(int operationCount)
       throws IOException {
