@@ -150,15 +150,22 @@ final class ScheduleAudit {
     }
     CaseAudit audit = new CaseAudit(checkpoint);
     return target.nodes() == 1
+        && !SampledAudit.dependsOnSandbox(checkpoint.counterexample().steps())
         && checkpoint.counterexample().failure() instanceof Anomaly anomaly
         && (audit.provesOn(command, anomaly)
             || (target.command().contains("--background-gc")
                 && audit.provesWithTimer(command, anomaly)));
   }
 
-  /** Noise could hide the anomaly of a removal, and so pass a case that is not 1-minimal. */
+  /**
+   * Noise could hide the anomaly of a removal, and so pass a case that is not 1-minimal. In the
+   * sandbox, the noise is part of the one execution that the case claims.
+   */
   private static List<String> buildCommandWithoutNoise(Case published) {
     List<String> command = new ArrayList<>(published.origin().target().command());
+    if (SampledAudit.dependsOnSandbox(published.counterexample().steps())) {
+      return command;
+    }
     for (int index = command.size() - 2; index > command.indexOf("{port}"); index--) {
       if (command.get(index).startsWith("--") && !BUILD_OPTIONS.contains(command.get(index))) {
         command.subList(index, index + 2).clear();

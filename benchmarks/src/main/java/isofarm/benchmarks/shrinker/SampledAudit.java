@@ -56,7 +56,7 @@ public final class SampledAudit implements AutoCloseable {
   }
 
   /** A plain client must replay a sandboxed case whose steps are statements alone. */
-  private static boolean dependsOnSandbox(List<Step> steps) {
+  public static boolean dependsOnSandbox(List<Step> steps) {
     return SandboxSteps.findSeed(steps).isPresent()
         && steps.stream()
             .anyMatch(step -> !step.isRequest() && !(step.action() instanceof Action.Seed));
