@@ -273,3 +273,20 @@ A rehearsal on 16 workers comes first. It tests the scripts, and whether the san
 there unchanged. Those machines lack AVX-512 and have an older JDK 17 than the development machine, on which their nine sandboxed cases were then replayed. The four
 races of the C++ engine and four of the five fault cases of the replicated stand-in reproduced in the first run, with every reply as recorded. The fifth reproduced
 in 4 of 9 runs. That fault campaign took 58 s to its first case and 220 s to drain, and gave three groups for one bug.
+
+### Third run, 06455578
+
+[The manual](../docs/performance/farm.md) has the results. The machines had 32 GB for eight workers, and the replicas ran no profiler. The faults followed the second run, with one difference:
+only four workers were publishing or reducing when the kill came, not 24. **The drill failed.**
+
+- **256 workers died** between the 35th and the 205th second of the faulted campaign, besides the 108 that were meant to. See [the bug](bug-pinned-workers-exhaust-memory.md). The campaign
+  still completed every seed and drained in 123 s, with a case for every cause. Its times are those of a farm that was losing a third of its workers.
+- **183 seeds of those workers were leased again before the lease timeout**, all three seconds into the drain, which violates a rule of P4.
+- **The short flood reached its drain timeout** because of one seed, which was then abandoned. Its native run reported no progress for 100 s after 800 transactions, and for 85 s after 973. It then
+  ended with 7,382 statements and 63 sightings, three of them `no-valid-order`. Two long checks of one history would explain that. The same seed gave other statements and no stall in `fuzz`
+  and in `run`, and the history was not kept, so the cause is unknown. It was one of 15,910 seeds.
+- **Four bugs gave 12 and 22 groups.** Among the surplus are plain bugs that were named after a race or a suspended thread in the shim library; one such case has 631 steps.
+- **The record checker** did not know sandboxed cases. It threw at a `seed` step and at a preemption, replayed without the noise options that are part of an exact execution, knew only the native
+  label, and left the seed step out of the length at which a retried transaction makes a case flaky. The last gave one report against P3, for a case that is labeled `flaky` with 10 of 10.
+
+Next time: keep every worker's output and the kernel log, sample memory, and take a thread dump of any run that outlasts the fuzzing by 20 s.

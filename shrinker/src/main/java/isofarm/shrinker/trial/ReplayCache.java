@@ -55,7 +55,8 @@ public final class ReplayCache {
         .computeIfAbsent(new Key(schedule, mode), unused -> new ArrayList<>(1))
         .add(
             new Replay(
-                replay.steps(),
+                // The executor's list has room for 1,024 steps, however few it holds.
+                List.copyOf(replay.steps()),
                 replay.sourceIndexes(),
                 replay.firstDivergentStep(),
                 replay.failures(),

@@ -61,9 +61,7 @@ final class LabelCheck {
   private static void checkCaseLabel(Verdict verdict, JsonNode published) {
     verdict.checkRule(
         "P3 a case is flaky unless it shows in 9 of 10 replays of a complete series",
-        hasPassedSeries(published)
-            ? !isFlaky(published) || isLong(published.path("size"))
-            : isFlaky(published),
+        hasPassedSeries(published) ? !isFlaky(published) || isLong(published) : isFlaky(published),
         published.path("id"),
         published.path("replays"));
   }
@@ -130,8 +128,11 @@ final class LabelCheck {
   }
 
   /** Only in a long case does the replayer retry transactions, and such a hit earns no label. */
-  private static boolean isLong(JsonNode size) {
-    return size.path("operation_count").asInt()
+  private static boolean isLong(JsonNode published) {
+    JsonNode size = published.path("size");
+    int seedStepCount = published.path("replays").has("neighborhood") ? 1 : 0;
+    return seedStepCount
+            + size.path("operation_count").asInt()
             + size.path("maintenance_count").asInt()
             + 2 * size.path("transaction_count").asInt()
         >= 140;
