@@ -281,7 +281,11 @@ only four workers were publishing or reducing when the kill came, not 24. **The 
 
 - **256 workers died** between the 35th and the 205th second of the faulted campaign, besides the 108 that were meant to. See [the bug](bug-pinned-workers-exhaust-memory.md). The campaign
   still completed every seed and drained in 123 s, with a case for every cause. Its times are those of a farm that was losing a third of its workers.
-- **183 seeds of those workers were leased again before the lease timeout**, all three seconds into the drain, which violates a rule of P4.
+- **183 seeds of those workers were leased again before the lease timeout**, three seconds into the drain. The checker reported that against P4. It lacked the documented rule that a drain
+  waits only 10 s for a silent worker, and reports no violation of P4 with it.
+- **Two of 128 cases were not 1-minimal**; see [the bug](bug-sandbox-chance-aborts.md).
+- **Two race cases and their checkpoints had no hit in the audit.** It had crashed on the cluster, and was repeated on a machine with another JDK, which is another build for a JVM target. The crash
+  shows that a checkpoint missed there too, but without its noise options. So those two cases are unverified.
 - **The short flood reached its drain timeout** because of one seed, which was then abandoned. Its native run reported no progress for 100 s after 800 transactions, and for 85 s after 973. It then
   ended with 7,382 statements and 63 sightings, three of them `no-valid-order`. Two long checks of one history would explain that. The same seed gave other statements and no stall in `fuzz`
   and in `run`, and the history was not kept, so the cause is unknown. It was one of 15,910 seeds.

@@ -2,13 +2,21 @@ package isofarm.shrinker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import isofarm.execution.replay.Replay;
+import isofarm.execution.replay.Replayer;
+import isofarm.history.finding.Counterexample;
 import isofarm.history.finding.Label;
 import isofarm.history.finding.ReplayCounts;
+import isofarm.history.run.ReplayMode;
+import isofarm.history.step.Action;
 import isofarm.history.step.SandboxSteps;
 import isofarm.history.step.Step;
 import isofarm.history.step.Verb;
 import isofarm.standin.engine.Bug;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -69,5 +77,51 @@ class SeededShrinkTest {
     assertThat(result.cause().title()).contains("task");
     assertThat(result.schedule().replays())
         .isEqualTo(new ReplayCounts(10, 10, new ReplayCounts(4, 4)));
+  }
+
+  /** The target aborts at random in every reused instance, and in a removal's first seeds. */
+  @ParameterizedTest
+  @MethodSource("listBuildNumbers")
+  void chanceAbortsOfARemovalDoNotMakeItNeeded(long buildNumber) throws Exception {
+    SeededBuild build = new SeededBuild(buggy, buildNumber, steps -> 1);
+    SeededBuild aborting =
+        new SeededBuild(
+            InMemoryBuild.withBugs(Bug.LOST_UPDATE).setSeed(buildNumber).setDrift(0.999),
+            buildNumber,
+            steps -> 1);
+    Counterexample finding =
+        build
+            .recordFinding("3 BEGIN\n3 PUT needless 1\n3 COMMIT\n" + Scripts.LOST_UPDATE)
+            .counterexample();
+    Map<List<Action>, Integer> countsBySchedule = new HashMap<>();
+    Replayer replayer =
+        new Replayer() {
+          @Override
+          public CompletableFuture<Replay> replaySchedule(List<Step> steps, ReplayMode mode) {
+            boolean isAborting =
+                SandboxSteps.findSeed(steps).isEmpty()
+                    || (steps.size() < finding.steps().size()
+                        && (mode == ReplayMode.ACCELERATED
+                            || countsBySchedule.merge(
+                                    steps.stream().skip(1).map(Step::action).toList(),
+                                    1,
+                                    Integer::sum)
+                                <= 3));
+            return (isAborting ? aborting : build).replaySchedule(steps, mode);
+          }
+
+          @Override
+          public int getParallelism() {
+            return 1;
+          }
+        };
+
+    MinimalCase result =
+        buggy
+            .createShrinker(buggy.createClassifier(), replayer, ShrinkListener.NONE)
+            .shrinkFinding(finding, null)
+            .orElseThrow();
+
+    assertThat(result.schedule().counterexample().countOperations()).isEqualTo(4);
   }
 }

@@ -236,7 +236,11 @@ final class RemovalCheck {
     ordered.sort(Comparator.comparing(unit -> needed.containsUnit(recording.schedule(), unit)));
     List<Trial> trials = new ArrayList<>();
     createTrials(ordered, unit -> unit.isCited() ? CITED_SEEDS_TEST : UNCITED_SEEDS_TEST)
-        .forEachRemaining(trial -> trials.add(trial.trustExactMisses()));
+        .forEachRemaining(trials::add);
+    // A fault makes most replays have new errors. Without one, they are the target's chance aborts.
+    if (recording.schedule().hasFault()) {
+      trials.forEach(Trial::trustExactMisses);
+    }
     return context.evaluator().rejectTrials(trials.iterator());
   }
 

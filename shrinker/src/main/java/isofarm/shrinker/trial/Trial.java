@@ -86,7 +86,7 @@ public final class Trial {
     return this;
   }
 
-  /** Counts each miss of a deterministic sandbox, in which no statement fails by chance. */
+  /** Counts each miss of a deterministic sandbox, also if a statement had a new error. */
   public Trial trustExactMisses() {
     trustsExactMisses = true;
     return this;
