@@ -58,3 +58,27 @@ and 13 were still waiting after a drain of 60 s. A sandboxed run with faults now
 
 Runs are native while the check of the sandbox is pending. On 16 workers with one slot each, that gave four native cases, with labels of up to 82 replays, and a drain of 227 s. The first
 attempt at such a finding now replays its slices in the sandbox, and continues there after a hit.
+
+## Results
+
+Idle machine, 8 cores, before and after the rules for groups, the single sighting of a key and the cheaper classification. Both columns have snapshots and the changes of the first table.
+
+| | d75c6f87 | c16b150c |
+| --- | --- | --- |
+| all 18 bugs: with a case in 3 minutes; after 60 s of drain | 6 and 4; 7 and 8 | 9 and 9; 10 and 11 |
+| one bug: first case, median | 40 s | 36 s |
+| one bug: drains that took the whole 60 s | 4 of 10 | 2 of 11 |
+| groups for each bug | 1.9 | 1.3 |
+
+Other changes landed between the two commits, so the gain is not that of these alone.
+
+## What remains
+
+- **The first case.** The first finding arrives after about 10 s, of which the start of the farm, the check of the sandbox and the first snapshot take most. Its case takes about 20 s more,
+  in stages that follow each other: reduction 3 to 5 s, classification 3, simplification 2, removals 2, probes 2, label 4 to 10, other seeds 2 to 6. The last four could run at once.
+- **All bugs.** A case costs 25 to 30 core-seconds, half of it for ten real starts, and a reduction about 8. Sixteen cases fit into 3 minutes only if few duplicates are reduced.
+  `read-locks-lost`, `snapshot-omits-locks`, `unflushed-log-tail` and `lease-counts-ticks` had at most one run with a sighting in 120 core-seconds alone, so the search loses them. No stage was
+  determined for the other missed bugs.
+- **Weakening misses.** `read-before-term-commit` and `received-rows-ignored` still had groups with a kill beside those with an unreachable node.
+- **etcd.** Its local reads are stale without a fault too, under some seeds. Those findings get three or four groups, and the first replays of each slot took 2.5 to 7 s.
+- **MongoDB.** At f06d5fb0 a thread spun while its snapshot was verified, so each replay was a start, and took 5 to 33 s.
