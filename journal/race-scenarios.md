@@ -40,3 +40,23 @@ Each figure is from 1 to 3 core-minutes of scenario runs with one bug on.
 
 A fresh instance for each scenario was not built. The selector learns within a run, a store needs minutes of virtual time to reach its deeper
 compactions, and slow starts would have dominated.
+
+## Results
+
+The [manual](../docs/performance/search.md#races) has the figures. In two campaigns on four loaded cores, each case was replayed with each bug alone: 9 and 8 of the
+10 bugs had a case. Of their 30 cases with a preemption, 25 had the faulty function in the stack, and 16 were named after it.
+
+| miss | stage | cause |
+| --- | --- | --- |
+| `race-5` | never generated | Two narrow windows on one key; estimated at one in 30,000 scenarios. |
+| `race-7`, in 2 of 9 campaigns | not determined | Only 30% of the runs have plain accesses. |
+| `background-1` and `background-7` with a memtable of 1 MB, in 75 s | not determined | A run has about four flushes. The larger fillers that some runs now have were not measured. |
+| `threaded-unlocked-scan` | never generated | Its window is inside the JDK, which has no sites. |
+| H2's two races in `TransactionStore` | not determined | Scenario runs sighted each after about 20 core-seconds. |
+| SQLite's WAL reset, in 3 core-minutes | never sighted | Only 4 of 6,239 preemptions were at a plain access of the library. |
+| PostgreSQL 14.3's index build, in 3 core-minutes | never sighted | Unknown. |
+
+One race still has several groups: 11 to 16 for those 9 bugs, and up to seven for `background-3`. Trying four points outside a call, instead of the nearest one,
+renamed 2 of 16 cases, and was dropped.
+
+Three of the PostgreSQL campaigns also had a case in `exec_simple_query` or `ExecSort`. Those were not examined. No case was replayed on a fixed release.
