@@ -84,16 +84,25 @@ final class PhasePolicy {
   }
 
   /**
-   * Once a campaign has ended, a finding that has had an attempt is pending, but not unfinished.
+   * Once a campaign has ended, a finding that has had an attempt, or whose cause has a case, is
+   * pending, but not unfinished.
    */
   static Stream<Job> streamRequiredJobs(FarmState state, CampaignRecord campaign) {
-    return state.getBacklog(campaign).listJobs().stream()
-        .filter(Job::isRequired)
-        .filter(
-            job ->
-                !campaign.state.hasEnded()
-                    || job.jobClass() != JobClass.BACKGROUND
-                    || !wasAttempted(job, campaign.getJob(job.getId())));
+    Stream<Job> jobs = state.getBacklog(campaign).listJobs().stream().filter(Job::isRequired);
+    return campaign.state.hasEnded()
+        ? jobs.filter(
+                job ->
+                    job.jobClass() != JobClass.BACKGROUND
+                        || !wasAttempted(job, campaign.getJob(job.getId())))
+            .filter(job -> !isFurtherCase(state, campaign, job))
+        : jobs;
+  }
+
+  private static boolean isFurtherCase(FarmState state, CampaignRecord campaign, Job job) {
+    return job.task() instanceof Task.Publish publish
+        && campaign.findingIds.stream()
+            .map(id -> state.getFinding(id).caseCause)
+            .anyMatch(cause -> cause != null && cause.key().equals(publish.cause().key()));
   }
 
   private static boolean wasAttempted(Job job, JobRecord attempts) {
