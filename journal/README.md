@@ -25,10 +25,12 @@ of its writing; [the manual](../README.md#manual) describes the product as it is
 - [coordinator-flood-costs](coordinator-flood-costs.md): What a flood costs the leader
 - [crash-reports](crash-reports.md): Reports that the target prints
 - [deadline-clock](deadline-clock.md): Whose clock decides a deadline
+- [delayed-fault-effects](delayed-fault-effects.md): A node can react to a fault after its end
 - [drain](drain.md): The drain
 - [evidence-in-the-coordinator](evidence-in-the-coordinator.md): The coordinator's side of the gate
 - [evidence-of-absence](evidence-of-absence.md): Evidence of absence
 - [exit-codes](exit-codes.md): When a campaign may exit 0
+- [fair-shares](fair-shares.md): Fair shares
 - [farm-scale](farm-scale.md): From 25 to 1,000 workers
 - [fault-check-job-queue](fault-check-job-queue.md): The fault check after the job queue
 - [fault-check-target-faults](fault-check-target-faults.md): The fault check on targets with faults
@@ -39,6 +41,7 @@ of its writing; [the manual](../README.md#manual) describes the product as it is
 - [fault-reduction](fault-reduction.md): From a sandboxed fault sighting to its case
 - [fault-sequences](fault-sequences.md): Outages with many faults and few statements
 - [fault-search](fault-search.md): Searching for bugs that need faults, and shrinking them
+- [fault-verdict-check](fault-verdict-check.md): Determinism and false alarms of sandboxed faults, through the command line
 - [final-check](final-check.md): Repeating the check of the guarantees
 - [format-5](format-5.md): Converting stored data to format 5
 - [format-migration](format-migration.md): Migrating format 1
@@ -95,6 +98,7 @@ of its writing; [the manual](../README.md#manual) describes the product as it is
 - [search-yardstick](search-yardstick.md): Tuning the search on mutants
 - [secrets](secrets.md): Secrets of a target
 - [session-limit-probe](session-limit-probe.md): Extra sessions on targets with a connection limit
+- [shim-libraries-native](shim-libraries-native.md): Shim libraries for C, Go and Rust
 - [shim-library](shim-library.md): The shim library
 - [shims](shims.md): Shims for RocksDB and SQLite
 - [shrinker-claims](shrinker-claims.md): Labels and 1-minimality from one sequential test
@@ -127,6 +131,7 @@ of its writing; [the manual](../README.md#manual) describes the product as it is
 - [verdict-matrix](verdict-matrix.md): Groups and status from a verdict matrix
 - [waived-builds-in-triage](waived-builds-in-triage.md): Triage and comparisons with several waived builds
 - [work-floor](work-floor.md): Exit 0 needs work that was done
+- [worker-exchange](worker-exchange.md): One exchange for all slots of a worker
 - [worker-outbox](worker-outbox.md): What a worker keeps during an outage
 - [worker-slots](worker-slots.md): What a slot does with sightings and instances
 - [worker-triage](worker-triage.md): Triage on the worker

@@ -288,7 +288,8 @@ only four workers were publishing or reducing when the kill came, not 24. **The 
   shows that a checkpoint missed there too, but without its noise options. So those two cases are unverified.
 - **The short flood reached its drain timeout** because of one seed, which was then abandoned. Its native run reported no progress for 100 s after 800 transactions, and for 85 s after 973. It then
   ended with 7,382 statements and 63 sightings, three of them `no-valid-order`. Two long checks of one history would explain that. The same seed gave other statements and no stall in `fuzz`
-  and in `run`, and the history was not kept, so the cause is unknown. It was one of 15,910 seeds.
+  and in `run`, and the history was not kept, so the cause is unknown. It was one of 15,910 seeds. Of 2,200 such runs in one process, 25 took over 8 s, all while the machine had a load above 100.
+  Twenty-three of those were sampled in `OrderSearch`. Each of its searches is bounded, but `ExactCheck` has no bound on their number while it minimizes a proof. That is the next thing to try.
 - **Four bugs gave 12 and 22 groups.** Among the surplus are plain bugs that were named after a race or a suspended thread in the shim library; one such case has 631 steps.
 - **The record checker** did not know sandboxed cases. It threw at a `seed` step and at a preemption, replayed without the noise options that are part of an exact execution, knew only the native
   label, and left the seed step out of the length at which a retried transaction makes a case flaky. The last gave one report against P3, for a case that is labeled `flaky` with 10 of 10.

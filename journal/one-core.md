@@ -147,3 +147,15 @@ on the same hardware at a load average over 100, so they are upper bounds.
 | `proxy` with `redis-cli` | 40,016 transactions | 18.3 |
 | `replay`, 1 and 10 runs | 56 transactions | 1.8, 2.6 |
 | `replay`, 1 and 10 runs | 40,016 transactions | 6.3, 12.2 |
+
+## A trivial native target
+
+The goals are 70,000 statements a second, and 300,000 with `batch`. Nine campaigns of 50 s with one slot for each version, on an idle machine, warm-up included:
+
+| | 45ee47d3 | 7f97921d |
+| --- | --- | --- |
+| plain | 7,800 to 11,400 | 9,800 to 11,400 |
+| with `batch` | 45,500 to 71,100 | 43,400 to 76,400 |
+
+Nothing was changed, and both goals are missed. The 37,000 and 130,000 that were reported for 45ee47d3 did not recur with this method. Of the worker's Java samples, prefix checks took
+70 to 75%, half of that in `StepTabulator`; interning replies took 7%, and `ReplySizeCheck` 6 to 9%. Tabulating incrementally is the largest gain left to try.
