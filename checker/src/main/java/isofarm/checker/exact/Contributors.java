@@ -11,6 +11,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArraySet;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.Collections;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,9 @@ final class Contributors {
 
   private final Int2ObjectOpenHashMap<IntList> writesOfKey = new Int2ObjectOpenHashMap<>();
 
+  /** By write and read, 1 if {@link #mayContribute} holds. Their texts can have megabytes. */
+  private final Long2IntOpenHashMap contributions = new Long2IntOpenHashMap();
+
   /** {@code includesUnknown} admits writers with an unknown outcome, which no proof can cite. */
   Contributors(History history, KeyAccesses keys, boolean includesUnknown) {
     this.includesUnknown = includesUnknown;
@@ -40,6 +44,13 @@ final class Contributors {
 
   /** Returns whether the result of {@code read} can contain the effect of {@code write}. */
   boolean mayContribute(int write, int read) {
+    return contributions.computeIfAbsent(
+            (long) write << Integer.SIZE | read,
+            (long unused) -> containsEffect(write, read) ? 1 : 0)
+        == 1;
+  }
+
+  private boolean containsEffect(int write, int read) {
     String result = getText(read);
     String written = getText(write);
     boolean hasAppends = history.getKeyType(history.getKey(read)) != KeyType.REGISTER;

@@ -14,6 +14,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntToLongFunction;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,18 @@ public final class ExactCheck {
   /** Each proof costs a search for each of its accesses, and a run's first ones suffice. */
   private static final int ANOMALY_LIMIT = 32;
 
+  /** With {@link #STATES_PER_ACCESS}, limits the searches of a history that has an anomaly. */
+  private static final int INITIAL_STATE_BUDGET = 5 * OrderSearch.STATE_LIMIT;
+
+  /** The budget grows with the index of the read, so that it covers the whole history. */
+  private static final int STATES_PER_ACCESS = 10;
+
+  /** Building a part for a search takes as long as visiting this many states. */
+  private static final int STATES_PER_PART = 100;
+
+  /** A longer search mostly enumerates the orders of transactions that no proof needs. */
+  private static final int SHORT_STATE_LIMIT = 1_000;
+
   private final History history;
   private final Inference inference;
   private final BitSet undecidedReads;
@@ -33,6 +46,12 @@ public final class ExactCheck {
 
   /** The transactions that were near the center of a checked neighborhood. */
   private final BitSet coveredTransactions = new BitSet();
+
+  /** The budget applies only after a proof, so it never decides whether a history passes. */
+  private boolean hasProof;
+
+  private long stateBudget;
+  private long stateCount;
 
   private ExactCheck(History history, Inference inference, ConsistencyModel model) {
     this.history = history;
@@ -49,6 +68,7 @@ public final class ExactCheck {
   public static List<Anomaly> findAnomalies(
       History history, Inference inference, ConsistencyModel model, BitSet invalidTransactions) {
     ExactCheck check = new ExactCheck(history, inference, model);
+    check.hasProof = !invalidTransactions.isEmpty();
     List<Anomaly> anomalies = new ArrayList<>();
     check.addAnomalies(check.undecidedReads, model, invalidTransactions, anomalies);
     check.addAnomalies(inference.findBlindDeletes(), model, invalidTransactions, anomalies);
@@ -68,7 +88,7 @@ public final class ExactCheck {
       IntStream.range(0, history.getAccessCount())
           .filter(access -> check.contributors.isSmallKey(history.getKey(access)))
           .forEach(part::addAccess);
-      if (part.violates(model)) {
+      if (check.violatesModel(part, model)) {
         check.addProof(part, model, new BitSet(), anomalies);
       }
     }
@@ -84,23 +104,66 @@ public final class ExactCheck {
   /** Searches around each of {@code reads}. A delete reads whether its row exists. */
   private void addAnomalies(
       BitSet reads, ConsistencyModel model, BitSet invalidTransactions, List<Anomaly> anomalies) {
+    stateCount = 0;
     for (int read = reads.nextSetBit(0);
         read >= 0 && anomalies.size() < ANOMALY_LIMIT;
         read = reads.nextSetBit(read + 1)) {
-      Part part = findUnexplainedPart(read, invalidTransactions);
-      if (part != null && part.violates(model)) {
-        addProof(part, model, invalidTransactions, anomalies);
+      stateBudget = INITIAL_STATE_BUDGET + (long) STATES_PER_ACCESS * read;
+      Part part = hasBudget() ? findUnexplainedPart(read, invalidTransactions) : null;
+      Part invalidPart = part == null ? null : findInvalidPart(part, model);
+      if (invalidPart != null) {
+        addProof(invalidPart, model, invalidTransactions, anomalies);
       }
     }
+  }
+
+  private boolean hasBudget() {
+    return !hasProof || stateCount < stateBudget;
+  }
+
+  /** Returns {@code part} or a subset of it that violates {@code model}, or null. */
+  private @Nullable Part findInvalidPart(Part part, ConsistencyModel model) {
+    if (!violatesOrderedModel(part, model)) {
+      return null;
+    }
+    SearchResult result = searchOrders(part, model, false, SHORT_STATE_LIMIT);
+    if (result == SearchResult.UNDECIDED) {
+      Part core = minimizePart(part, smaller -> violatesOrderedModel(smaller, model));
+      if (violatesModel(core, model)) {
+        return core;
+      }
+      result = searchOrders(part, model, false, OrderSearch.STATE_LIMIT);
+    }
+    return result == SearchResult.INVALID ? part : null;
+  }
+
+  /** Returns false if an execution under {@code model} has these reads, or the search gives up. */
+  private boolean violatesModel(Part part, ConsistencyModel model) {
+    return violatesOrderedModel(part, model)
+        && searchOrders(part, model, false, OrderSearch.STATE_LIMIT) == SearchResult.INVALID;
+  }
+
+  /** Few orders agree with real time, and on a correct database one of them is an execution. */
+  private boolean violatesOrderedModel(Part part, ConsistencyModel model) {
+    return searchOrders(part, model, true, OrderSearch.STATE_LIMIT) == SearchResult.INVALID;
+  }
+
+  private SearchResult searchOrders(
+      Part part, ConsistencyModel model, boolean addsRealTimeOrder, int stateLimit) {
+    OrderSearch search = part.createSearch(model, addsRealTimeOrder);
+    SearchResult result = search.searchOrders(stateLimit);
+    stateCount += STATES_PER_PART + search.getStateCount();
+    return result;
   }
 
   private void addProof(
       Part part, ConsistencyModel model, BitSet invalidTransactions, List<Anomaly> anomalies) {
     ConsistencyModel weakest = findWeakestViolatedModel(part, model);
-    Part minimal = minimizePart(part, weakest);
+    Part minimal = minimizePart(part, smaller -> violatesModel(smaller, weakest));
     // The verifier tries every order, so it needs a small proof.
     if (minimal.getTransactions().size() <= Neighborhood.MAXIMUM_SIZE) {
       anomalies.add(describeAnomaly(minimal, weakest));
+      hasProof = true;
     }
     minimal.getTransactions().forEach((int transaction) -> invalidTransactions.set(transaction));
   }
@@ -170,9 +233,9 @@ public final class ExactCheck {
 
   /**
    * Removes keys, each transaction's accesses to a key, single reads, and the writes that they
-   * needed.
+   * needed. The result is invalid even if the budget ends the removals.
    */
-  private Part minimizePart(Part part, ConsistencyModel model) {
+  private Part minimizePart(Part part, Predicate<Part> isInvalid) {
     List<IntToLongFunction> groupings =
         List.of(
             history::getKey,
@@ -183,8 +246,11 @@ public final class ExactCheck {
     for (IntToLongFunction grouping : groupings) {
       for (long group :
           Arrays.stream(minimal.sortAccesses()).mapToLong(grouping).distinct().toArray()) {
+        if (!hasBudget()) {
+          return minimal;
+        }
         Part smaller = minimal.removeAccesses(access -> grouping.applyAsLong(access) == group);
-        minimal = smaller.violates(model) ? smaller : minimal;
+        minimal = isInvalid.test(smaller) ? smaller : minimal;
       }
     }
     return minimal;
@@ -195,9 +261,9 @@ public final class ExactCheck {
     return (long) history.getTransaction(access) << Integer.SIZE | history.getKey(access);
   }
 
-  private static ConsistencyModel findWeakestViolatedModel(Part part, ConsistencyModel model) {
+  private ConsistencyModel findWeakestViolatedModel(Part part, ConsistencyModel model) {
     return ConsistencyModel.ATTRIBUTION_ORDER.stream()
-        .filter(other -> other == model || (model.implies(other) && part.violates(other)))
+        .filter(other -> other == model || (model.implies(other) && violatesModel(part, other)))
         .findFirst()
         .orElseThrow();
   }

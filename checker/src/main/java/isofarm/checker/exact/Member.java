@@ -26,8 +26,14 @@ final class Member {
       boolean mayBeStale,
       int contributors,
       long bit) {
-    boolean isExplainedBy(@Nullable String[] values) {
-      return matchesValue(values[key]);
+    /**
+     * Returns whether the first {@code length} characters of the result, as a value, explain it.
+     */
+    boolean matchesPrefix(int length) {
+      String suffix = Objects.requireNonNullElse(ownSuffix, "");
+      return result != null
+          && result.length() == length + suffix.length()
+          && result.endsWith(suffix);
     }
 
     boolean matchesValue(@Nullable String value) {
@@ -66,18 +72,6 @@ final class Member {
     return Objects.requireNonNullElse(value, "") + suffix;
   }
 
-  /**
-   * Returns the mask of the keys that the writes lock. A key that is and stays absent has no row.
-   */
-  long findLockedKeys(@Nullable String[] values) {
-    @Nullable String[] results = applyWrites(values, -1, 0);
-    long keys = 0;
-    for (Write write : writes) {
-      keys |= values[write.key] == null && results[write.key] == null ? 0 : 1L << write.key;
-    }
-    return keys;
-  }
-
   /** Returns the mask of the keys whose first write is a delete that may have missed a phantom. */
   long findOptionalDeletes() {
     long written = 0;
@@ -90,19 +84,5 @@ final class Member {
       keys &= read.acceptsAnyValue ? ~(1L << read.key) : -1;
     }
     return model.implies(ConsistencyModel.SNAPSHOT_ISOLATION) ? 0 : keys & ~visibleKeys;
-  }
-
-  /** Applies the writes to {@code keys}, without the leading deletes of {@code skippedDeletes}. */
-  @Nullable String[] applyWrites(@Nullable String[] values, long keys, long skippedDeletes) {
-    @Nullable String[] results = values.clone();
-    long skipped = skippedDeletes;
-    for (Write write : writes) {
-      skipped &= write.text == null ? -1 : ~(1L << write.key);
-      if ((keys & ~skipped & (1L << write.key)) != 0) {
-        results[write.key] =
-            write.isAppend ? appendText(results[write.key], write.text) : write.text;
-      }
-    }
-    return results;
   }
 }

@@ -116,17 +116,7 @@ final class Part {
     return sorted;
   }
 
-  /** Returns false if an execution under {@code model} has these reads, or the search gives up. */
-  boolean violates(ConsistencyModel model) {
-    // Few orders agree with real time, and on a correct database one of them is an execution.
-    return violates(model, true) && violates(model, false);
-  }
-
-  private boolean violates(ConsistencyModel model, boolean addsRealTimeOrder) {
-    return searchOrders(model, addsRealTimeOrder) == SearchResult.INVALID;
-  }
-
-  /** Decides this part, also under the atomic models, for which {@link #violates} has no proof. */
+  /** Decides this part, also under the atomic models, for which {@link ExactCheck} has no proof. */
   SearchResult decideModel(ConsistencyModel model) {
     // Snapshot isolation implies the atomic models, and its search has far fewer states.
     if (model.promisesOnlyAtomicVisibility()
@@ -145,7 +135,11 @@ final class Part {
   }
 
   private SearchResult searchOrders(ConsistencyModel model, boolean addsRealTimeOrder) {
-    return new OrderSearch(loadMembers(model, addsRealTimeOrder)).searchOrders(countKeys());
+    return createSearch(model, addsRealTimeOrder).searchOrders(OrderSearch.STATE_LIMIT);
+  }
+
+  OrderSearch createSearch(ConsistencyModel model, boolean addsRealTimeOrder) {
+    return new OrderSearch(loadMembers(model, addsRealTimeOrder), countKeys());
   }
 
   private int countKeys() {
