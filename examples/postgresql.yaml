@@ -1,5 +1,5 @@
 # PostgreSQL at serializable. A long campaign finds a write skew in 18.6
-# that needs over a thousand commits; see docs/performance/databases.md.
+# that needs over a thousand commits; see docs/performance.md.
 name: postgresql
 target:
   protocol: postgresql

@@ -138,6 +138,14 @@ of its writing; [the manual](../README.md#manual) describes the product as it is
 - [yardstick](yardstick.md): A yardstick that the grouping was not fitted to
 - [yardstick-native-engine](yardstick-native-engine.md): A native engine that the search was not fitted to
 
+## Measurements
+
+These records hold the full tables behind the [performance page](../docs/performance.md), with the commits at which they were measured.
+
+- [Campaigns](measurements/campaigns.md), [groups](measurements/groups.md), [search](measurements/search.md), [faults](measurements/faults.md) and [real databases](measurements/databases.md)
+- [Checker](measurements/checker.md), [shrinking](measurements/shrinking.md), [sandbox](measurements/sandbox.md), [one core](measurements/one-core.md) and [whole commands](measurements/run.md)
+- [Farm](measurements/farm.md) and [coordinator](measurements/coordinator.md)
+
 ## Bugs
 
 The files `bug-ID.md` each record one bug, with its cause, the fixes that were tried and its test. [Known issues](../docs/known-issues.md) lists the open ones.

@@ -89,7 +89,7 @@ anyway, the replay is repeated singly, as are the next 32. Their gain was not me
 
 ## Against version 0.1
 
-The final figures are in `docs/performance/one-core.md`. An earlier series of three alternating campaigns of 95 s, at 647da78d, gave
+The final figures are in `journal/measurements/one-core.md`. An earlier series of three alternating campaigns of 95 s, at 647da78d, gave
 these medians in thousands of statements a second:
 
 | target | version 0.1 | 647da78d |
@@ -118,7 +118,7 @@ Two results are unexplained:
 
 ## A second pass
 
-Single runs on loaded cores, so differences under 20% mean little. The alternating series is in `docs/performance/one-core.md`.
+Single runs on loaded cores, so differences under 20% mean little. The alternating series is in `journal/measurements/one-core.md`.
 
 | change | gain by itself |
 | --- | --- |

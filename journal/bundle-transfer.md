@@ -39,7 +39,7 @@ holders of the worker token. Sending the worker token itself to peers was reject
 
 ## Measurements
 
-All on four cores of a busy machine, with `benchmarks/farm/bundle_spread.py`; [farm.md](../docs/performance/farm.md#bundles) has the main figures.
+All on four cores of a busy machine, with `benchmarks/farm/bundle_spread.py`; [farm.md](measurements/farm.md#bundles) has the main figures.
 
 - The link alone needs 22.4 s for 128 MiB at 50 Mbit/s. One worker took 23.5 s. Repeated requests add up to 2% to the bytes.
 - On links of 40 Gbit/s, one worker got 2 GiB in 11.9 s, and the build with 1% changed in 9.1 s with 3.8% of the bytes. Both include the replica's two

@@ -28,7 +28,7 @@ in a pruned column is judged by its retests alone.
 
 ## A year
 
-[The manual](../docs/performance/coordinator.md#a-year-of-nights) has the figures. The snapshot grows by 3.5 KB a night, for the campaign's definition and
+[The measurements](measurements/coordinator.md#a-year-of-nights) have the figures. The snapshot grows by 3.5 KB a night, for the campaign's definition and
 summary. That is 22% in a year of nights with 600 findings, and more with fewer.
 
 Two measurements misled. The first gave 82 MB of heap at night 365. The year had taken 13 minutes, so about 200,000 replaced blobs still awaited their

@@ -12,7 +12,7 @@ Default campaigns missed four public storage bugs, each of which needs two thing
 | PostgreSQL 14.3, concurrent index build | updates and pruning during the build's scans | `schema-change` |
 
 The reducer needed no new entry: tasks, pauses, races and faults were already in its table. The outcomes are in
-[the figures](../docs/performance/search.md#public-storage-bugs).
+[the figures](measurements/search.md#public-storage-bugs).
 
 ## Commits inside a task
 

@@ -60,7 +60,7 @@ The coordinator derives the case's mode from the missing step, so no stored reco
 
 ## Result, and what is left
 
-On 12 unseen builds and 8 cores, the median drain is 7 s ([figures](../docs/performance/campaigns.md)). The changes were measured there only together. Of a median campaign's 960 core-seconds,
+On 12 unseen builds and 8 cores, the median drain is 7 s ([figures](measurements/campaigns.md)). The changes were measured there only together. Of a median campaign's 960 core-seconds,
 runs took about 250, triage 450, publications with their remote replays 300, reduce jobs 50 and labels 55; slots that wait add to more than the cores.
 
 - Four drains reached 30 s. In two, a reduce job of 60 to 90 s, or its repetitions, began late; such a job is serial. In `je` and `locking`, each case cost 15 to 60 s, so first cases outlasted the fuzzing.

@@ -70,7 +70,7 @@ engines together gave none in a further 21 million, with `benchmarks/run campaig
 
 `drill.yaml` on 400 workers: a common and a rare bug in runs of 500,000 operations, with 1.2 million sightings. The leader
 lost power after 25 s, and a follower was partitioned for 30 s. Forty workers were killed, 13 of them while shrinking.
-[`check-record`](../docs/testing.md#on-a-cluster) found no violation of P1 to P4 in 110,164 calls, and all 96 cases fail and are
+[`check-record`](../benchmarks/README.md#on-a-cluster) found no violation of P1 to P4 in 110,164 calls, and all 96 cases fail and are
 1-minimal. P5 was violated: 31 shrinks ended as not reproduced, and the 25 of those findings that had a label failed in every
 replay. That defect is fixed, but the drill has not been repeated.
 
@@ -233,7 +233,7 @@ A dead worker's seeds were leased again after 70 to 74 s, with two changes of le
 
 ### Second run, 9fe5d120
 
-[The manual](../docs/performance/farm.md) has the results. This commit corrects the exemption for weaker writers, stores the whole checked prefix of a derived proof, and
+[The measurements](measurements/farm.md) have the results. This commit corrects the exemption for weaker writers, stores the whole checked prefix of a derived proof, and
 answers offers without the state's monitor. The false alarms were gone, and the new checker accepts the histories of all 16 earlier ones.
 
 The run differed from the first in three ways. The partitions came 35 s later, the second in the drain. Campaigns on the correct `snapshot` and `locking`
@@ -276,7 +276,7 @@ in 4 of 9 runs. That fault campaign took 58 s to its first case and 220 s to dra
 
 ### Third run, 06455578
 
-[The manual](../docs/performance/farm.md) has the results. The machines had 32 GB for eight workers, and the replicas ran no profiler. The faults followed the second run, with one difference:
+[The measurements](measurements/farm.md) have the results. The machines had 32 GB for eight workers, and the replicas ran no profiler. The faults followed the second run, with one difference:
 only four workers were publishing or reducing when the kill came, not 24. **The drill failed.**
 
 - **256 workers died** between the 35th and the 205th second of the faulted campaign, besides the 108 that were meant to. See [the bug](bug-pinned-workers-exhaust-memory.md). The campaign

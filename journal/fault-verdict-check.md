@@ -1,7 +1,7 @@
 # Determinism and false alarms of sandboxed faults, through the command line
 
 The earlier trace figures came from the supervisor's own benchmark. This check used `isofarm fuzz` and `isofarm run`.
-[docs/performance/faults.md](../docs/performance/faults.md#determinism-and-false-alarms) has the counts. The traces are those of 9a2538da, and MySQL's of ff943418. The campaigns
+[journal/measurements/faults.md](measurements/faults.md#determinism-and-false-alarms) has the counts. The traces are those of 9a2538da, and MySQL's of ff943418. The campaigns
 ran for 2.5 to 5.5 minutes each on builds from 2e99de69 to 9a2538da. The load average reached 260, so the goals' counts were out of reach. An earlier series at
 2e99de69, before snapshots, had one hash in 12 to 14 runs of each of the first six targets.
 

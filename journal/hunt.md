@@ -2,7 +2,7 @@
 
 Each of eight databases got 24 cores for 19 minutes (7.6 core-hours; the goal was 8), split over the levels that it promises,
 after shorter trials. Where a known anomaly would flood a level, a campaign ran without its trigger: PostgreSQL's repeatable
-read and half of DuckDB's time had no deletes. docs/performance/databases.md lists the real bugs.
+read and half of DuckDB's time had no deletes. journal/measurements/databases.md lists the real bugs.
 
 ## Reproductions without isofarm
 

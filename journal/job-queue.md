@@ -64,7 +64,7 @@ One run each, on 8 cores for 2 minutes; the changes of a row were measured toget
 | Started jobs overran their budgets, and each first case restarted all eight runs | A job on fresh instances starts only if its class has saved the mean cost of a case. Later first cases use half of the slots | fuzzing had 531 (H2) and 454 (JE) of 960 core-seconds | 692 and 680 |
 | A bug that releases locks early looked like a slow statement, and kept the timeout for lock waits high | A late reply raises the timeout only if no open transaction conflicts with it | 10,500 statements a second on the locking engine | 21,700; the clean build had 38,300 |
 | In a drain, optional retries found new causes, whose publications left time for more retries | They do not start in a drain | H2 hit the limit of 180 s | 93 s |
-| Required retries of dense findings took 30 to 200 s each | With a case published, the drain waits 25 s for them, or half the cost of a case. They stay pending, and are not counted as unfinished | PostgreSQL still drained after 180 s | see [campaigns](../docs/performance/campaigns.md) |
+| Required retries of dense findings took 30 to 200 s each | With a case published, the drain waits 25 s for them, or half the cost of a case. They stay pending, and are not counted as unfinished | PostgreSQL still drained after 180 s | see [campaigns](measurements/campaigns.md) |
 
 The first change moves publications into the drain: JE's grew from about 60 s to 161 s while it still had 10 groups. Applying it to a lone first case
 too failed the simulation with two workers, so that one needs no reserve. The last change can leave a bug that needs a timer or

@@ -17,7 +17,7 @@ previous build, and a replay with only the conditions of a known bug.
   is replayed, so unlike the former cache of reductions this one cannot merge bugs that depend on keys.
 - A search adopts a candidate at its first hit, measures the result's rate, and restarts with a strict test only if the rate fell.
 
-[Replays for each sighting halved](../docs/performance/groups.md). The gains of the cache and of the other changes were not measured apart.
+[Replays for each sighting halved](measurements/groups.md). The gains of the cache and of the other changes were not measured apart.
 All figures here are single runs of `benchmarks/run groups` on a loaded machine.
 
 **The code did not shrink.** The goal was 6,500 lines. Without retests, the module went from about 9,300 lines to 10,800. The three reducers

@@ -1,6 +1,6 @@
 # Searching for thread races with preemptions
 
-The [manual](../docs/races.md) describes the result. The figures are single runs on four cores, of a machine with a load of 50 to 190.
+The [manual](../docs/sandbox.md#thread-races) describes the result. The figures are single runs on four cores, of a machine with a load of 50 to 190.
 
 ## The problem
 

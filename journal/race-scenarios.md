@@ -43,7 +43,7 @@ compactions, and slow starts would have dominated.
 
 ## Results
 
-The [manual](../docs/performance/search.md#races) has the figures. In two campaigns on four loaded cores, each case was replayed with each bug alone: 9 and 8 of the
+The [measurements](measurements/search.md#races) have the figures. In two campaigns on four loaded cores, each case was replayed with each bug alone: 9 and 8 of the
 10 bugs had a case. Of their 30 cases with a preemption, 25 had the faulty function in the stack, and 16 were named after it.
 
 | miss | stage | cause |

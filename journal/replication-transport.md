@@ -24,7 +24,7 @@ watchdog thread therefore closes sockets that make no progress or whose thread w
 ## What each choice gains
 
 No ablation was recorded, so the gain of each choice by itself is unknown. The figures of the whole are in
-docs/performance/coordinator.md.
+journal/measurements/coordinator.md.
 
 ## Addresses
 

@@ -61,5 +61,5 @@ with 8 AMD EPYC cores. A range covers three runs; other figures are from one.
 | statements in 2 minutes with the bug | 15.9 million, 83% of the correct engine's | 70% |
 | drain after those 2 minutes | 2 s | 30 s |
 
-On three [yardstick](../docs/yardstick.md) builds with `--drift 0.04`, the farm's labeling replays hit in 377 of 413 runs (91%).
+On three [yardstick](../yardstick/README.md) builds with `--drift 0.04`, the farm's labeling replays hit in 377 of 413 runs (91%).
 `replay --runs 100` of the same five cases on the idle machine hit in 451 of 500 (90%).

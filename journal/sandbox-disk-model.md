@@ -104,7 +104,7 @@ The shim does not use the stream writer. 623 power losses gave no sighting. The 
 
 ## Results
 
-[docs/performance/faults.md](../docs/performance/faults.md#disk-faults-in-the-sandbox) has the figures.
+[journal/measurements/faults.md](measurements/faults.md#disk-faults-in-the-sandbox) has the figures.
 
 Only 6 of 34 power losses that awaited a rename or a deletion reached one on the native engine, which has no tasks. With the main load and sleeps running until the kill, 16 of 35 did. The engine's
 bug `disk-5` had been missed in two runs and a campaign before that change, and showed in one of three runs after it, which is too few to prove the gain.

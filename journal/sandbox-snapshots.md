@@ -51,7 +51,7 @@ at some moment.
 ## Results
 
 `benchmarks/run snapshots CAMPAIGN` runs each seed on a restored instance and on a real start, alternately, and compares the trace hashes.
-[docs/performance/sandbox.md](../docs/performance/sandbox.md) has the current figures. The phases of a restore, in ms, as means of 200 on a machine at twice its capacity:
+[journal/measurements/sandbox.md](measurements/sandbox.md) has the current figures. The phases of a restore, in ms, as means of 200 on a machine at twice its capacity:
 
 | target | files | Java state | forks | shared memory and descriptors | threads | connecting again | kill afterwards |
 | --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: |

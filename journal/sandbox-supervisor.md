@@ -59,7 +59,7 @@ cases 60 agreed at once. In the other, an injected `fcntl` inside `ppoll` broke 
 
 ## Results
 
-[docs/performance/sandbox.md](../docs/performance/sandbox.md) has the current table. With one seed, kills and restarts, and busy loops on
+[journal/measurements/sandbox.md](measurements/sandbox.md) has the current table. With one seed, kills and restarts, and busy loops on
 the same cores, all 625 runs of eight targets repeated their trace and replies. The 100 runs of etcd and of the stand-in were spread over
 two and three JVMs. The runs had no partition or pause, and only one seed.
 

@@ -56,7 +56,7 @@ published: with a coin-toss bug on, every missed write conflict shrinks to the c
 ## Second round: all bugs of an engine together
 
 The goal was missed with 14 of 20, 7 of 10 and 6 of 9 bugs, and the machine's load was blamed. The runs below have 8 cores,
-3% drift and the development bugs. Final figures are in `docs/performance/shrinking.md`.
+3% drift and the development bugs. Final figures are in `journal/measurements/shrinking.md`.
 
 ### Where the time went
 
@@ -123,7 +123,7 @@ finding of every case, and `d97428d` removed it. A flood therefore still ends wi
 
 ### Final measurement
 
-The table is in `docs/performance/shrinking.md`. There was time for one run of the old commit for each engine and one or two of
+The table is in `journal/measurements/shrinking.md`. There was time for one run of the old commit for each engine and one or two of
 the new, not three alternating ones. The first new `snapshot` run shared its cores with the old run's audit for its first
 80 s or more. `locking` went from 7 of 9 to 6 of 9: the old commit had a case that failed with `reserved-10` alone and also with
 another bug. All three missing bugs are published once the two commonest are off. Whether those hide them by 1-minimality, or

@@ -2,7 +2,7 @@
 
 Three things were out of reach. Galera and Ignite advertise their listen address, so they worked behind the link proxies only with a preloaded
 library, and Galera's state transfers bypassed the proxies unnoticed. A kill keeps the page cache, so no missing `fsync` showed. And etcd's
-reply before its log write needs a kill within microseconds. Current figures are in `docs/performance/faults.md`.
+reply before its log write needs a kill within microseconds. Current figures are in `journal/measurements/faults.md`.
 
 ## The mechanism
 

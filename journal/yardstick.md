@@ -87,7 +87,7 @@ test fixture, because 50 deterministic tests of the generator need its triggers.
 
 ## 2ad86e63 on drawn builds
 
-Seeds 1 to 5, with the [method of the results page](../docs/performance/campaigns.md); 25 bugs for each engine.
+Seeds 1 to 5, with the [method of the results page](measurements/campaigns.md); 25 bugs for each engine.
 
 | engine | with a case | with a best case | groups | clean build, 1,000 statements a second |
 | --- | --- | --- | --- | --- |

@@ -17,7 +17,7 @@ spec:
   serviceName: replica
   replicas: 3
   podManagementPolicy: Parallel
-  # Versions must not be mixed; see "Upgrade" in docs/cluster.md.
+  # Versions must not be mixed; see docs/upgrading.md.
   updateStrategy: {type: OnDelete}
   selector:
     matchLabels: {app: isofarm-replica}

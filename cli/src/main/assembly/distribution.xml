@@ -15,6 +15,7 @@
         <include>NOTICE</include>
         <include>README.md</include>
         <include>docs/**</include>
+        <include>standin/README.md</include>
         <include>examples/**</include>
         <include>shims/**</include>
         <!-- What the examples need to build. -->

@@ -37,7 +37,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A record of a client's requests and replies as JSON lines; docs/testing.md describes them.
+ * A record of a client's requests and replies as JSON lines; benchmarks/README.md describes them.
  * Histories and schedules appear as digests, and tokens never appear. Each line is one unbuffered
  * write, so the record survives SIGKILL. Thread-safe.
  *

@@ -19,7 +19,7 @@ import isofarm.report.table.ReportPaths;
 import java.io.IOException;
 import java.util.List;
 
-/** Renders report.json. docs/reports.md lists its fields. */
+/** Renders report.json. docs/file-formats.md lists its fields. */
 final class ReportJson {
   private static final int FORMAT = 1;
 

@@ -6,7 +6,7 @@
  * <p>A run is a sequence of short rounds. Each draws its own swarm settings and scheduling
  * strategy, and may be parked with open transactions while later rounds run on other keys. The
  * seed, the parameters and the target's replies determine every statement; no clock influences a
- * choice. See docs/search.md.
+ * choice.
  */
 @NullMarked
 package isofarm.search;

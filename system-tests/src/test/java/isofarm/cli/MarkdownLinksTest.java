@@ -37,7 +37,15 @@ class MarkdownLinksTest {
 
   private static List<Path> listPages() throws IOException {
     List<Path> pages = new ArrayList<>();
-    for (String name : List.of("README.md", "docs", "journal")) {
+    for (String name :
+        List.of(
+            "README.md",
+            "CHANGELOG.md",
+            "docs",
+            "journal",
+            "benchmarks/README.md",
+            "standin/README.md",
+            "yardstick/README.md")) {
       try (Stream<Path> files = Files.walk(IsofarmProcess.ROOT.resolve(name))) {
         files.filter(file -> file.toString().endsWith(".md")).forEach(pages::add);
       }

@@ -16,7 +16,7 @@ import java.util.stream.Stream;
  * user has decided on. It reads no result of the gate other than the exit code.
  */
 final class NightOracle {
-  /** A wrong exit code, or one of the forms that docs/nightly.md states as limits. */
+  /** A wrong exit code, or one of the forms that docs/gate.md states as limits. */
   enum Observation {
     FALSE_PASS,
     CORRECT_BUILD_FAILS,

@@ -1,4 +1,4 @@
-/** The command line, and the drawing of jobs by seed. docs/yardstick.md is the manual. */
+/** The command line, and the drawing of jobs by seed. yardstick/README.md is the manual. */
 @NullMarked
 package isofarm.yardstick;
 

@@ -1,6 +1,6 @@
 /**
  * The fault check: real coordinator and worker processes are recorded while they fail, and the
- * record is compared with the guarantees P1 to P5. docs/testing.md describes the commands.
+ * record is compared with the guarantees P1 to P5. benchmarks/README.md describes the commands.
  */
 @NullMarked
 package isofarm.benchmarks.fault;

@@ -16,7 +16,7 @@ import java.util.concurrent.TimeUnit;
  * clock. Other machines' clocks can. See journal/deadline-clock.md.
  */
 public final class ClockConsensus {
-  /** Workers reach a new leader within this time; see docs/performance/coordinator.md. */
+  /** Workers reach a new leader within this time; see docs/performance.md. */
   private static final Duration COLLECTION_TIME = Duration.ofSeconds(3);
 
   /** A clock's step counts once it has lasted this long, so that a brief one has no effect. */

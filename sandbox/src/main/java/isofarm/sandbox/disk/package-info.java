@@ -16,6 +16,24 @@
  * </ul>
  *
  * <p>Where the model simplifies, it makes more changes durable, as background writeback could.
+ *
+ * <p>Files outside {@code {data_dir}} survive, but one that is renamed into it can lose its
+ * unsynced appends. The model also keeps what was written before the first start was complete or
+ * before a {@code RESET}, and the oldest changes once more than 1,024 of them or 64 MiB are
+ * unsynced.
+ *
+ * <h2>{@code disk-error}</h2>
+ *
+ * <ul>
+ *   <li>{@code shorten-write}: A write returns after half of its bytes.
+ *   <li>{@code fill-disk}: A write that needs a new block ends before that block or gets {@code
+ *       ENOSPC}. So do {@code fallocate} and the creation of a file.
+ *   <li>{@code fail-write}: A write gets {@code EIO}.
+ *   <li>{@code fail-sync}: A sync gets {@code EIO}. Its data can still reach the disk.
+ *   <li>{@code fail-writeback}: A sync gets {@code EIO}, and its data is discarded, as Linux does
+ *       after a device error. The process can still read it, and a second sync succeeds, but it is
+ *       gone after a restart unless its page was written again.
+ * </ul>
  */
 @NullMarked
 package isofarm.sandbox.disk;

@@ -10,7 +10,7 @@ import static isofarm.standin.engine.EngineKind.SNAPSHOT;
  * The switchable faults. All are off by default because each makes its engine violate isolation;
  * turn one on to test or measure the farm (journal/standin-bug-set.md).
  *
- * <p>docs/standin.md describes each fault.
+ * <p>standin/README.md describes each fault.
  */
 public enum Bug {
   LOST_UPDATE("lost-update", SNAPSHOT, 4, 2),

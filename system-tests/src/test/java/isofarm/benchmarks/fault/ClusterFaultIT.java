@@ -15,7 +15,7 @@ import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Checks P1 to P5 on real processes while they fail. docs/testing.md lists the properties. */
+/** Checks P1 to P5 on real processes while they fail. benchmarks/README.md lists the properties. */
 class ClusterFaultIT {
   private static final int REPLICA_COUNT = Integer.getInteger("isofarm.faultReplicas", 3);
   private static final int SLOT_COUNT = Integer.getInteger("isofarm.faultSlots", 1);

@@ -6,7 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
-/** The campaigns of a fault run. docs/testing.md lists the properties. */
+/** The campaigns of a fault run. benchmarks/README.md lists the properties. */
 final class FaultCampaigns {
   /** Whether a correct build with the same name precedes each broken one after the first. */
   static final boolean IS_BACKDATING = Boolean.getBoolean("isofarm.faultBackdating");

@@ -16,7 +16,7 @@ final class LeaseCheck {
   /** The 3 s after which a job other than a seed gets a second holder, less one election. */
   private static final long BACKUP_MICROS = 2_000_000;
 
-  /** The silence after which a draining campaign takes back a seed; see docs/http-api.md. */
+  /** The silence after which a draining campaign takes back a seed. */
   private static final long DRAIN_SILENCE_MICROS = 10_000_000;
 
   private static final long LATE_MICROS = 10_000_000;

@@ -19,7 +19,7 @@ Campaigns found each of these, and a short program reproduces it without isofarm
 | H2 2.5.252, repeatable read, through `jdbc` | Stale read. After `ROLLBACK`, a repeated query returns the result of the old snapshot. |
 | H2 2.5.252, read committed and above | Error 90143 from `SELECT ... FOR UPDATE`, or a hang of a plain `SELECT`, if the session once waited to delete a row that was deleted and inserted again. |
 
-PostgreSQL's [two rows for one key](../sql-targets.md#levels-and-default-models) at repeatable read are intended, as are H2's write skew at
+PostgreSQL's [two rows for one key](../../docs/campaign.md#sql-targets) at repeatable read are intended, as are H2's write skew at
 serializable and InnoDB's lost updates at repeatable read. `benchmarks/run databases` lists the anomalies of every level.
 
 ## Campaigns
@@ -51,7 +51,7 @@ Seven further sightings, on MariaDB and PostgreSQL, were false alarms. Since the
 | `examples/mysql.yaml --duration 2m` | 3, loaded | lost update; read after delete | 47; 121 |
 
 With `faults: [kill, pause]`, `isofarm run` found nothing in 14,979 faults on RocksDB (one hour, 2 cores) and 26,610 on
-PostgreSQL (25 minutes, 5 cores). H2 loses acknowledged commits and keeps parts of interrupted ones, [also without isofarm](../../journal/bug-known-26.md).
+PostgreSQL (25 minutes, 5 cores). H2 loses acknowledged commits and keeps parts of interrupted ones, [also without isofarm](../bug-known-26.md).
 
 ## Speed
 

@@ -1,6 +1,6 @@
 # Campaigns with several bugs
 
-Method: the [yardstick](../yardstick.md) on 12 builds with 3 to 7 bugs, drawn from eight engines with seeds that no development had used. Each ran once,
+Method: the [yardstick](../../yardstick/README.md) on 12 builds with 3 to 7 bugs, drawn from eight engines with seeds that no development had used. Each ran once,
 on 8 idle AMD EPYC cores at 45d7173f, with 2 minutes of fuzzing, a drain of at most 30 s and no drift. These are the first 12 of the 16 drawn jobs.
 
 ```sh
@@ -25,7 +25,7 @@ With all ten bugs of `lsm` on, one campaign of 10 minutes on 4 cores of a busy m
 
 Twenty builds from `yardstick draw nights --first-seed 8301`, each with one bug added to 3 to 7, ran one campaign at b514984f with `--baseline` and `--fail-on introduced`.
 Each had 4 idle cores, 2 minutes of fuzzing and a drain of 60 s. **18 failed, against a goal of 19.** One gave exit code 3, because its comparisons outlasted that drain.
-One passed: each compared slice also failed on the baseline, through an older bug. No unchanged build was run. The [journal](../../journal/gate-figure.md) has an earlier run of 40 builds.
+One passed: each compared slice also failed on the baseline, through an older bug. No unchanged build was run. The [journal](../gate-figure.md) has an earlier run of 40 builds.
 
 ## One bug
 
@@ -35,6 +35,6 @@ measured. The case's 40 process starts alone take 5 core-seconds.
 ## Clean builds
 
 In three alternating runs of 30 s on the correct snapshot stand-in, on 4 cores of a busy machine, a campaign ran 0.85, 0.87 and 0.77 times the statements of 45ee47d3.
-Sandboxed runs took a tenth of its time. A target with several threads gives them [a larger share](../races.md).
+Sandboxed runs took a tenth of its time. A target with several threads gives them [a larger share](../../docs/sandbox.md#thread-races).
 
-The [journal](../../journal/drain.md) has the account of the core time, and [earlier attempts](../../journal/worker-triage.md).
+The [journal](../drain.md) has the account of the core time, and [earlier attempts](../worker-triage.md).

@@ -1,7 +1,7 @@
 # Performance of shrinking
 
 Hardware: cores of a loaded AMD EPYC virtual machine; OpenJDK 17. The figures are from 2ad86e63 or earlier. Starts and statements leave out those of the
-[classifier](../groups.md); times include them.
+[classifier](../cause-classifier.md); times include them.
 
 ## Short cases
 
@@ -37,7 +37,7 @@ version 0.1's time, is missed: a case takes 33 starts.
 ## Long cases
 
 One campaign each on 3 cores, timed from its first finding to its first case. The first three bugs are the
-[yardstick](../yardstick.md)'s, at 2% drift. The others are [mutants](search.md), without drift.
+[yardstick](../../yardstick/README.md)'s, at 2% drift. The others are [mutants](search.md), without drift.
 
 | bug | needs | seconds | goal |
 | --- | --- | --- | --- |

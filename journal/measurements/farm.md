@@ -2,7 +2,7 @@
 
 One run with real stand-in processes, on AMD EPYC virtual machines with OpenJDK 17: 1,000 one-slot workers, each pinned to a core of
 one of 125 machines. Each of the three replicas was confined to two cores, and used TLS. Machine speeds differ by up to a factor of 2, and
-the network is tunnelled, with a round trip of 2 ms. Times come from the [traffic logs](../testing.md#on-a-cluster).
+the network is tunnelled, with a round trip of 2 ms. Times come from the [traffic logs](../../benchmarks/README.md#on-a-cluster).
 
 ```sh
 isofarm submit benchmarks/farm/throughput.yaml --duration 45s
@@ -38,7 +38,7 @@ partitioned after 105 s, and a follower with 24 workers after 132 s. Another 256
 
 **The drill does not pass yet.** Every cause got a case, and `check-record` found no violation of P1, P2 or P4 in 626,474 calls. But one stalled run held the short campaign's drain
 until its timeout, and two of the 128 cases were not 1-minimal, for a cause that is fixed. Two race cases did not reproduce in the audit, which ran under another JDK.
-[The journal](../../journal/farm-scale.md) has the details.
+[The journal](../farm-scale.md) has the details.
 
 ## Bundles
 

@@ -2,8 +2,8 @@
 
 ## Campaigns
 
-Measured at c16b150c on an idle AMD EPYC virtual machine, with default settings and a `drain_timeout` of 60 s. The rows of `replicated` are [yardstick](../yardstick.md) jobs
-on 8 cores, in which a bug counts if it alone reproduces a case. The search and the grouping were developed on these bugs. The [journal](../../journal/fault-reduction.md) has the costs.
+Measured at c16b150c on an idle AMD EPYC virtual machine, with default settings and a `drain_timeout` of 60 s. The rows of `replicated` are [yardstick](../../yardstick/README.md) jobs
+on 8 cores, in which a bug counts if it alone reproduces a case. The search and the grouping were developed on these bugs. The [journal](../fault-reduction.md) has the costs.
 
 | measure | runs | result | goal |
 | --- | ---: | --- | --- |
@@ -25,7 +25,7 @@ The sections below have one run each, on a loaded machine.
 
 Each of the 18 bugs of `replicated` was on alone, with `--election single`, for 30 s on one core and one instance. The search sighted 9, and
 `benchmarks/run random-faults`, a Jepsen-style baseline, 6. On the five bugs that both sighted, the search was between 5 times sooner and 6 times later.
-**The goal of 3 times sooner is missed.** The [journal](../../journal/fault-injector.md) has each time.
+**The goal of 3 times sooner is missed.** The [journal](../fault-injector.md) has each time.
 
 ## Controls
 
@@ -42,7 +42,7 @@ has been reached only by an earlier search.
 
 For the traces, `isofarm fuzz --seed 7 --operations 200` ran with `execution: sandbox`, three at a time beside a busy loop on three cores. Each run had 1 to 7 fault steps.
 For the false alarms, `isofarm run` had one slot on a loaded machine. A stall counts once for each link. **The counts are below the goals of 100 runs, 1,000,000 faults on the
-stand-ins and 10,000 on each database.** The [journal](../../journal/fault-verdict-check.md) explains each sighting.
+stand-ins and 10,000 on each database.** The [journal](../fault-verdict-check.md) explains each sighting.
 
 | target | runs with equal `trace_hash` | fault steps | false alarms |
 | --- | --- | ---: | --- |
@@ -66,7 +66,7 @@ These figures are from single runs of `isofarm run` with one or two slots, on a 
 | the same, ignoring failed syncs | a case after 38 s |
 | the same, without validating records | a case after 124 s |
 | the same, without a directory sync after it creates a log | nothing in 692 power losses; the log's own sync persists its name |
-| Badger 2.2007.2 without any directory sync | nothing in 2,355 power losses; [ext4 and XFS hide it](../../journal/sandbox-disk-model.md#badger-without-directory-syncs-is-harmless-on-ext4-and-xfs) |
+| Badger 2.2007.2 without any directory sync | nothing in 2,355 power losses; [ext4 and XFS hide it](../sandbox-disk-model.md#badger-without-directory-syncs-is-harmless-on-ext4-and-xfs) |
 | Badger 2.2007.2 with `disk-error` | a case of its own bug: a compaction that cannot create its table deletes its input |
 | the [native engine](../../yardstick/native/README.md) with `disk-1`, `disk-2` or `disk-5` | a case after 35 s, 55 s and 86 s |
 | the same with `disk-4`, which ext4 and XFS hide | nothing in 259 power losses |

@@ -1,6 +1,6 @@
 # Performance of the search
 
-Hardware: 8 vCPUs, OpenJDK 17. The search was tuned on in-process mutants, two thirds of the [stand-in's bugs](../standin.md) and PostgreSQL.
+Hardware: 8 vCPUs, OpenJDK 17. The search was tuned on in-process mutants, two thirds of the [stand-in's bugs](../../standin/README.md) and PostgreSQL.
 Figures are from commit bba84f93 unless another is named.
 
 ## Against baselines
@@ -23,11 +23,11 @@ or 4 operations. `free` omits PostgreSQL.
 | all | 40 | 769 | 17.9× | 4.1× | 2.4× |
 
 `jepsen` misses 21 bugs, and `portfolio` none. `jepsen` is 24 times better on `last-shard-unchecked`, and 3.4 times on
-`last-commit-only`. The [journal](../../journal/search-factorial.md) has the other weak results.
+`last-commit-only`. The [journal](../search-factorial.md) has the other weak results.
 
 ## Races
 
-Default campaigns at 14f2b579 or shortly before. A group counts for the bug whose function it names. The [journal](../../journal/race-scenarios.md#results) has the misses.
+Default campaigns at 14f2b579 or shortly before. A group counts for the bug whose function it names. The [journal](../race-scenarios.md#results) has the misses.
 
 | races | cores | machine | cases |
 | --- | --- | --- | --- |

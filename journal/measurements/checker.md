@@ -49,7 +49,7 @@ stand-in, in process (`CorrectEngineTest` with `-Disofarm.correct.transactions`)
 | mixed writes | 5.2 to 7.3%; 23% under `repeatable-read` | 14 to 21%, of which `check` calls most inconclusive |
 | mixed levels | 0.5 to 5.2% | 3.5 to 5.1% |
 
-These are histories without a proof; for most of them `check` exits with 3. Most involve a transaction with an unknown outcome. [checking.md](../checking.md#inference) gives the causes.
+These are histories without a proof; for most of them `check` exits with 3. Most involve a transaction with an unknown outcome. The package `isofarm.checker.inference` gives the causes.
 
 | test | result |
 | --- | --- |
