@@ -86,6 +86,18 @@ class PowerLossTest {
           open $TMP/c 1040; append $TMP/c x 5; rename $TMP/c a; fsync . | a=x5 b=b
           create $TMP/c; append $TMP/c x 5; map $TMP/c 5; msync c 5 0; rename $TMP/c a; fsync . | a=x5 b=b
           mkdir $TMP/d; create $TMP/d/c; append $TMP/d/c x 5; rename $TMP/d d; fsync . | a=a b=b d/ d/c=
+          # Files with a further name in another directory.
+          create $TMP/c; append $TMP/c x 5; link $TMP/c c; fsync . | a=a b=b c=
+          create $TMP/c; append $TMP/c x 5; link $TMP/c c; unlink $TMP/c; fsync . | a=a b=b c=
+          create $TMP/c; append $TMP/c x 5; link $TMP/c c; fdatasync c | a=a b=b c=x5
+          create $TMP/c; append $TMP/c x 5; link $TMP/c c; unlink $TMP/c; fsync $TMP/c | a=a b=b c=x5
+          create $TMP/c; append $TMP/c x 5; fsync $TMP/c; link $TMP/c c | a=a b=b
+          create $TMP/c; link $TMP/c c; fsync .; append $TMP/c x 5 | a=a b=b c=
+          create $TMP/c; append $TMP/c x 5; link $TMP/c c; map $TMP/c 5; msync c 5 0 | a=a b=b c=x5
+          create $TMP/c; append $TMP/c x 5; map $TMP/c 5; link $TMP/c c; fsync .; write c y 1 0; msync c 5 0 | a=a b=b c=y1,x4
+          link a $TMP/c; write $TMP/c x 10 0                       | a=a b=b
+          link a $TMP/c; write a x 10 0; fsync $TMP/c              | a=x10,a4086 b=b
+          link a $TMP/c; map $TMP/c 10; write a x 10 0; msync a 10 0 | a=x10,a4086 b=b
           # Sizes.
           truncate a 10; append a x 5                              | a=a b=b
           create a; append a x 5                                   | a=a b=b

@@ -46,11 +46,17 @@ final class DirectoryCalls {
     calls.addHandler(call -> openFile(call, 1, O_CREAT | O_TRUNC), CREAT);
     calls.addHandler(DirectoryCalls::truncateFile, TRUNCATE);
     calls.addHandler(call -> createEntry(call, fromPath(call.thread, 0)), MKDIR, MKNOD);
-    calls.addHandler(call -> createEntry(call, fromPath(call.thread, 1)), SYMLINK, LINK);
+    calls.addHandler(call -> createEntry(call, fromPath(call.thread, 1)), SYMLINK);
+    calls.addHandler(
+        call -> createLink(call, fromPath(call.thread, 0), fromPath(call.thread, 1)), LINK);
     calls.addHandler(
         call -> createEntry(call, fromDescriptorAndPath(call.thread, 0)), MKDIRAT, MKNODAT);
     calls.addHandler(call -> createEntry(call, fromDescriptorAndPath(call.thread, 1)), SYMLINKAT);
-    calls.addHandler(call -> createEntry(call, fromDescriptorAndPath(call.thread, 2)), LINKAT);
+    calls.addHandler(
+        call ->
+            createLink(
+                call, fromDescriptorAndPath(call.thread, 0), fromDescriptorAndPath(call.thread, 2)),
+        LINKAT);
     calls.addHandler(call -> changeMode(call, findFile(call, fromPath(call.thread, 0))), CHMOD);
     calls.addHandler(
         call -> changeMode(call, findFile(call, fromDescriptorAndPath(call.thread, 0))), FCHMODAT);
@@ -106,6 +112,13 @@ final class DirectoryCalls {
     return file == null || !file.isRegular
         ? call.passCall()
         : WriteCalls.truncateFile(call, file, call.thread.getArgument(1));
+  }
+
+  private static long createLink(DiskCall call, PathArgument from, PathArgument to)
+      throws IOException {
+    // The lookup registers the inode, by which the disk then recognizes it under any name.
+    var unused = findFile(call, from);
+    return createEntry(call, to);
   }
 
   private static long createEntry(DiskCall call, PathArgument argument) throws IOException {

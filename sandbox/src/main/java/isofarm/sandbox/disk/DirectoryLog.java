@@ -34,12 +34,20 @@ public final class DirectoryLog {
   /** {@code path} is in the data directory. With {@code isLink}, its inode already exists. */
   public long createEntry(Path path, boolean isLink, KernelCall call) throws IOException {
     long result = call.executeCall();
+    boolean isImported = isLink && inodes.findKnownInode(inodes.getHostPath(path)) == null;
     DiskFile file = result < 0 ? null : inodes.findEntry(path);
     if (file == null) {
       return result;
     }
+    if (isImported) {
+      logOutsideWrites(file);
+    }
     long sequence = log.allocateSequence();
-    if (isLink) {
+    if (isImported && file.isRegular) {
+      // As in moveEntryIn, the creation was not logged.
+      file.inode.recordMetadataChange(sequence);
+      file.inode.hasOutsideName = true;
+    } else if (isLink) {
       file.inode.syncSequence = sequence;
     } else {
       inodes.removeInode(file.inode);
@@ -124,12 +132,8 @@ public final class DirectoryLog {
     }
     try (Stream<Path> paths = Files.walk(moved.hostPath)) {
       for (Path path : paths.sorted().toList()) {
-        DiskFile file =
-            requireNonNull(inodes.findEntry(target.resolve(moved.hostPath.relativize(path))));
-        long durableSize = outsideFiles.takeDurableSize(path);
-        if (durableSize < file.size) {
-          contents.logAppend(file, durableSize);
-        }
+        logOutsideWrites(
+            requireNonNull(inodes.findEntry(target.resolve(moved.hostPath.relativize(path)))));
       }
     }
     long sequence = log.allocateSequence();
@@ -143,6 +147,14 @@ public final class DirectoryLog {
         inodes.getHostPath(source).normalize(),
         removed);
     return result;
+  }
+
+  /** Logs the unsynced appends that {@code file} got before it entered the data directory. */
+  private void logOutsideWrites(DiskFile file) throws IOException {
+    long durableSize = outsideFiles.takeDurableSize(file.hostPath);
+    if (durableSize < file.size) {
+      contents.logAppend(file, durableSize);
+    }
   }
 
   /** {@code call} changes the permissions of {@code file}. */

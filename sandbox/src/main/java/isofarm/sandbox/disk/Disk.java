@@ -60,11 +60,25 @@ public final class Disk {
       // The descriptor is not open.
       return null;
     }
-    return containsPath(guestPath) ? inodes.findFile(guestPath, link, /* isEntry= */ false) : null;
+    if (!containsPath(guestPath)) {
+      // A descriptor has the name by which it was opened, which may be another hard link.
+      Inode inode = inodes.findKnownInode(link);
+      if (inode == null) {
+        return null;
+      }
+      inode.hasOutsideName = true;
+    }
+    return inodes.findFile(guestPath, link, /* isEntry= */ false);
   }
 
   public boolean containsMapping(ProcFiles.Mapping mapping) {
-    return mapping.path().startsWith(inodes.guestDirectory + "/");
+    Inode inode = findMappedInode(mapping);
+    return mapping.path().startsWith(inodes.guestDirectory + "/")
+        || (inode != null && inode.hasOutsideName);
+  }
+
+  private @Nullable Inode findMappedInode(ProcFiles.Mapping mapping) {
+    return inodes.findInode(Long.parseUnsignedLong(mapping.fileId().split(" ", 2)[1]));
   }
 
   /**
@@ -72,7 +86,7 @@ public final class Disk {
    */
   public @Nullable DiskFile findMappedFile(ProcFiles.Mapping mapping) throws IOException {
     Path guestPath = Path.of(mapping.path());
-    Inode inode = inodes.findInode(Long.parseUnsignedLong(mapping.fileId().split(" ", 2)[1]));
+    Inode inode = findMappedInode(mapping);
     Path path = inode == null ? null : inodes.findPath(inode);
     return path == null ? null : inodes.findFile(guestPath, path, /* isEntry= */ true);
   }

@@ -31,6 +31,9 @@ final class Inode {
   /** The links that the model holds to undo deletions. */
   int retainedLinkCount;
 
+  /** The guest has used the inode under a name outside the data directory. */
+  boolean hasOutsideName;
+
   /** No power loss can give the inode a name again. */
   boolean isDeleted;
 

@@ -21,11 +21,13 @@ final class InodeTable {
   /** Holds the files whose deletion is not durable. */
   final Path retentionDirectory;
 
+  private final long device;
   private final Map<Long, Inode> inodes = new LinkedHashMap<>();
 
   InodeTable(Path guestDirectory, Path hostDirectory) throws IOException {
     this.guestDirectory = guestDirectory;
     this.hostDirectory = hostDirectory;
+    device = (Long) Files.getAttribute(hostDirectory, "unix:dev");
     retentionDirectory =
         Files.createDirectory(
             hostDirectory.resolveSibling("." + hostDirectory.getFileName() + "-deleted"));
@@ -71,6 +73,15 @@ final class InodeTable {
             status.inode(), number -> new Inode(number, getHostPath(guestPath), size));
     return new DiskFile(
         formatName(guestPath), size, status.isRegular(), status.isDirectory(), inode, hostPath);
+  }
+
+  /** Returns the inode of the regular file at {@code hostPath}, if a call has used it before. */
+  @Nullable Inode findKnownInode(Path hostPath) {
+    return FileStatus.findStatus(hostPath)
+        .filter(status -> status.isRegular() && status.device() == device)
+        .map(status -> inodes.get(status.inode()))
+        .filter(inode -> !inode.isDeleted)
+        .orElse(null);
   }
 
   @Nullable Inode findInode(long number) {
