@@ -60,9 +60,15 @@ final class SeededBuild implements Replayer {
 
   /** Returns the anomaly of {@code script} under the first seed that shows one. */
   Finding recordFinding(String script) {
+    return recordFinding(List.of(), script);
+  }
+
+  /** Like {@link #recordFinding(String)}, with {@code actions} before {@code script}. */
+  Finding recordFinding(List<Action> actions, String script) {
     for (int seed = 0; ; seed++) {
       List<Step> schedule =
           new ArrayList<>(List.of(new Step(0, new Action.Seed(seed), Reply.OK, 0)));
+      actions.forEach(action -> schedule.add(new Step(0, action, Reply.OK, 0)));
       schedule.addAll(Scripts.parseScript(script, buggy.getIsolation()));
       if (failsExactly(schedule)) {
         List<Step> steps = buggy.recordSteps(schedule);

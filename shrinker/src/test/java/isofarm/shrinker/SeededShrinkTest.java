@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import isofarm.execution.replay.Replay;
 import isofarm.execution.replay.Replayer;
 import isofarm.history.finding.Counterexample;
+import isofarm.history.finding.Finding;
 import isofarm.history.finding.Label;
 import isofarm.history.finding.ReplayCounts;
 import isofarm.history.run.ReplayMode;
@@ -17,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -25,6 +27,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 class SeededShrinkTest {
   private static final String SCRIPT = Scripts.createFiller("f", 3) + Scripts.LOST_UPDATE;
 
+  private static final List<Action> RESTART = List.of(new Action.Kill(1), new Action.Start(1));
+
   private final InMemoryBuild buggy = InMemoryBuild.withBugs(Bug.LOST_UPDATE);
 
   static LongStream listBuildNumbers() {
@@ -32,10 +36,14 @@ class SeededShrinkTest {
   }
 
   private MinimalCase shrinkFinding(SeededBuild build, String script) throws Exception {
+    return shrinkFinding(build, build.recordFinding(script));
+  }
+
+  private MinimalCase shrinkFinding(SeededBuild build, Finding finding) throws Exception {
     MinimalCase result =
         buggy
             .createShrinker(buggy.createClassifier(), build, ShrinkListener.NONE)
-            .shrinkFinding(build.recordFinding(script).counterexample(), null)
+            .shrinkFinding(finding.counterexample(), null)
             .orElseThrow();
     List<Step> steps = result.schedule().counterexample().steps();
 
@@ -79,11 +87,70 @@ class SeededShrinkTest {
         .isEqualTo(new ReplayCounts(10, 10, new ReplayCounts(4, 4)));
   }
 
-  /** The target aborts at random in every reused instance, and in a removal's first seeds. */
+  private static boolean hasKill(List<Step> steps) {
+    return steps.stream().anyMatch(step -> step.action() instanceof Action.Kill);
+  }
+
+  /** The bug needs a kill, and the time that a sleep or the rolled back transaction takes. */
+  @ParameterizedTest
+  @MethodSource("listBuildNumbers")
+  void transactionThatOnlyLetsTimePassBecomesASleep(long buildNumber) throws Exception {
+    Predicate<Step> takesTime =
+        step -> step.hasVerb(Verb.ROLLBACK) || step.action() instanceof Action.Sleep;
+    SeededBuild build =
+        new SeededBuild(
+            buggy,
+            buildNumber,
+            steps -> hasKill(steps) && steps.stream().anyMatch(takesTime) ? 1 : 0);
+
+    MinimalCase result =
+        shrinkFinding(
+            build,
+            build.recordFinding(RESTART, "3 PUT other 1; 3 ROLLBACK\n" + Scripts.LOST_UPDATE));
+
+    assertThat(result.cause().key()).isEqualTo("missed-conflict+fault:kill");
+    assertThat(result.cause().title()).doesNotContain("aborted");
+    assertThat(result.schedule().counterexample().steps())
+        .noneMatch(step -> step.hasVerb(Verb.ROLLBACK));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listBuildNumbers")
+  void rollbackThatNoSleepReplacesStaysInTheTitle(long buildNumber) throws Exception {
+    SeededBuild build =
+        new SeededBuild(
+            buggy,
+            buildNumber,
+            steps ->
+                hasKill(steps) && steps.stream().anyMatch(step -> step.hasVerb(Verb.ROLLBACK))
+                    ? 1
+                    : 0);
+
+    MinimalCase result =
+        shrinkFinding(
+            build,
+            build.recordFinding(RESTART, "3 PUT other 1; 3 ROLLBACK\n" + Scripts.LOST_UPDATE));
+
+    assertThat(result.cause().title()).contains("an aborted transaction");
+  }
+
   @ParameterizedTest
   @MethodSource("listBuildNumbers")
   void chanceAbortsOfARemovalDoNotMakeItNeeded(long buildNumber) throws Exception {
-    SeededBuild build = new SeededBuild(buggy, buildNumber, steps -> 1);
+    assertThat(countOperationsAfterChanceAborts(buildNumber, List.of())).isEqualTo(4);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listBuildNumbers")
+  void chanceAbortsOfARemovalDoNotMakeItNeededBesideAFault(long buildNumber) throws Exception {
+    assertThat(countOperationsAfterChanceAborts(buildNumber, RESTART)).isEqualTo(4);
+  }
+
+  /** The target aborts at random in every reused instance, and in a removal's first seeds. */
+  private long countOperationsAfterChanceAborts(long buildNumber, List<Action> faults)
+      throws Exception {
+    SeededBuild build =
+        new SeededBuild(buggy, buildNumber, steps -> faults.isEmpty() || hasKill(steps) ? 1 : 0);
     SeededBuild aborting =
         new SeededBuild(
             InMemoryBuild.withBugs(Bug.LOST_UPDATE).setSeed(buildNumber).setDrift(0.999),
@@ -91,7 +158,7 @@ class SeededShrinkTest {
             steps -> 1);
     Counterexample finding =
         build
-            .recordFinding("3 BEGIN\n3 PUT needless 1\n3 COMMIT\n" + Scripts.LOST_UPDATE)
+            .recordFinding(faults, "3 BEGIN\n3 PUT needless 1\n3 COMMIT\n" + Scripts.LOST_UPDATE)
             .counterexample();
     Map<List<Action>, Integer> countsBySchedule = new HashMap<>();
     Replayer replayer =
@@ -121,7 +188,6 @@ class SeededShrinkTest {
             .createShrinker(buggy.createClassifier(), replayer, ShrinkListener.NONE)
             .shrinkFinding(finding, null)
             .orElseThrow();
-
-    assertThat(result.schedule().counterexample().countOperations()).isEqualTo(4);
+    return result.schedule().counterexample().countOperations();
   }
 }

@@ -14,8 +14,8 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The unsynced appends to files outside the data directory. They are at risk only once a rename
- * or a hard link gives their file a name in it. Overwrites and mapped files count as durable.
+ * The unsynced appends to files outside the data directory. They are at risk only once a rename or
+ * a hard link gives their file a name in it. Overwrites and mapped files count as durable.
  *
  * <p>Each {@code link} is that of an open descriptor in /proc.
  */

@@ -2,6 +2,7 @@ package isofarm.shrinker.feature;
 
 import isofarm.history.step.Action;
 import isofarm.history.step.SandboxSteps;
+import isofarm.history.step.Transaction;
 import isofarm.history.step.Verb;
 import isofarm.shrinker.phenomenon.Trace;
 import isofarm.shrinker.schedule.ScheduleEditor;
@@ -115,6 +116,18 @@ public final class FaultSites {
     return site.getTrace().getFaults().getFaultCount() > 0
         && !site.occurrence().core().isEmpty()
         && !site.isCore();
+  }
+
+  /**
+   * Returns whether this step follows the whole core of a schedule with faults, in a transaction
+   * without a write. Its outcome then cannot have caused the failure.
+   */
+  static boolean endsLastReader(Site site) {
+    Transaction transaction = site.findTransaction();
+    return isIncidental(site)
+        && site.occurrence().core().stream().allMatch(access -> access.stepIndex() < site.index())
+        && transaction != null
+        && transaction.operations().stream().noneMatch(each -> each.request().verb().isWrite());
   }
 
   /**

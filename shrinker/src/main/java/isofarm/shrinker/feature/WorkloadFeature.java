@@ -115,7 +115,9 @@ public enum WorkloadFeature {
   ABORT(
       Rank.EVENT,
       "an aborted transaction",
-      hasVerb(Verb.ROLLBACK).or(site -> Reply.isAborted(site.getStep().reply())),
+      hasVerb(Verb.ROLLBACK)
+          .or(site -> Reply.isAborted(site.getStep().reply()))
+          .and(Predicate.not(FaultSites::endsLastReader)),
       InterleavingEdits::removeAbort),
   DELETE(Rank.EVENT, "a delete", hasVerb(Verb.DELETE), OperationEdits::replaceWrite),
   SCAN(Rank.EVENT, "a scan", hasEssentialVerb(Verb.SCAN), OperationEdits::replaceScan),

@@ -139,7 +139,7 @@ final class ProbeReplacement {
     FailureMatcher matcher = new FailureMatcher(context.model(), minimal, Criterion.SIGNATURE);
     return context
         .evaluator()
-        .runTrial(new Trial(schedule, matcher, test, 0).trustExactMisses(), ReplayMode.FRESH);
+        .runTrial(new Trial(schedule, matcher, test, 0).countDisturbedMisses(1), ReplayMode.FRESH);
   }
 
   private Schedule replaceProbes(boolean addsCommits) {

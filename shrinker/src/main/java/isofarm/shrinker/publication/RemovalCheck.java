@@ -71,6 +71,12 @@ final class RemovalCheck {
   /** A removal that 70% of the replays leave undisturbed exceeds this less than once in 10^5. */
   private static final int UNCOUNTED_RUN_LIMIT = 24;
 
+  /**
+   * Chance aborts that disturb 30% of the replays then reject a failing removal less than once in
+   * 1,000.
+   */
+  private static final int DISTURBED_RUNS_PER_MISS = 3;
+
   /** At least this many uncited units are removed on fresh instances. */
   private static final int FRESH_SAMPLE_SIZE = 32;
 
@@ -237,9 +243,9 @@ final class RemovalCheck {
     List<Trial> trials = new ArrayList<>();
     createTrials(ordered, unit -> unit.isCited() ? CITED_SEEDS_TEST : UNCITED_SEEDS_TEST)
         .forEachRemaining(trials::add);
-    // A fault makes most replays have new errors. Without one, they are the target's chance aborts.
+    // A fault gives other errors under each seed, so these may never repeat.
     if (recording.schedule().hasFault()) {
-      trials.forEach(Trial::trustExactMisses);
+      trials.forEach(trial -> trial.countDisturbedMisses(DISTURBED_RUNS_PER_MISS));
     }
     return context.evaluator().rejectTrials(trials.iterator());
   }

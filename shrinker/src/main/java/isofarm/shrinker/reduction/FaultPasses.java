@@ -2,6 +2,7 @@ package isofarm.shrinker.reduction;
 
 import isofarm.config.TargetSpec;
 import isofarm.history.step.Action;
+import isofarm.history.step.Reply;
 import isofarm.history.step.Step;
 import isofarm.history.step.Verb;
 import isofarm.shrinker.schedule.Reordering;
@@ -19,6 +20,9 @@ final class FaultPasses {
   private static final int MAX_FAULT_COUNT = 6;
 
   private static final int TASK_MILLIS = 5;
+
+  /** Exceeds the usual time for which a statement waits for an unavailable node. */
+  private static final int FAILED_STATEMENT_MILLIS = 3_000;
 
   private FaultPasses() {}
 
@@ -48,6 +52,45 @@ final class FaultPasses {
       Step sleep = ScheduleEditor.createStep(0, new Action.Sleep(TASK_MILLIS));
       reduction.adoptVariant(schedule.mapSteps(step -> step.hasVerb(Verb.MAINTAIN) ? sleep : step));
     }
+  }
+
+  /** The same holds for a transaction that commits no write and that the proof does not cite. */
+  static void replaceTransactionsBySleeps(Reduction reduction) throws InterruptedException {
+    Schedule start = reduction.getSchedule();
+    if (!start.isShort() || !start.hasFault() || !Neighborhood.hasMembers(start)) {
+      return;
+    }
+    while (replaceOneTransaction(reduction)) {
+      // Each replacement changes the indexes of the other transactions.
+    }
+  }
+
+  private static boolean replaceOneTransaction(Reduction reduction) throws InterruptedException {
+    Schedule schedule = reduction.getSchedule();
+    for (Unit root : reduction.listRoots()) {
+      if (root.kind() == Unit.Kind.TRANSACTION
+          && !root.isCited()
+          && !root.changesState()
+          && reduction.markEdit(List.of(Action.Sleep.class, schedule.getId(root.getFirstIndex())))
+          && reduction.adoptVariant(replaceBySleep(schedule, root))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static Schedule replaceBySleep(Schedule schedule, Unit transaction) {
+    boolean hasWaited =
+        transaction
+            .stepIndexes()
+            .intStream()
+            .mapToObj(schedule::getStep)
+            .anyMatch(step -> step.isBlocked() || step.reply() instanceof Reply.Failure);
+    Action sleep = new Action.Sleep(hasWaited ? FAILED_STATEMENT_MILLIS : TASK_MILLIS);
+    return new ScheduleEditor(schedule)
+        .removeSteps(transaction.stepIndexes())
+        .insertAfter(transaction.getLastIndex(), ScheduleEditor.createStep(0, sleep))
+        .buildSchedule();
   }
 
   private static boolean weakenOneFault(Reduction reduction, TargetSpec target)

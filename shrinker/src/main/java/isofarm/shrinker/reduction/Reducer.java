@@ -25,6 +25,7 @@ public record Reducer(List<ReductionPass> passes) {
               DiskFaultPasses::simplifyFaults,
               FaultPasses::weakenFaults,
               FaultPasses::replaceTasksBySleeps,
+              FaultPasses::replaceTransactionsBySleeps,
               FaultPasses::serializeTransactions,
               Reducer::redirectReads,
               RacePasses::narrowRace,

@@ -39,7 +39,7 @@ public final class Trial {
   private HarmlessErrors harmlessErrors = new HarmlessErrors();
   private @Nullable Recording bestHit;
   private Scope scope = Scope.ALL;
-  private boolean trustsExactMisses;
+  private int disturbedRunsPerMiss = Integer.MAX_VALUE;
   private int requestCount;
   private int runCount;
   private int hitCount;
@@ -48,6 +48,7 @@ public final class Trial {
   private int suspectRunCount = -1;
 
   private int undisturbedMissCount;
+  private int exactDisturbedCount;
   private int missCount;
   private int incidentalStreakLength;
 
@@ -86,9 +87,12 @@ public final class Trial {
     return this;
   }
 
-  /** Counts each miss of a deterministic sandbox, also if a statement had a new error. */
-  public Trial trustExactMisses() {
-    trustsExactMisses = true;
+  /**
+   * Counts one miss for each {@code runCount} disturbed misses of a deterministic sandbox, even if
+   * their errors all differ.
+   */
+  public Trial countDisturbedMisses(int runCount) {
+    disturbedRunsPerMiss = runCount;
     return this;
   }
 
@@ -148,17 +152,20 @@ public final class Trial {
     Map<Integer, String> errors =
         replay.repetitions() == null ? collectNewErrors(schedule, replay) : new HashMap<>();
     harmlessErrors.removeHarmless(errors);
-    if ((replay.isComplete()
-            && (errors.isEmpty() || (trustsExactMisses && replay.traceHash() != null)))
+    if ((replay.isComplete() && errors.isEmpty())
         || (usualErrors != null && usualErrors.contains(errors))) {
       undisturbedMissCount++;
-    } else if (disturbanceCounts.merge(errors, 1, Integer::sum) > 1 && usualErrors != null) {
-      usualErrors.add(errors);
+    } else {
+      exactDisturbedCount += replay.isComplete() && replay.traceHash() != null ? 1 : 0;
+      if (disturbanceCounts.merge(errors, 1, Integer::sum) > 1 && usualErrors != null) {
+        usualErrors.add(errors);
+      }
     }
     int[] counts = disturbanceCounts.values().stream().mapToInt(Integer::intValue).toArray();
     int chanceCount = Math.max(1, IntStream.of(counts).sum() / 3);
+    int repeatedCount = IntStream.of(counts).filter(count -> count > chanceCount).sum();
     missCount =
-        undisturbedMissCount + IntStream.of(counts).filter(count -> count > chanceCount).sum();
+        undisturbedMissCount + Math.max(repeatedCount, exactDisturbedCount / disturbedRunsPerMiss);
   }
 
   /**
