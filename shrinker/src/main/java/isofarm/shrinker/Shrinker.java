@@ -394,12 +394,13 @@ public final class Shrinker {
           reduceInModes(context, adoptMasking(finding, masked.get()), modes);
       return reducedMasked.isPresent() ? reducedMasked : reduced;
     }
-    // An error that strikes by chance stays a block, which is shorter than its repetitions.
+    // A failure that strikes by chance stays a block, which is shorter than its repetitions.
     Optional<Recording> serial =
         reduced.isPresent()
                 && reduced.get().isRepeated()
                 && (reduced.get().isRepeatedRace()
-                    || !(finding.failure() instanceof TargetFailure.ErrorReply))
+                    || (finding.isRepeated()
+                        && !(finding.failure() instanceof TargetFailure.ErrorReply)))
             ? RacePasses.findSerialFailure(context, reduced.get())
             : Optional.empty();
     Optional<Recording> reducedSerial =

@@ -108,7 +108,7 @@ public final class CauseFormatter {
               ? describeConditions(conditions)
               : recording.isRepeatedRace()
                   ? describeConditions(conditions) + " In either order, the statements do not fail."
-                  : "It occurs in a share of the repetitions of one transaction.",
+                  : "It occurs in a share of the repetitions of its steps.",
           conditionNames);
     } else if (phenomenon == null) {
       String sentence =

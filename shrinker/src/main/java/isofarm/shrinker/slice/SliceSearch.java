@@ -246,6 +246,11 @@ public final class SliceSearch {
             new Stage(ReplayMode.ACCELERATED, Criterion.SAME_KEY, false, List.of(() -> history))));
   }
 
+  private Optional<Recording> searchRepeatedSlice() throws InterruptedException {
+    Optional<Recording> block = RepeatedSlice.findFailingBlock(context, finding);
+    return block.isEmpty() ? block : searchBlock(block.get());
+  }
+
   /** Continues from {@code slice}, which is known to fail, within the budget of a sparse slice. */
   public Optional<Recording> resumeFrom(FailingSlice slice) throws InterruptedException {
     startReductionBudget(slice.recording());
@@ -384,6 +389,7 @@ public final class SliceSearch {
                 Stabilizer.listSleepEdits(
                     Math.min(context.effort(), context.countSleepDurations()))));
     result = result.isPresent() ? result : runStages(List.of(sleeping));
+    result = result.isPresent() ? result : searchRepeatedSlice();
     // Long dense slices are worth their replays only if the whole history fails.
     return result.isPresent() || !isHistoryFailing() ? result : runStages(dense);
   }
