@@ -4,6 +4,7 @@ Arguments: port, then an option. With "timeouts", it refuses old transactions an
 connections, which is correct. With "purge", it forgets conflicts after half an hour, which is not.
 With "lease", it exits after a pause of half a minute, which is correct.
 With "socket-option", it exits if its listener has an option that only an earlier process has set.
+With "garbage", its third GET returns "real", and its first "restored" if the listener has that option.
 """
 import os
 import socket
@@ -18,6 +19,7 @@ lock = threading.Lock()
 versions: dict[str, list[tuple[int, float, str]]] = {}
 commit_count = 0
 has_keepalive = False
+get_count = 0
 
 
 class Handler(socketserver.StreamRequestHandler):
@@ -37,8 +39,15 @@ class Handler(socketserver.StreamRequestHandler):
         return self.rfile.read(int(self.rfile.readline()[1:]) + 2)[:-2].decode("latin-1")
 
     def execute_request(self, verb: str, key: str = "", value: str = "") -> str:
-        if verb == "PUT" and option == "socket-option" and not key.startswith("~"):
-            enable_keepalive()
+        global get_count
+        if verb == "PUT" and option == "socket-option" and not key.startswith("~") and not enable_keepalive():
+            os._exit(9)
+        if verb == "GET" and option == "garbage" and not key.startswith("~"):
+            get_count += 1
+            if get_count == 3:
+                return "$4\r\nreal"
+            if not enable_keepalive():
+                return "$8\r\nrestored"
         if verb == "BEGIN":
             self.snapshot, self.begin_time = commit_count, time.time()
             self.writes: dict[str, str] = {}
@@ -75,12 +84,13 @@ class Server(socketserver.ThreadingTCPServer):
     request_queue_size = 512
 
 
-def enable_keepalive() -> None:
+def enable_keepalive() -> bool:
+    """Returns whether the option had the value that this process last gave it."""
     global has_keepalive
-    if server.socket.getsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE) != has_keepalive:
-        os._exit(9)
+    is_expected = server.socket.getsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE) == has_keepalive
     server.socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
     has_keepalive = True
+    return is_expected
 
 
 def renew_lease() -> None:

@@ -60,6 +60,7 @@ public final class Shrinker {
   private final ErrorCodeCounter errorCodes = new ErrorCodeCounter();
   private @Nullable BaselineCheck baseline;
   private int flakyCaseCount;
+  private boolean confirmsCauses;
 
   /** All shrinkers of one build should share {@code classifier}, which holds the build's cache. */
   public Shrinker(
@@ -93,6 +94,14 @@ public final class Shrinker {
    */
   public void setFlakyCaseCount(int count) {
     flakyCaseCount = count;
+  }
+
+  /**
+   * Makes a real start confirm the first sandboxed reduction of each cause. A reduction can reach a
+   * failure that only a snapshot has, whose cause no waiver lists.
+   */
+  public void setConfirmsCauses(boolean confirms) {
+    confirmsCauses = confirms;
   }
 
   /** Lets a native race become a preemption if {@code check} permits the sandbox. */
@@ -189,10 +198,10 @@ public final class Shrinker {
       return Optional.empty();
     }
     progress.enterStage(ShrinkProgress.Stage.GROUPING);
-    return Optional.of(
-        new ReducedFinding(
-            reduced.get().toCounterexample(),
-            classifier.classifyRecording(context, reduced.get())));
+    Cause cause = classifier.classifyRecording(context, reduced.get());
+    return confirmsCauses && !classifier.confirmCause(context, reduced.get(), cause)
+        ? Optional.empty()
+        : Optional.of(new ReducedFinding(reduced.get().toCounterexample(), cause));
   }
 
   /**

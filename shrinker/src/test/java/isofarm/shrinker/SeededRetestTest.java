@@ -100,6 +100,13 @@ class SeededRetestTest {
   }
 
   @Test
+  void failureThatOnlyASnapshotHasIsNoReproduction() throws Exception {
+    Replayer restored = buggy.failWhen((steps, mode) -> mode != ReplayMode.REAL_START);
+
+    assertThat(retestCase(restored, buggy)).isEqualTo(CaseVerdict.FIXED);
+  }
+
+  @Test
   void fixNeedsTheRateOfOtherSeedsOnAControl() throws Exception {
     assertThat(retestCase(fixed, buggy)).isEqualTo(CaseVerdict.FIXED);
     assertThat(retestCase(fixed, null)).isEqualTo(CaseVerdict.INCONCLUSIVE);

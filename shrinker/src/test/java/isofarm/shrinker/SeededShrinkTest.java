@@ -1,4 +1,5 @@
 package isofarm.shrinker;
+import org.junit.jupiter.params.provider.ValueSource;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -85,6 +86,21 @@ class SeededShrinkTest {
     assertThat(result.cause().title()).contains("task");
     assertThat(result.schedule().replays())
         .isEqualTo(new ReplayCounts(10, 10, new ReplayCounts(4, 4)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void reductionCountsOnlyIfARealStartFailsToo(boolean failsOnRealStart) throws Exception {
+    Finding finding = new SeededBuild(buggy, 0, steps -> 1).recordFinding(SCRIPT);
+    Shrinker shrinker =
+        buggy.createShrinker(
+            buggy.createClassifier(),
+            buggy.failWhen((steps, mode) -> failsOnRealStart || mode != ReplayMode.REAL_START),
+            ShrinkListener.NONE);
+    shrinker.setConfirmsCauses(true);
+
+    assertThat(shrinker.reduceFinding(finding.counterexample(), 0).isPresent())
+        .isEqualTo(failsOnRealStart);
   }
 
   private static boolean hasKill(List<Step> steps) {

@@ -1,4 +1,7 @@
 package isofarm.cli;
+import isofarm.history.format.FindingFormat;
+import java.util.stream.Stream;
+import java.util.ArrayList;
 
 import static isofarm.cli.IsofarmProcess.runIsofarm;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -16,23 +19,46 @@ import org.junit.jupiter.api.io.TempDir;
 class SnapshotIT {
   private static final Path SERVER = Path.of("src/test/resources/timer_server.py").toAbsolutePath();
 
-  /** A restore does not reset the options of a socket, so this correct server crashes after one. */
-  @Test
-  void failureThatOnlyASnapshotHasIsNoFinding(@TempDir Path directory) throws Exception {
+  private static Result runCampaign(Path directory, String option, int seedCount) throws Exception {
     assumeThat(Sandbox.findUnavailabilityCause()).isEmpty();
     Files.writeString(
         directory.resolve("campaign.yaml"),
-        "isolation: serializable\nexecution: sandbox\nseeds: 8\nrace_share: 0\noperations: 100\ntarget:\n  command: "
+        "isolation: serializable\nexecution: sandbox\nrace_share: 0\noperations: 100\n"
+            + "drain_timeout: 10s\nseeds: %d\ntarget:\n  command: ".formatted(seedCount)
             + Json.MAPPER.writeValueAsString(
-                List.of("python3", SERVER.toString(), "{port}", "socket-option")));
+                List.of("python3", SERVER.toString(), "{port}", option)));
+    return runIsofarm(directory, "run", "campaign.yaml", "--workers=1", "--slots=1", "--out=out");
+  }
 
-    Result result =
-        runIsofarm(directory, "run", "campaign.yaml", "--workers=1", "--slots=1", "--out=out");
+  /** A restore does not reset the options of a socket, so this correct server crashes after one. */
+  @Test
+  void failureThatOnlyASnapshotHasIsNoFinding(@TempDir Path directory) throws Exception {
+    Result result = runCampaign(directory, "socket-option", 12);
 
     assertThat(result.exitCode()).as(result.toString()).isZero();
-    assertThat(result.stdout()).contains("8 issued, 8 completed");
+    assertThat(result.stdout()).contains("12 issued, 12 completed");
     assertThat(directory.resolve("out/cluster/w1.log"))
         .content()
         .contains("the target failed on a snapshot, but not on a real start");
+  }
+
+  @Test
+  void realFailureDoesNotAdmitOneOfItsKindThatOnlyASnapshotHas(@TempDir Path directory)
+      throws Exception {
+    Result result = runCampaign(directory, "garbage", 12);
+
+    assertThat(result.exitCode()).as(result.toString()).isOne();
+    List<String> replies = new ArrayList<>();
+    try (Stream<Path> files = Files.list(directory.resolve("out/findings"))) {
+      for (Path file : files.toList()) {
+        FindingFormat.decodeFinding(Files.readAllBytes(file))
+            .counterexample()
+            .steps()
+            .forEach(step -> replies.add(step.reply().toString()));
+      }
+    }
+    assertThat(replies)
+        .anyMatch(reply -> reply.contains("real"))
+        .noneMatch(reply -> reply.contains("restored"));
   }
 }

@@ -1,4 +1,5 @@
 package isofarm.shrinker.cause;
+import isofarm.shrinker.trial.RealStarts;
 
 import isofarm.config.ConsistencyModel;
 import isofarm.config.IsolationLevel;
@@ -58,6 +59,9 @@ public final class CauseClassifier {
   /** The keys for which fresh instances have confirmed that the baseline passes. */
   private final Set<String> introducedKeys = ConcurrentHashMap.newKeySet();
 
+  /** The keys of the causes that have occurred without a snapshot. */
+  private final Set<String> confirmedKeys = ConcurrentHashMap.newKeySet();
+
   /** Creates a classifier for a build whose plain transactions run at {@code isolation}. */
   public CauseClassifier(ConsistencyModel model, IsolationLevel isolation, TargetInfo target) {
     this.model = model;
@@ -103,6 +107,17 @@ public final class CauseClassifier {
       }
     }
     return runExperiments(context.withoutBaseline(), reduced);
+  }
+
+  /** Returns whether {@code reduced}, or an earlier schedule of its cause, fails on a real start. */
+  public boolean confirmCause(SearchContext context, Recording reduced, Cause cause)
+      throws InterruptedException {
+    if (!confirmedKeys.contains(cause.key())
+        && RealStarts.refutesRecording(context.evaluator(), model, reduced)) {
+      return false;
+    }
+    confirmedKeys.add(cause.key());
+    return true;
   }
 
   /** A defect of the classifier gives a provisional cause, so that it cannot lose a finding. */

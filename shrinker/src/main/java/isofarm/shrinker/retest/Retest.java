@@ -1,4 +1,6 @@
 package isofarm.shrinker.retest;
+import isofarm.shrinker.trial.ReplayEvaluator;
+import isofarm.shrinker.trial.RealStarts;
 
 import isofarm.base.InconclusiveException;
 import isofarm.base.InvalidInputException;
@@ -111,7 +113,24 @@ public final class Retest {
   }
 
   public RetestResult decideVerdict() throws InterruptedException {
-    return confirmLoss(judgeReport(replayStored(null)));
+    RetestResult result = confirmLoss(judgeReport(replayStored(null)));
+    Counterexample failing = result.reproduction();
+    return failing == null
+            || build instanceof RealStarts
+            || !RealStarts.refutesRecording(
+                new ReplayEvaluator(build),
+                storedCase.origin().model(),
+                Recording.fromCounterexample(failing))
+        ? result
+        : copyOptions(new Retest(storedCase, new RealStarts(build), campaign))
+            .withOriginal(original)
+            .withOtherAnomalies(includesOtherAnomalies)
+            .decideVerdict();
+  }
+
+  private Retest copyOptions(Retest other) {
+    other.withControl(control).withMeasuredCounts(measuredCounts);
+    return includesNeighbors ? other.withNeighbors(target, causeKey) : other;
   }
 
   /** Repeats the retest with longer quiet periods if {@code result} may rest on a late write. */
@@ -121,17 +140,12 @@ public final class Retest {
       return result;
     }
     Retest extended =
-        new Retest(
+        copyOptions(new Retest(
                 storedCase.withCounterexample(
                     storedCase.origin(), timeout.extendQuietPeriods(storedCase.counterexample())),
                 build,
-                campaign)
-            .withControl(control)
-            .withMeasuredCounts(measuredCounts)
+                campaign))
             .withOriginal(original == null ? null : timeout.extendQuietPeriods(original));
-    if (includesNeighbors) {
-      extended.withNeighbors(target, causeKey);
-    }
     RetestResult confirmation = extended.judgeReport(extended.replayStored(null));
     if (confirmation.verdict() == result.verdict() && confirmation.reproduction() != null) {
       return result;

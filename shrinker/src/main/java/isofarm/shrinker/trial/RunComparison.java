@@ -48,6 +48,12 @@ public final class RunComparison {
     return new RunComparison(model, history, schedule.mapReplay(replay), replay.failures());
   }
 
+  /** Takes a {@code replay} of {@code history} that the caller has run. */
+  public static RunComparison compareReplay(
+      Schedule history, ConsistencyModel model, Replay replay) {
+    return new RunComparison(model, history, history.mapReplay(replay), replay.failures());
+  }
+
   /**
    * Returns whether the replay has the proof of an anomaly, or the signature of another failure.
    */

@@ -69,7 +69,7 @@ public final class Build {
   /** By the target's settings and mode, least recently used first. */
   private final Map<ProfileKey, Profile> profiles = new LinkedHashMap<>(4, 1, true);
 
-  private final Set<String> confirmedKinds = ConcurrentHashMap.newKeySet();
+  private final SnapshotUse snapshotUse = new SnapshotUse();
   private final ReentrantLock setupLock = new ReentrantLock();
   private volatile @Nullable Campaign checkedCampaign;
 
@@ -215,8 +215,7 @@ public final class Build {
         nowNanos + Math.max(MINIMUM_BACKOFF.toNanos(), BACKOFF_FACTOR * (nowNanos - startNanos)));
   }
 
-  /** Returns the mutable set of the kinds of failure that have occurred without a snapshot. */
-  public Set<String> getConfirmedKinds() {
-    return confirmedKinds;
+  public SnapshotUse getSnapshotUse() {
+    return snapshotUse;
   }
 }

@@ -117,7 +117,10 @@ public final class SlotInstances implements AutoCloseable {
     SlotPool pool = preparePoolForRun(races);
     if (pool.spec().usesSandbox()) {
       pool.instances().evictIdleInstances();
-      return pool.instances().startSandboxedInstance(createStartSeed(races, seed));
+      return pool.instances()
+          .startSandboxedInstance(
+              createStartSeed(races, seed)
+                  .withRealStart(!build.getSnapshotUse().allowsSnapshot(races)));
     }
     startInstances(pool.instances());
     return pool.instances().acquireFreshInstance();

@@ -108,6 +108,7 @@ public final class SlotReplays {
             profile.classifier(),
             replayer,
             listener);
+    shrinker.setConfirmsCauses(!instances.getBuild().listWaivedIds().isEmpty());
     shrinker.setTargetSpec(instances.getCampaign().target());
     shrinker.setSandboxCheck(instances.getBuild().getModes()::awaitSandbox);
     return shrinker;

@@ -53,6 +53,9 @@ final class FuzzRun implements RunListener {
   /** The current attempt has had a sighting that only its snapshot may have caused. */
   private boolean isAttemptRejected;
 
+  /** The repetition of a rejected attempt does not end before it has this many statements. */
+  private long minStatementCount;
+
   /** The run in one mode. */
   private record Attempt(
       Instance instance, RunOrigin origin, Duration startTime, long startNanos) {}
@@ -92,12 +95,18 @@ final class FuzzRun implements RunListener {
                 : instances.acquireInstanceForRun(parameters.races(), task.seed()),
             target,
             parameters);
-    return isAttemptRejected
-        ? executeOnInstance(
-            instances.startSandboxWithoutSnapshot(parameters.races(), task.seed()),
-            target,
-            parameters)
-        : result;
+    if (isAttemptRejected) {
+      minStatementCount = result.statistics().statementCount();
+      result =
+          executeOnInstance(
+              instances.startSandboxWithoutSnapshot(parameters.races(), task.seed()),
+              target,
+              parameters);
+    }
+    if (target.usesSandbox()) {
+      build.getSnapshotUse().recordRun(parameters.races(), sightingCount > 0);
+    }
+    return result;
   }
 
   private RunResult executeOnInstance(
@@ -171,16 +180,21 @@ final class FuzzRun implements RunListener {
 
   private boolean confirmSightings(List<Step> steps, List<Sighting> sightings) {
     Instance instance = getAttempt().instance;
+    if (!instance.hasSnapshot() || sightings.isEmpty()) {
+      return true;
+    }
     try {
-      if (new RealStartCheck(build, getAttempt().origin.model(), held::recordProgress)
-          .confirmSightings(instance, steps, sightings)) {
-        return true;
+      RealStartCheck.Result result =
+          new RealStartCheck(getAttempt().origin.model(), held::recordProgress)
+              .checkSightings(instance, steps, sightings);
+      if (result == RealStartCheck.Result.REFUTED) {
+        instance.rejectSnapshot();
       }
-      instance.rejectSnapshot();
+      return result == RealStartCheck.Result.CONFIRMED;
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
+      return false;
     }
-    return false;
   }
 
   @Override
@@ -199,7 +213,10 @@ final class FuzzRun implements RunListener {
                 task.seed(),
                 Duration.ofNanos(runner.clock().getNanos() - startNanos),
                 getAttempt().startTime);
-    return hasTimeFor(Duration.ZERO) && !isFlooded;
+    // Each further sighting on a snapshot would cost a replay of the whole run.
+    isFlooded |= sightingCount > 0 && getAttempt().instance.hasSnapshot();
+    return statistics.statementCount() < minStatementCount
+        || (hasTimeFor(Duration.ZERO) && !isFlooded);
   }
 
   @Override

@@ -1,4 +1,5 @@
 package isofarm.worker.task;
+import isofarm.shrinker.trial.RunComparison;
 
 import isofarm.base.InconclusiveException;
 import isofarm.config.ConsistencyModel;
@@ -22,49 +23,51 @@ import java.util.Objects;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * Keeps an error of a snapshot from becoming a finding: each kind of failure must first occur
- * without one.
- */
-record RealStartCheck(Build build, ConsistencyModel model, Runnable progressListener) {
+/** Keeps an error of a snapshot from becoming a finding: each sighting must occur without one. */
+record RealStartCheck(ConsistencyModel model, Runnable progressListener) {
   private static final Logger LOGGER = LoggerFactory.getLogger(RealStartCheck.class);
 
-  /**
-   * Returns false if a real start does not show one of the {@code sightings} that {@code steps}
-   * gave on {@code instance}.
-   */
-  boolean confirmSightings(Instance instance, List<Step> steps, List<Sighting> sightings)
+  /** What a real start has shown. */
+  enum Result {
+    /** Each sighting recurred. */
+    CONFIRMED,
+    /** A failure of each kind occurred, so the recording may only be inexact. */
+    DIVERGED,
+    REFUTED
+  }
+
+  /** Replays {@code steps}, which gave {@code sightings} on {@code instance}, on one real start. */
+  Result checkSightings(Instance instance, List<Step> steps, List<Sighting> sightings)
       throws InterruptedException {
-    for (Sighting sighting :
-        sightings.stream().sorted(Comparator.comparingInt(Sighting::stepCount)).toList()) {
-      String kind = describeKind(sighting);
-      if (instance.hasSnapshot()
-          && !build.getConfirmedKinds().contains(kind)
-          && !occursOnRealStart(instance, steps, sighting)) {
-        return false;
-      }
-      build.getConfirmedKinds().add(kind);
+    List<Recording> recordings =
+        sightings.stream()
+            .sorted(Comparator.comparingInt(Sighting::stepCount))
+            .map(sighting -> Recording.fromCounterexample(sighting.cutCounterexample(steps)))
+            .toList();
+    Recording longest = recordings.get(recordings.size() - 1);
+    Replay replay;
+    try {
+      replay = replayOnRealStart(instance, longest.schedule().getSteps());
+    } catch (InconclusiveException e) {
+      LOGGER.debug("cannot repeat a sighting on a real start", e);
+      return Result.REFUTED;
     }
-    return true;
+    RunComparison comparison = RunComparison.compareReplay(longest.schedule(), model, replay);
+    List<Recording> missing =
+        recordings.stream().filter(each -> !comparison.showsFailure(each.failure())).toList();
+    if (missing.isEmpty()) {
+      return Result.CONFIRMED;
+    }
+    return new FailureMatcher(model, missing.get(0), Criterion.SAME_KIND)
+            .matchReplay(longest.schedule(), replay)
+            .isPresent()
+        ? Result.DIVERGED
+        : Result.REFUTED;
   }
 
-  /**
-   * With waivers, one failure does not decide the exit code, so each possible group needs its own
-   * check.
-   */
-  private String describeKind(Sighting sighting) {
-    if (!build.listWaivedIds().isEmpty()) {
-      return sighting.fingerprint().key();
-    }
-    return sighting.failure() instanceof TargetFailure failure
-        ? failure.signature()
-        : sighting.failure().anomaly();
-  }
-
-  private boolean occursOnRealStart(Instance instance, List<Step> steps, Sighting sighting)
+  private Replay replayOnRealStart(Instance instance, List<Step> steps)
       throws InterruptedException {
     Action.Seed seed = Objects.requireNonNull(instance.createSeedAction());
-    Recording recording = Recording.fromCounterexample(sighting.cutCounterexample(steps));
     ReplayObserver observer =
         new ReplayObserver() {
           @Override
@@ -78,14 +81,7 @@ record RealStartCheck(Build build, ConsistencyModel model, Runnable progressList
             .startInstance(
                 new StartSeed(seed.seed(), seed.yieldPoints(), seed.skipsProbes())
                     .withRealStart(true))) {
-      Replay replay =
-          ScheduleReplay.replaySchedule(real, recording.schedule().getSteps(), observer);
-      return new FailureMatcher(model, recording, Criterion.SAME_KIND)
-          .matchReplay(recording.schedule(), replay)
-          .isPresent();
-    } catch (InconclusiveException e) {
-      LOGGER.debug("cannot repeat a sighting on a real start", e);
-      return false;
+      return ScheduleReplay.replaySchedule(real, steps, observer);
     }
   }
 }
