@@ -1,7 +1,4 @@
 package isofarm.cli;
-import isofarm.history.format.FindingFormat;
-import java.util.stream.Stream;
-import java.util.ArrayList;
 
 import static isofarm.cli.IsofarmProcess.runIsofarm;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,10 +6,13 @@ import static org.assertj.core.api.Assumptions.assumeThat;
 
 import isofarm.base.Json;
 import isofarm.cli.IsofarmProcess.Result;
+import isofarm.history.format.FindingFormat;
 import isofarm.sandbox.Sandbox;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 

@@ -228,14 +228,17 @@ public final class Instance implements AutoCloseable {
 
   /**
    * Throws {@link InconclusiveException} if a full disk explains the failure with {@code
-   * errorText}. The text and the log count too, because other instances may have freed space since.
+   * errorText}. The text and the log count too, because other instances may have freed space since,
+   * unless a fault has injected that error.
    */
   public void checkDiskSpace(String errorText) {
     Path directory = getDataDirectory();
-    if (directory != null
-        && (requireNonNull(directory.getParent()).toFile().getUsableSpace() < MIN_USABLE_BYTES
-            || DISK_FULL.matcher(errorText).find()
-            || hasNewDiskFullLine())) {
+    if (deployment == null || directory == null) {
+      return;
+    }
+    if (requireNonNull(directory.getParent()).toFile().getUsableSpace() < MIN_USABLE_BYTES
+        || (!deployment.hasInjectedFullDisk()
+            && (DISK_FULL.matcher(errorText).find() || hasNewDiskFullLine()))) {
       throw new InconclusiveException(
           "the target failed with no space left on the disk of " + directory);
     }

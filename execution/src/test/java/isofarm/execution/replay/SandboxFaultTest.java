@@ -4,10 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assumptions.assumeThat;
 
 import isofarm.config.ExecutionMode;
+import isofarm.config.FaultType;
+import isofarm.config.TargetSpec;
 import isofarm.execution.TestTargets;
 import isofarm.history.proof.TargetFailure;
 import isofarm.history.run.ReplayMode;
 import isofarm.history.step.Action;
+import isofarm.history.step.Reply;
 import isofarm.history.step.SandboxSteps;
 import isofarm.history.step.Step;
 import isofarm.sandbox.Sandbox;
@@ -19,6 +22,7 @@ import isofarm.target.Targets;
 import isofarm.target.routing.RoutingDriver;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -163,6 +167,25 @@ class SandboxFaultTest {
             replaySteps(1, "exit-at-get", parseSteps("1 BEGIN; 0 killafter 1 5; 1 GET x"))
                 .failures())
         .containsExactly(new TargetFailure.Crash("the target exited with code 6"));
+  }
+
+  @Test
+  void injectedFullDiskDoesNotExplainACrashAfterItsRepair() throws Exception {
+    List<Step> steps = new ArrayList<>(parseSteps("1 BEGIN; 1 PUT x 1; 1 COMMIT; 0 await 1"));
+    Action.DiskError error = new Action.DiskError(1, Action.DiskError.Kind.FILL_DISK, 0, 100);
+    steps.add(0, new Step(0, error, Reply.OK, 0));
+    steps.add(4, new Step(0, error.createEnd(), Reply.OK, 0));
+    TargetSpec spec =
+        TestTargets.createMirrorSpec(1, TestTargets.LONG_TIMEOUT, "exit-at-restart")
+            .withNodesAndFaults(1, List.of(FaultType.DISK_ERROR))
+            .withExecution(ExecutionMode.SANDBOX);
+    try (Target target = Targets.openTarget(spec, directory);
+        Instance instance = target.startInstance(1)) {
+      Replay replay = ScheduleReplay.replaySchedule(instance, steps, ReplayObserver.NONE);
+
+      assertThat(instance.readLog()).contains("No space left on device");
+      assertThat(replay.failures()).singleElement().isInstanceOf(TargetFailure.Crash.class);
+    }
   }
 
   @Test

@@ -1,5 +1,4 @@
 package isofarm.shrinker.cause;
-import isofarm.shrinker.trial.RealStarts;
 
 import isofarm.config.ConsistencyModel;
 import isofarm.config.IsolationLevel;
@@ -19,6 +18,7 @@ import isofarm.shrinker.schedule.Schedule;
 import isofarm.shrinker.statistics.SequentialTest;
 import isofarm.shrinker.trial.FailureMatcher;
 import isofarm.shrinker.trial.FailureMatcher.Criterion;
+import isofarm.shrinker.trial.RealStarts;
 import isofarm.shrinker.trial.ReplayCache;
 import isofarm.shrinker.trial.ReplayEvaluator;
 import isofarm.shrinker.trial.Trial;
@@ -109,7 +109,9 @@ public final class CauseClassifier {
     return runExperiments(context.withoutBaseline(), reduced);
   }
 
-  /** Returns whether {@code reduced}, or an earlier schedule of its cause, fails on a real start. */
+  /**
+   * Returns whether {@code reduced}, or an earlier schedule of its cause, fails on a real start.
+   */
   public boolean confirmCause(SearchContext context, Recording reduced, Cause cause)
       throws InterruptedException {
     if (!confirmedKeys.contains(cause.key())

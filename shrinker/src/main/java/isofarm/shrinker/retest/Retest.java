@@ -1,6 +1,4 @@
 package isofarm.shrinker.retest;
-import isofarm.shrinker.trial.ReplayEvaluator;
-import isofarm.shrinker.trial.RealStarts;
 
 import isofarm.base.InconclusiveException;
 import isofarm.base.InvalidInputException;
@@ -18,6 +16,8 @@ import isofarm.shrinker.Shrinker;
 import isofarm.shrinker.cause.CauseClassifier;
 import isofarm.shrinker.retest.VariantSearch.Variant;
 import isofarm.shrinker.schedule.Recording;
+import isofarm.shrinker.trial.RealStarts;
+import isofarm.shrinker.trial.ReplayEvaluator;
 import isofarm.target.TargetInfo;
 import java.util.List;
 import java.util.Optional;
@@ -140,11 +140,13 @@ public final class Retest {
       return result;
     }
     Retest extended =
-        copyOptions(new Retest(
-                storedCase.withCounterexample(
-                    storedCase.origin(), timeout.extendQuietPeriods(storedCase.counterexample())),
-                build,
-                campaign))
+        copyOptions(
+                new Retest(
+                    storedCase.withCounterexample(
+                        storedCase.origin(),
+                        timeout.extendQuietPeriods(storedCase.counterexample())),
+                    build,
+                    campaign))
             .withOriginal(original == null ? null : timeout.extendQuietPeriods(original));
     RetestResult confirmation = extended.judgeReport(extended.replayStored(null));
     if (confirmation.verdict() == result.verdict() && confirmation.reproduction() != null) {

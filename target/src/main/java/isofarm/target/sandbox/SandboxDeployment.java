@@ -416,6 +416,13 @@ final class SandboxDeployment implements Deployment {
   }
 
   @Override
+  public boolean hasInjectedFullDisk() {
+    return nodes.stream()
+        .map(SandboxNode::getDisk)
+        .anyMatch(disk -> disk != null && disk.hasBeenFilled());
+  }
+
+  @Override
   public SandboxDisk getDisk(int node) {
     SandboxDisk disk = getNode(node).getDisk();
     if (disk == null) {

@@ -1,5 +1,4 @@
 package isofarm.worker.task;
-import isofarm.shrinker.trial.RunComparison;
 
 import isofarm.base.InconclusiveException;
 import isofarm.config.ConsistencyModel;
@@ -7,16 +6,15 @@ import isofarm.execution.Release;
 import isofarm.execution.replay.Replay;
 import isofarm.execution.replay.ReplayObserver;
 import isofarm.execution.replay.ScheduleReplay;
-import isofarm.history.proof.TargetFailure;
 import isofarm.history.step.Action;
 import isofarm.history.step.Step;
 import isofarm.search.Sighting;
 import isofarm.shrinker.schedule.Recording;
 import isofarm.shrinker.trial.FailureMatcher;
 import isofarm.shrinker.trial.FailureMatcher.Criterion;
+import isofarm.shrinker.trial.RunComparison;
 import isofarm.target.Instance;
 import isofarm.target.StartSeed;
-import isofarm.worker.build.Build;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
