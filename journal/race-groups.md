@@ -36,3 +36,19 @@ function, since an older race elsewhere in the statement must not cover an added
 
 - **Muting every race that fails on the muted build.** It needs no names, but a second, older race that a later night finds would pass.
 - **Trying the other statement's locations, and taking the least name.** Two races between the same two statements, such as two commits, would share a group.
+
+
+## Preemptions that are not the cause
+
+The drill on 1,000 workers gave 12 and 22 groups for four plain bugs, some named after a race or after a thread suspended in the shim library. On four cores none of about
+190 reductions of that build did, so the cause is inferred from the code. The stand-in's event loop executes queued requests in order, unless its jitter delays one. The
+reducer tried only two orders without a preemption, the suspended statement first or last, and a slice without preemptions only the order of the releases.
+
+- **A wrong guess:** findings with shuffled queues, which a generator built on the real stand-in, never needed their preemption, because that queue is first in, first out.
+- **The change:** a short schedule with a preemption or a raced step is tried in the distinct orders of 50 linearizations. So is the narrow slice of a finding, before any long one.
+  That costs a true race 4 to 25 further replays, of 10 to 40. `NeedlessPreemptionTest` has a target that reverses its queue.
+
+A night on 400 cores, with 14 bugs of the native engine, gave 50 groups that named a suspended thread. In about a third, the preemption was missed or did nothing: the case failed
+under at most 3 of 32 other seeds, and any edit lost it. In three more, the preemption only made each step wait for background work. Two experiments now precede the name, for
+about seven replays: whether other seeds fail, and whether the failure stays if that one thread is not suspended. Background work is a condition only if it starts during the suspension.
+Reduced again, nine such cases had one cause instead of nine, and four crashes one instead of four.

@@ -110,7 +110,7 @@ final class InMemoryBuild implements Replayer {
     }
   }
 
-  /** The engine has no timers or nodes, so sleeps and faults do nothing, but are recorded. */
+  /** The engine has no timers, threads or nodes, so their steps do nothing, but are recorded. */
   private Replay replayWithoutDelay(List<Step> schedule) throws InterruptedException {
     Step noSleep = new Step(0, new Action.Sleep(0), Reply.OK, 0);
     Replay replay =
@@ -137,6 +137,8 @@ final class InMemoryBuild implements Replayer {
   private static boolean isIgnored(Step step) {
     return step.action() instanceof Action.Sleep
         || step.action() instanceof Action.Connect
+        || step.action() instanceof Action.Preempt
+        || step.action() instanceof Action.ResumeThread
         || !step.action().listNodes().isEmpty();
   }
 

@@ -51,20 +51,7 @@ record Classification(
       return formatCause(new Explanation(failure, List.of()));
     }
     if (reduced.schedule().hasPreemption()) {
-      // The location names the bug, and an edit of the statements would move that location.
-      Explanation explanation =
-          new Explanation(
-              failure,
-              Stream.concat(
-                      listReducedConditions(failure).stream(),
-                      PreemptionConditions.streamBackgroundWork(reduced.schedule()))
-                  .toList());
-
-      return CauseFormatter.formatCause(
-          explanation,
-          reduced.failure(),
-          CauseFormatter.formatPreemptionVariant(explanation),
-          explanation.conditions().stream().map(TriggerCondition::formatName).sorted().toList());
+      return explainPreemptions(failure);
     }
     Symptom first = finder.findSymptom(recordWithoutRandomAborts(failure));
     if (reduced.isRepeated()) {
@@ -76,6 +63,35 @@ record Classification(
           finder.listConditionNames(first));
     }
     return first.phenomenon() == null ? explainFailure(first) : explainPhenomenon(first);
+  }
+
+  /** The location names the bug, and an edit of the statements would move that location. */
+  private Cause explainPreemptions(Symptom failure) throws InterruptedException {
+    PreemptionExperiment experiment = new PreemptionExperiment(context, reduced);
+    // Under a single seed, the removal of any fault or preemption loses the failure.
+    if (!experiment.isRepeatable()) {
+      return formatPreemptionCause(
+          new Explanation(failure, List.of(new TriggerCondition(WorkloadFeature.CHANCE))));
+    }
+    List<TriggerCondition> conditions = new ArrayList<>(listReducedConditions(failure));
+    conditions.addAll(experiment.listConditions());
+    if (conditions.isEmpty()) {
+      // In a schedule with any preemption, each step waits for the background work that it starts.
+      conditions.add(PreemptionConditions.BACKGROUND_WORK);
+    }
+    return formatPreemptionCause(new Explanation(failure, conditions));
+  }
+
+  /** Without a location, the conditions alone would match the slices of every other bug. */
+  private Cause formatPreemptionCause(Explanation explanation) throws InterruptedException {
+    List<TriggerCondition> conditions = explanation.conditions();
+    return CauseFormatter.formatCause(
+        explanation,
+        reduced.failure(),
+        CauseFormatter.formatPreemptionVariant(explanation),
+        conditions.stream().anyMatch(each -> each.feature() == WorkloadFeature.PREEMPTION)
+            ? conditions.stream().map(TriggerCondition::formatName).sorted().toList()
+            : finder.listConditionNames(explanation.symptom()));
   }
 
   /**
@@ -210,7 +226,7 @@ record Classification(
         .filter(
             each ->
                 switch (each.feature()) {
-                  case FAULT, UNREACHABLE_NODE, DEADLOCK, PREEMPTION -> true;
+                  case FAULT, UNREACHABLE_NODE, DEADLOCK -> true;
                   case RACE -> !reduced.schedule().hasFault();
                   default -> each.feature().isVolume() && !reduced.schedule().isShort();
                 })

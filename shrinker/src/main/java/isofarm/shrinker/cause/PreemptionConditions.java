@@ -22,7 +22,7 @@ final class PreemptionConditions {
 
   private static final int MAX_PLAIN_FORM_COUNT = 3;
 
-  private static final TriggerCondition BACKGROUND_WORK =
+  static final TriggerCondition BACKGROUND_WORK =
       new TriggerCondition(WorkloadFeature.BACKGROUND_WORK);
 
   private PreemptionConditions() {}
@@ -36,32 +36,27 @@ final class PreemptionConditions {
   }
 
   /**
-   * Returns the condition that sets a statement's race with background work apart from its race
-   * with another statement, if {@code reduced} has it. The two can have one location.
+   * Returns whether background work starts while a statement is suspended. That sets the
+   * statement's race with such work apart from its race with another statement, which can have the
+   * same location.
    */
-  static Stream<TriggerCondition> streamBackgroundWork(Schedule reduced) {
-    return Stream.of(BACKGROUND_WORK)
-        .filter(
-            unused ->
-                !reduced.hasAction(
-                        action -> action instanceof Action.Preempt each && each.background())
-                    && IntStream.range(0, reduced.countSteps())
-                        .filter(index -> !endsSuspension(reduced, index))
-                        .mapToObj(reduced::getStep)
-                        .anyMatch(VolumeFiller::startsBackgroundWork));
+  static boolean overlapsBackgroundWork(Schedule reduced, Suspension suspension) {
+    List<Step> steps = reduced.getSteps();
+    return !suspension.preempt().background()
+        && IntStream.range(suspension.index(), suspension.endIndex())
+            .filter(index -> !endsSuspension(steps, suspension, index))
+            .mapToObj(steps::get)
+            .anyMatch(VolumeFiller::startsBackgroundWork);
   }
 
   /** A sleep can be needed only because a suspension then times out during a later statement. */
-  private static boolean endsSuspension(Schedule reduced, int index) {
-    List<Step> steps = reduced.getSteps();
-    return steps.get(index).action() instanceof Action.Sleep
-        && Suspension.listSuspensions(steps).stream()
-            .filter(each -> each.findSession(steps) != 0 && each.index() < index)
-            .anyMatch(
-                each -> {
-                  int replyIndex = each.originIndex() + steps.get(each.originIndex()).delay();
-                  return index <= replyIndex && replyIndex < each.endIndex();
-                });
+  private static boolean endsSuspension(List<Step> steps, Suspension suspension, int index) {
+    if (!(steps.get(index).action() instanceof Action.Sleep)
+        || suspension.findSession(steps) == 0) {
+      return false;
+    }
+    int replyIndex = suspension.originIndex() + steps.get(suspension.originIndex()).delay();
+    return index < replyIndex && replyIndex < suspension.endIndex();
   }
 
   private static Stream<String> streamNames(Action.Preempt preempt) {

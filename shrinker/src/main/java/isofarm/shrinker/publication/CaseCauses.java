@@ -73,9 +73,15 @@ final class CaseCauses {
   /**
    * Returns whether {@code minimal} shows that a condition of {@code reduced} was none. The
    * reduction of a schedule with faults accepts any anomaly on its keys, so it had tried each
-   * removal that led to {@code minimal}, and missed by chance.
+   * removal that led to {@code minimal}, and missed by chance. The same holds for a failure that
+   * keeps its signature without any preemption.
    */
   boolean refutesConditions(Recording minimal, Recording reduced) throws InterruptedException {
+    if (reduced.schedule().hasPreemption()
+        && !minimal.schedule().hasPreemption()
+        && minimal.failure().signature().equals(reduced.failure().signature())) {
+      return true;
+    }
     return minimal.schedule().hasFault()
         && splitKey(findCause(reduced)).containsAll(splitKey(findCause(minimal)));
   }

@@ -8,6 +8,7 @@ import isofarm.history.step.Step;
 import isofarm.history.step.Suspension;
 import isofarm.shrinker.feature.WorkloadFeature;
 import isofarm.shrinker.schedule.FaultEdits;
+import isofarm.shrinker.schedule.Linearizations;
 import isofarm.shrinker.schedule.Recording;
 import isofarm.shrinker.schedule.Schedule;
 import isofarm.shrinker.schedule.ScheduleEditor;
@@ -87,6 +88,24 @@ public final class PreemptionPasses {
   static void mergeSleeps(Reduction reduction) throws InterruptedException {
     if (Neighborhood.hasMembers(reduction.getSchedule()) && reduction.getSchedule().isShort()) {
       reduction.adoptCandidate(FaultEdits.mergeSleeps(reduction.getSchedule()));
+    }
+  }
+
+  /**
+   * Removes all preemptions and raced steps if they only decide the order of the statements. A
+   * target can execute the requests that queue behind a suspended thread in any order.
+   */
+  static void serializeSteps(Reduction reduction) throws InterruptedException {
+    Schedule schedule = reduction.getSchedule();
+    boolean hasOverlap =
+        schedule.hasPreemption()
+            || (!schedule.hasFault()
+                && !reduction.getCurrent().isRepeated()
+                && schedule.getSteps().stream().anyMatch(Step::raced));
+    if (hasOverlap) {
+      var unused =
+          reduction.adoptFirstCandidate(
+              Linearizations.listOrders(schedule, schedule), Supplier::get);
     }
   }
 

@@ -29,6 +29,7 @@ public record Reducer(List<ReductionPass> passes) {
               FaultPasses::serializeTransactions,
               Reducer::redirectReads,
               RacePasses::narrowRace,
+              PreemptionPasses::serializeSteps,
               PreemptionPasses::replacePreemptions,
               PreemptionPasses::transferPreemptions));
 

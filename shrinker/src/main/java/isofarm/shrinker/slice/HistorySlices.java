@@ -11,6 +11,7 @@ import isofarm.history.step.Transaction;
 import isofarm.history.step.Transactions;
 import isofarm.history.step.Verb;
 import isofarm.shrinker.schedule.Insertions;
+import isofarm.shrinker.schedule.Linearizations;
 import isofarm.shrinker.schedule.Recording;
 import isofarm.shrinker.schedule.Rewrites;
 import isofarm.shrinker.schedule.Schedule;

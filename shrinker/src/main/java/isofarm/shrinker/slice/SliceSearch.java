@@ -15,6 +15,7 @@ import isofarm.shrinker.reduction.RepeatCounts;
 import isofarm.shrinker.reduction.SearchContext;
 import isofarm.shrinker.reduction.Stabilizer;
 import isofarm.shrinker.schedule.Insertions;
+import isofarm.shrinker.schedule.Linearizations;
 import isofarm.shrinker.schedule.Recording;
 import isofarm.shrinker.schedule.Rewrites;
 import isofarm.shrinker.schedule.Schedule;
@@ -200,25 +201,33 @@ public final class SliceSearch {
     return finding.schedule().hasPreemption() ? searchPreemptionSlices() : searchPlainSlices(modes);
   }
 
+  /**
+   * A bug that needs no preemption has sightings among them too. A short scenario precedes most of
+   * its slices, since the reduction of that tries the same orders.
+   */
   private Optional<Recording> searchScenarioSlices() throws InterruptedException {
-    // A bug that needs no preemption has sightings among them too.
-    Optional<Recording> result =
-        runExactStage(
-            ReplayMode.ACCELERATED, List.of(() -> new HistorySlices(finding).sliceWithWriters()));
-    Schedule scenario = new ScenarioSlice(finding).createSlice().orElse(null);
-    if (result.isPresent() || scenario == null) {
-      return result;
-    }
-    ReplayMode mode = scenario.hasFault() ? ReplayMode.FRESH : ReplayMode.ACCELERATED;
-    result = runExactStage(mode, List.of(() -> scenario));
-    return result.isPresent()
+    HistorySlices slices = new HistorySlices(finding);
+    Schedule plain = slices.sliceWithWriters();
+    Optional<Schedule> scenario = new ScenarioSlice(finding).createSlice();
+    ReplayMode mode =
+        scenario.filter(Schedule::hasFault).isPresent() ? ReplayMode.FRESH : ReplayMode.ACCELERATED;
+    List<Stage> stages = new ArrayList<>();
+    stages.add(createExactStage(ReplayMode.ACCELERATED, List.of(() -> plain)));
+    stages.add(
+        new Stage(
+            ReplayMode.ACCELERATED, false, Linearizations.listOrders(finding.schedule(), plain)));
+    stages.add(createExactStage(ReplayMode.ACCELERATED, slices.listCompactSlices()));
+    scenario.ifPresent(
+        each -> stages.add(each.isShort() ? 1 : 3, createExactStage(mode, List.of(() -> each))));
+    Optional<Recording> result = runStages(stages);
+    return result.isPresent() || scenario.isEmpty()
         ? result
-        : runExactStage(mode, new WarmUps(scenario).listSlices(context));
+        : runStages(
+            List.of(createExactStage(mode, new WarmUps(scenario.get()).listSlices(context))));
   }
 
-  private Optional<Recording> runExactStage(ReplayMode mode, List<Supplier<Schedule>> slices)
-      throws InterruptedException {
-    return runStages(List.of(new Stage(mode, Criterion.SAME_KEY, false, slices)));
+  private static Stage createExactStage(ReplayMode mode, List<Supplier<Schedule>> slices) {
+    return new Stage(mode, Criterion.SAME_KEY, false, slices);
   }
 
   /**
