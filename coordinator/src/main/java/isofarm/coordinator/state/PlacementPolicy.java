@@ -34,17 +34,26 @@ final class PlacementPolicy implements Placement {
   private @Nullable Map<String, List<WorkerRecord>> liveWorkersByHost;
 
   /** A lease or an assignment of one worker. */
-  private record HeldJob(String campaignId, String jobId) {
+  private record HeldJob(String campaignId, String jobId, int effort) {
     static HeldJob fromAssignment(Assignment assignment) {
-      return new HeldJob(assignment.job().campaignId(), assignment.job().getId());
+      return new HeldJob(
+          assignment.job().campaignId(),
+          assignment.job().getId(),
+          getEffort(assignment.job().task()));
     }
 
     static HeldJob fromLease(Lease lease) {
-      return new HeldJob(lease.getTask().campaignId(), lease.getTask().getJobId());
+      return new HeldJob(
+          lease.getTask().campaignId(), lease.getTask().getJobId(), getEffort(lease.getTask()));
+    }
+
+    /** One worker may run several {@link ParallelAttempts}. */
+    private static int getEffort(@Nullable Task task) {
+      return task instanceof Task.Reduce reduce ? reduce.missCount() : 0;
     }
 
     boolean isSameJob(HeldJob other) {
-      return !jobId.isEmpty() && jobId.equals(other.jobId) && campaignId.equals(other.campaignId);
+      return !jobId.isEmpty() && equals(other);
     }
   }
 

@@ -259,35 +259,37 @@ public final class SchedulingPolicy {
       grantedIds.add(grant.job().getId());
     }
     Backlog backlog = state.getBacklog(campaign);
-    List<Job> silentJobs = new ArrayList<>();
+    List<Job> furtherLeases = new ArrayList<>();
     for (Job job : backlog.listLeasedJobs()) {
       if (isRunning(campaign.getJob(job.getId()))) {
         budget.addFindingLease(
             isSlowFirstReduction(campaign, job) ? JobClass.REDUCTION : job.jobClass(), coreCount);
-      } else {
-        silentJobs.add(job);
+        ParallelAttempts.findNextAttempt(state, campaign, job).ifPresent(furtherLeases::add);
+      } else if (isWaiting(campaign, job)) {
+        furtherLeases.add(job);
       }
     }
-    Predicate<Job> isWaiting =
+    boolean offersOptionalJobs = !PhasePolicy.awaitsOnlyLabels(state, campaign);
+    Predicate<Job> isOffered =
         job ->
-            job.task() == null || (isWaiting(campaign, job) && !grantedIds.contains(job.getId()));
-    if (PhasePolicy.awaitsOnlyLabels(state, campaign)) {
-      isWaiting = isWaiting.and(job -> job.urgency() != Urgency.OPTIONAL);
-    }
+            (job.task() == null || !grantedIds.contains(job.getId()))
+                && (offersOptionalJobs || job.urgency() != Urgency.OPTIONAL);
+    Predicate<Job> isWaiting = job -> job.task() == null || isWaiting(campaign, job);
     CampaignQueue queue = new CampaignQueue(id, budget, coreCount);
     for (JobClass jobClass : JobClass.values()) {
-      Stream<Job> findingJobs = backlog.getWaitingJobs(jobClass).stream();
-      if (!silentJobs.isEmpty()) {
+      Stream<Job> findingJobs = backlog.getWaitingJobs(jobClass).stream().filter(isWaiting);
+      if (!furtherLeases.isEmpty()) {
         findingJobs =
             Stream.concat(
-                    findingJobs, silentJobs.stream().filter(job -> job.jobClass() == jobClass))
+                    findingJobs, furtherLeases.stream().filter(job -> job.jobClass() == jobClass))
                 .sorted(Job.ORDER);
       }
       Stream<Job> shortJobs =
           jobClass == JobClass.FUZZING
               ? streamSeeds(campaign)
               : streamReplays(id, jobClass, replays);
-      queue.addClass(jobClass, findingJobs.filter(isWaiting), shortJobs.filter(isWaiting));
+      queue.addClass(
+          jobClass, findingJobs.filter(isOffered), shortJobs.filter(isWaiting.and(isOffered)));
     }
     return queue;
   }

@@ -48,6 +48,11 @@ public final class RepeatCounts {
 
   private static final int GROWTH_FACTOR = 3;
 
+  /**
+   * From this count on, a replay is as long as those of fuzzing, and idle slots get further ones.
+   */
+  private static final int PARALLEL_COUNT = 1000;
+
   /** More repetitions would find only rates that {@link #MAXIMUM_COUNT} cannot make reliable. */
   private static final int MAXIMUM_EFFORT_FACTOR = 4;
 
@@ -133,8 +138,19 @@ public final class RepeatCounts {
             && repetitionCount
                 < (context.effort() == 0 && hitCount == 0 ? goal.firstHitLimit() : repetitionLimit);
         trial = extendBlock(trial)) {
+      int count = getBlock(trial).count();
+      // Without a hit so far, all repetitions up to the limit will probably be needed.
+      long parallelCount =
+          hitCount == 0 && context.effort() > 0 && count >= PARALLEL_COUNT
+              ? Math.min(
+                  context.evaluator().getParallelism(),
+                  (repetitionLimit - repetitionCount + count - 1) / count)
+              : 1;
       for (Replay replay :
-          context.evaluator().collectFreshReplays(trial.schedule(), goal.processCount())) {
+          context
+              .evaluator()
+              .collectFreshReplays(
+                  trial.schedule(), (int) Math.max(goal.processCount(), parallelCount))) {
         repetitionCount += replay.repetitions() == null ? 1 : replay.repetitions().count();
         hitCount += oracle.countMatches(trial.schedule(), replay);
         suspendedPercent = getSuspendedPercent(replay);

@@ -17,7 +17,6 @@ import isofarm.shrinker.schedule.Rewrites;
 import isofarm.shrinker.schedule.Schedule;
 import isofarm.shrinker.schedule.Unit;
 import isofarm.shrinker.schedule.UnitTree;
-import isofarm.shrinker.trial.Neighborhood;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -208,14 +207,13 @@ public final class HistorySlices {
   }
 
   /**
-   * Returns a sparse slice with the longest sleep, if only virtual time affords it. Its timer may
+   * Returns a sparse slice with the longest sleep, which only virtual time affords. Its timer may
    * have done damage long before the proof's transactions.
    */
   List<Supplier<Schedule>> listTimerSlices() {
     return otherUnits.stream()
         .filter(unit -> unit.getFirstIndex() <= windowEnd)
-        .filter(
-            unit -> getSleepMillis(unit) >= MIN_TIMER_MILLIS && Neighborhood.hasMembers(history))
+        .filter(unit -> getSleepMillis(unit) >= MIN_TIMER_MILLIS)
         .max(Comparator.comparingInt(this::getSleepMillis))
         .<Supplier<Schedule>>map(
             sleep ->

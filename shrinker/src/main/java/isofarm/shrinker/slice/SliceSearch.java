@@ -325,7 +325,7 @@ public final class SliceSearch {
     if (Neighborhood.hasMembers(finding.schedule())) {
       return runStages(List.of(new Stage(ReplayMode.ACCELERATED, false, slices.listExactSlices())));
     }
-    Optional<Recording> sandboxed = searchInSandbox(slices);
+    Optional<Recording> sandboxed = searchInSandbox(slices::listExactSlices);
     if (sandboxed.isPresent()) {
       return sandboxed;
     }
@@ -350,10 +350,11 @@ public final class SliceSearch {
   }
 
   /**
-   * A run has native faults while the check of the sandbox is pending. Its case would take minutes
-   * of real timeouts, and be statistical. A later attempt stays native.
+   * Replays slices of a native finding in virtual time. Its case would otherwise take minutes of
+   * real sleeps and timeouts, and be statistical. A later attempt stays native.
    */
-  private Optional<Recording> searchInSandbox(FaultSlices slices) throws InterruptedException {
+  private Optional<Recording> searchInSandbox(Supplier<List<Supplier<Schedule>>> slices)
+      throws InterruptedException {
     if (context.effort() > 0
         || !(finding.failure() instanceof Anomaly)
         || !context.evaluator().canPreempt()) {
@@ -361,7 +362,7 @@ public final class SliceSearch {
     }
     Schedule seed = Schedule.fromSteps(List.of(ScheduleEditor.createStep(0, new Action.Seed(1))));
     List<Supplier<Schedule>> seeded =
-        slices.listExactSlices().stream()
+        slices.get().stream()
             .<Supplier<Schedule>>map(slice -> () -> Insertions.insertSeedOf(slice.get(), seed))
             .toList();
     try {
@@ -412,16 +413,21 @@ public final class SliceSearch {
   private Optional<Recording> searchSparseSlices(HistorySlices slices, ReplayMode mode)
       throws InterruptedException {
     int fillerLimit = (int) scaleByEffort(FIRST_FILLER_LIMIT);
+    boolean isSandboxed = Neighborhood.hasMembers(finding.schedule());
+    List<Supplier<Schedule>> timerSlices = slices.listTimerSlices();
     List<Supplier<Schedule>> narrow =
         Stream.of(
                 addBatchedSlices(slices.listSparseSlices(), mode),
-                slices.listTimerSlices(),
+                isSandboxed ? timerSlices : List.<Supplier<Schedule>>of(),
                 slices.editShortSlice(Stabilizer.listRotationEdits(finding.schedule())),
                 slices.listFillerSlices(fillerLimit),
                 slices.editShortSlice(Stabilizer.listMaintenanceEdits(context.target())))
             .flatMap(List::stream)
             .toList();
     Optional<Recording> result = runStages(List.of(new Stage(mode, false, narrow)));
+    if (result.isEmpty() && !isSandboxed && !timerSlices.isEmpty()) {
+      result = searchInSandbox(() -> timerSlices);
+    }
     int sleepMillis = context.effort() == 0 ? SHORT_SLEEP_MILLIS : LONG_SLEEP_MILLIS;
     return result.isPresent()
         ? result

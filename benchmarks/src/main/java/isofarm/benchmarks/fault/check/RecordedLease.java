@@ -100,7 +100,9 @@ record RecordedLease(RecordedCall grant, List<Report> reports) {
         + getTask().path("retained").asText()
         + getTask().path("owner_task_id").asText()
         + " "
-        + getTask().path("replay_id").asText();
+        + getTask().path("replay_id").asText()
+        // A drain runs the attempts at a reduction, which differ in their effort, side by side.
+        + (getType().equals("reduce") ? getTask().path("miss_count").asText() : "");
   }
 
   /** Returns the first acknowledged report whose result has {@code resultType}. */
