@@ -125,6 +125,7 @@ of its writing; [the manual](../README.md#manual) describes the product as it is
 - [target-limits](target-limits.md): Limits of a correct target
 - [test-stability](test-stability.md): Tests that failed by chance
 - [test-tiers](test-tiers.md): Test tiers and the parallel runner
+- [time-account](time-account.md): Where the time of a night goes
 - [triage-and-bisection](triage-and-bisection.md): From the morning's report to the commit
 - [truthful-titles](truthful-titles.md): A report says only what was shown
 - [verdict-check](verdict-check.md): Independent check of the verdicts

@@ -3,3 +3,69 @@
 **Question.** The main job is a campaign on 400 cores, from its start until each bug has a published case. Which phase takes the time at that size, do the machines
 compute or wait in it, and why are the last ones last? One machine cannot show it: its slots never outnumber the jobs of a drain, and it has no network.
 The same cluster answers whether a night with race and fault bugs drains beside ten pull requests, with a 2 GiB bundle and five replicas, while machines and the leader fail.
+
+## Method
+
+`benchmarks/farm/time_account.py` samples each machine's `/proc` once a second, and reads what each slot held from the workers' traffic logs. The farm had 50 machines
+of 8 AMD EPYC cores with one worker each, and five replicas of 4 cores with TLS. That is the 400 cores of the user's night. The design's target of 16,000 slots is eight times
+the largest cluster that was available. The network is tunnelled, with a round trip of 2 ms, and the hosts took 6% of the cores' time (steal).
+
+The night tests the yardstick's C++ engine with its 14 tuning bugs that ext4 can show, with `kill`, `power-loss`, `slow-disk` and `disk-error`, for 2 minutes.
+
+**The limit** is 128 s: the 120 s that the campaign asks for, and then the median reduction (3.8 s), publication (2.5 s) and label (1.1 s) of a sighting in the last second.
+Spread over 400 cores, all the computing of the measured drain would have taken 7 s, which overlaps with those.
+
+## First table, at 4ccea6d7
+
+The night took **361 s, 2.8 times the limit**, and only ended because its drain timed out.
+
+| phase | half of the machines | 90% | last | computing | on disk | sending | waiting, and for what |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | --- |
+| first result | 5.0 s | 9.9 s | 12.4 s | 72% | 0.3% | 0.8% | 21%, for leases and the first starts |
+| fuzzing | 122.6 s | 124.4 s | 128.4 s | 72% | 1.3% | 2.5% | 18%: slots that stand by for other slots' replays |
+| drain | 336 s | 360 s | 361 s | 2.8% | 0.3% | 0.5% | **95.5%, without a job**; 14 slots held a reduction |
+
+Shares are of the cores' time up to the 90% mark. Sending is the time in soft interrupts and the tunnel; a machine sent 80 kB/s. The rest is steal.
+While fuzzing, the worker's JVM, which includes the sandbox's supervisor, had 51% of the cores and the targets 21%.
+
+| request or job | count | median | slowest 1% |
+| --- | ---: | ---: | ---: |
+| exchange of results and leases | 52,481 | 46 ms | 459 ms |
+| offer of a sighting | 6,100 | 6 ms | 42 ms |
+| upload of a finding | 661 | 102 ms | 472 ms |
+| run with its triage | 8,625 | 5.1 s | 18 s |
+| replay for another slot | 34,556 | 97 ms | 1.0 s |
+| reduction that succeeds | 95 | 3.8 s | 182 s |
+| attempt that does not reproduce its finding | 66 | 37 s | 244 s |
+| publication | 236 | 2.5 s | 38 s |
+
+**Why the last were last.** Not a slower machine or a fault, but more work on one slot, for 20 of 655 findings:
+
+| findings | what they were | why they were slow |
+| ---: | --- | --- |
+| 12 | native runs of 16,000 to 69,000 operations, in which a background thread lost a race | No slice fails, and the whole history fails in a few of 100 replays. Four attempts of 20 to 130 s ran one after another. |
+| 3 | blocks of native race runs, with the same cause | The second attempt measured 48,000 repetitions on one slot, in 220 to 244 s. |
+| 1 | a native run with a timer bug | Each replay of the reduction slept for 11 s. It had not ended after 305 s. |
+| 3 | sandboxed runs with an injected `ENOSPC` | It was taken for a full disk of the worker, so ten attempts failed, with delays that add up to 310 s. |
+| 1 | a finding that failed only now and then | Its third attempt succeeded after 182 s. |
+
+The same night gave 83 groups for its 14 bugs, because a common bug fails wherever any thread happens to be suspended.
+
+## Changes
+
+The machines mostly waited for a tail, so the changes spread its work.
+
+| change | own gain |
+| --- | --- |
+| A native finding that needs a long sleep continues in the sandbox | the timer bug's reduction: over 305 s, then 13 s on a loaded core |
+| Once a first attempt has missed, a drain runs the other three side by side | the longest attempt in place of the sum of three; computed from the table's attempts, 0.4 times |
+| A block without a hit is measured on all idle slots | not measured alone |
+| The slot that replayed last gets the next replay | With the oldest first, every slot that had once helped got a replay within its 500 ms of standing by, and never fuzzed again. |
+
+Rejected:
+
+- **Replaying the native histories in the sandbox.** That costs only 1.5 times a native replay, but five seeds gave no failure: a seed alone does not suspend a background thread at the right instruction.
+- **Ending the drain without these attempts.** One of the 20 findings did get a case from them, and a rare bug may have no other finding.
+- **Keeping fast replays on their own slot.** Nine in ten took over 40 ms, about the cost of a lease.
+
+The record checker's rule that a job has one live holder now applies to each attempt at a reduction, since a drain runs those side by side.

@@ -16,9 +16,17 @@ final class IdleSlots {
   private final TimeSource clock;
   private final Map<SlotKey, Waiter> waitersBySlot = new HashMap<>();
 
-  /** In the order of their timeouts, so that helpers are first. */
+  /** In the order of their timeouts. */
   private final NavigableSet<Waiter> waiters =
       new TreeSet<>(Comparator.comparingLong(Waiter::endNanos).thenComparingLong(Waiter::id));
+
+  /**
+   * In the order in which slots get jobs: helpers, the latest first, and then the others. Surplus
+   * helpers thus reach their timeout, and fuzz again (journal/time-account.md).
+   */
+  private final NavigableSet<Waiter> candidates =
+      new TreeSet<>(
+          Comparator.comparingLong(waiter -> waiter.request.isHelper() ? ~waiter.id : waiter.id));
 
   private long nextWaiterId;
 
@@ -52,6 +60,7 @@ final class IdleSlots {
             new CompletableFuture<>());
     waitersBySlot.put(SlotKey.fromRequest(request), waiter);
     waiters.add(waiter);
+    candidates.add(waiter);
     return waiter.wakeUp;
   }
 
@@ -61,7 +70,7 @@ final class IdleSlots {
 
   /** Returns a view that is read on demand. */
   Iterator<SlotRequest> iterateRequests() {
-    return waiters.stream().map(Waiter::request).iterator();
+    return candidates.stream().map(Waiter::request).iterator();
   }
 
   /** Ends the wait of the slot of {@code request}, if there is one. */
@@ -69,6 +78,7 @@ final class IdleSlots {
     Waiter waiter = isEmpty() ? null : waitersBySlot.remove(SlotKey.fromRequest(request));
     if (waiter != null) {
       waiters.remove(waiter);
+      candidates.remove(waiter);
       waiter.wakeUp.complete(isWoken);
     }
   }
