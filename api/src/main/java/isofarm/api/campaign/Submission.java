@@ -90,6 +90,11 @@ public record Submission(
         isRestricted);
   }
 
+  /** The admin token and the submit token each have their own idempotency keys. */
+  public boolean hasSameKey(Submission other) {
+    return idempotencyKey.equals(other.idempotencyKey) && restricted == other.restricted;
+  }
+
   public List<String> listBundleHashes() {
     return Stream.of(bundleHash, baselineBundleHash).filter(Objects::nonNull).toList();
   }

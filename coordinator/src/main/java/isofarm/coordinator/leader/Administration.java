@@ -45,16 +45,30 @@ public final class Administration {
   public Identifier submitCampaign(Submission submission) {
     Inputs.requireName("idempotency_key", submission.idempotencyKey(), 4 * Inputs.MAX_NAME_LENGTH);
     validateCampaign(submission.campaign());
+    requirePermittedPriority(submission);
     requireSameSubmission(submission);
     boolean reopens =
         submission.resume()
-            && state.readLocal(view -> view.hasUnfinishedWork(submission.idempotencyKey()));
+            && state.readLocal(view -> view.hasUnfinishedWork(submission));
 
     Identifier id =
         state.submitCommand(new Command.Submit(submission, reopens, null), Identifier.class).join();
     // A concurrent submission can have taken the key.
     requireSameSubmission(submission);
     return id;
+  }
+
+  /** The priority is the weight of a campaign's share, so a high one starves all others. */
+  private static void requirePermittedPriority(Submission submission) {
+    int priority = submission.campaign().priority();
+    if (submission.restricted() && priority > Campaign.DEFAULT_PRIORITY) {
+      throw new ApiException(
+          ErrorCode.FORBIDDEN,
+          "priority "
+              + priority
+              + " needs the admin token; submit with --priority "
+              + Campaign.DEFAULT_PRIORITY);
+    }
   }
 
   private void requireSameSubmission(Submission submission) {

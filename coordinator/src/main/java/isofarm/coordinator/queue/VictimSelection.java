@@ -164,8 +164,7 @@ public final class VictimSelection {
     return isInterruptible
         && (taker.equals(holder)
             ? victim.ageMillis() >= computeOwnAgeMillis(job)
-            : !victim.isCounted()
-                && yieldsSlot(holder, taker)
+            : yieldsSlot(holder, taker)
                 && victim.ageMillis() >= computeSharedAgeMillis(job));
   }
 

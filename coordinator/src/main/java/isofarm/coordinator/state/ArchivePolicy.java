@@ -48,7 +48,7 @@ public final class ArchivePolicy {
       CampaignRecord campaign = state.campaigns.get(index);
       if (campaign.endedAt != null) {
         boolean isOld =
-            laterCounts.merge(campaign.getCampaign().name(), 1, Integer::sum)
+            laterCounts.merge(campaign.getSeriesName(), 1, Integer::sum)
                     > RECENT_CAMPAIGN_COUNT
                 || campaign.endedAt.isBefore(oldestEnd);
         if ((campaign.archive == null ? isOld : campaign.archiveOutdated)
@@ -104,12 +104,12 @@ public final class ArchivePolicy {
 
   /** A report depends on the earlier campaigns of its name, and on the retests of the next few. */
   private void addReportInputs(FarmState part, CampaignRecord campaign) {
-    String name = campaign.getCampaign().name();
+    String name = campaign.getSeriesName();
     List<CampaignRecord> series = state.listCampaigns(name);
     CampaignRecord last =
         series.get(Math.min(series.size() - 1, series.indexOf(campaign) + RECENT_CAMPAIGN_COUNT));
     for (CampaignRecord each : state.campaigns.subList(0, last.header.index() + 1)) {
-      if (each.getCampaign().name().equals(name)) {
+      if (each.getSeriesName().equals(name)) {
         part.campaigns.add(each);
         each.findingIds.forEach(id -> part.findings.put(id, state.getFinding(id)));
       } else {

@@ -85,7 +85,7 @@ public final class ArchivedState {
    * of a later campaign, in which case the live state must keep its records.
    */
   public Optional<Pruning> pruneAndVerify() {
-    String name = campaign.getCampaign().name();
+    String name = campaign.getSeriesName();
     List<CampaignRecord> archived =
         state.listCampaigns(name).stream()
             .filter(each -> each.archive != null || each.equals(campaign))

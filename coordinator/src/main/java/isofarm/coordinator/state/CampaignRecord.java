@@ -299,6 +299,14 @@ final class CampaignRecord {
         && (openRetestIds == null || (!hasReportedWaiver && findDelivery().isPresent()));
   }
 
+  /**
+   * Returns the key of the campaigns that share findings, groups and waivers. The submit token has
+   * its own namespace, since it can use a name before the admin token does.
+   */
+  String getSeriesName() {
+    return (header.submission().restricted() ? "submit token\n" : "") + getCampaign().name();
+  }
+
   Campaign getCampaign() {
     return header.submission().campaign();
   }

@@ -22,7 +22,7 @@ final class CampaignRules {
     Submission submission = submit.submission();
     requirePermittedName(state, submission);
     for (CampaignRecord existing : state.campaigns) {
-      if (existing.header.submission().idempotencyKey().equals(submission.idempotencyKey())) {
+      if (existing.header.submission().hasSameKey(submission)) {
         return resubmitCampaign(state, existing, submit);
       }
     }
@@ -48,7 +48,7 @@ final class CampaignRules {
     return campaign.getId();
   }
 
-  /** A campaign can change the baseline, the mutings and the next verdict of its name. */
+  /** In a command such as {@code report}, a name stands for its latest campaign. */
   private static void requirePermittedName(FarmState state, Submission submission) {
     String name = submission.campaign().name();
     if (submission.restricted()

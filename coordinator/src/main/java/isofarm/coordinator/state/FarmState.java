@@ -161,18 +161,18 @@ final class FarmState {
    */
   CampaignGate getGate(CampaignRecord campaign) {
     return seriesByName
-        .computeIfAbsent(campaign.getCampaign().name(), name -> new CampaignSeries(this, name))
+        .computeIfAbsent(campaign.getSeriesName(), name -> new CampaignSeries(this, name))
         .getGate(campaign);
   }
 
   /** Like {@link #getGate}, but with every seed. */
   CampaignGate evaluateGate(CampaignRecord campaign) {
-    return new CampaignSeries(this, campaign.getCampaign().name()).getGate(campaign);
+    return new CampaignSeries(this, campaign.getSeriesName()).getGate(campaign);
   }
 
   /** Notes a change of the findings or the evidence of {@code campaign}. */
   void invalidateGates(CampaignRecord campaign) {
-    seriesByName.remove(campaign.getCampaign().name());
+    seriesByName.remove(campaign.getSeriesName());
   }
 
   /** Discards every derived view. */
@@ -190,9 +190,9 @@ final class FarmState {
     return getCampaign(finding.upload.campaignId());
   }
 
-  /** Returns the campaigns with this name, oldest first. */
+  /** Returns the campaigns with this {@link CampaignRecord#getSeriesName}, oldest first. */
   List<CampaignRecord> listCampaigns(String name) {
-    return campaigns.stream().filter(each -> each.getCampaign().name().equals(name)).toList();
+    return campaigns.stream().filter(each -> each.getSeriesName().equals(name)).toList();
   }
 
   WorkerRecord getHolder(Lease lease) {

@@ -29,7 +29,7 @@ final class GroupRules {
   private GroupRules() {}
 
   static void recordCause(FarmState state, CampaignRecord campaign, FindingRecord finding) {
-    String name = campaign.getCampaign().name();
+    String name = campaign.getSeriesName();
     state
         .groupIdsByKey
         .computeIfAbsent(name, unused -> new TreeMap<>())
@@ -117,13 +117,13 @@ final class GroupRules {
   /** Returns the group of a recorded cause. */
   static String getDefaultGroupId(FarmState state, CampaignRecord campaign, Cause cause) {
     Map<String, String> idsByKey =
-        requireNonNull(state.groupIdsByKey.get(campaign.getCampaign().name()));
+        requireNonNull(state.groupIdsByKey.get(campaign.getSeriesName()));
     return resolveMerges(state, requireNonNull(idsByKey.get(cause.getPlainKey())));
   }
 
   /** Findings without a cause have one group for each campaign name and type of failure. */
   static String computeProvisionalId(CampaignRecord campaign, String anomaly) {
-    return PROVISIONAL_PREFIX + hashText(campaign.getCampaign().name() + "\n" + anomaly);
+    return PROVISIONAL_PREFIX + hashText(campaign.getSeriesName() + "\n" + anomaly);
   }
 
   static boolean isProvisional(String groupId) {
@@ -227,7 +227,7 @@ final class GroupRules {
     if (isProvisional(id)) {
       for (FindingRecord finding : state.findings.values()) {
         if (getGroupId(state, new GroupMember(finding, false)).equals(id)) {
-          String name = state.getCampaign(finding).getCampaign().name();
+          String name = state.getCampaign(finding).getSeriesName();
           state
               .groups
               .computeIfAbsent(id, unused -> new GroupRecord(id, name))

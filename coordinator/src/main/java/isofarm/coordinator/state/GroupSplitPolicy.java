@@ -250,7 +250,7 @@ final class GroupSplitPolicy {
     List<Command> commands = new ArrayList<>();
     for (GroupRecord source : state.groups.values()) {
       if (!source.note.isEmpty()
-          && source.campaignName.equals(result.campaign.getCampaign().name())) {
+          && source.campaignName.equals(result.campaign.getSeriesName())) {
         source.editedFindingIds.stream()
             .flatMap(id -> Stream.ofNullable(state.findings.get(id)))
             .map(finding -> series.getGroupId(new GroupMember(finding, finding.retained != null)))

@@ -63,7 +63,7 @@ final class PreemptionPolicy {
                 });
     Stream<Lease> runs =
         streamOldLeases(minAgeMillis)
-            .filter(lease -> lease.getTask() instanceof Task.Fuzz)
+            .filter(this::isPreemptibleRun)
             .filter(lease -> !endingRuns.containsKey(lease.getTask().taskId()));
     Stream<Lease> revocable = streamOldLeases(minAgeMillis).filter(this::isRevocable);
     return Stream.concat(
@@ -77,6 +77,12 @@ final class PreemptionPolicy {
   private Stream<Lease> streamOldLeases(long minAgeMillis) {
     return state.leases.values().stream()
         .takeWhile(lease -> state.getNow() - lease.startMillis >= minAgeMillis);
+  }
+
+  /** A run that counts as one of its campaign's {@code seeds} must have its full length. */
+  private boolean isPreemptibleRun(Lease lease) {
+    return lease.getTask() instanceof Task.Fuzz run
+        && state.getCampaign(run.campaignId()).getCampaign().seedCount() == null;
   }
 
   private boolean isRevocable(Lease lease) {
@@ -102,8 +108,6 @@ final class PreemptionPolicy {
     return new RunningJob(
         lease.getTask(),
         lease.getTask() instanceof Task.FindingTask && !scheduling.getJob(lease).isRequired(),
-        lease.getTask() instanceof Task.Fuzz run
-            && state.getCampaign(run.campaignId()).getCampaign().seedCount() != null,
         lease.grant.slot(),
         state.getNow() - lease.startMillis,
         isEnding,

@@ -171,7 +171,7 @@ public final class ReportView {
       CampaignRecord earlier = state.campaigns.get(index);
       if (earlier.state == CampaignState.FINISHED
           && earlier.endMillis <= campaign.startMillis
-          && earlier.getCampaign().name().equals(campaign.getCampaign().name())) {
+          && earlier.getSeriesName().equals(campaign.getSeriesName())) {
         double seconds = computeSlotSeconds(earlier);
         // An archive of format 4 or lower has no slot time.
         return seconds > 0 ? seconds : null;

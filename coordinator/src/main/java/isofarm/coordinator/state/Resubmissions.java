@@ -12,7 +12,7 @@ final class Resubmissions {
   static void requireSameSubmission(FarmState state, Submission given, Instant now) {
     for (CampaignRecord campaign : state.campaigns) {
       Submission stored = campaign.header.submission();
-      if (stored.idempotencyKey().equals(given.idempotencyKey())
+      if (stored.hasSameKey(given)
           && !isRepetition(stored, campaign.header.submittedAt(), given, now)) {
         throw new ApiException(
             ErrorCode.CONFLICT,

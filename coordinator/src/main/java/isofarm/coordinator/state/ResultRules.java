@@ -171,7 +171,7 @@ final class ResultRules {
     return campaign.counters.seedCount == 1
         && campaign.getCampaign().target().alternatives().isEmpty()
         && reply.equals(campaign.counters.build)
-        && state.listCampaigns(campaign.getCampaign().name()).stream()
+        && state.listCampaigns(campaign.getSeriesName()).stream()
             .filter(earlier -> earlier.header.index() < campaign.header.index())
             .filter(earlier -> earlier.getBuildId().equals(campaign.getBuildId()))
             .anyMatch(

@@ -45,7 +45,7 @@ final class RetentionPolicy {
       return List.of();
     }
     Map<String, CampaignRecord> latestByName = new HashMap<>();
-    state.campaigns.forEach(campaign -> latestByName.put(campaign.getCampaign().name(), campaign));
+    state.campaigns.forEach(campaign -> latestByName.put(campaign.getSeriesName(), campaign));
     Set<CampaignRecord> evaluated = new HashSet<>(latestByName.values());
     for (CampaignRecord campaign : state.listActiveCampaigns()) {
       evaluated.add(campaign);

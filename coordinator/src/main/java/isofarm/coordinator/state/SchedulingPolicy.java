@@ -83,7 +83,7 @@ public final class SchedulingPolicy {
         state.listActiveCampaigns().stream().filter(this::isStartable).toList();
     List<Command> commands = new ArrayList<>();
     for (CampaignRecord campaign : startable) {
-      if (state.listCampaigns(campaign.getCampaign().name()).stream()
+      if (state.listCampaigns(campaign.getSeriesName()).stream()
           .noneMatch(CampaignRecord::lacksVerdictRecord)) {
         CampaignGate gate = state.getGate(campaign);
         String baselineId =
@@ -195,7 +195,7 @@ public final class SchedulingPolicy {
     return campaign.state == CampaignState.QUEUED
         && (!campaign.header.submission().queued()
             || campaign.header.index() == state.activeIndexes.first())
-        && state.listCampaigns(campaign.getCampaign().name()).stream()
+        && state.listCampaigns(campaign.getSeriesName()).stream()
             .noneMatch(this::expectsAcknowledgement);
   }
 

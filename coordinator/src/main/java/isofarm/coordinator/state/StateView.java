@@ -86,10 +86,10 @@ public final class StateView {
         .collect(Collectors.toSet());
   }
 
-  /** Returns whether resuming the campaign with {@code idempotencyKey} would give it work. */
-  public boolean hasUnfinishedWork(String idempotencyKey) {
+  /** Returns whether resuming the campaign of {@code submission} would give it work. */
+  public boolean hasUnfinishedWork(Submission submission) {
     return state.campaigns.stream()
-        .filter(campaign -> campaign.header.submission().idempotencyKey().equals(idempotencyKey))
+        .filter(campaign -> campaign.header.submission().hasSameKey(submission))
         .filter(campaign -> campaign.archive == null)
         .anyMatch(
             campaign ->

@@ -29,7 +29,7 @@ final class WaiverPolicy {
     Set<String> names = new HashSet<>();
     for (CampaignRecord campaign : state.campaigns) {
       // A verdict depends on the reported waivers of the earlier ones.
-      if (campaign.lacksVerdictRecord() && names.add(campaign.getCampaign().name())) {
+      if (campaign.lacksVerdictRecord() && names.add(campaign.getSeriesName())) {
         CampaignGate result = state.evaluateGate(campaign);
         commands.addAll(NotificationPolicy.listAnnouncements(result));
         commands.add(describeVerdict(result));
@@ -152,7 +152,7 @@ final class WaiverPolicy {
                         each ->
                             GroupRules.getGroupId(state, new GroupMember(each, false))
                                 .equals(groupId))
-                    .map(each -> state.getCampaign(each).getCampaign().name())
+                    .map(each -> state.getCampaign(each).getSeriesName())
                     .findFirst())
         .map(name -> new CampaignSeries(state, name));
   }

@@ -1,5 +1,6 @@
 package isofarm.coordinator.state;
 
+import isofarm.api.campaign.CampaignState;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +16,9 @@ final class WorkLedger {
   /** The longest fuzz lease that ended without a result. */
   long longestLostRunMillis;
 
+  /** The runs whose result arrived in the drain, which ends them early. */
+  long shortenedRunCount;
+
   int restoreCount;
 
   void recordLostRun(FarmState state, Lease lease) {
@@ -28,6 +32,9 @@ final class WorkLedger {
   void recordCompletedRun(FarmState state, Lease lease) {
     if (!state.isEntryBeforeFormat5()) {
       state.findNextLease(lease).ifPresent(next -> discountLease(state, lease, next.startMillis));
+      if (state.getCampaign(lease.getTask().campaignId()).state == CampaignState.DRAINING) {
+        shortenedRunCount++;
+      }
     }
   }
 

@@ -90,7 +90,7 @@ final class WorkPolicy {
         .findShortfall(
             new WorkDone(
                 computeSlotMillis(state, campaign),
-                campaign.seeds.completedCount,
+                campaign.seeds.completedCount - campaign.work.shortenedRunCount,
                 countUnfinishedSeeds(campaign),
                 List.copyOf(campaign.spoolingWorkerIds),
                 campaign.work.restoreCount,

@@ -60,6 +60,22 @@ class SchedulingTest {
   }
 
   @Test
+  void firstFindingWaitsForTheEndOfARunThatCountsAsOneOfTheRequiredSeeds() {
+    farm.cancelCampaign(campaignId);
+    String id =
+        farm.submitCampaign(
+            Samples.createCampaign(Duration.ofMinutes(10)).withFloor(null, 100), null, false);
+    List<Task> runs = farm.leaseTasks("a", 8);
+
+    farm.addFinding(id, "key");
+    farm.advanceSeconds(130, "a");
+
+    assertThat(farm.sendHeartbeat("a").expiringTaskIds()).isEmpty();
+    farm.reportOutcome("a", runs.get(0), FarmDriver.SEED_OUTCOME);
+    assertThat(farm.leaseTask("a")).isInstanceOf(Task.Reduce.class);
+  }
+
+  @Test
   void idleSlotIsWokenInsteadOfPreemptingARun() throws IOException {
     Task owner = leasePublishTask();
     addReplays(owner, 1);

@@ -143,6 +143,16 @@ class WorkPolicyTest {
     assertVerdict(id, 3, "of the 1000 required seeds completed");
   }
 
+  @Test
+  void requiredSeedWhoseRunTheDeadlineEndsIsNotCompleted() {
+    runSeconds = 12;
+    String id = submitCampaign(createCampaign(60, 30).withFloor(null, 4));
+
+    runWorkers(31, "a", "b");
+
+    assertVerdict(id, 3, "2 of the 4 required seeds completed");
+  }
+
   @ParameterizedTest
   @CsvSource({"false, DRAINING", "true, FUZZING"})
   void campaignThatHasFailedIsExtendedForAtMostItsDrainTimeout(
