@@ -124,7 +124,7 @@ final class ErrorReplyLog {
    * correct refusals do not count.
    */
   private String maskText(Session session, Reply.Failure error) {
-    String text = ErrorTexts.maskValues(error.text());
+    String text = ErrorTexts.maskValues(error.text(), session.statement.first());
     String template = ErrorTexts.maskFailureCodes(text);
     if (text.equals(template) || isTransactionOutcome(session.state.getStatementVerb(), error)) {
       return template;

@@ -41,6 +41,9 @@ public final class ErrorTexts {
   private static final Pattern QUOTED_MESSAGE =
       Pattern.compile("([\"'])(.*\\b[A-Za-z]{2,} [A-Za-z]{2,}\\b.*|[A-Z][A-Za-z_]{4,})\\1");
 
+  private static final Pattern KEY_MENTION =
+      Pattern.compile("(\\b(?i:key|row)[ =:]{1,2})([^\\s=()\\[\\]]+)");
+
   private static final Pattern LIMIT =
       Pattern.compile(
           "(?i)too[ _-]?(large|long|big|many|old)|transaction.{0,20}(expired|timed[ _-]?out)"
@@ -62,6 +65,19 @@ public final class ErrorTexts {
     }
     template = template.replaceAll(" +", " ");
     return Texts.keepHead(template, MAX_TEMPLATE_LENGTH).strip();
+  }
+
+  /**
+   * Like {@link #maskValues}, for the error of a statement on {@code key}. A key without a digit
+   * looks like a word, so it is masked only after a word such as "key".
+   */
+  public static String maskValues(String text, String key) {
+    return KEY_MENTION
+        .matcher(maskValues(text))
+        .replaceAll(
+            mention ->
+                Matcher.quoteReplacement(
+                    mention.group(2).equals(key) ? mention.group(1) + "?" : mention.group()));
   }
 
   /** Returns {@code template} without the codes that only follow a word such as "failed". */

@@ -52,6 +52,16 @@ class ErrorTextsTest {
     assertThat(ErrorTexts.namesLimit(text)).isEqualTo(expected);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "ERR key a has no base value, ERR key ? has no base value",
+    "ERR bad row=a, ERR bad row=?",
+    "ERR the key has a version, ERR the key has a version"
+  })
+  void keyOfTheStatementIsMaskedWithoutADigit(String text, String expected) {
+    assertThat(ErrorTexts.maskValues(text, "a")).isEqualTo(expected);
+  }
+
   @Test
   void longBinaryTextBecomesOneShortLine() {
     assertThat(ErrorTexts.maskValues("ERR \u001b\n" + "x".repeat(1 << 24)))
