@@ -45,6 +45,16 @@ class CauseClassifierTest {
   }
 
   @Test
+  void earlierPhenomenonOnAKeyThatTheProofDoesNotCiteIsNotTheSymptom() throws Exception {
+    InMemoryBuild build = createBuild("LOST_UPDATE READ_SKEW");
+    Finding finding =
+        build.recordFinding(
+            "3 GET z; 4 PUT y 1; 4 COMMIT; 3 GET y; 3 COMMIT;" + Scripts.LOST_UPDATE);
+
+    assertThat(classifyCase(finding.counterexample(), build, build).key()).startsWith("lost-update");
+  }
+
+  @Test
   void titleOfACaseNamesTheAnomalyThatItProves() throws Exception {
     InMemoryBuild build = InMemoryBuild.withBugs(Bug.EMPTY_RANGE_UNLOCKED);
     Finding finding = build.recordFinding("1 SCAN a c; 2 PUT b 1; 2 COMMIT; 1 SCAN a c; 1 COMMIT");

@@ -53,7 +53,7 @@ record Classification(
     if (reduced.schedule().hasPreemption()) {
       return explainPreemptions(failure);
     }
-    Symptom first = finder.findSymptom(recordWithoutRandomAborts(failure));
+    Symptom first = findFirstSymptom(recordWithoutRandomAborts(failure));
     if (reduced.isRepeated()) {
       // Each experiment takes hundreds of repetitions, and the reduction has run those that matter.
       return CauseFormatter.formatCause(
@@ -92,6 +92,15 @@ record Classification(
         conditions.stream().anyMatch(each -> each.feature() == WorkloadFeature.PREEMPTION)
             ? conditions.stream().map(TriggerCondition::formatName).sorted().toList()
             : finder.listConditionNames(explanation.symptom()));
+  }
+
+  /**
+   * A key that the proof does not cite can serve only to set up a wait or a deadlock, and show
+   * another bug of the build earlier. Its phenomena count only if the cited keys have none.
+   */
+  private Symptom findFirstSymptom(Recording recording) throws InterruptedException {
+    Symptom cited = recording.schedule().hasFault() ? null : finder.findCitedSymptom(recording);
+    return cited != null && cited.phenomenon() != null ? cited : finder.findSymptom(recording);
   }
 
   /**

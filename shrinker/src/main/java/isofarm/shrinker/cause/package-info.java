@@ -22,7 +22,8 @@
  * It needs no later reads as witnesses, so one phenomenon underlies anomalies of many names and
  * cycles of many lengths. Short probes show which phenomena the build permits on plain reads and
  * writes. The symptom is the earliest one that the model forbids, or that the build usually
- * prevents. In a finding with faults, one that needs them is preferred.
+ * prevents. In a finding with faults, one that needs them is preferred, and in any other, one on a
+ * key that the proof cites.
  *
  * <ul>
  *   <li>missed write lock, missed read lock: a statement does not wait for an open writer, or
