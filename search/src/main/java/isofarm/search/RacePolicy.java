@@ -61,6 +61,7 @@ final class RacePolicy {
   private long runCount;
   private long preemptionRunCount;
   private boolean hasKnownRace;
+  private boolean hasKnownPlainBug;
 
   /** Without starts and triage, which can take all of the first minute on a slow target. */
   private double preemptionSeconds;
@@ -94,10 +95,24 @@ final class RacePolicy {
       return isAlwaysSandboxed ? requestedShare : requestedShare - requestedShare / NATIVE_PERIOD;
     } else if (!hasDefaultShare || isTargetSerial) {
       return hasDefaultShare ? SERIAL_TARGET_SHARE : 0;
-    } else if (hasKnownRace || (hasOneNode && preemptionSeconds < INITIAL_PREEMPTION_SECONDS)) {
+    } else if (hasKnownRace || isInitialPhase()) {
       return hasFaults ? RAISED_SHARE_WITH_FAULTS : RAISED_SHARE;
     }
     return hasFaults ? PREEMPTION_SHARE_WITH_FAULTS : PREEMPTION_SHARE;
+  }
+
+  /**
+   * A plain bug floods the preemption runs too. Their time then goes to its triage, which is slower
+   * in the sandbox, and the initial phase would last for minutes.
+   */
+  private boolean isInitialPhase() {
+    return hasOneNode
+        && preemptionSeconds < INITIAL_PREEMPTION_SECONDS
+        && (hasFaults || !hasKnownPlainBug);
+  }
+
+  void recordKnownPlainBug() {
+    hasKnownPlainBug = true;
   }
 
   void recordKnownRace() {

@@ -156,6 +156,11 @@ public final class SearchGuide {
     racePolicy.recordKnownRace();
   }
 
+  /** Reports that a sighting has been reduced to a case that needs no preemption. */
+  public void recordKnownPlainBug() {
+    racePolicy.recordKnownPlainBug();
+  }
+
   private Map<String, List<Integer>> addRaceWeights(
       Map<String, List<Integer>> weights, RaceMode races, long seed) {
     List<Integer> filter = races.needsSandbox() ? triedLocations.createFilter(seed) : List.of();

@@ -1,5 +1,7 @@
 package isofarm.search;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static isofarm.search.SearchFixtures.createCampaign;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -59,6 +61,20 @@ class RacePolicyTest {
     guide.recordKnownRace();
 
     assertThat(measurePreemptionShare(guide)).isBetween(0.67, 0.73);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 300", "true, 700"})
+  void knownPlainBugEndsTheInitialShareUnlessARaceIsKnown(boolean hasKnownRace, int expected) {
+    SearchGuide guide = SearchGuide.forFarm(DEFAULTS);
+    guide.recordKnownPlainBug();
+    if (hasKnownRace) {
+      guide.recordKnownRace();
+    }
+
+    assertThat(IntStream.range(0, 1000).mapToObj(seed -> guide.chooseParameters(seed, List.of(), true)))
+        .filteredOn(run -> run.races() == RaceMode.SCENARIOS)
+        .hasSize(expected);
   }
 
   @Test

@@ -84,7 +84,8 @@ public final class OfferAdmission {
     List<OfferReply.Decision> decisions = new ArrayList<>();
     for (int index = 0; index < sampleKeys.size(); index++) {
       Fingerprint fingerprint = offer.fingerprints().get(index);
-      steering.acceptSighting(QualifiedIds.removeUids(campaignId), fingerprint);
+      boolean isReduced = Offer.findCausePrefix(sampleKeys.get(index)).isPresent();
+      steering.acceptSighting(QualifiedIds.removeUids(campaignId), fingerprint, isReduced);
       decisions.add(decideOffer(offers, fingerprint.key(), sampleKeys.get(index)));
     }
     return new OfferReply(decisions);

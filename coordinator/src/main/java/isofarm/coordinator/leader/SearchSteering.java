@@ -1,5 +1,6 @@
 package isofarm.coordinator.leader;
 
+import java.util.function.Consumer;
 import isofarm.api.work.Task;
 import isofarm.base.TimeSource;
 import isofarm.config.Campaign;
@@ -56,20 +57,22 @@ public final class SearchSteering {
    * Learns from an offered crash or hang. Those end their runs, so they are avoided. Avoiding
    * anomalies gained nothing; see journal/search-feedback.md.
    */
-  void acceptSighting(String campaignId, Fingerprint fingerprint) {
+  void acceptSighting(String campaignId, Fingerprint fingerprint, boolean isReduced) {
     if (TargetFailure.FATAL_NAMES.stream()
         .anyMatch(name -> fingerprint.key().startsWith(name + ":"))) {
       addFatalSighting(campaignId, fingerprint);
     }
     if (fingerprint.features().contains(Fingerprint.NEEDS_PREEMPTION)) {
-      recordKnownRace(campaignId);
+      updateGuide(campaignId, SearchGuide::recordKnownRace);
+    } else if (isReduced) {
+      updateGuide(campaignId, SearchGuide::recordKnownPlainBug);
     }
   }
 
-  private synchronized void recordKnownRace(String campaignId) {
+  private synchronized void updateGuide(String campaignId, Consumer<SearchGuide> update) {
     Steering steering = campaigns.get(campaignId);
     if (steering != null) {
-      steering.guide.recordKnownRace();
+      update.accept(steering.guide);
     }
   }
 
