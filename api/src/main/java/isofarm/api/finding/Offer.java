@@ -14,6 +14,9 @@ public record Offer(List<Fingerprint> fingerprints, @Nullable List<String> sampl
   /** A campaign stores this many findings of a sample key, since one can fail to give a case. */
   public static final int FINDINGS_PER_SAMPLE_KEY = 3;
 
+  /** Starts the sample key of an unreduced finding whose slice has passed on a waived build. */
+  public static final String REGRESSION_PREFIX = "unreduced/introduced";
+
   private static final String CAUSE_PREFIX = "cause/";
 
   /** Returns the sample key of a reduced finding. Neither argument may contain a slash. */

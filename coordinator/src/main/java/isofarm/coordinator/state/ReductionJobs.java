@@ -1,5 +1,6 @@
 package isofarm.coordinator.state;
 
+import isofarm.api.finding.Offer;
 import isofarm.api.work.Task;
 import isofarm.coordinator.queue.Job;
 import isofarm.coordinator.queue.JobClass;
@@ -59,6 +60,9 @@ final class ReductionJobs {
         Urgency urgency =
             missCount < Backlog.REQUIRED_ATTEMPT_COUNT ? Urgency.REQUIRED : Urgency.OPTIONAL;
         jobs.add(Job.forTask(task, JobClass.BACKGROUND, urgency, rank));
+      } else if (isRegression(finding)) {
+        Job.Rank firstRank = new Job.Rank(true, rank.attemptCount(), candidate.index);
+        jobs.add(Job.forTask(task, JobClass.REDUCTION, Urgency.PROMPT, firstRank));
       } else if (isNewKey && !campaignHasCause) {
         jobs.add(Job.forTask(task, JobClass.FIRST_CASE, Urgency.IMMEDIATE, rank));
       } else {
@@ -69,5 +73,10 @@ final class ReductionJobs {
       isNewKey &= missCount > 0;
     }
     return jobs;
+  }
+
+  private static boolean isRegression(FindingRecord finding) {
+    String sampleKey = finding.upload.sampleKey();
+    return sampleKey != null && sampleKey.startsWith(Offer.REGRESSION_PREFIX);
   }
 }

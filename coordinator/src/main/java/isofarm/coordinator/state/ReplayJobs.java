@@ -1,5 +1,6 @@
 package isofarm.coordinator.state;
 
+import java.util.HashSet;
 import static java.util.Objects.requireNonNull;
 
 import isofarm.api.campaign.CampaignState;
@@ -36,6 +37,9 @@ final class ReplayJobs {
   private final CampaignSeries series;
   private final CampaignGate result;
   private final Map<String, Job> jobsById = new LinkedHashMap<>();
+
+  /** The introduced causes of which a finding without a case has an urgent comparison. */
+  private final Set<String> comparedCauseKeys = new HashSet<>();
 
   private ReplayJobs(CampaignGate result) {
     this.result = result;
@@ -152,6 +156,13 @@ final class ReplayJobs {
             CampaignRecord.parseIndex(definitionId) < 0
                 ? null
                 : findBuildReply(state.getCampaign(definitionId).counters, member).orElse(null));
+    Cause cause = member.findCause().filter(Cause::isIntroduced).orElse(null);
+    // This comparison is expected to decide the exit code, so no job on an old bug precedes it.
+    if (cause != null && (member.isCase() || comparedCauseKeys.add(cause.key()))) {
+      Job.Rank rank = new Job.Rank(true, -1, member.isCase() ? 0 : 1);
+      addJob(Job.forTask(task, JobClass.FIRST_CASE, Urgency.IMMEDIATE, rank));
+      return;
+    }
     addJob(
         Job.forTask(
             task,

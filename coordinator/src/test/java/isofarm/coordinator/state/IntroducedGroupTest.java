@@ -1,5 +1,7 @@
 package isofarm.coordinator.state;
 
+import isofarm.history.finding.Fingerprint;
+import isofarm.api.finding.Offer;
 import static isofarm.api.work.Verdict.REPRODUCED;
 import static isofarm.api.work.Verdict.UNUSABLE;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -113,6 +115,38 @@ class IntroducedGroupTest {
     assertThat(nights.listComparisons()).isEmpty();
     assertThat(nights.listTasks(Task.Publish.class)).isEmpty();
     assertThat(listGroups()).containsExactly("g2 new true", "g1 still-failing false");
+  }
+
+  @Test
+  void drainComparesAnIntroducedFindingBeforeItPublishesAnyCase() {
+    builds.startBuild("old");
+    builds.publishCase("old", KEY);
+    builds.startBuild("old", "added");
+    nights.reduceFinding(builds.addFinding("old", "other"), FarmDriver.createCause("other", "old"));
+    String id = builds.addFinding("added", "added");
+    nights.reduceFinding(id, FarmDriver.createCause(KEY, "added").asIntroduced());
+
+    nights.startDrain();
+
+    assertThat(farm.leaseTask("a"))
+        .isInstanceOfSatisfying(
+            Task.Compare.class, task -> assertThat(task.findingId()).isEqualTo(id));
+  }
+
+  @Test
+  void findingWhoseSlicePassesOnTheBaselineIsReducedBeforeEarlierOnes() {
+    builds.startBuild("old");
+    builds.publishCase("old", KEY);
+    builds.startBuild("old", "added");
+    builds.publishCase("old", KEY);
+    farm.addFinding(nights.campaignId, "earlier");
+    String id =
+        farm.addFinding(
+            nights.campaignId, new Fingerprint("old", List.of()), Offer.REGRESSION_PREFIX, null);
+
+    assertThat(farm.leaseTask("a"))
+        .isInstanceOfSatisfying(
+            Task.Reduce.class, task -> assertThat(task.findingId()).isEqualTo(id));
   }
 
   @Test

@@ -33,7 +33,7 @@ public record Candidate(
   /** Returns the candidate for a sighting whose slice has just passed on a waived build. */
   public static Candidate forUnreducedRegression(
       RunPrefix run, Sighting sighting, BuildMatch match) {
-    return new Candidate(run, sighting, "unreduced/introduced" + match.formatKeySuffix(), null);
+    return new Candidate(run, sighting, Offer.REGRESSION_PREFIX + match.formatKeySuffix(), null);
   }
 
   /** Returns the candidate for a sighting that triage has not reduced within its budget. */
