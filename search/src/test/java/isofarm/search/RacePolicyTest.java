@@ -1,7 +1,5 @@
 package isofarm.search;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static isofarm.search.SearchFixtures.createCampaign;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -16,6 +14,8 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RacePolicyTest {
   private static final Campaign DEFAULTS =
@@ -72,7 +72,9 @@ class RacePolicyTest {
       guide.recordKnownRace();
     }
 
-    assertThat(IntStream.range(0, 1000).mapToObj(seed -> guide.chooseParameters(seed, List.of(), true)))
+    assertThat(
+            IntStream.range(0, 1000)
+                .mapToObj(seed -> guide.chooseParameters(seed, List.of(), true)))
         .filteredOn(run -> run.races() == RaceMode.SCENARIOS)
         .hasSize(expected);
   }

@@ -51,7 +51,8 @@ class CauseClassifierTest {
         build.recordFinding(
             "3 GET z; 4 PUT y 1; 4 COMMIT; 3 GET y; 3 COMMIT;" + Scripts.LOST_UPDATE);
 
-    assertThat(classifyCase(finding.counterexample(), build, build).key()).startsWith("lost-update");
+    assertThat(classifyCase(finding.counterexample(), build, build).key())
+        .startsWith("lost-update");
   }
 
   @Test

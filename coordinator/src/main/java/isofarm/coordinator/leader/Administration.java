@@ -48,8 +48,7 @@ public final class Administration {
     requirePermittedPriority(submission);
     requireSameSubmission(submission);
     boolean reopens =
-        submission.resume()
-            && state.readLocal(view -> view.hasUnfinishedWork(submission));
+        submission.resume() && state.readLocal(view -> view.hasUnfinishedWork(submission));
 
     Identifier id =
         state.submitCommand(new Command.Submit(submission, reopens, null), Identifier.class).join();

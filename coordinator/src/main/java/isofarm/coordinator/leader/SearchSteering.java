@@ -1,6 +1,5 @@
 package isofarm.coordinator.leader;
 
-import java.util.function.Consumer;
 import isofarm.api.work.Task;
 import isofarm.base.TimeSource;
 import isofarm.config.Campaign;
@@ -16,6 +15,7 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 
 /** One {@link SearchGuide} for each campaign that is fuzzing. */
 public final class SearchSteering {

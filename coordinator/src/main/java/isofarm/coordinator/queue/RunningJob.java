@@ -10,9 +10,4 @@ import isofarm.api.work.Task;
  * @param isLate whether it is ending, but too slowly for any job other than a seed to wait for it
  */
 public record RunningJob(
-    Task task,
-    boolean isOptional,
-    Slot slot,
-    long ageMillis,
-    boolean isEnding,
-    boolean isLate) {}
+    Task task, boolean isOptional, Slot slot, long ageMillis, boolean isEnding, boolean isLate) {}

@@ -164,8 +164,7 @@ public final class VictimSelection {
     return isInterruptible
         && (taker.equals(holder)
             ? victim.ageMillis() >= computeOwnAgeMillis(job)
-            : yieldsSlot(holder, taker)
-                && victim.ageMillis() >= computeSharedAgeMillis(job));
+            : yieldsSlot(holder, taker) && victim.ageMillis() >= computeSharedAgeMillis(job));
   }
 
   /**

@@ -10,9 +10,9 @@
  * the other classes have left. The rest waits for the drain. A drain has no shares.
  *
  * <ul>
- *   <li>First case. Share: 25%; 50% until the campaign has a case. Jobs, in order: The replay
- *       of an introduced cause on the baseline. The first case of each cause, introduced causes first. Reductions, until a finding has a cause. A drain
- *       waits for them: yes.
+ *   <li>First case. Share: 25%; 50% until the campaign has a case. Jobs, in order: The replay of an
+ *       introduced cause on the baseline. The first case of each cause, introduced causes first.
+ *       Reductions, until a finding has a cause. A drain waits for them: yes.
  *   <li>Reduction. Share: 15%. Jobs, in order: The first reduction of each fingerprint key; replays
  *       of cases on the baseline and on earlier builds. A drain waits for them: yes.
  *   <li>Reduction. Jobs, in order: Retests of failing groups; further reductions. A drain waits for
@@ -47,8 +47,8 @@
  * farm beside 50 pull requests. Slots that a campaign cannot use go to the others.
  *
  * <p>A new campaign gets its share within seconds, by ending the oldest runs of the others. No job
- * ends a run of a campaign with {@code seeds}. Otherwise a slot keeps its build until the shares differ
- * by 5%. Campaigns whose shares are below one slot take turns.
+ * ends a run of a campaign with {@code seeds}. Otherwise a slot keeps its build until the shares
+ * differ by 5%. Campaigns whose shares are below one slot take turns.
  *
  * <h2>Faults</h2>
  *

@@ -48,8 +48,7 @@ public final class ArchivePolicy {
       CampaignRecord campaign = state.campaigns.get(index);
       if (campaign.endedAt != null) {
         boolean isOld =
-            laterCounts.merge(campaign.getSeriesName(), 1, Integer::sum)
-                    > RECENT_CAMPAIGN_COUNT
+            laterCounts.merge(campaign.getSeriesName(), 1, Integer::sum) > RECENT_CAMPAIGN_COUNT
                 || campaign.endedAt.isBefore(oldestEnd);
         if ((campaign.archive == null ? isOld : campaign.archiveOutdated)
             && !campaign.lacksVerdictRecord()

@@ -249,8 +249,7 @@ final class GroupSplitPolicy {
   private List<Command> listInheritedNotes() {
     List<Command> commands = new ArrayList<>();
     for (GroupRecord source : state.groups.values()) {
-      if (!source.note.isEmpty()
-          && source.campaignName.equals(result.campaign.getSeriesName())) {
+      if (!source.note.isEmpty() && source.campaignName.equals(result.campaign.getSeriesName())) {
         source.editedFindingIds.stream()
             .flatMap(id -> Stream.ofNullable(state.findings.get(id)))
             .map(finding -> series.getGroupId(new GroupMember(finding, finding.retained != null)))

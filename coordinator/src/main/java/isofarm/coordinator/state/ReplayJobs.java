@@ -1,6 +1,5 @@
 package isofarm.coordinator.state;
 
-import java.util.HashSet;
 import static java.util.Objects.requireNonNull;
 
 import isofarm.api.campaign.CampaignState;
@@ -17,6 +16,7 @@ import isofarm.verdict.FindingStatus;
 import isofarm.verdict.FindingVerdict;
 import isofarm.verdict.MissingReplay;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

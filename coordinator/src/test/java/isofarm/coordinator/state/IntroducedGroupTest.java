@@ -1,7 +1,5 @@
 package isofarm.coordinator.state;
 
-import isofarm.history.finding.Fingerprint;
-import isofarm.api.finding.Offer;
 import static isofarm.api.work.Verdict.REPRODUCED;
 import static isofarm.api.work.Verdict.UNUSABLE;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,11 +8,13 @@ import static org.awaitility.Awaitility.await;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.sun.net.httpserver.HttpServer;
 import isofarm.api.campaign.GroupEdit;
+import isofarm.api.finding.Offer;
 import isofarm.api.report.GroupSummary;
 import isofarm.api.work.Task;
 import isofarm.api.work.Verdict;
 import isofarm.base.Json;
 import isofarm.history.finding.Cause;
+import isofarm.history.finding.Fingerprint;
 import isofarm.history.finding.Label;
 import isofarm.verdict.FailOn;
 import java.io.IOException;

@@ -29,10 +29,9 @@
  * <h2>Time</h2>
  *
  * <p>Preemption runs get 30% of the fuzzing slots' time, or 15% with faults. Once a race is known,
- * and at the start on a single node, they get 70%, or 50% with faults. Without faults, the
- * first cause that needs no preemption ends that start. A single-threaded target
- * gets 1%, and without the sandbox 15% of the runs race. {@code race_share} in the campaign file
- * sets a fixed share.
+ * and at the start on a single node, they get 70%, or 50% with faults. Without faults, the first
+ * cause that needs no preemption ends that start. A single-threaded target gets 1%, and without the
+ * sandbox 15% of the runs race. {@code race_share} in the campaign file sets a fixed share.
  */
 @NullMarked
 package isofarm.search.preempt;

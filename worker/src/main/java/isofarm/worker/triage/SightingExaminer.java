@@ -158,6 +158,7 @@ public final class SightingExaminer {
   private void examineSighting(QueuedSighting queued) throws InterruptedException {
     Stage stage = queued.stage;
     Stage nextStage = stage;
+    boolean hadSlice = queued.hasSlice;
     long startNanos = replays.getNanos();
     if (!hasPoolSettings(queued)) {
       settingsChangeNanos = startNanos;
@@ -185,8 +186,7 @@ public final class SightingExaminer {
       nextStage = null;
     } finally {
       long nanos = replays.getNanos() - startNanos;
-      triage.addTime(stage, nanos);
-      triage.addComparisonTime(stage.isScreening() && queued.isUnmatched ? nanos : 0);
+      triage.addAttemptTime(queued, hadSlice, nanos);
       TriageLog.recordStage(queued, nextStage, nanos);
       if (nextStage != null) {
         queued.stage = nextStage;

@@ -21,8 +21,11 @@ final class TimeBudget {
   }
 
   long computeNanos(long nanosPerStatement) {
-    return (long)
-        (scale * (double) Math.max(minimum.toNanos(), nanosPerStatement * statementCount));
+    return (long) (scale * (double) computeMinimumNanos(nanosPerStatement));
+  }
+
+  long computeMinimumNanos(long nanosPerStatement) {
+    return Math.max(minimum.toNanos(), nanosPerStatement * statementCount);
   }
 
   void recordAttempt(boolean isExceeded) {

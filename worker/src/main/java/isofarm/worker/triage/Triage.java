@@ -46,6 +46,12 @@ public final class Triage {
    */
   private static final int UNPRODUCTIVE_TIME_FACTOR = 8;
 
+  /**
+   * The time of fuzzing for each unit that the sightings of a waived build's bugs get. Their causes
+   * are seldom new, and a rare regression needs the fuzzing.
+   */
+  private static final int FUZZING_TO_MATCHED_RATIO = 2;
+
   /** The sightings after which half of the runs end. Their triage takes a few seconds. */
   private static final int SIGHTINGS_PER_RUN = 256;
 
@@ -60,6 +66,12 @@ public final class Triage {
 
   /** The first comparisons include the start and the warm-up of the baseline. */
   private static final Duration INITIAL_COMPARISON_TIME = Duration.ofSeconds(10);
+
+  /** Attempts below this fraction of their stage's budget rank as equally cheap. */
+  private static final int CHEAP_BUDGET_DIVISOR = 8;
+
+  /** A plain form can fail through the known bug although the slice shows another. */
+  private static final double EXPLAINED_PRIORITY_FACTOR = 1 / 8.0;
 
   private static final int MAX_SIGHTINGS_PER_STAGE = 4096;
 
@@ -101,6 +113,8 @@ public final class Triage {
   /** A typical reduction takes 0.1 s, for 100 replays of 30 statements. */
   private final TimeBudget reductionBudget = new TimeBudget(Duration.ofSeconds(1), 3000);
 
+  private final AttemptCosts costs = new AttemptCosts();
+
   private long sightingCount;
   private long fuzzingNanos;
   private long screeningNanos;
@@ -109,6 +123,11 @@ public final class Triage {
 
   /** The part of {@link #screeningNanos} that went to whole runs and to unmatched sightings. */
   private long comparisonNanos;
+
+  /** The time of all stages that went to sightings other than the unmatched ones. */
+  private long matchedNanos;
+
+  private boolean hasComparedRun;
 
   /** The time that the runs so far have granted to triage. */
   private long grantedNanos;
@@ -222,6 +241,7 @@ public final class Triage {
    * Moves the remaining sightings of {@code run} to the front of their queues, also dropped ones.
    */
   synchronized void prioritizeUnmatched(RunSightings run) {
+    hasComparedRun = true;
     for (QueuedSighting queued : run.unmatched()) {
       boolean isWaiting = queued.isDropped || getQueue(queued.stage).remove(queued);
       queued.isUnmatched = true;
@@ -259,22 +279,62 @@ public final class Triage {
   synchronized @Nullable Stage chooseStage() {
     Stage comparisonStage = hasRegression ? null : chooseComparisonStage();
     // A batch of slices can exhaust the time, and shows nothing until it has been compared.
-    if (comparisonStage == Stage.CONTROL || (comparisonStage != null && hasComparisonTime())) {
+    if (comparisonStage == Stage.CONTROL
+        || (comparisonStage != null && (hasComparisonTime() || isNextCheap(comparisonStage)))) {
       return comparisonStage;
     } else if (getTriageNanos() >= grantedNanos) {
       return null;
     }
     Stage leastServed =
-        Stream.of(Stage.CONTROL, Stage.SLICING, Stage.UNEXPLAINED, Stage.RETRY)
-            .filter(this::hasSightings)
+        Stream.of(Stage.CONTROL, Stage.SLICING, chooseReductionStage(), Stage.RETRY)
+            .filter(this::hasEligibleSighting)
             .min(Comparator.comparingLong(this::weighSpentTime))
             .orElse(null);
     if (leastServed != null) {
       return leastServed;
     }
-    return hasSightings(Stage.EXPLAINED) && getTriageNanos() < fuzzingNanos
+    return hasEligibleSighting(Stage.EXPLAINED) && getTriageNanos() < fuzzingNanos
         ? Stage.EXPLAINED
         : null;
+  }
+
+  private boolean hasEligibleSighting(Stage stage) {
+    return hasSightings(stage)
+        && (!hasComparedRun
+            || getQueue(stage).first().isUnmatched
+            || FUZZING_TO_MATCHED_RATIO * matchedNanos < fuzzingNanos);
+  }
+
+  /** A cheap reduction of an explained sighting competes with those of the unexplained ones. */
+  private Stage chooseReductionStage() {
+    if (!hasSightings(Stage.EXPLAINED) || !isProductive() || !isNextCheap(Stage.EXPLAINED)) {
+      return Stage.UNEXPLAINED;
+    }
+    QueuedSighting explained = getQueue(Stage.EXPLAINED).first();
+    QueuedSighting unexplained =
+        hasSightings(Stage.UNEXPLAINED) ? getQueue(Stage.UNEXPLAINED).first() : null;
+    return unexplained == null
+            || (!unexplained.isUnmatched
+                && EXPLAINED_PRIORITY_FACTOR * explained.priority > unexplained.priority)
+        ? Stage.EXPLAINED
+        : Stage.UNEXPLAINED;
+  }
+
+  /** Returns whether the first sighting of {@code stage} is expected to keep its minimum budget. */
+  private boolean isNextCheap(Stage stage) {
+    QueuedSighting next = getQueue(stage).first();
+    return isCheap(next, next.hasSlice);
+  }
+
+  private boolean isCheap(QueuedSighting queued, boolean hasSlice) {
+    return computeCostFactor(queued, hasSlice) < CHEAP_BUDGET_DIVISOR;
+  }
+
+  /** Returns a power of two, so that a small change of an estimate needs no new ranking. */
+  private long computeCostFactor(QueuedSighting queued, boolean hasSlice) {
+    long cheapNanos =
+        getBudget(queued.stage).computeMinimumNanos(getNanosPerStatement()) / CHEAP_BUDGET_DIVISOR;
+    return Long.highestOneBit(Math.max(1, costs.estimateNanos(queued, hasSlice) / cheapNanos));
   }
 
   /**
@@ -331,11 +391,33 @@ public final class Triage {
     if (queued.isUnmatched && !queued.match.isRegression()) {
       score = Math.min(score, recurringSamples.scoreFingerprint(fingerprint));
     }
-    queued.priority = Math.scalb(score, -queued.attemptCount);
+    queued.priority =
+        Math.scalb(score, -queued.attemptCount)
+            / (double) computeCostFactor(queued, queued.hasSlice);
     NavigableSet<QueuedSighting> queue = getQueue(queued.stage);
     queue.add(queued);
     if (queue.size() > MAX_SIGHTINGS_PER_STAGE) {
       requireNonNull(queue.pollLast()).isDropped = true;
+    }
+  }
+
+  /**
+   * Records the time of an attempt at the stage of {@code queued}, which is in no queue.
+   *
+   * @param hadSlice the value of {@link QueuedSighting#hasSlice} at the start of the attempt
+   */
+  synchronized void addAttemptTime(QueuedSighting queued, boolean hadSlice, long nanos) {
+    boolean isComparison = queued.stage.isScreening() && queued.isUnmatched;
+    // Beyond their share, comparisons take the time of fuzzing, and not that of the other stages.
+    if (!isComparison || hasRegression || hasComparisonTime() || !isCheap(queued, hadSlice)) {
+      addTime(queued.stage, nanos);
+      addComparisonTime(isComparison ? nanos : 0);
+    }
+    matchedNanos += queued.isUnmatched ? 0 : nanos;
+    long oldFactor = computeCostFactor(queued, hadSlice);
+    costs.addAttempt(queued, hadSlice, nanos);
+    if (computeCostFactor(queued, hadSlice) != oldFactor) {
+      rankSightings();
     }
   }
 

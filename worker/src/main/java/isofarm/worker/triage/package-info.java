@@ -24,7 +24,7 @@
  * <h2>Time</h2>
  *
  * <p>Triage gets up to four fifths of a worker's time, or three fifths with {@code faults}, while
- * sightings are unexamined or unexplained, and up to half for explained ones. It also gets only
+ * sightings are unexamined, unexplained or cheap to reduce, and else up to half. It also gets only
  * half once the last seven eighths of its time have given no new cause. Screening, first reductions
  * and repeated attempts share it 2:2:1. With {@code faults}, one slot for each core examines
  * sightings, or one for two cores under {@code execution: native}. A sandboxed run with faults
@@ -33,6 +33,9 @@
  * occur. A sandboxed run with faults ends in the same way, from three start times on, while eight
  * sightings are unexplained. A queue keeps the most novel sightings of about a million steps of
  * history, and drops the rest.
+ *
+ * <p>A sighting's priority is its novelty, divided by the measured time of earlier attempts at its
+ * kind ({@code AttemptCosts}). An explained sighting has an eighth of that priority.
  *
  * <h2>What is stored</h2>
  *
@@ -67,13 +70,16 @@
  * <p>When a run ends, its whole history, up to 200,000 steps, is replayed on each waived build, and
  * again while that matches many further sightings. A sighting whose proof recurs on none is
  * <em>unmatched</em>. Unmatched sightings come first in every stage, and their slices are compared
- * before all other work, in up to three quarters of triage's time. After fuzzing, these comparisons
- * go on for up to 30 s, and at most a quarter of the drain or of the fuzzing time.
+ * before all other work. Fuzzing waits for those of a kind whose attempts keep the minimum budget
+ * of screening, and the others get up to three quarters of triage's time. After fuzzing, these
+ * comparisons go on for up to 30 s, and at most a quarter of the drain or of the fuzzing time. The
+ * remaining sightings get at most half as much time as fuzzing.
  *
  * <p>A replay that takes twice the run's time is abandoned, and later ones are shorter. Sightings
  * of an old bug stay unmatched then, or if it is intermittent. So the unmatched sightings that
  * least resemble the matched ones are compared first. A rare added bug can go unexamined if its
- * sightings have the features of an old bug's, and those alone exceed the time of triage.
+ * sightings have the features of an old bug's, and those are slow to replay, or one run has more of
+ * them than a queue holds.
  */
 @NullMarked
 package isofarm.worker.triage;

@@ -55,7 +55,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Triage of real runs on in-process builds. Only replays advance the clock. */
 class SightingExaminerTest implements TimeSource {
@@ -272,7 +271,6 @@ class SightingExaminerTest implements TimeSource {
   }
 
   @Test
-  @ExpectedToFail(value = "unexamined-regression", withExceptions = AssertionError.class)
   void rareRegressionIsOfferedInAFloodOfUnmatchedSightingsWithItsFeatures() throws Exception {
     examineSightingsWithEqualFeatures(600);
 

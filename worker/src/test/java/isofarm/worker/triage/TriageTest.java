@@ -22,6 +22,8 @@ import java.util.Objects;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class TriageTest {
   private static final long SECOND_NANOS = 1_000_000_000;
@@ -34,6 +36,7 @@ class TriageTest {
 
   private final Triage triage = new Triage(1, /* hasFaults= */ false);
   private Reply reply = Reply.OK;
+  private String fingerprintKey = "key";
 
   @Test
   void sightingUnlikeTheKnownCauseOvertakesEarlierOnes() {
@@ -43,6 +46,64 @@ class TriageTest {
     triage.recordCause(takeSighting(), new Cause("common", "", "", ""));
 
     assertThat(takeSighting().run.origin().seed()).isEqualTo(2);
+  }
+
+  @Test
+  void sightingsOfAKeyWithSlowAttemptsFollowLaterOnesOfAnotherKey() {
+    fingerprintKey = "slow";
+    addSightings(1, 10, "common", 100);
+    fingerprintKey = "fast";
+    addSightings(2, 10, "common", 1);
+
+    triage.addAttemptTime(takeSighting(), false, SECOND_NANOS);
+
+    assertThat(takeSighting().run.origin().seed()).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"50, EXPLAINED", "8000,"})
+  void explainedSightingIsReducedBeyondHalfOfTheTimeOnlyIfThatIsCheap(
+      long reductionMillis, Stage expected) {
+    addSightings(1, 10, "common", 2);
+    triage.addRun(SECOND_NANOS * 3, 100_000);
+    List<QueuedSighting> sightings = List.of(takeSighting(), takeSighting());
+    sightings.forEach(each -> each.stage = Stage.EXPLAINED);
+    triage.addTime(Stage.SLICING, SECOND_NANOS * 3);
+
+    triage.addAttemptTime(sightings.get(0), false, reductionMillis * 1_000_000);
+    triage.queueSighting(sightings.get(1));
+
+    assertThat(triage.chooseStage()).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"20, SLICING", "2000,"})
+  void fuzzingWaitsForUnmatchedSightingsOnlyIfTheirComparisonIsCheap(
+      long slicingMillis, Stage expected) {
+    addSightings(1, 10, "common", 2);
+    triage.closeRun(1, false);
+    triage.addRun(SECOND_NANOS, 100_000);
+    triage.prioritizeUnmatched(triage.takeRun());
+    triage.addTime(Stage.CONTROL, 60 * SECOND_NANOS);
+    triage.addComparisonTime(60 * SECOND_NANOS);
+
+    triage.addAttemptTime(takeSighting(), false, slicingMillis * 1_000_000);
+
+    assertThat(triage.chooseStage()).isEqualTo(expected);
+  }
+
+  @Test
+  void sightingsThatRecurOnAWaivedBuildGetHalfOfTheFuzzingTime() {
+    addSightings(1, 10, "common", 100);
+    triage.addRun(10 * SECOND_NANOS, 100_000);
+    triage.prioritizeUnmatched(new RunSightings(List.of(), true));
+    int triageSeconds = 0;
+
+    for (; triage.hasWork(); triageSeconds++) {
+      triage.addAttemptTime(takeSighting(), false, SECOND_NANOS);
+    }
+
+    assertThat(triageSeconds).isEqualTo(5);
   }
 
   @Test
@@ -107,7 +168,9 @@ class TriageTest {
     List<Step> steps = Collections.nCopies(stepCount, new Step(1, Request.COMMIT, reply, 0));
     Sighting sighting =
         new Sighting(
-            new TargetFailure.Crash("exit 1"), new Fingerprint("key", List.of(feature)), 1);
+            new TargetFailure.Crash("exit 1"),
+            new Fingerprint(fingerprintKey, List.of(feature)),
+            1);
     triage.addSightings(
         new RunPrefix(
             RunOrigin.forCampaign(CAMPAIGN, seed, null, ""), steps, "", "", Instant.EPOCH),
