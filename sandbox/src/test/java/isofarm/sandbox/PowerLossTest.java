@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The states that a power loss leaves. See {@link DiskScript} for the notation. */
 @Timeout(300)
@@ -86,6 +87,13 @@ class PowerLossTest {
           open $TMP/c 1040; append $TMP/c x 5; rename $TMP/c a; fsync . | a=x5 b=b
           create $TMP/c; append $TMP/c x 5; map $TMP/c 5; msync c 5 0; rename $TMP/c a; fsync . | a=x5 b=b
           mkdir $TMP/d; create $TMP/d/c; append $TMP/d/c x 5; rename $TMP/d d; fsync . | a=a b=b d/ d/c=
+          create $TMP/c; truncate $TMP/c 5000; write $TMP/c x 5 4200; rename $TMP/c c; fsync . | a=a b=b c=_5000
+          create $TMP/c; fallocate $TMP/c 0 10 0; write $TMP/c x 15 0; rename $TMP/c c; fsync . | a=a b=b c=_10
+          create $TMP/c; append $TMP/c x 5; fsync $TMP/c; truncate $TMP/c 9; write $TMP/c y 2 6; rename $TMP/c c; fsync . | a=a b=b c=x5,_4
+          create $TMP/c; truncate $TMP/c 9; write $TMP/c x 5 0; rename $TMP/c c; fdatasync c | a=a b=b c=x5,_4
+          create $TMP/c; truncate $TMP/c 9; map $TMP/c 9; store c x 5 0; rename $TMP/c c; fsync . | a=a b=b c=_9
+          create $TMP/c; truncate $TMP/c 9; map $TMP/c 9; store c x 5 0; msync c 9 0; rename $TMP/c c; store c y 1 0; fsync . | a=a b=b c=x5,_4
+          create $TMP/c; truncate $TMP/c 9; map $TMP/c 9; store c x 5 0; rename $TMP/c c; store c y 1 0; msync c 9 0 | a=a b=b c=y1,x4,_4
           # Files with a further name in another directory.
           create $TMP/c; append $TMP/c x 5; link $TMP/c c; fsync . | a=a b=b c=
           create $TMP/c; append $TMP/c x 5; link $TMP/c c; unlink $TMP/c; fsync . | a=a b=b c=
@@ -171,6 +179,16 @@ class PowerLossTest {
     script.losePower(LossPattern.ALL);
 
     assertThat(script.readPermissions("a")).isEqualTo(expectedPermissions);
+  }
+
+  @Test
+  @ExpectedToFail(value = "sandbox-outside-writes", withExceptions = AssertionError.class)
+  void fileFromAnotherDirectoryLosesItsUnsyncedOverwrite() throws Exception {
+    DiskScript script =
+        runScript(
+            "create $TMP/c; append $TMP/c x 5; fsync $TMP/c; write $TMP/c y 1 0; rename $TMP/c a; fsync .");
+
+    assertThat(script.losePower(LossPattern.ALL)).isEqualTo("a=x5 b=b");
   }
 
   @Test

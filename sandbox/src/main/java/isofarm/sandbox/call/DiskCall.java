@@ -124,9 +124,12 @@ final class DiskCall implements KernelCall {
 
   /** Returns the shared mappings of files on the disk that overlap the range of addresses. */
   List<ProcFiles.Mapping> listMappings(long start, long end) {
+    return listSharedMappings(start, end).stream().filter(disk::containsMapping).toList();
+  }
+
+  List<ProcFiles.Mapping> listSharedMappings(long start, long end) {
     return ProcFiles.readMappings(thread.tracee.hostTid).stream()
         .filter(each -> each.isShared() && each.start() < end && each.end() > start)
-        .filter(disk::containsMapping)
         .toList();
   }
 

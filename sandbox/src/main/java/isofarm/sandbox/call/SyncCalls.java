@@ -121,7 +121,9 @@ final class SyncCalls {
     }
     long start = call.thread.getArgument(0);
     long end = start + call.thread.getArgument(1);
-    List<ProcFiles.Mapping> mappings = call.listMappings(start, end);
+    List<ProcFiles.Mapping> shared = call.listSharedMappings(start, end);
+    shared.forEach(call.disk::recordOutsideSync);
+    List<ProcFiles.Mapping> mappings = shared.stream().filter(call.disk::containsMapping).toList();
     if (mappings.isEmpty()) {
       return result;
     }

@@ -48,9 +48,10 @@ final class WriteCalls {
     calls.addHandler(call -> handleWrite(call, 2), COPY_FILE_RANGE, SPLICE);
     calls.addHandler(
         call ->
-            holdCall(call, (same, file) -> truncateFile(call, file, call.thread.getArgument(1))),
+            handleResize(
+                call, (same, file) -> truncateFile(call, file, call.thread.getArgument(1))),
         FTRUNCATE);
-    calls.addHandler(call -> holdCall(call, WriteCalls::allocateRange), FALLOCATE);
+    calls.addHandler(call -> handleResize(call, WriteCalls::allocateRange), FALLOCATE);
     calls.addHandler(WriteCalls::mapFile, MMAP);
     calls.addHandler(WriteCalls::unprotectMappings, MPROTECT);
   }
@@ -70,8 +71,12 @@ final class WriteCalls {
     return holdCall(call, index, file, WriteCalls::writeFile);
   }
 
-  private static long holdCall(DiskCall call, FileHandler handler) throws IOException {
-    return holdCall(call, 0, call.findOpenFile(0), handler);
+  private static long handleResize(DiskCall call, FileHandler handler) throws IOException {
+    DiskFile file = call.findOpenFile(0);
+    Path link = file == null ? call.findDescriptorLink(0) : null;
+    return link == null
+        ? holdCall(call, 0, file, handler)
+        : call.disk.outsideFiles.resizeFile(link, call);
   }
 
   private static long holdCall(

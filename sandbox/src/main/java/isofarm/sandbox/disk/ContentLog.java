@@ -65,21 +65,40 @@ public final class ContentLog {
     return write;
   }
 
-  /** Logs the bytes of {@code file} from {@code durableSize} on as one unsynced append. */
-  void logAppend(DiskFile file, long durableSize) throws IOException {
-    NavigableMap<Long, byte[]> oldPages = readPages(file, durableSize, durableSize + 1);
-    oldPages
-        .values()
-        .forEach(page -> Arrays.fill(page, (int) (durableSize % PAGE_SIZE), PAGE_SIZE, (byte) 0));
-    DiskFile prefix =
-        new DiskFile(
-            file.name,
-            durableSize,
-            /* isRegular= */ true,
-            /* isDirectory= */ false,
-            file.inode,
-            file.hostPath);
-    log.addChange(createWrite(Kind.WRITE, prefix, durableSize, file.size, oldPages));
+  /**
+   * Logs the bytes of {@code file} from {@code durableSize} on as unsynced: as writes over zeros up
+   * to {@code resizedSize}, and beyond that as one append.
+   */
+  void logGrowth(DiskFile file, long durableSize, long resizedSize) throws IOException {
+    DiskFile resized = withSize(file, resizedSize);
+    for (long offset : readPages(file, durableSize, resizedSize).keySet()) {
+      long start = Math.max(offset, durableSize);
+      long end = Math.min(offset + PAGE_SIZE, resizedSize);
+      log.addChange(createWrite(Kind.WRITE, resized, start, end, readPagePrefix(file, start)));
+    }
+    if (resizedSize < file.size) {
+      log.addChange(
+          createWrite(
+              Kind.WRITE, resized, resizedSize, file.size, readPagePrefix(file, resizedSize)));
+    }
+  }
+
+  /** Returns the page that contains {@code end}, with zeros from there on. */
+  private static NavigableMap<Long, byte[]> readPagePrefix(DiskFile file, long end)
+      throws IOException {
+    NavigableMap<Long, byte[]> pages = readPages(file, end, end + 1);
+    pages.values().forEach(page -> Arrays.fill(page, (int) (end % PAGE_SIZE), PAGE_SIZE, (byte) 0));
+    return pages;
+  }
+
+  private static DiskFile withSize(DiskFile file, long size) {
+    return new DiskFile(
+        file.name,
+        size,
+        /* isRegular= */ true,
+        /* isDirectory= */ false,
+        file.inode,
+        file.hostPath);
   }
 
   /** {@code call} gives the file the size {@code size}. */

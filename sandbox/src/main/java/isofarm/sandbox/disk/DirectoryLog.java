@@ -40,7 +40,7 @@ public final class DirectoryLog {
       return result;
     }
     if (isImported) {
-      logOutsideWrites(file);
+      outsideFiles.importFile(file, contents);
     }
     long sequence = log.allocateSequence();
     if (isImported && file.isRegular) {
@@ -132,8 +132,9 @@ public final class DirectoryLog {
     }
     try (Stream<Path> paths = Files.walk(moved.hostPath)) {
       for (Path path : paths.sorted().toList()) {
-        logOutsideWrites(
-            requireNonNull(inodes.findEntry(target.resolve(moved.hostPath.relativize(path)))));
+        outsideFiles.importFile(
+            requireNonNull(inodes.findEntry(target.resolve(moved.hostPath.relativize(path)))),
+            contents);
       }
     }
     long sequence = log.allocateSequence();
@@ -147,14 +148,6 @@ public final class DirectoryLog {
         inodes.getHostPath(source).normalize(),
         removed);
     return result;
-  }
-
-  /** Logs the unsynced appends that {@code file} got before it entered the data directory. */
-  private void logOutsideWrites(DiskFile file) throws IOException {
-    long durableSize = outsideFiles.takeDurableSize(file.hostPath);
-    if (durableSize < file.size) {
-      contents.logAppend(file, durableSize);
-    }
   }
 
   /** {@code call} changes the permissions of {@code file}. */

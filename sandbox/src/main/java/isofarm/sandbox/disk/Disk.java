@@ -78,7 +78,16 @@ public final class Disk {
   }
 
   private @Nullable Inode findMappedInode(ProcFiles.Mapping mapping) {
-    return inodes.findInode(Long.parseUnsignedLong(mapping.fileId().split(" ", 2)[1]));
+    return inodes.findInode(parseInodeNumber(mapping));
+  }
+
+  private static long parseInodeNumber(ProcFiles.Mapping mapping) {
+    return Long.parseUnsignedLong(mapping.fileId().split(" ", 2)[1]);
+  }
+
+  /** Called for an msync of {@code mapping}. Does nothing if its file is in the data directory. */
+  public void recordOutsideSync(ProcFiles.Mapping mapping) {
+    outsideFiles.recordMappingSync(parseInodeNumber(mapping));
   }
 
   /**

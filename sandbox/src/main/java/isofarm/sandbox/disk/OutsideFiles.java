@@ -1,12 +1,8 @@
 package isofarm.sandbox.disk;
 
-import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
-
 import isofarm.sandbox.linux.FileStatus;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.BasicFileAttributes;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -14,69 +10,103 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The unsynced appends to files outside the data directory. They are at risk only once a rename or
- * a hard link gives their file a name in it. Overwrites and mapped files count as durable.
+ * The unsynced growth of files outside the data directory. It is at risk only once a rename or a
+ * hard link gives its file a name in that directory. Overwrites of synced bytes count as durable.
  *
  * <p>Each {@code link} is that of an open descriptor in /proc.
  */
 public final class OutsideFiles {
+  /**
+   * What has happened to a file since its last sync.
+   *
+   * @param durableSize how many of its first bytes are durable
+   * @param resizedSize the size from its last ftruncate or fallocate, which the journal has
+   */
+  private record Growth(long durableSize, long resizedSize) {}
+
   private record Key(long device, long inode) {
     static Key ofFile(FileStatus file) {
       return new Key(file.device(), file.inode());
     }
   }
 
-  private final Map<Key, Long> durableSizesByKey = new HashMap<>();
+  private final Map<Key, Growth> growthsByKey = new HashMap<>();
   private final Set<Key> mappedKeys = new HashSet<>();
 
   OutsideFiles() {}
 
   /** Called before a write. */
-  public void recordWrite(Path link) throws IOException {
+  public void recordWrite(Path link) {
     FileStatus file = findRegularFile(link);
-    if (file != null && !mappedKeys.contains(Key.ofFile(file))) {
-      durableSizesByKey.merge(Key.ofFile(file), file.size(), Math::min);
+    if (file != null) {
+      growthsByKey.put(Key.ofFile(file), getGrowth(file));
     }
   }
 
-  public void recordSync(Path link) throws IOException {
+  /** {@code call} may change the size of the file. */
+  public long resizeFile(Path link, KernelCall call) throws IOException {
+    recordWrite(link);
+    long result = call.executeCall();
     FileStatus file = findRegularFile(link);
     if (file != null) {
-      durableSizesByKey.remove(Key.ofFile(file));
+      growthsByKey.put(Key.ofFile(file), new Growth(getGrowth(file).durableSize, file.size()));
+    }
+    return result;
+  }
+
+  public void recordSync(Path link) {
+    FileStatus file = findRegularFile(link);
+    if (file != null) {
+      growthsByKey.remove(Key.ofFile(file));
     }
   }
 
-  public void recordMapping(Path link) throws IOException {
+  /** Called for an msync of any part of the file. /proc/PID/maps may show another device. */
+  void recordMappingSync(long inodeNumber) {
+    growthsByKey.keySet().removeIf(key -> key.inode == inodeNumber);
+  }
+
+  public void recordMapping(Path link) {
     FileStatus file = findRegularFile(link);
     if (file != null) {
-      durableSizesByKey.remove(Key.ofFile(file));
       mappedKeys.add(Key.ofFile(file));
     }
   }
 
   void markAllDurable() {
-    durableSizesByKey.clear();
+    growthsByKey.clear();
   }
 
   /** See {@link Disk#renumberInodes}. */
   void renumberInode(long device, long oldNumber, long newNumber) {
-    Long size = durableSizesByKey.remove(new Key(device, oldNumber));
-    if (size != null) {
-      durableSizesByKey.put(new Key(device, newNumber), size);
+    Growth growth = growthsByKey.remove(new Key(device, oldNumber));
+    if (growth != null) {
+      growthsByKey.put(new Key(device, newNumber), growth);
     }
     if (mappedKeys.remove(new Key(device, oldNumber))) {
       mappedKeys.add(new Key(device, newNumber));
     }
   }
 
-  /** Forgets the file at {@code hostPath}, and returns how many of its first bytes are durable. */
-  long takeDurableSize(Path hostPath) throws IOException {
-    FileStatus file = Files.isSymbolicLink(hostPath) ? null : findRegularFile(hostPath);
-    if (file == null) {
-      return Files.readAttributes(hostPath, BasicFileAttributes.class, NOFOLLOW_LINKS).size();
+  /** Forgets {@code file}, and logs its unsynced growth and its mapping in {@code contents}. */
+  void importFile(DiskFile file, ContentLog contents) throws IOException {
+    FileStatus status = file.isRegular ? findRegularFile(file.hostPath) : null;
+    if (status == null) {
+      return;
     }
-    Long size = durableSizesByKey.remove(Key.ofFile(file));
-    return size == null ? file.size() : Math.min(size, file.size());
+    Growth growth = getGrowth(status);
+    growthsByKey.remove(Key.ofFile(status));
+    contents.logGrowth(file, growth.durableSize, Math.max(growth.durableSize, growth.resizedSize));
+    if (mappedKeys.remove(Key.ofFile(status))) {
+      contents.recordMapping(file);
+    }
+  }
+
+  /** Neither size of the result exceeds that of {@code file}, which may have been truncated. */
+  private Growth getGrowth(FileStatus file) {
+    Growth growth = growthsByKey.getOrDefault(Key.ofFile(file), new Growth(file.size(), 0));
+    return new Growth(
+        Math.min(growth.durableSize, file.size()), Math.min(growth.resizedSize, file.size()));
   }
 
   /** Also returns null if the descriptor is not open. */

@@ -17,10 +17,10 @@
  *
  * <p>Where the model simplifies, it makes more changes durable, as background writeback could.
  *
- * <p>Files outside {@code {data_dir}} survive, but one that is renamed into it can lose its
- * unsynced appends. The model also keeps what was written before the first start was complete or
- * before a {@code RESET}, and the oldest changes once more than 1,024 of them or 64 MiB are
- * unsynced.
+ * <p>Files outside {@code {data_dir}} survive, but one that is renamed or linked into it can lose
+ * the unsynced bytes by which it has grown. The model also keeps what was written before the first
+ * start was complete or before a {@code RESET}, and the oldest changes once more than 1,024 of them
+ * or 64 MiB are unsynced.
  *
  * <h2>{@code disk-error}</h2>
  *
