@@ -10,3 +10,9 @@ spec:
         seccompProfile: {type: Localhost, localhostProfile: isofarm.json}
         # The default profile denies all mounts. This field needs Kubernetes 1.30.
         appArmorProfile: {type: Unconfined}
+      # Snapshots need a writable /proc/sys, for which a pod must have its own user namespace
+      # (Kubernetes 1.33 and Linux 6.3). Without the rest of this file, each run starts the target.
+      hostUsers: false
+      containers:
+        - name: worker
+          securityContext: {procMount: Unmasked}

@@ -2,6 +2,7 @@ package isofarm.worker;
 
 import isofarm.api.work.Heartbeat;
 import isofarm.api.work.HeartbeatReply;
+import isofarm.target.sandbox.SandboxLauncher;
 import isofarm.worker.build.Builds;
 import isofarm.worker.load.MachineLoad;
 import isofarm.worker.outbox.CoordinatorLink;
@@ -38,6 +39,7 @@ record WorkerContext(
             config.slotCount());
     CoordinatorLink link = new CoordinatorLink(environment.api(), environment.trafficLog());
     Outbox outbox = new Outbox(link, id, config.directory().resolve("spool"), config.spoolLimit());
+    SandboxLauncher.setMachineShare(MachineLoad.computeCoreShare(config.slotCount()));
     return new WorkerContext(
         environment,
         state,

@@ -64,6 +64,11 @@ public final class SandboxLauncher implements Launcher, AutoCloseable {
     paths = new GuestPaths(processLauncher.getSpec(), processLauncher.getWorkingDirectory());
   }
 
+  /** Limits the idle snapshots of this process to {@code share} of the machine's budget. */
+  public static void setMachineShare(double share) {
+    SnapshotCache.setMachineShare(share);
+  }
+
   public ProcessLauncher getProcessLauncher() {
     return processLauncher;
   }

@@ -16,13 +16,16 @@ import org.jspecify.annotations.Nullable;
 
 /** The idle sandboxes of one launcher that have a snapshot. Thread-safe. */
 final class SnapshotCache {
-  /** The idle snapshots of all launchers together may occupy an eighth of the memory. */
+  /** The idle snapshots of all workers of a machine may occupy an eighth of its memory. */
   static final long MAX_TOTAL_BYTES =
       ((OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean()).getTotalMemorySize()
           / 8;
 
   private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(2);
   private static final AtomicLong TOTAL_BYTES = new AtomicLong();
+
+  /** The part of {@link #MAX_TOTAL_BYTES} for all launchers of this process. */
+  private static volatile long budgetBytes = MAX_TOTAL_BYTES;
 
   /** One stay of a sandbox in the cache. */
   private record Entry(StartedSandbox started, long number) {}
@@ -40,6 +43,10 @@ final class SnapshotCache {
     this.closeAction = closeAction;
   }
 
+  static void setMachineShare(double share) {
+    budgetBytes = (long) (share * MAX_TOTAL_BYTES);
+  }
+
   synchronized @Nullable StartedSandbox takeSandbox(StartedSandbox.Key key) {
     Entry entry =
         entries.stream().filter(each -> each.started().key.equals(key)).findFirst().orElse(null);
@@ -53,7 +60,9 @@ final class SnapshotCache {
       entries.addFirst(entry);
       TOTAL_BYTES.addAndGet(started.getSnapshotBytes());
     }
-    evictSandboxes(() -> entries.size() > capacity || TOTAL_BYTES.get() > MAX_TOTAL_BYTES);
+    // The latest snapshot takes the memory that its slot's instance has just released.
+    evictSandboxes(
+        () -> entries.size() > capacity || (entries.size() > 1 && TOTAL_BYTES.get() > budgetBytes));
     long number = entry.number();
     CompletableFuture.delayedExecutor(IDLE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS, Runnable::run)
         .execute(() -> evictSandboxes(() -> entries.getLast().number() <= number));

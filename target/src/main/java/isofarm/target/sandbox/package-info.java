@@ -1,11 +1,12 @@
 /**
  * Instances in the deterministic sandbox of {@link isofarm.sandbox.Sandbox} (docs/sandbox.md).
  *
- * <p>Most runs restore a snapshot of the started nodes, and have the trace of a real start. isofarm
- * checks that once for each target. If the check fails, or the target or the platform prevents
- * snapshots, it logs why and starts the target for each run. A new kind of failure is reported only
- * after a real start has shown it too, and labels always use real starts. Idle snapshots take at
- * most an eighth of the memory, count toward {@code max_instances}, and end after two minutes.
+ * <p>Most replays restore a snapshot of the started nodes, and have the trace of a real start.
+ * isofarm checks that once for each target. If the check fails, or the target or the platform
+ * prevents snapshots, it logs why and starts the target for each run. Runs use snapshots only while
+ * they find nothing. A sighting or a retest's failure counts only after a real start has shown it
+ * too, and labels always use real starts. Idle snapshots take at most an eighth of the memory of a
+ * worker's slots, count toward {@code max_instances}, and end after two minutes.
  *
  * <p>A target gets real starts if it uses System V semaphores, keeps a zombie process, locks a file
  * through a duplicated descriptor, maps a deleted file that it has closed, or creates files outside

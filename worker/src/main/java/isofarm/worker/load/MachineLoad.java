@@ -89,10 +89,14 @@ public final class MachineLoad {
    * Returns the bytes for the instances of a worker with {@code slotCount} of the machine's cores.
    */
   public static long computeMemoryBudget(int slotCount) {
-    double coreShare = Math.min(1, (double) slotCount / Runtime.getRuntime().availableProcessors());
     long totalBytes =
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
-    return (long) ((1 - SlotScaler.GROWTH_MEMORY_FLOOR) * coreShare * totalBytes);
+    return (long) ((1 - SlotScaler.GROWTH_MEMORY_FLOOR) * computeCoreShare(slotCount) * totalBytes);
+  }
+
+  /** Returns the share of the machine that belongs to a worker with {@code slotCount} slots. */
+  public static double computeCoreShare(int slotCount) {
+    return Math.min(1, (double) slotCount / Runtime.getRuntime().availableProcessors());
   }
 
   static List<String> readLines(String file) {
