@@ -6,4 +6,8 @@
   across seeds. That explains the two cases, but their removals' replays were not kept.
 - **Fix:** without a fault, a removal's miss with a new error does not count, as natively.
 - **Test:** `SeededShrinkTest.chanceAbortsOfARemovalDoNotMakeItNeeded` failed for six of eight builds before.
-- **Left:** with a fault, nearly every replay has new errors, so each miss still counts.
+- **With a fault,** the errors differ between seeds and may never repeat, so that rule could leave a case without a claim. Three such misses now count as one.
+  `chanceAbortsOfARemovalDoNotMakeItNeededBesideAFault` failed for all eight builds before.
+- **Titles** (`fault-timing-steps`): the reduction now replaces an uncited transaction that commits no write by a sleep. On `replicated` with `--drift 30`, one of six titles named an
+  aborted transaction that its case lacked, apparently the chance abort of the last reader. An abort after the whole symptom, in a transaction without a write, is now no condition, and that title is right.
+- **Cost:** nine findings of that campaign were shrunk once by each version, with all three changes: 671 replays before and 659 after, and cases of equal sizes.

@@ -42,7 +42,8 @@
  * <ul>
  *   <li>A replay in which a statement failed by chance is no evidence, and is repeated. If that
  *       persists, the case itself is replayed, and the errors despite which it fails are ignored.
- *       If a removal is still undecided, the finding stays pending as {@code not-minimal}.
+ *       If a removal is still undecided, the finding stays pending as {@code not-minimal}. With
+ *       sandboxed faults, which change the errors under each seed, three such replays count as one.
  *   <li>Of a block of identical transactions, the first and the last are checked. Of 64 or more
  *       distinct uncited units, at least 32 are removed on fresh instances. The rest run after
  *       {@code RESET} if the case fails there too; the bound then trusts {@code RESET}.
