@@ -23,6 +23,7 @@ of its writing; [the manual](../README.md#manual) describes the product as it is
 - [coordinator-client-connections](coordinator-client-connections.md): How clients find and keep the leader
 - [coordinator-cold-start](coordinator-cold-start.md): A cold leader and 1,000 workers
 - [coordinator-flood-costs](coordinator-flood-costs.md): What a flood costs the leader
+- [core-files](core-files.md): Core files of a replay
 - [crash-reports](crash-reports.md): Reports that the target prints
 - [deadline-clock](deadline-clock.md): Whose clock decides a deadline
 - [delayed-fault-effects](delayed-fault-effects.md): A node can react to a fault after its end

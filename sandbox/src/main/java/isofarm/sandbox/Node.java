@@ -2,12 +2,18 @@ package isofarm.sandbox;
 
 import static isofarm.sandbox.linux.Signals.SIGRTMAX;
 
+import isofarm.sandbox.core.CoreFile;
+import isofarm.sandbox.core.CoreThread;
 import isofarm.sandbox.disk.Disk;
 import isofarm.sandbox.guest.GuestNode;
+import isofarm.sandbox.guest.GuestProcess;
+import isofarm.sandbox.guest.GuestThread;
 import isofarm.sandbox.guest.Output;
 import isofarm.sandbox.linux.Signals;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.OptionalInt;
 import java.util.Set;
 
@@ -104,6 +110,27 @@ public final class Node {
   /** Returns the exit code of the first process of the last start, or 128 + its fatal signal. */
   public OptionalInt getExitCode() {
     return guest.getExitCode();
+  }
+
+  /** Writes a core file of each process, as {@link CoreFile#writeCore} does. No guest notices. */
+  public List<CoreFile> writeCores(Path directory, String prefix) throws IOException {
+    List<CoreFile> files = new ArrayList<>();
+    tracerThread.runAction(
+        () -> {
+          for (GuestProcess process : guest.processes) {
+            List<CoreThread> threads = process.threads.stream().map(Node::readRegisters).toList();
+            int hostTid = process.threads.get(0).tracee.hostTid;
+            files.add(CoreFile.writeCore(directory, prefix, hostTid, process.pid, threads));
+          }
+        });
+    return files;
+  }
+
+  private static CoreThread readRegisters(GuestThread thread) {
+    return new CoreThread(
+        thread.tid,
+        thread.tracee.registers.copyValues(),
+        thread.tracee.readFloatRegisters(CoreThread.FLOAT_REGISTERS_SIZE));
   }
 
   /** Steps the node's wall clock to the instance's plus {@code nanos}, also for later starts. */

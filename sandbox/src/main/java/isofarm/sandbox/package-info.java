@@ -8,9 +8,9 @@
  * all threads are blocked, the time jumps to the next timer.
  *
  * <p>The packages, each of which uses only earlier ones: {@code error}, {@code linux}, {@code
- * namespace}, {@code time}, {@code schedule}, {@code file}, {@code network}, {@code guest}, {@code
- * code}, {@code spin}, {@code call} and {@code snapshot}. journal/sandbox-supervisor.md has the
- * reasons and the measurements.
+ * core}, {@code namespace}, {@code time}, {@code schedule}, {@code file}, {@code network}, {@code
+ * guest}, {@code code}, {@code spin}, {@code call} and {@code snapshot}.
+ * journal/sandbox-supervisor.md has the reasons and the measurements.
  *
  * <p>Modification times are virtual. The common files under {@code /proc} describe an idle machine
  * with 8 GiB of memory. Any other file under {@code /proc} or {@code /sys} is absent if the

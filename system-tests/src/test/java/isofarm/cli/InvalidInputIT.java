@@ -60,6 +60,7 @@ class InvalidInputIT {
           run --out dir                                    | would overwrite dir/campaign.yaml
           check history.jsonl --model serializable --out file | file is not a directory
           shrink case.json --campaign c.yaml --out file    | file is not a directory
+          replay case.json --core-at 1                     | --core-at requires --keep-data
           replay case.json --keep-data file                | file is not a directory
           proxy c.yaml --out file                          | file is not a directory
           init --out file                                  | file is not a directory

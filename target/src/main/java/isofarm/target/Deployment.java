@@ -5,6 +5,8 @@ import isofarm.base.InvalidInputException;
 import isofarm.config.TargetSpec;
 import isofarm.history.proof.TargetFailure;
 import isofarm.history.step.Action;
+import isofarm.sandbox.core.CoreFile;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -164,6 +166,12 @@ public interface Deployment extends FaultController, AutoCloseable {
   List<Long> listProcessIds();
 
   long measureMemoryBytes();
+
+  /**
+   * Writes a core file of each live process in {@code directory}. The processes then continue.
+   * Natively, that needs {@link Targets#openTargetForCores}.
+   */
+  List<CoreFile> writeCores(Path directory) throws IOException, InterruptedException;
 
   /** Returns whether {@code node} has ended by itself. */
   boolean hasExited(int node);

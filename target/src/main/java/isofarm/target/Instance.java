@@ -7,8 +7,10 @@ import isofarm.base.InvalidInputException;
 import isofarm.config.Limit;
 import isofarm.history.proof.TargetFailure;
 import isofarm.history.step.Action;
+import isofarm.sandbox.core.CoreFile;
 import isofarm.target.routing.RoutingDriver;
 import isofarm.target.thread.NativeThreadScheduler;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -276,6 +278,11 @@ public final class Instance implements AutoCloseable {
   /** Returns the live processes of all nodes; none for an attached server. */
   public List<Long> listProcessIds() {
     return deployment == null ? List.of() : deployment.listProcessIds();
+  }
+
+  /** See {@link Deployment#writeCores}. */
+  public List<CoreFile> writeCores(Path directory) throws IOException, InterruptedException {
+    return deployment == null ? List.of() : deployment.writeCores(directory);
   }
 
   long measureMemoryBytes() {

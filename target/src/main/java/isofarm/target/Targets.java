@@ -48,6 +48,13 @@ public final class Targets {
     return openTarget(spec, new ProcessLauncher(spec, workDirectory, keepsData));
   }
 
+  /** Opens a target that keeps its data, and whose instances can write their core files. */
+  public static Target openTargetForCores(TargetSpec spec, Path workDirectory) {
+    ProcessLauncher launcher = new ProcessLauncher(spec, workDirectory, true);
+    launcher.enableParentShell();
+    return openTarget(spec, launcher);
+  }
+
   /** Opens a temporary target with {@link ProcessLauncher#enableRedirection}. */
   public static Target openRedirectedTarget(TargetSpec spec) {
     ProcessLauncher launcher =

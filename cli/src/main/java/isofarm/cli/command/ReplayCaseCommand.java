@@ -5,13 +5,16 @@ import static java.util.Objects.requireNonNullElse;
 import isofarm.base.InvalidInputException;
 import isofarm.cli.ExitCodes;
 import isofarm.cli.TemporaryDirectory;
+import isofarm.cli.replay.CoreRequest;
 import isofarm.cli.replay.LocalTarget;
+import isofarm.cli.replay.ObservedReplayer;
 import isofarm.cli.replay.ReplayOutput;
-import isofarm.cli.replay.SteppingReplayer;
+import isofarm.cli.replay.StepPrompt;
 import isofarm.cli.replay.Terminal;
 import isofarm.config.Campaign;
 import isofarm.config.CampaignFile;
 import isofarm.config.TargetSpec;
+import isofarm.execution.replay.ReplayObserver;
 import isofarm.execution.replay.Replayer;
 import isofarm.history.finding.Case;
 import isofarm.history.finding.Finding;
@@ -75,6 +78,14 @@ public final class ReplayCaseCommand implements Callable<Integer> {
   private @Nullable Path dataDirectory;
 
   @Option(
+      names = "--core-at",
+      paramLabel = "STEP",
+      converter = PositiveCount.class,
+      description =
+          "With --keep-data: write a core file of each process before this step of the first run.")
+  private @Nullable Integer coreStepNumber;
+
+  @Option(
       names = "--attach",
       paramLabel = "[HOST:]PORT",
       description = "Replay on a running server, such as one in a debugger. It must have no keys.")
@@ -89,6 +100,12 @@ public final class ReplayCaseCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     validateOptions();
     Case stored = caseArgument.loadCase();
+    int stepCount = stored.counterexample().steps().size();
+    if (coreStepNumber != null && coreStepNumber > stepCount + 1) {
+      throw new InvalidInputException(
+          "--core-at: expected a step from 1 to %d, or %d for the end, got %d"
+              .formatted(stepCount, stepCount + 1, coreStepNumber));
+    }
     ReplayReport report;
     String build;
     try (TemporaryDirectory bundleDirectory = new TemporaryDirectory("isofarm-bundle");
@@ -123,6 +140,9 @@ public final class ReplayCaseCommand implements Callable<Integer> {
     if (attachedAddress != null && dataDirectory != null) {
       throw new InvalidInputException("--keep-data does not apply to a server given by --attach");
     }
+    if (coreStepNumber != null && dataDirectory == null) {
+      throw new InvalidInputException("--core-at requires --keep-data");
+    }
     if (!isRepeatable() && runCount != null && runCount > 1) {
       throw new InvalidInputException("--runs " + runCount + " with --attach requires --reset");
     }
@@ -130,7 +150,15 @@ public final class ReplayCaseCommand implements Callable<Integer> {
 
   private ReplayReport replayCase(Case stored, LocalTarget target)
       throws IOException, InterruptedException {
-    Replayer replayer = isStepping ? new SteppingReplayer(target) : target.getReplayer();
+    CoreRequest cores =
+        coreStepNumber == null || dataDirectory == null
+            ? null
+            : new CoreRequest(coreStepNumber, dataDirectory.toAbsolutePath());
+    Replayer replayer =
+        isStepping || cores != null
+            ? new ObservedReplayer(
+                target, isStepping ? new StepPrompt() : ReplayObserver.NONE, cores)
+            : target.getReplayer();
     Campaign campaign = campaignFile == null ? null : CampaignFile.readCampaign(campaignFile);
     if (!isRepeatable()) {
       TargetSpec spec = campaign == null ? stored.origin().target() : campaign.target();
@@ -193,7 +221,12 @@ public final class ReplayCaseCommand implements Callable<Integer> {
     }
     Path directory = Files.createDirectories(dataDirectory).toAbsolutePath();
     System.err.println("Keeping the data directories and logs under " + directory);
-    return new LocalTarget(Targets.openTarget(spec, directory, true), slots.count, 0);
+    return new LocalTarget(
+        coreStepNumber == null
+            ? Targets.openTarget(spec, directory, true)
+            : Targets.openTargetForCores(spec, directory),
+        slots.count,
+        0);
   }
 
   private static InetSocketAddress parseAddress(String text) {

@@ -67,7 +67,8 @@ public record ReplayCommand(
         .collect(joining(" "));
   }
 
-  private static String quoteWord(String word) {
+  /** Quotes {@code word} for a POSIX shell, if it needs that. */
+  public static String quoteWord(String word) {
     return SAFE_WORD.matcher(word).matches() ? word : "'" + word.replace("'", "'\\''") + "'";
   }
 }

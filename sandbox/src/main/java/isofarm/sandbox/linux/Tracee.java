@@ -10,6 +10,7 @@ import static isofarm.sandbox.linux.Syscall.PTRACE;
 import static isofarm.sandbox.linux.Syscall.WAIT4;
 
 import isofarm.sandbox.error.SandboxException;
+import java.nio.ByteBuffer;
 import java.util.concurrent.locks.LockSupport;
 
 /**
@@ -30,6 +31,7 @@ public final class Tracee {
   private static final int PTRACE_SINGLESTEP = 9;
   static final int PTRACE_GETREGS = 12;
   static final int PTRACE_SETREGS = 13;
+  private static final int PTRACE_GETFPREGS = 14;
   private static final int PTRACE_SYSCALL = 24;
   private static final int PTRACE_GETEVENTMSG = 0x4201;
   private static final int PTRACE_SETSIGINFO = 0x4203;
@@ -213,6 +215,12 @@ public final class Tracee {
 
   public void storeRegisters() {
     callPtrace(PTRACE_SETREGS, 0, registers.address);
+  }
+
+  /** Returns the first {@code size} bytes of the thread's struct user_fpregs_struct. */
+  public ByteBuffer readFloatRegisters(int size) {
+    callPtrace(PTRACE_GETFPREGS, 0, tracer.dataAddress);
+    return Libc.createStructure(size).put(0, tracer.data, 0, size);
   }
 
   public void setDebugRegister(int index, long value) {

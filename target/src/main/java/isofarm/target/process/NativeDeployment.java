@@ -8,6 +8,7 @@ import isofarm.config.FaultType;
 import isofarm.config.TargetSpec;
 import isofarm.history.proof.TargetFailure;
 import isofarm.history.step.Action;
+import isofarm.sandbox.core.CoreFile;
 import isofarm.target.DaemonThreadFactory;
 import isofarm.target.Deployment;
 import isofarm.target.NodeState;
@@ -17,6 +18,7 @@ import isofarm.target.disk.Disk;
 import isofarm.target.host.NativeClock;
 import isofarm.target.network.ConnectionRedirector;
 import isofarm.target.network.Network;
+import isofarm.target.thread.NativeCores;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -455,6 +457,15 @@ public final class NativeDeployment implements Deployment {
         .flatMap(process -> process.listProcesses().stream())
         .map(ProcessStatus::pid)
         .toList();
+  }
+
+  @Override
+  public List<CoreFile> writeCores(Path directory) throws IOException, InterruptedException {
+    return NativeCores.writeCores(
+        directory,
+        processes.stream()
+            .map(process -> process.listProcesses().stream().map(ProcessStatus::pid).toList())
+            .toList());
   }
 
   @Override

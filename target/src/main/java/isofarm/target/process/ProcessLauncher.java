@@ -42,6 +42,7 @@ public final class ProcessLauncher implements Launcher, AutoCloseable {
   private final AtomicInteger processCount = new AtomicInteger();
   private volatile boolean isClosed;
   private volatile boolean alwaysRedirects;
+  private volatile boolean usesParentShell;
   private volatile @Nullable CallHandler callHandler;
 
   /** Set once the command is known to have another program listen for it, as containers do. */
@@ -256,6 +257,18 @@ public final class ProcessLauncher implements Launcher, AutoCloseable {
   /** Returns the target with its secrets, which must be neither stored nor shown. */
   public TargetSpec getSpec() {
     return spec;
+  }
+
+  /**
+   * Starts each native command as the child of a shell. The main thread of a child of this process
+   * cannot be traced, because the thread that waits for that child would take its stop for an exit.
+   */
+  public void enableParentShell() {
+    usesParentShell = true;
+  }
+
+  boolean usesParentShell() {
+    return usesParentShell;
   }
 
   public boolean keepsData() {

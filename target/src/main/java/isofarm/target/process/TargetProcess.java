@@ -118,6 +118,9 @@ public final class TargetProcess implements Server, AutoCloseable {
       builder.command().add(placeholders.substituteValues(argument));
     }
     command = List.copyOf(builder.command().subList(2, builder.command().size()));
+    if (launcher.usesParentShell()) {
+      builder.command().addAll(2, List.of("/bin/sh", "-c", "\"$@\"; exit $?", "sh"));
+    }
     if (launcher.getSpec().env().keySet().stream().anyMatch(name -> name.matches("LANG|LC_.*"))) {
       // bin/isofarm sets LC_ALL, which would override the locale in target.env.
       builder.environment().remove("LC_ALL");

@@ -6,6 +6,7 @@ import isofarm.base.InvalidInputException;
 import isofarm.config.TargetSpec;
 import isofarm.history.proof.TargetFailure;
 import isofarm.history.step.Action;
+import isofarm.sandbox.core.CoreFile;
 import isofarm.sandbox.guest.Refusals;
 import isofarm.sandbox.schedule.Choices;
 import isofarm.target.Deployment;
@@ -335,6 +336,15 @@ final class SandboxDeployment implements Deployment {
   @Override
   public List<Long> listProcessIds() {
     return List.of();
+  }
+
+  @Override
+  public List<CoreFile> writeCores(Path directory) throws IOException {
+    List<CoreFile> files = new ArrayList<>();
+    for (int node = 1; node <= nodes.size(); node++) {
+      files.addAll(getNode(node).getNode().writeCores(directory, "node-" + node));
+    }
+    return files;
   }
 
   @Override

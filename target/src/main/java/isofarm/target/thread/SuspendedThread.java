@@ -2,7 +2,10 @@ package isofarm.target.thread;
 
 import com.sun.jna.Native;
 import com.sun.jna.Platform;
+import com.sun.jna.Pointer;
+import isofarm.sandbox.core.CoreThread;
 import isofarm.target.ThreadScheduler;
+import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 public final class SuspendedThread implements ThreadScheduler.Suspension {
   private static final int PTRACE_PEEKUSER = 3;
   private static final int PTRACE_POKEUSER = 6;
+  private static final int PTRACE_GETREGS = 12;
+  private static final int PTRACE_GETFPREGS = 14;
   private static final int PTRACE_DETACH = 17;
   private static final int PTRACE_SEIZE = 0x4206;
   private static final int PTRACE_INTERRUPT = 0x4207;
@@ -42,10 +47,20 @@ public final class SuspendedThread implements ThreadScheduler.Suspension {
    * the system does not permit tracing it, or has no known registers for restarting a system call.
    */
   public static @Nullable SuspendedThread suspendThread(int threadId) {
+    return requestStop(threadId) ? awaitStop(threadId) : null;
+  }
+
+  /** Attaches to a thread. Only {@link #resumeThread} or the calling thread's end detaches it. */
+  static boolean requestStop(int threadId) {
     if (!Platform.ARCH.equals("x86-64") || Libc.ptrace(PTRACE_SEIZE, threadId, 0, 0) != 0) {
-      return null;
+      return false;
     }
     Libc.ptrace(PTRACE_INTERRUPT, threadId, 0, 0);
+    return true;
+  }
+
+  /** Follows {@link #requestStop}. Returns null if the thread has exited. */
+  static @Nullable SuspendedThread awaitStop(int threadId) {
     int status = awaitStatus(threadId);
     boolean isInterrupt = status >> 16 != 0;
     if (isInterrupt) {
@@ -75,6 +90,20 @@ public final class SuspendedThread implements ThreadScheduler.Suspension {
       // A signal handler of this process ran.
     }
     return status[0];
+  }
+
+  CoreThread readRegisters() {
+    return new CoreThread(
+        threadId,
+        readStructure(PTRACE_GETREGS, CoreThread.REGISTERS_SIZE),
+        readStructure(PTRACE_GETFPREGS, CoreThread.FLOAT_REGISTERS_SIZE));
+  }
+
+  private ByteBuffer readStructure(int request, int size) {
+    ByteBuffer structure = ByteBuffer.allocateDirect(size);
+    Libc.ptrace(
+        request, threadId, 0, Pointer.nativeValue(Native.getDirectBufferPointer(structure)));
+    return structure;
   }
 
   @Override

@@ -35,7 +35,7 @@ public final class ThreadActivity {
     return readRunCounts(processIds).keySet();
   }
 
-  private static boolean isChildProcess(long processId) {
+  static boolean isChildProcess(long processId) {
     return ProcessHandle.of(processId)
         .flatMap(ProcessHandle::parent)
         .map(ProcessHandle.current()::equals)
