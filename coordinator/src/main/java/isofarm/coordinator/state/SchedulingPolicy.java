@@ -32,6 +32,9 @@ public final class SchedulingPolicy {
   /** The age from which a drain reserves no slots for a reduction of the class first case. */
   private static final long RESERVATION_TIMEOUT_MILLIS = 60_000;
 
+  /** The age from which a first case lets that of another cause start beside it while fuzzing. */
+  private static final long SLOW_FIRST_CASE_MILLIS = 15_000;
+
   private static final long MIN_HEARTBEAT_MILLIS = 500;
 
   /**
@@ -263,7 +266,7 @@ public final class SchedulingPolicy {
     for (Job job : backlog.listLeasedJobs()) {
       if (isRunning(campaign.getJob(job.getId()))) {
         budget.addFindingLease(
-            isSlowFirstReduction(campaign, job) ? JobClass.REDUCTION : job.jobClass(), coreCount);
+            isSlowFirstCase(campaign, job) ? JobClass.REDUCTION : job.jobClass(), coreCount);
         ParallelAttempts.findNextAttempt(state, campaign, job).ifPresent(furtherLeases::add);
       } else if (isWaiting(campaign, job)) {
         furtherLeases.add(job);
@@ -331,17 +334,23 @@ public final class SchedulingPolicy {
   }
 
   /**
-   * A reduction runs most replays on its own slot, so slots that a drain reserves for it are idle.
+   * Returns whether {@code job} no longer counts among the first cases. A reduction runs most
+   * replays on its own slot, so slots that a drain reserves for it are idle. While fuzzing, few
+   * first cases run at once, and a long one would keep the short ones of other causes waiting.
    */
-  private boolean isSlowFirstReduction(CampaignRecord campaign, Job job) {
-    return job.jobClass() == JobClass.FIRST_CASE
-        && job.task() instanceof Task.Reduce
-        && !WorkPolicy.issuesSeeds(state, campaign)
-        && campaign.getJob(job.getId()).taskIds.stream()
-            .anyMatch(
-                taskId ->
-                    state.getNow() - state.getLease(taskId).startMillis
-                        > RESERVATION_TIMEOUT_MILLIS);
+  private boolean isSlowFirstCase(CampaignRecord campaign, Job job) {
+    if (job.jobClass() != JobClass.FIRST_CASE) {
+      return false;
+    } else if (WorkPolicy.issuesSeeds(state, campaign)) {
+      return !campaign.caseIds.isEmpty() && hasOlderLease(campaign, job, SLOW_FIRST_CASE_MILLIS);
+    }
+    return job.task() instanceof Task.Reduce
+        && hasOlderLease(campaign, job, RESERVATION_TIMEOUT_MILLIS);
+  }
+
+  private boolean hasOlderLease(CampaignRecord campaign, Job job, long ageMillis) {
+    return campaign.getJob(job.getId()).taskIds.stream()
+        .anyMatch(taskId -> state.getNow() - state.getLease(taskId).startMillis > ageMillis);
   }
 
   private boolean isWaiting(CampaignRecord campaign, Job job) {

@@ -498,6 +498,21 @@ class SchedulingTest {
   }
 
   @Test
+  void slowFirstCaseLetsThatOfAnotherCauseStartOnASmallFarm() {
+    farm.slotCount = 4;
+    farm.publishCase(campaignId, "key", "earlier");
+    leasePublishTask();
+    String waitingId = farm.addReducedFinding(campaignId, "v", "later");
+    assertThat(farm.leaseTask("a")).isNotInstanceOf(Task.Publish.class);
+
+    farm.advanceSeconds(16, "a");
+
+    assertThat(farm.leaseTask("a"))
+        .isInstanceOfSatisfying(
+            Task.Publish.class, task -> assertThat(task.findingId()).isEqualTo(waitingId));
+  }
+
+  @Test
   void introducedCauseGoesFirstAndEveryCausePrecedesASecondCase() {
     farm.publishCase(campaignId, "first", "published");
     String variantId = farm.addReducedFinding(campaignId, "second", "published");
