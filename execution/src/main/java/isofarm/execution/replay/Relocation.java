@@ -145,7 +145,7 @@ public final class Relocation {
   private void learnAccesses(Instance instance, List<Step> schedule) throws InterruptedException {
     getPreemptor(instance).sampleAllAccesses();
     ScheduleSource source = new ScheduleSource(schedule, ReplayObserver.NONE, false);
-    source.observeAllSteps(Set.of(SiteKind.SHARED_ACCESS));
+    source.observeSteps(0, Set.of(SiteKind.SHARED_ACCESS));
     new Executor(instance, source).executeAllSteps();
     synchronized (this) {
       surveys.clear();

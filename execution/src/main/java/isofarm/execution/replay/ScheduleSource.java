@@ -75,6 +75,7 @@ final class ScheduleSource implements StatementSource {
   private final BitSet armedIndexes = new BitSet();
   private @Nullable Consumer<Hit> hitObserver;
   private @Nullable Set<SiteKind> observedKinds;
+  private int firstObservedIndex;
   private int remainingRaceCount = Integer.MAX_VALUE;
 
   ScheduleSource(List<Step> schedule, ReplayObserver observer, boolean sendsBatches) {
@@ -117,8 +118,9 @@ final class ScheduleSource implements StatementSource {
     hitObserver = observer;
   }
 
-  /** Gives every step the breakpoints of {@code kinds}, and suspends no thread. */
-  void observeAllSteps(Set<SiteKind> kinds) {
+  /** Gives the steps from {@code startIndex} on the breakpoints of {@code kinds}. Suspends no thread. */
+  void observeSteps(int startIndex, Set<SiteKind> kinds) {
+    firstObservedIndex = startIndex;
     observedKinds = kinds;
   }
 
@@ -132,7 +134,9 @@ final class ScheduleSource implements StatementSource {
   public void armPreemptions(Release release, ThreadControl control) {
     threads = control;
     if (observedKinds != null) {
-      control.armSelector(0, observedKinds, hit -> false);
+      if (firstObservedIndex <= Math.max(0, highestReleasedIndex)) {
+        control.armSelector(0, observedKinds, hit -> false);
+      }
       return;
     } else if (releasedIndex == ADDED_STEP || releasedIndex != highestReleasedIndex) {
       return;

@@ -28,6 +28,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Replays that suspend the GET of session 1 in window_server.c. */
@@ -75,6 +76,34 @@ class PreemptionReplayTest {
   }
 
   @Test
+  void checksumThatSeesTheBreakpointsAfterManyStepsIsAnErrorOfTheSandbox() {
+    assertThatThrownBy(() -> replaySteps("checksum", createSteps(100, WINDOW_END, "0 sleep 60")))
+        .isInstanceOf(UnattributedFailureException.class)
+        .hasMessageContaining("breakpoints");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"watchdog, 0", "late-watchdog, 0", "client-race, 1", "timer-race, 1"})
+  void exitAfterManyStepsIsCrashUnlessItNeedsALongSuspension(String behavior, int crashCount)
+      throws Exception {
+    Replay replay = replaySteps(behavior, createSteps(100, WINDOW_END, LONG_WINDOW));
+
+    assertThat(replay.isComplete()).isFalse();
+    assertThat(replay.failures()).hasSize(crashCount);
+  }
+
+  @Test
+  void controlsOfALongRunStartWithItsLastTransactions() {
+    List<Step> steps = createSteps(1_000, WINDOW_END, LONG_WINDOW);
+
+    List<List<Step>> controls = PreemptionControl.listCrashControls(steps);
+
+    assertThat(controls.subList(0, controls.size() / 2))
+        .allSatisfy(control -> assertThat(control).hasSizeLessThan(70));
+    assertThat(controls.get(controls.size() / 2)).isEqualTo(steps);
+  }
+
+  @Test
   void plainAccessOfAnotherBuildIsLearnedAgain() throws Exception {
     Preempt foreign =
         new Preempt(
@@ -92,11 +121,21 @@ class PreemptionReplayTest {
   }
 
   private Replay replayWindow(String behavior, Preempt preempt, String window) throws Exception {
-    List<Step> steps = new ArrayList<>(parseSteps("0 seed 1; 1 BEGIN; 2 BEGIN; 1 GET x -> nil"));
+    return replaySteps(behavior, createSteps(0, preempt, window));
+  }
+
+  private static List<Step> createSteps(int earlierTransactionCount, Preempt preempt, String window) {
+    String earlier = "1 BEGIN; 1 COMMIT; ".repeat(earlierTransactionCount);
+    List<Step> steps =
+        new ArrayList<>(parseSteps("0 seed 1; " + earlier + "1 BEGIN; 2 BEGIN; 1 GET x -> nil"));
     steps.add(new Step(0, preempt, Reply.OK, 0));
     steps.addAll(parseSteps(window));
     steps.add(new Step(0, new Action.ResumeThread(1), Reply.OK, 0));
     steps.addAll(parseSteps("1 COMMIT; 2 COMMIT"));
+    return steps;
+  }
+
+  private Replay replaySteps(String behavior, List<Step> steps) throws Exception {
     TargetSpec spec =
         TestTargets.createSpec(
                 List.of(compileServer().toString(), "{port}", behavior), TestTargets.LONG_TIMEOUT)

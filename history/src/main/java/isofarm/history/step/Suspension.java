@@ -1,6 +1,7 @@
 package isofarm.history.step;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -41,6 +42,20 @@ public record Suspension(
       }
     }
     return suspensions;
+  }
+
+  /** Returns the steps before which a transaction is open or a thread is suspended. */
+  public static BitSet findOpenIndexes(List<Step> steps, Transactions transactions) {
+    BitSet open = new BitSet();
+    for (Transaction transaction : transactions.listTransactions()) {
+      // A kill leaves a transaction without an end.
+      int lastIndex = transaction.stepIndexes().getInt(transaction.stepIndexes().size() - 1);
+      open.set(transaction.id() + 1, lastIndex + 1);
+    }
+    for (Suspension suspension : listSuspensions(steps)) {
+      open.set(suspension.anchorIndex() + 1, suspension.endIndex() + 1);
+    }
+    return open;
   }
 
   /** Returns the session whose statement the thread executes, or 0 if that is unknown. */

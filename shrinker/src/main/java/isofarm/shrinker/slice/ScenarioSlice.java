@@ -4,7 +4,6 @@ import isofarm.history.proof.Anomaly;
 import isofarm.history.step.Action;
 import isofarm.history.step.Step;
 import isofarm.history.step.Suspension;
-import isofarm.history.step.Transaction;
 import isofarm.history.step.Transactions;
 import isofarm.history.step.Verb;
 import isofarm.history.step.VolumeFiller;
@@ -52,27 +51,13 @@ final class ScenarioSlice {
         startIndex = index;
       }
     }
-    startIndex = findOpenIndexes(transactions).previousClearBit(startIndex);
+    startIndex = Suspension.findOpenIndexes(steps, transactions).previousClearBit(startIndex);
     if (startIndex > 0 && steps.get(startIndex - 1).action() instanceof Action.Clear) {
       startIndex--;
     }
     if (startIndex >= 0 && steps.size() - startIndex <= MAX_STEP_COUNT) {
       indexes.set(startIndex, steps.size());
     }
-  }
-
-  /** Returns the steps before which a transaction is open or a thread is suspended. */
-  private BitSet findOpenIndexes(Transactions transactions) {
-    BitSet open = new BitSet();
-    for (Transaction transaction : transactions.listTransactions()) {
-      // A kill leaves a transaction without an end.
-      int lastIndex = transaction.stepIndexes().getInt(transaction.stepIndexes().size() - 1);
-      open.set(transaction.id() + 1, lastIndex + 1);
-    }
-    for (Suspension suspension : Suspension.listSuspensions(history.getSteps())) {
-      open.set(suspension.anchorIndex() + 1, suspension.endIndex() + 1);
-    }
-    return open;
   }
 
   /** Keeps the tasks before the first transaction, which create indexes. */
