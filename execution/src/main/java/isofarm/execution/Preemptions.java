@@ -100,6 +100,12 @@ final class Preemptions implements ThreadControl {
     addPreemption(id, preemptor.armSelector(ANY_NODE, kinds, selector, maxDuration));
   }
 
+  @Override
+  public void armDrawnAccesses(int id, long seed, Predicate<Hit> selector) {
+    resumeThread(id);
+    addPreemption(id, preemptor.armDrawnAccesses(ANY_NODE, seed, selector, maxDuration));
+  }
+
   private void addPreemption(int id, Preemption preemption) {
     preemptionsById.put(id, preemption);
     armed.add(preemption);

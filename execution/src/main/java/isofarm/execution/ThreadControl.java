@@ -17,6 +17,9 @@ public interface ThreadControl {
   /** Suspends the first thread for whose hit {@code selector} returns true. */
   void armSelector(int id, Set<SiteKind> kinds, Predicate<Hit> selector);
 
+  /** See {@link isofarm.target.Preemptor#armDrawnAccesses}. */
+  void armDrawnAccesses(int id, long seed, Predicate<Hit> selector);
+
   /** Returns where preemption {@code id} has suspended a thread, or null if it has not. */
   @Nullable Hit findHit(int id);
 

@@ -147,6 +147,25 @@ class PreemptionTest {
   }
 
   @Test
+  void drawnAccessLosesTheUpdateAndItsLocationRepeatsTheRun() throws Exception {
+    RaceProgram race = createProgram(compileVariant("drawn", "-g", "-O0"), "plain");
+    race.observeHits(Set.of(SiteKind.SHARED_ACCESS), new ArrayList<>());
+    List<Run> runs = new ArrayList<>();
+
+    while (runs.size() < 500 && runs.stream().noneMatch(Run::hasLostUpdate)) {
+      runs.add(
+          race.runProgram(
+              preemptions ->
+                  preemptions.armDrawnAccesses(0, runs.size(), hit -> true, SUSPENSION_NANOS)));
+    }
+
+    Run drawn = runs.get(runs.size() - 1);
+    assertThat(drawn.hasLostUpdate()).isTrue();
+    assertThat(drawn.getApplicationFrame().function()).isEqualTo("increment_plainly");
+    assertThat(race.suspendAtHit(drawn.hit()).traceHash()).isEqualTo(drawn.traceHash());
+  }
+
+  @Test
   void accessesUnderACommonMutexAreNoSites() throws Exception {
     RaceProgram race = createProgram(program, "mutex");
     race.observeHits(Set.of(SiteKind.SHARED_ACCESS), new ArrayList<>());

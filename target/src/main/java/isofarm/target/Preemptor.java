@@ -30,6 +30,12 @@ public interface Preemptor {
       int node, Set<SiteKind> kinds, Predicate<Hit> selector, Duration maxDuration);
 
   /**
+   * Like {@link #armSelector}, for a few plain accesses of native code that {@code seed} draws from
+   * those known to race. It costs far fewer stops.
+   */
+  Preemption armDrawnAccesses(int node, long seed, Predicate<Hit> selector, Duration maxDuration);
+
+  /**
    * Suspends the thread of {@code node} that makes hit number {@code hitCount} of {@code location},
    * counted from 1 and from now. A location of another build is never reached.
    */

@@ -22,6 +22,8 @@ public final class AccessProfile {
   /** After those, this many hits pay for one sample. */
   private static final int HITS_PER_SAMPLE = 3;
 
+  public final AccessWeights weights;
+
   private final int[] sampleCounts;
   private final byte[] privateCounts;
   private final BitSet rareSites = new BitSet();
@@ -30,6 +32,7 @@ public final class AccessProfile {
   private long balance = INITIAL_BUDGET * HITS_PER_SAMPLE;
 
   AccessProfile(int siteCount) {
+    weights = new AccessWeights(siteCount);
     sampleCounts = new int[siteCount];
     privateCounts = new byte[siteCount];
     rareSites.set(0, siteCount);

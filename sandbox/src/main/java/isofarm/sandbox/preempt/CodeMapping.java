@@ -15,8 +15,8 @@ import java.util.EnumMap;
 import java.util.Map;
 
 /**
- * A binary in one process, and its breakpoints. Most stay until a thread hits them while no
- * preemption needs them. So arming and disarming cost only as much as the sites that are executed.
+ * A binary in one process, and its breakpoints. Most stay until a thread hits one in their page
+ * while no preemption is armed. So arming and disarming cost only as much as the executed pages.
  */
 final class CodeMapping {
   private static final int PAGE_SIZE = 4096;
@@ -64,9 +64,31 @@ final class CodeMapping {
     } else {
       changed.andNot(inserted);
     }
+    toggleBreakpoints(thread, type, changed);
+  }
+
+  /** Removes the breakpoints that share their page and their type with {@code site}. */
+  void clearPage(GuestThread thread, Site site) {
+    int[] addresses = binary.listSites(site.type);
+    int startIndex = site.index;
+    while (startIndex > 0 && addresses[startIndex - 1] / PAGE_SIZE == site.address / PAGE_SIZE) {
+      startIndex--;
+    }
+    BitSet inserted = getInsertedSites(site.type);
+    BitSet changed = new BitSet();
+    for (int index = inserted.nextSetBit(startIndex);
+        index >= 0 && addresses[index] / PAGE_SIZE == site.address / PAGE_SIZE;
+        index = inserted.nextSetBit(index + 1)) {
+      changed.set(index);
+    }
+    toggleBreakpoints(thread, site.type, changed);
+  }
+
+  private void toggleBreakpoints(GuestThread thread, Site.Type type, BitSet changed) {
     if (changed.isEmpty()) {
       return;
     }
+    BitSet inserted = getInsertedSites(type);
     inserted.xor(changed);
     int[] addresses = binary.listSites(type);
     try (RandomAccessFile memory =

@@ -1,5 +1,7 @@
 package isofarm.sandbox.preempt;
 
+import isofarm.sandbox.binary.AccessWeights;
+import isofarm.sandbox.binary.Site;
 import isofarm.sandbox.guest.GuestThread;
 import isofarm.sandbox.schedule.Scheduler;
 import isofarm.sandbox.time.Nanos;
@@ -17,6 +19,9 @@ public final class Preemptions {
 
   private static final long SPIN_DELAY = 200 * Nanos.MICROSECOND;
 
+  /** A drawn site at which a thread is suspended, and the first bytes of its operand then. */
+  private record PendingAccess(Site site, long address, int value) {}
+
   final class Entry implements Preemption {
     final Trigger trigger;
     private final long maxDuration;
@@ -24,6 +29,7 @@ public final class Preemptions {
     private @Nullable Hit hit;
     private @Nullable GuestThread thread;
     private VirtualClock.@Nullable Timer timer;
+    private @Nullable PendingAccess access;
     private long startTime;
     private long endTime;
 
@@ -87,6 +93,15 @@ public final class Preemptions {
   public Preemption armSelector(
       int node, Set<SiteKind> kinds, Predicate<Hit> selector, long maxDuration) {
     return addEntry(Trigger.ofSelector(node, kinds, selector), maxDuration);
+  }
+
+  /**
+   * Like {@link #armSelector} for {@link SiteKind#SHARED_ACCESS}, but offers only the few sites of
+   * native code that {@link AccessWeights} draws by {@code seed}, and learns no new ones.
+   */
+  public Preemption armDrawnAccesses(
+      int node, long seed, Predicate<Hit> selector, long maxDuration) {
+    return addEntry(Trigger.ofDrawnAccesses(node, seed, selector), maxDuration);
   }
 
   /** Suspends the thread that makes hit number {@code hitCount} of {@code location} from now. */
@@ -208,12 +223,31 @@ public final class Preemptions {
     scheduler.setSuspended(thread, true);
   }
 
+  /** Called when {@code thread} has just been suspended before {@code site}. */
+  void recordSuspension(GuestThread thread, Site site, long operandAddress) {
+    Entry entry = suspendedEntries.get(suspendedEntries.size() - 1);
+    if (entry.trigger.drawsAccesses()) {
+      site.binary.getAccessProfile().weights.recordPreemption(site.index);
+      entry.access =
+          new PendingAccess(site, operandAddress, thread.memory.readIntOrZero(operandAddress));
+    }
+  }
+
+  private static void detectConflict(GuestThread thread, @Nullable PendingAccess access) {
+    if (access != null
+        && !thread.hasExited()
+        && thread.memory.readIntOrZero(access.address) != access.value) {
+      access.site.binary.getAccessProfile().weights.recordConflict(access.site.index);
+    }
+  }
+
   private void finishEntry(Entry entry, Preemption.State state) {
     if (armedEntries.remove(entry)) {
       entry.state = state;
     } else if (suspendedEntries.remove(entry) && entry.thread != null) {
       entry.state = entry.thread.hasExited() ? Preemption.State.KILLED : state;
       entry.endTime = clock.getTime();
+      detectConflict(entry.thread, entry.access);
       clock.cancelTimer(entry.timer);
       scheduler.resumeTask(entry.thread);
       parkedThreads.forEach(thread -> scheduler.setSuspended(thread, false));

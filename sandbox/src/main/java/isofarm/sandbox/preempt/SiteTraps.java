@@ -106,13 +106,19 @@ public final class SiteTraps {
       } else if (type == Site.Type.PAUSE && needsPauses(thread)) {
         sites.set(0, mapping.binary.listSites(type).length);
       }
-      // Each process would otherwise stop once at every site that has had its samples.
-      mapping.updateBreakpoints(thread, type, sites, isSampled);
+      // Each process would otherwise stop once at every site that has had its samples or its draw.
+      mapping.updateBreakpoints(
+          thread,
+          type,
+          sites,
+          isSampled
+              || (type == Site.Type.ACCESS
+                  && preemptions.hasTrigger(thread, Trigger::drawsAccesses)));
     }
   }
 
   private boolean isSampling(GuestThread thread) {
-    return preemptions.hasTrigger(thread, trigger -> trigger.needsType(Site.Type.ACCESS));
+    return preemptions.hasTrigger(thread, Trigger::samplesAccesses);
   }
 
   /** A spin that a suspension has caused lasts until the resumed thread has released its lock. */
@@ -209,6 +215,9 @@ public final class SiteTraps {
       return Outcome.CONTINUED;
     } else if (!isNeeded) {
       mapping.removeBreakpoint(thread, site);
+      if (site.type != Site.Type.PAUSE && !preemptions.hasTrigger(thread, trigger -> true)) {
+        mapping.clearPage(thread, site);
+      }
       returnToSite(thread, address);
       return Outcome.CONTINUED;
     } else if (site.type != Site.Type.PAUSE) {
@@ -252,6 +261,7 @@ public final class SiteTraps {
     actor.operandAddress = operand;
     if (!isResumed && offerHit(thread, actor, stack, kind, needsSite)) {
       actor.operandAddress = 0;
+      preemptions.recordSuspension(thread, site, operand);
       suspendedAddresses.put(thread, address);
       returnToSite(thread, address);
       return Outcome.SUSPENDED;

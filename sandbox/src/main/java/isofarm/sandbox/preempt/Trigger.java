@@ -1,5 +1,6 @@
 package isofarm.sandbox.preempt;
 
+import isofarm.sandbox.binary.AccessProfile;
 import isofarm.sandbox.binary.Binary;
 import isofarm.sandbox.binary.Site;
 import isofarm.sandbox.time.Nanos;
@@ -33,6 +34,9 @@ final class Trigger {
   /** Null for a selector. */
   final @Nullable String location;
 
+  /** Null unless this is a selector of only the plain accesses that this seed draws. */
+  private final @Nullable Long accessSeed;
+
   /** The site of {@link #location}, if that is in native code. */
   private final CallStack.@Nullable Origin origin;
 
@@ -42,7 +46,8 @@ final class Trigger {
   private final Set<Object> stacks = new HashSet<>();
 
   private Trigger(
-      int node, Set<SiteKind> kinds, Predicate<Hit> selector, @Nullable String location) {
+      int node, Set<SiteKind> kinds, Predicate<Hit> selector, @Nullable String location, @Nullable Long accessSeed) {
+    this.accessSeed = accessSeed;
     this.node = node;
     this.kinds = kinds;
     this.selector = selector;
@@ -51,12 +56,16 @@ final class Trigger {
   }
 
   static Trigger ofSelector(int node, Set<SiteKind> kinds, Predicate<Hit> selector) {
-    return new Trigger(node, Set.copyOf(kinds), selector, null);
+    return new Trigger(node, Set.copyOf(kinds), selector, null, null);
+  }
+
+  static Trigger ofDrawnAccesses(int node, long seed, Predicate<Hit> selector) {
+    return new Trigger(node, Set.of(SiteKind.SHARED_ACCESS), selector, null, seed);
   }
 
   /** A later hit serves if another preemption has taken hit number {@code hitCount}. */
   static Trigger ofLocation(int node, String location, int hitCount) {
-    return new Trigger(node, Set.of(), hit -> hit.hitCount() >= hitCount, location);
+    return new Trigger(node, Set.of(), hit -> hit.hitCount() >= hitCount, location, null);
   }
 
   boolean coversNode(int number) {
@@ -91,7 +100,22 @@ final class Trigger {
   /** A site that is added later would lack the hits before that in its counts. */
   private BitSet getRacingSites(Binary binary) {
     return racingSites.computeIfAbsent(
-        binary, unused -> binary.getAccessProfile().getRacingSites());
+        binary,
+        unused -> {
+          AccessProfile profile = binary.getAccessProfile();
+          return accessSeed == null
+              ? profile.getRacingSites()
+              : profile.weights.drawSites(profile.getRacingSites(), accessSeed);
+        });
+  }
+
+  boolean drawsAccesses() {
+    return accessSeed != null;
+  }
+
+  /** Whether the {@link RaceDetector} learns from the hits of this trigger. */
+  boolean samplesAccesses() {
+    return kinds.contains(SiteKind.SHARED_ACCESS) && !drawsAccesses();
   }
 
   /** Whether this is a selector that needs sites of {@code type}. Races depend on the locks. */
@@ -100,7 +124,7 @@ final class Trigger {
       case ATOMIC ->
           kinds.contains(SiteKind.ATOMIC)
               || kinds.contains(SiteKind.AFTER_ATOMIC)
-              || kinds.contains(SiteKind.SHARED_ACCESS);
+              || samplesAccesses();
       case ENTRY -> kinds.contains(SiteKind.ATOMIC);
       case ACCESS -> kinds.contains(SiteKind.SHARED_ACCESS);
       case PAUSE -> false;
@@ -120,12 +144,13 @@ final class Trigger {
   }
 
   boolean needsSite(JavaTraps.ActiveSite active) {
-    return (kinds.contains(active.kind()) || active.site().location().equals(location))
+    return needsJavaSites()
+        && (kinds.contains(active.kind()) || active.site().location().equals(location))
         && !isExhausted(active);
   }
 
   boolean needsJavaSites() {
-    return origin == null;
+    return origin == null && !drawsAccesses();
   }
 
   private boolean isExhausted(Object site) {

@@ -131,11 +131,13 @@ final class LocationSelector {
   private final double[] attemptWeights = new double[StepKind.values().length];
   private boolean hasSeenSecondThread;
   private boolean hasFillerWokenThread;
+  private boolean hasNativeHit;
   private long stepSeed;
   private long stepStartMillis;
   private StepKind stepKind = StepKind.STATEMENT;
   private int stepHitCount;
   private int statementCount;
+  private int nativeAccessCount;
 
   LocationSelector(SeededRandom random, LongSupplier clock, Predicate<String> isTried) {
     this(random, clock, isTried, 0.4);
@@ -177,6 +179,7 @@ final class LocationSelector {
    */
   boolean selectHit(Hit hit) {
     stepHitCount++;
+    nativeAccessCount += hit.kind() == SiteKind.SHARED_ACCESS && hit.address() != 0 ? 1 : 0;
     if (!hasSeenSecondThread) {
       hasSeenSecondThread =
           firstThreadsByNode.computeIfAbsent(hit.node(), unused -> hit.threadId())
@@ -199,6 +202,7 @@ final class LocationSelector {
     }
     double cost = (isInCriticalSection ? LOCKED_COST : 1) * getCost(hit);
     if (hit.address() != 0) {
+      hasNativeHit = true;
       attemptBlocks.add(hit.address() / BLOCK_SIZE);
     }
     // The sum over the hits of a loop or of a periodic timer converges, so later code is reached.
@@ -217,8 +221,13 @@ final class LocationSelector {
       probability *= FILLER_CLIENT_FACTOR;
     }
     point.isNew = false;
+    return drawFraction(stepSeed, hit) < probability;
+  }
+
+  /** Returns a value in [0, 1) that depends only on the seed, the location and the hit count. */
+  static double drawFraction(long stepSeed, Hit hit) {
     long key = ((long) hit.location().hashCode() << Integer.SIZE) + hit.hitCount();
-    return new SeededRandom(stepSeed ^ key).drawFraction() < probability;
+    return new SeededRandom(stepSeed ^ key).drawFraction();
   }
 
   /**
@@ -258,6 +267,11 @@ final class LocationSelector {
                     RARE_BLOCK_DIVISOR * outer.attemptCountsByBlock.getOrDefault(block, 0)
                         <= outer.attemptCount)
             .collect(Collectors.toSet());
+  }
+
+  /** Prefers the points that touch memory near the operand of {@code outer}. */
+  void relateTo(Hit outer) {
+    relatedBlocks = Set.of(outer.address() / BLOCK_SIZE);
   }
 
   /** A job whose length is unknown runs to its end once, so that its late points are known too. */
@@ -306,6 +320,15 @@ final class LocationSelector {
   /** Returns whether a background thread has run during the commit of a filler. */
   boolean hasFillerWokenThread() {
     return hasFillerWokenThread;
+  }
+
+  boolean hasNativeHit() {
+    return hasNativeHit;
+  }
+
+  /** Returns the hits so far at plain accesses of native code. */
+  int getNativeAccessCount() {
+    return nativeAccessCount;
   }
 
   int getStepHitCount() {

@@ -65,6 +65,9 @@ public final class ScenarioSource implements StatementSource {
   /** A second preemption mostly needs a commit, so only this share of the others is armed. */
   private static final int NESTED_STATEMENT_PERCENT = 20;
 
+  /** After this many hits, which take a second or two, a run learns no more racing accesses. */
+  private static final int MAX_NATIVE_ACCESS_COUNT = 20_000;
+
   /** Ends a run whose transactions fail before their first operation. */
   private static final int STEPS_PER_OPERATION_LIMIT = 20;
 
@@ -83,14 +86,16 @@ public final class ScenarioSource implements StatementSource {
   private final LocationSelector firstSelector;
 
   private final LocationSelector nestedSelector;
+  private final AccessSelector accessSelector;
   private @Nullable Cursor setUp;
   private @Nullable Scenario scenario;
   private @Nullable Release latestRelease;
   private @Nullable ThreadControl armedThreads;
 
-  /** The segment and the selector of the latest attempt; no selector if that had a preemption. */
+  /** The segment of the current attempt. A preemption ends an attempt. */
   private @Nullable Segment attemptSegment;
 
+  /** Null if there is no attempt, or if it uses {@link #accessSelector}. */
   private @Nullable LocationSelector attemptSelector;
   private LongSupplier clock = () -> 0;
   private boolean isStopped;
@@ -127,6 +132,7 @@ public final class ScenarioSource implements StatementSource {
             ATTEMPT_RATE);
     nestedSelector =
         new LocationSelector(random, () -> clock.getAsLong(), location -> false, ATTEMPT_RATE);
+    accessSelector = new AccessSelector(random);
     Program accessPaths = workload.drawAccessPaths();
     setUp = accessPaths == null ? null : runner.createCursor(accessPaths);
   }
@@ -209,20 +215,40 @@ public final class ScenarioSource implements StatementSource {
     boolean isNestedStatement = kind == StepKind.STATEMENT && scenario.getPreemptionCount() > 0;
     if (isNestedStatement
         && release.request().verb() != Verb.COMMIT
+        && release.request().verb() != Verb.ROLLBACK
         && release.request().verb() != Verb.MAINTAIN
         && !random.drawChance(NESTED_STATEMENT_PERCENT)) {
       return;
     }
-    LocationSelector selector = getSelector(scenario);
-    if ((isNestedStatement || !scenario.getSegment().equals(attemptSegment))
-        && attemptSelector != null) {
+    if (isNestedStatement || !scenario.getSegment().equals(attemptSegment)) {
+      startAttempt(scenario);
+    }
+    int id = scenario.getPreemptionCount() + 1;
+    if (attemptSelector == null) {
+      accessSelector.armStep(threads, id, kind);
+    } else {
+      attemptSelector.startStep(kind);
+      threads.armSelector(id, kinds, attemptSelector::selectHit);
+    }
+    armedThreads = threads;
+  }
+
+  private void startAttempt(Scenario current) {
+    if (attemptSelector != null) {
       attemptSelector.recordMiss();
     }
-    attemptSegment = scenario.getSegment();
-    attemptSelector = selector;
-    selector.startStep(kind);
-    threads.armSelector(scenario.getPreemptionCount() + 1, kinds, selector::selectHit);
-    armedThreads = threads;
+    if (firstSelector.getNativeAccessCount() + nestedSelector.getNativeAccessCount()
+        > MAX_NATIVE_ACCESS_COUNT) {
+      kinds.remove(SiteKind.SHARED_ACCESS);
+    } else if (accessSelector.lacksSites() && firstSelector.hasNativeHit()) {
+      kinds.add(SiteKind.SHARED_ACCESS);
+    }
+    attemptSegment = current.getSegment();
+    // Each change between the two ways of arming plain accesses would rewrite all of their sites.
+    boolean drawsAccesses =
+        !kinds.contains(SiteKind.SHARED_ACCESS) && accessSelector.drawAttempt();
+    attemptSelector =
+        drawsAccesses ? null : current.getPreemptionCount() == 0 ? firstSelector : nestedSelector;
   }
 
   private static StepKind classifyStep(Release release, Segment segment) {
@@ -232,24 +258,28 @@ public final class ScenarioSource implements StatementSource {
     return segment.kind() == Segment.Kind.STIMULUS ? StepKind.FILLER : StepKind.STATEMENT;
   }
 
-  private LocationSelector getSelector(Scenario current) {
-    return current.getPreemptionCount() == 0 ? firstSelector : nestedSelector;
-  }
-
   /** Returns the preemption that the latest step has had, or null. */
   private @Nullable Action finishArmedStep(ThreadControl threads) {
     armedThreads = null;
     Scenario current = requireNonNull(scenario);
-    LocationSelector selector = getSelector(current);
+    LocationSelector selector = attemptSelector;
     Hit hit = threads.findHit(current.getPreemptionCount() + 1);
-    sleeps.recordStep(
-        requireNonNull(latestRelease).action(), hit != null, selector.getStepHitCount());
+    if (selector != null) {
+      sleeps.recordStep(
+          requireNonNull(latestRelease).action(), hit != null, selector.getStepHitCount());
+    }
     if (hit == null) {
       return null;
     }
     attemptSelector = null;
-    nestedSelector.relateTo(selector);
-    var unused = selector.recordPreemption(hit);
+    attemptSegment = null;
+    if (selector == null) {
+      accessSelector.recordPreemption();
+      nestedSelector.relateTo(hit);
+    } else {
+      nestedSelector.relateTo(selector);
+      var unused = selector.recordPreemption(hit);
+    }
     return new Action.Preempt(
         current.addSuspension(), hit.location(), hit.hitCount(), !hit.isClientThread(), List.of());
   }

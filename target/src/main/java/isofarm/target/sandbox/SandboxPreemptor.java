@@ -23,6 +23,12 @@ record SandboxPreemptor(Sandbox sandbox) implements Preemptor {
   }
 
   @Override
+  public Preemption armDrawnAccesses(
+      int node, long seed, Predicate<Hit> selector, Duration maxDuration) {
+    return sandbox.getPreemptions().armDrawnAccesses(node, seed, selector, maxDuration.toNanos());
+  }
+
+  @Override
   public Preemption armLocation(int node, String location, int hitCount, Duration maxDuration) {
     return sandbox.getPreemptions().armLocation(node, location, hitCount, maxDuration.toNanos());
   }
