@@ -32,7 +32,7 @@ class PreemptionIT {
 
   @Test
   void defaultCampaignPublishesAnExactCaseThatOtherBuildsRetest() throws Exception {
-    Path broken = buildServer("broken", "operations: 1500\nseeds: 2", "EARLY_VALIDATION");
+    Path broken = buildServer("broken", "operations: 6000\nseeds: 2", "EARLY_VALIDATION");
     Path revised = buildServer("revised", "", "EARLY_VALIDATION", "REVISION");
     Path fixed = buildServer("fixed", "");
 

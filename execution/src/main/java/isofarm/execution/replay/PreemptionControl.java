@@ -61,7 +61,9 @@ public final class PreemptionControl {
     }
     for (List<Step> control : listCrashControls(steps)) {
       ScheduleSource source = new ScheduleSource(control, ReplayObserver.NONE, false);
-      if (replayControl(instance, source, Executor::shortenSuspensions, progressListener).listFailures().stream()
+      if (replayControl(instance, source, Executor::shortenSuspensions, progressListener)
+          .listFailures()
+          .stream()
           .anyMatch(failure -> failure.signature().equals(crash.signature()))) {
         executor.confirmDelayedCrash();
         return;
@@ -134,13 +136,15 @@ public final class PreemptionControl {
     Predicate<TargetFailure> isSame = each -> each.signature().equals(failure.signature());
     // A replay has breakpoints only at its preemptions. If it fails, no earlier one was the cause.
     int startIndex =
-        steps.size() > OBSERVED_STEP_COUNT && recursInReplay(instance, steps, isSame, progressListener)
+        steps.size() > OBSERVED_STEP_COUNT
+                && recursInReplay(instance, steps, isSame, progressListener)
             ? steps.size() - OBSERVED_STEP_COUNT
             : 0;
     Set<SiteKind> allKinds = EnumSet.allOf(SiteKind.class);
     if (observeSteps(instance, steps, startIndex, allKinds, progressListener).stream()
             .anyMatch(isSame)
-        && observeSteps(instance, steps, 0, Set.of(), progressListener).stream().noneMatch(isSame)) {
+        && observeSteps(instance, steps, 0, Set.of(), progressListener).stream()
+            .noneMatch(isSame)) {
       throw SandboxErrors.createUnservedFailure(
           "the target failed in the sandbox (%s: %s), but only with breakpoints in its code"
               .formatted(failure.anomaly(), failure.cause()));
@@ -148,7 +152,10 @@ public final class PreemptionControl {
   }
 
   private static boolean recursInReplay(
-      Instance original, List<Step> steps, Predicate<TargetFailure> isSame, Runnable progressListener)
+      Instance original,
+      List<Step> steps,
+      Predicate<TargetFailure> isSame,
+      Runnable progressListener)
       throws InterruptedException {
     ScheduleSource source = new ScheduleSource(steps, ReplayObserver.NONE, false);
     Executor executor = replayControl(original, source, unused -> {}, progressListener);
@@ -158,7 +165,11 @@ public final class PreemptionControl {
   }
 
   private static List<TargetFailure> observeSteps(
-      Instance original, List<Step> steps, int startIndex, Set<SiteKind> kinds, Runnable progressListener)
+      Instance original,
+      List<Step> steps,
+      int startIndex,
+      Set<SiteKind> kinds,
+      Runnable progressListener)
       throws InterruptedException {
     // Without the suspensions, a timer that ended the recording can be due a little later.
     List<Step> control = new ArrayList<>(steps);

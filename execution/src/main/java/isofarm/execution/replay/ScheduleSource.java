@@ -118,7 +118,10 @@ final class ScheduleSource implements StatementSource {
     hitObserver = observer;
   }
 
-  /** Gives the steps from {@code startIndex} on the breakpoints of {@code kinds}. Suspends no thread. */
+  /**
+   * Gives the steps from {@code startIndex} on the breakpoints of {@code kinds}. Suspends no
+   * thread.
+   */
   void observeSteps(int startIndex, Set<SiteKind> kinds) {
     firstObservedIndex = startIndex;
     observedKinds = kinds;

@@ -124,7 +124,8 @@ class PreemptionReplayTest {
     return replaySteps(behavior, createSteps(0, preempt, window));
   }
 
-  private static List<Step> createSteps(int earlierTransactionCount, Preempt preempt, String window) {
+  private static List<Step> createSteps(
+      int earlierTransactionCount, Preempt preempt, String window) {
     String earlier = "1 BEGIN; 1 COMMIT; ".repeat(earlierTransactionCount);
     List<Step> steps =
         new ArrayList<>(parseSteps("0 seed 1; " + earlier + "1 BEGIN; 2 BEGIN; 1 GET x -> nil"));

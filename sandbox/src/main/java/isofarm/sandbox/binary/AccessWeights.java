@@ -34,7 +34,9 @@ public final class AccessWeights {
   public synchronized BitSet drawSites(BitSet candidates, long seed) {
     SplittableRandom random = new SplittableRandom(seed);
     BitSet drawn = new BitSet();
-    for (int index = candidates.nextSetBit(0); index >= 0; index = candidates.nextSetBit(index + 1)) {
+    for (int index = candidates.nextSetBit(0);
+        index >= 0;
+        index = candidates.nextSetBit(index + 1)) {
       double charge =
           1 + preemptionCounts[index] / (conflictingSites.get(index) ? CONFLICT_DIVISOR : 1);
       if (random.nextDouble() * charge * charge < scale) {

@@ -46,7 +46,11 @@ final class Trigger {
   private final Set<Object> stacks = new HashSet<>();
 
   private Trigger(
-      int node, Set<SiteKind> kinds, Predicate<Hit> selector, @Nullable String location, @Nullable Long accessSeed) {
+      int node,
+      Set<SiteKind> kinds,
+      Predicate<Hit> selector,
+      @Nullable String location,
+      @Nullable Long accessSeed) {
     this.accessSeed = accessSeed;
     this.node = node;
     this.kinds = kinds;

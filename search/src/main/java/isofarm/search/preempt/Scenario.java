@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One attempt at a race: a preload, two conflicting transactions and a final read, on new keys. A
- * thread is suspended in the first transaction, or in background work. Each suspension has other
- * segments inside it, of which one can be suspended in turn.
+ * thread is suspended in the first transaction, or else in the second, or in background work. Each
+ * suspension has other segments inside it, of which one can be suspended in turn.
  */
 final class Scenario {
   private static final int MAX_PREEMPTION_COUNT = 3;
@@ -79,12 +79,18 @@ final class Scenario {
       segments.add(
           (hasBackgroundWork ? stimuli.drawStimulus(programs) : stimuli.drawSleep()).asArmed());
     } else {
-      if (random.drawChance(25)) {
+      if (random.drawChance(15)) {
+        // The rest of the first transaction then meets a conflict: it waits, aborts or reads
+        // history.
+        segments.add(drawPrefix(first));
+        segments.add(random.drawChance(50) ? createRest(second) : drawPrefix(second));
+      } else if (random.drawChance(25)) {
         segments.add(drawPrefix(second));
       }
       segments.add(createRest(first).asArmed());
     }
-    segments.add(createCompletion(List.of(first, second)));
+    // If the first transaction has blocked, this ends the holder of its lock, and wakes it.
+    segments.add(createCompletion(List.of(first, second)).withArming(!suspendsBackground));
     addFinalRead();
   }
 
@@ -112,6 +118,9 @@ final class Scenario {
     }
     if (hasBackgroundWork && random.drawChance(programs.hasTasks() ? 40 : 15)) {
       addSerially(stimuli.drawBriefStimulus(programs));
+    }
+    if (random.drawChance(suspendsBackground ? 40 : 8)) {
+      addSerially(stimuli.drawFinalSleep());
     }
     segments.addAll(stimuli.drawRestart(suspendsBackground || hasBackgroundWork));
     addSerially(createProgram(programs.createFinalRead()));
@@ -149,17 +158,23 @@ final class Scenario {
 
   /** Replaces the current segment by a suspension, and returns the id of its preemption. */
   int addSuspension() {
-    segments.remove(0);
+    Segment current = segments.remove(0);
+    boolean isInCompletion = current.kind() == Kind.COMPLETION;
+    if (isInCompletion) {
+      segments.add(0, current);
+    }
+    segments.replaceAll(each -> each.withArming(each.isArmed() && each.kind() != Kind.COMPLETION));
     int id = ++preemptionCount;
     int outerIndex = segments.stream().map(Segment::kind).toList().indexOf(Kind.RESUMPTION);
-    List<Segment> inner = outerIndex < 0 ? drawConflict() : drawNestedConflict(outerIndex);
+    List<Segment> inner =
+        outerIndex < 0 ? drawConflict(isInCompletion) : drawNestedConflict(outerIndex);
     inner.add(Segment.ofActions(Kind.RESUMPTION, List.of(new Action.ResumeThread(id))));
     segments.addAll(0, inner);
     return id;
   }
 
   /** Returns the segments that run while the only thread is suspended. */
-  private List<Segment> drawConflict() {
+  private List<Segment> drawConflict(boolean isInCompletion) {
     List<Segment> inner = new ArrayList<>();
     if (random.drawChance(suspendsBackground ? 45 : 8)) {
       inner.add(createProgram(programs.createObserver()));
@@ -168,9 +183,15 @@ final class Scenario {
         hasBackgroundWork && random.drawChance(suspendsBackground ? 40 : 90)
             ? stimuli.drawBriefStimulus(programs)
             : hasCheapStimulus ? stimuli.drawCheapStimulus(programs) : null;
+    Cursor other =
+        isInCompletion || (!suspendsBackground && second.countRemainingStatements() == 0)
+            ? runner.createCursor(programs.createWriter())
+            : second;
     // An open transaction keeps most background work from discarding anything.
     Segment partner =
-        random.drawChance(stimulus == null ? 60 : 90) ? createRest(second) : drawPrefix(second);
+        random.drawChance(stimulus != null ? 90 : isInCompletion ? 40 : 60)
+            ? createRest(other)
+            : drawPrefix(other);
     if (random.drawChance(suspendsBackground ? 75 : 92)) {
       inner.add(partner);
     }
@@ -242,7 +263,7 @@ final class Scenario {
   /** Leaves the transaction open, often right before its commit. */
   private Segment drawPrefix(Cursor cursor) {
     int remainingCount =
-        random.drawChance(35)
+        random.drawChance(50)
             ? 1
             : random.drawInteger(1, Math.max(1, cursor.countRemainingStatements() - 1));
     return new Segment(

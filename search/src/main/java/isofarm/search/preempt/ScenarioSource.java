@@ -97,6 +97,7 @@ public final class ScenarioSource implements StatementSource {
 
   /** Null if there is no attempt, or if it uses {@link #accessSelector}. */
   private @Nullable LocationSelector attemptSelector;
+
   private LongSupplier clock = () -> 0;
   private boolean isStopped;
 
@@ -245,8 +246,7 @@ public final class ScenarioSource implements StatementSource {
     }
     attemptSegment = current.getSegment();
     // Each change between the two ways of arming plain accesses would rewrite all of their sites.
-    boolean drawsAccesses =
-        !kinds.contains(SiteKind.SHARED_ACCESS) && accessSelector.drawAttempt();
+    boolean drawsAccesses = !kinds.contains(SiteKind.SHARED_ACCESS) && accessSelector.drawAttempt();
     attemptSelector =
         drawsAccesses ? null : current.getPreemptionCount() == 0 ? firstSelector : nestedSelector;
   }

@@ -36,7 +36,11 @@ record Segment(Kind kind, Supplier<@Nullable Release> steps, boolean isArmed) {
   }
 
   Segment asArmed() {
-    return new Segment(kind, steps, true);
+    return withArming(true);
+  }
+
+  Segment withArming(boolean isNewArmed) {
+    return new Segment(kind, steps, isNewArmed);
   }
 
   /** Returns a segment that continues with the steps of {@code next}. */

@@ -19,6 +19,7 @@ final class Stimuli {
   /** Fires every timer of up to a second, whatever its phase. */
   static final int SLEEP_MILLIS = 1_100;
 
+  private static final int MAX_FINAL_SLEEP_MILLIS = 11_000;
   private static final int NODE = 1;
   private static final int MAX_FILLER_COUNT = 40;
 
@@ -99,6 +100,14 @@ final class Stimuli {
     int millis = sleeps.drawSleepMillis();
     return Segment.ofActions(
         Kind.STIMULUS, millis == 0 ? List.of() : List.of(new Action.Sleep(millis)));
+  }
+
+  /**
+   * Returns a sleep in which most periodic jobs run again, such as one that evicts a lost write.
+   */
+  Segment drawFinalSleep() {
+    int millis = random.drawLogUniform(2 * SLEEP_MILLIS, MAX_FINAL_SLEEP_MILLIS);
+    return Segment.ofActions(Kind.STIMULUS, List.of(new Action.Sleep(millis)));
   }
 
   Segment drawLongSleep() {

@@ -6,8 +6,8 @@
  *
  * <p>A <em>preemption</em> suspends one thread at a <em>location</em>, which is an instruction
  * together with its call stack. The candidates are atomic instructions, system calls and plain
- * accesses to shared memory. Some runs start by sampling those accesses for races. The others draw a
- * few of the racing ones for each step. A JVM offers its monitors, concurrent calls and fields. A
+ * accesses to shared memory. Some runs start by sampling those accesses for races. The others draw
+ * a few of the racing ones for each step. A JVM offers its monitors, concurrent calls and fields. A
  * program built with Go before 1.18 offers only its system calls.
  *
  * <p>The search prefers the locations that have had the fewest preemptions, in this run and in the

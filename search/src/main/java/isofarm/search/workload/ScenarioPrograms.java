@@ -36,6 +36,7 @@ public final class ScenarioPrograms {
   private static final int TRANSACTION_COUNT = 4;
   private static final int MAX_RANDOM_ACCESS_COUNT = 3;
   private static final int PRELOAD_PERCENT = 85;
+  private static final int ROLLBACK_PERCENT = 14;
   private static final int MAX_INSERT_COUNT = 24;
 
   private final RoundContext round;
@@ -95,7 +96,9 @@ public final class ScenarioPrograms {
       }
     }
     addNeighborInsert(other);
-    List<Program> pair = new ArrayList<>(List.of(one.buildProgram(true), other.buildProgram(true)));
+    boolean commits = !random.drawChance(ROLLBACK_PERCENT);
+    List<Program> pair =
+        new ArrayList<>(List.of(one.buildProgram(true), other.buildProgram(commits)));
     random.shuffleElements(pair);
     round.assignModes(pair);
     return pair;
