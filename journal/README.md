@@ -37,6 +37,7 @@ of its writing; [the manual](../README.md#manual) describes the product as it is
 - [fault-check-target-faults](fault-check-target-faults.md): The fault check on targets with faults
 - [fault-check](fault-check.md): Checking the guarantees from outside
 - [fault-injector](fault-injector.md): Faults as an injector over ordinary rounds
+- [fault-latency](fault-latency.md): The time from a fault's sighting to its case
 - [fault-measurement](fault-measurement.md): Measuring the fault search
 - [fault-reuse](fault-reuse.md): Reusing a recovered cluster, and reaching more states in each outage
 - [fault-reduction](fault-reduction.md): From a sandboxed fault sighting to its case

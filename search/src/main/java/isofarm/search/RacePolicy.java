@@ -119,8 +119,12 @@ final class RacePolicy {
     hasKnownRace = true;
   }
 
-  /** Spaces the racing runs evenly, so that a short campaign gets its share too. */
-  RaceMode chooseMode(long seed, boolean hasSandbox) {
+  /**
+   * Spaces the racing runs evenly, so that a short campaign gets its share too.
+   *
+   * @param continuesTurn whether the run does not count toward the shares of native races
+   */
+  RaceMode chooseMode(long seed, boolean hasSandbox, boolean continuesTurn) {
     double preemptionShare = choosePreemptionShare(hasSandbox);
     boolean canPreempt = hasSandbox || isAlwaysSandboxed;
     // A lone run has no position in a campaign.
@@ -132,6 +136,8 @@ final class RacePolicy {
       return hasOneNode && (isFarm ? ++preemptionRunCount : loneIndex) % ROUNDS_PERIOD != 0
           ? RaceMode.SCENARIOS
           : RaceMode.PREEMPTIONS;
+    } else if (continuesTurn) {
+      return RaceMode.NONE;
     }
     long index = isFarm ? runCount++ : loneIndex;
     double nativeShare = hasFaults && !hasOneNode ? CLUSTER_NATIVE_SHARE : NATIVE_SHARE;

@@ -52,10 +52,22 @@ final class RunLengthPolicy {
 
   private static final int CAMPAIGN_TO_RACE_RATIO = 6;
 
+  /** About two outages. */
+  private static final int MIN_OUTAGE_OPERATION_COUNT = 300;
+
+  /** Runs with outages grow by their minimum after this many, which bounds the rate of seeds. */
+  private static final int OUTAGE_RUNS_PER_INCREMENT = 400;
+
+  private static final int OUTAGE_RUN_TO_START_RATIO = 3;
+
   private final Campaign campaign;
   private final boolean hasPreemptions;
   private int runCount;
   private int longestOperationCount;
+  private long outageRunCount;
+
+  /** The operations of the latest ordinary length that no run with outages has taken yet. */
+  private double remainingOperationCount;
 
   // Decayed sums over the completed runs.
   private double runWeight;
@@ -107,6 +119,40 @@ final class RunLengthPolicy {
     return new RunLength(
         MAXIMUM_OPERATION_COUNT,
         Duration.ofMillis((long) (1e3 * coreSeconds / races.countCores(campaign.target()))));
+  }
+
+  /**
+   * Returns the length of a sandboxed run on a cluster with faults that replaces one of length
+   * {@code ordinary}. Such a run starts from a snapshot, and the check, the reduction and the label
+   * of a sighting each replay its history (journal/fault-latency.md). Twice the length has a third
+   * of the probability, so that bugs which need accumulated state are still reached.
+   */
+  RunLength chooseOutageLength(RunLength ordinary, SeededRandom random) {
+    if (campaign.search().operations() != null) {
+      return ordinary;
+    }
+    double count =
+        MIN_OUTAGE_OPERATION_COUNT * (1 + (double) outageRunCount++ / OUTAGE_RUNS_PER_INCREMENT);
+    if (runCount > 0) {
+      count =
+          Math.max(
+              count,
+              OUTAGE_RUN_TO_START_RATIO * startSeconds / runWeight * operationCount / runSeconds);
+    }
+    while (count < ordinary.operationCount() && random.drawIndex(3) == 0) {
+      count *= 2;
+    }
+    count = Math.min(count, ordinary.operationCount());
+    remainingOperationCount += (hasRemainder() ? 0 : ordinary.operationCount()) - count;
+    return new RunLength((int) count, ordinary.timeLimit());
+  }
+
+  /**
+   * Returns whether the next run should have outages too. Several of them take the turn of one
+   * ordinary run, so that the native runs keep their share of the time.
+   */
+  boolean hasRemainder() {
+    return remainingOperationCount > 0;
   }
 
   RunLength chooseLength(SeededRandom random) {

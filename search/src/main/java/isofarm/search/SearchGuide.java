@@ -40,6 +40,9 @@ public final class SearchGuide {
   private final StrategyName strategy;
   private final Duration duration;
 
+  /** False for a lone run, whose seed fixes its length. */
+  private final boolean hasClusterFaults;
+
   /** The modes differ in speed and in start time. */
   private final Map<RunMode, RunLengthPolicy> lengthPolicies = new EnumMap<>(RunMode.class);
 
@@ -70,6 +73,10 @@ public final class SearchGuide {
     settings = campaign.search();
     strategy = StrategyName.parseName(settings.strategy());
     duration = campaign.duration();
+    hasClusterFaults =
+        allowsDefaultRaces
+            && campaign.target().nodes() > 1
+            && !campaign.target().faults().isEmpty();
     for (RaceMode races : List.of(RaceMode.PREEMPTIONS, RaceMode.SCENARIOS)) {
       preemptionLengthPolicies.put(races, new RunLengthPolicy(campaign, true));
     }
@@ -102,14 +109,18 @@ public final class SearchGuide {
     SeededRandom random = new SeededRandom(~seed);
     int sessionCount =
         random.drawInteger(settings.sessions().minimum(), settings.sessions().maximum());
-    RaceMode races = racePolicy.chooseMode(seed, hasSandbox);
-    RunMode mode = modePolicy.chooseMode(races, hasSandbox);
+    boolean continuesTurn =
+        hasSandbox && getLengthPolicy(RaceMode.NONE, RunMode.SANDBOX).hasRemainder();
+    RaceMode races = racePolicy.chooseMode(seed, hasSandbox, continuesTurn);
+    RunMode mode = continuesTurn ? RunMode.SANDBOX : modePolicy.chooseMode(races, hasSandbox);
     RunLengthPolicy lengthPolicy = getLengthPolicy(races, mode);
     boolean avoidsKnownBugs = random.drawChance(AVOIDING_PERCENT);
     RunLength ordinary = lengthPolicy.chooseLength(random);
     RunLength length =
         races.racesStatements() ? lengthPolicy.chooseRaceLength(ordinary, races) : ordinary;
-    if (races == RaceMode.STRESS) {
+    if (hasClusterFaults && mode == RunMode.SANDBOX && !races.needsSandbox()) {
+      length = lengthPolicy.chooseOutageLength(ordinary, random);
+    } else if (races == RaceMode.STRESS) {
       // What needs longer is left to the preemptions, and the history stays cheap to slice.
       length =
           new RunLength(

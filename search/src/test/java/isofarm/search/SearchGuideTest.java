@@ -8,13 +8,17 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import isofarm.base.InvalidInputException;
 import isofarm.base.Json;
 import isofarm.config.Campaign;
+import isofarm.config.FaultType;
 import isofarm.history.run.KnownGroup;
 import isofarm.history.run.RunFeedback;
+import isofarm.history.run.RunMode;
 import isofarm.history.run.RunParameters;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -76,6 +80,65 @@ class SearchGuideTest {
     List<RunParameters> runs = simulateCampaign(Duration.ofSeconds(30), Duration.ofMillis(200));
 
     assertThat(runs).allSatisfy(run -> assertThat(run.operationCount()).isBetween(890, 18_000));
+  }
+
+  /** Returns the first runs of a farm with three nodes, on which an operation takes 2 ms. */
+  private static List<RunParameters> simulateClusterRuns(int runCount, Duration startTime) {
+    SearchGuide guide =
+        SearchGuide.forFarm(
+            CAMPAIGN.withTarget(CAMPAIGN.target().withNodesAndFaults(3, List.of(FaultType.KILL))));
+    List<RunParameters> runs = new ArrayList<>();
+    for (long seed = 0; seed < runCount; seed++) {
+      RunParameters parameters = guide.chooseParameters(seed, List.of(), true);
+      int count = parameters.operationCount();
+      guide.acceptFeedback(
+          parameters,
+          new RunFeedback(startTime, Duration.ofMillis(2L * count), count, 0, new byte[0]));
+      runs.add(parameters);
+    }
+    return runs;
+  }
+
+  private static List<Integer> listSandboxedLengths(List<RunParameters> runs) {
+    return runs.stream()
+        .filter(run -> run.mode() == RunMode.SANDBOX)
+        .map(RunParameters::operationCount)
+        .sorted()
+        .toList();
+  }
+
+  @Test
+  void firstRunsWithOutagesAreMostlyShort() {
+    List<Integer> lengths = listSandboxedLengths(simulateClusterRuns(200, Duration.ofMillis(10)));
+
+    assertThat(lengths.get(lengths.size() / 2)).isLessThan(500);
+    assertThat(lengths.get(lengths.size() - 1)).isGreaterThan(2_000);
+  }
+
+  @Test
+  void runsWithOutagesReachTheOrdinaryLength() {
+    List<RunParameters> runs = simulateClusterRuns(30_000, Duration.ofMillis(10));
+
+    assertThat(listSandboxedLengths(runs.subList(29_000, 30_000)).get(0)).isGreaterThan(7_000);
+  }
+
+  @Test
+  void runsWithOutagesAmortizeASlowStart() {
+    List<RunParameters> runs = simulateClusterRuns(200, Duration.ofSeconds(2));
+
+    assertThat(listSandboxedLengths(runs.subList(10, 200)).get(0)).isGreaterThan(2_900);
+  }
+
+  @Test
+  void nativeRunsKeepTheirShareOfTheOperationsBesideShortRuns() {
+    Map<Boolean, Double> operationCounts =
+        simulateClusterRuns(3_000, Duration.ofMillis(10)).stream()
+            .collect(
+                Collectors.partitioningBy(
+                    run -> run.mode() == RunMode.SANDBOX,
+                    Collectors.summingDouble(RunParameters::operationCount)));
+
+    assertThat(operationCounts.get(false) / operationCounts.get(true)).isBetween(0.04, 0.15);
   }
 
   @Test

@@ -3,6 +3,7 @@ package isofarm.shrinker.reduction;
 import isofarm.shrinker.schedule.Recording;
 import isofarm.shrinker.schedule.Rewrites;
 import isofarm.shrinker.schedule.Schedule;
+import isofarm.shrinker.trial.Neighborhood;
 import java.util.List;
 import java.util.function.Function;
 
@@ -60,7 +61,12 @@ public record Reducer(List<ReductionPass> passes) {
       Reduction reduction, Precision precision, Function<Recording, List<Schedule>> listStabilized)
       throws InterruptedException {
     Recording fallback = reduction.getCurrent();
-    boolean mayRestart = reduction.getRate() == 1;
+    // The winner of an election varies with the sandbox seed, whichever steps a schedule keeps.
+    boolean mayRestart =
+        reduction.getRate() == 1
+            && !(fallback.schedule().hasFault()
+                && fallback.schedule().hasSeveralNodes()
+                && Neighborhood.hasMembers(fallback.schedule()));
     runPasses(reduction);
     int gainCount;
     do {

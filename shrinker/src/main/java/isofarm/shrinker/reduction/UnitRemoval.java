@@ -9,6 +9,7 @@ import isofarm.shrinker.schedule.FaultEdits;
 import isofarm.shrinker.schedule.Schedule;
 import isofarm.shrinker.schedule.Unit;
 import isofarm.shrinker.schedule.UnitTree;
+import isofarm.shrinker.trial.Neighborhood;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -253,12 +254,28 @@ public final class UnitRemoval {
         : schedule.removeUnits(units);
   }
 
+  /**
+   * In the sandbox, the statements of a long schedule take most of a replay's time, and its sleeps
+   * little. So the largest chunks of transactions go before the many single waits and faults.
+   */
+  private void removeTraffic() throws InterruptedException {
+    Selector selector = selectRoots(IS_CONCURRENT);
+    for (int partCount = 2;
+        partCount <= MAX_RANGE_COUNT
+            && !reduction.getSchedule().isShort()
+            && Neighborhood.hasMembers(reduction.getSchedule()); ) {
+      int size = (listUnits(selector).size() + partCount - 1) / partCount;
+      partCount *= size >= FEW_UNITS && removeChunks(selector, size) ? 1 : 2;
+    }
+  }
+
   private void removeUncitedUnits() throws InterruptedException {
     // A preemption depends on the step before it, so it goes before that step can.
     removeInChunks(selectRoots(root -> root.kind() == Unit.Kind.PREEMPTION));
 
     removeAtOnce(selectRoots(IS_CONCURRENT.and(root -> !root.changesState())));
     if (reduction.getSchedule().hasFault()) {
+      removeTraffic();
       // Sleeps go first, because they prolong every later replay.
       for (Class<?> type : List.of(Action.Sleep.class, Request.class, Action.class)) {
         removeInChunks(

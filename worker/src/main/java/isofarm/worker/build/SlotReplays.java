@@ -63,6 +63,10 @@ public final class SlotReplays {
     this.onReplayed = onReplayed;
   }
 
+  public Build getBuild() {
+    return instances.getBuild();
+  }
+
   public long getNanos() {
     return clock.getNanos();
   }

@@ -22,6 +22,7 @@ import isofarm.shrinker.reduction.SeedRemoval;
 import isofarm.shrinker.schedule.Recording;
 import isofarm.worker.build.SlotReplays;
 import isofarm.worker.outbox.CoordinatorLink;
+import isofarm.worker.triage.SharedReductions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -35,7 +36,8 @@ record FindingTasks(
   private static final Logger LOGGER = LoggerFactory.getLogger(FindingTasks.class);
 
   TaskResult reduceFinding(Task.Reduce task) throws InterruptedException {
-    Counterexample finding = openFinding(task).counterexample();
+    Finding stored = openFinding(task);
+    Counterexample finding = stored.counterexample();
     Counterexample checkpoint = task.hasCheckpoint() ? downloadCheckpoint(task) : null;
     try (CheckpointSender sender = new CheckpointSender(link, task)) {
       Shrinker shrinker = replays.createShrinker(sender, replayer);
@@ -49,8 +51,13 @@ record FindingTasks(
         replays.requirePassOn(shrinker, replays.matchBuilds(shrinker, slice.get()).passedIds());
       }
 
+      SharedReductions.ReduceAction action =
+          () -> shrinker.resumeReduction(finding, checkpoint, task.missCount());
+      // With a waived build, the result depends on the builds that each reduction was compared to.
       Optional<ReducedFinding> reduced =
-          shrinker.resumeReduction(finding, checkpoint, task.missCount());
+          task.missCount() == 0 && replays.getBuild().listWaivedIds().isEmpty()
+              ? replays.getBuild().getTriage().sharedReductions.reduceOnce(stored, action)
+              : action.reduceFinding();
       reduced.ifPresent(
           each -> LOGGER.debug("{} has the cause {}", task.getJobId(), each.cause().key()));
       return createResult(

@@ -155,7 +155,15 @@ public final class SightingExaminer {
                 Objects.equals(recorded.settings().get(name), replays.getPoolSettings().get(name)));
   }
 
+  private void acceptJobResult(QueuedSighting queued, Optional<ReducedFinding> result) {
+    result.ifPresentOrElse(
+        reduced -> triage.recordCause(queued, reduced.cause()), () -> triage.queueSighting(queued));
+  }
+
   private void examineSighting(QueuedSighting queued) throws InterruptedException {
+    if (triage.sharedReductions.followJob(queued, result -> acceptJobResult(queued, result))) {
+      return;
+    }
     Stage stage = queued.stage;
     Stage nextStage = stage;
     boolean hadSlice = queued.hasSlice;
@@ -294,6 +302,7 @@ public final class SightingExaminer {
       }
     }
     triage.recordCause(queued, reduced.get().cause());
+    triage.sharedReductions.addReduction(queued, reduced.get());
     TriageLog.recordCause(queued, reduced.get().cause());
     outbox.accept(Candidate.forReduced(queued.run, queued.sighting, reduced.get(), queued.match));
     for (String value :

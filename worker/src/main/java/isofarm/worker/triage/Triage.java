@@ -90,6 +90,7 @@ public final class Triage {
   private final double maxRatio;
   final Semaphore slotPermits;
   final RunReplayLimit runReplayLimit = new RunReplayLimit();
+  public final SharedReductions sharedReductions = new SharedReductions();
   private final Set<String> sightedValues = new HashSet<>();
   private final KnownCauses allCauses = new KnownCauses();
 
