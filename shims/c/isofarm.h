@@ -49,9 +49,13 @@ typedef struct {
   void* transaction;   /* begin sets it. */
   const char* level;   /* For begin. */
   bool is_read_only;   /* For all calls of a transaction. */
-  isofarm_bytes key;   /* Also the start of a scan, and the name of a task. */
-  isofarm_bytes value; /* For put and append. */
-  isofarm_bytes end;   /* The key before which a scan ends. */
+  isofarm_bytes key;   /* Also the start of a range, and the name of a task or a savepoint. */
+  isofarm_bytes value; /* For put, put_if and append. */
+  isofarm_bytes end;   /* The key before which a range ends. */
+  bool is_reverse;     /* Whether a scan starts at the greatest key. */
+  size_t limit;        /* The most rows that a scan returns; SIZE_MAX for no limit. */
+  bool is_written;     /* put_if sets it if the key had the expected value. */
+  isofarm_bytes expected;
 } isofarm_call;
 
 typedef isofarm_status (*isofarm_function)(isofarm_call* call);
@@ -77,6 +81,12 @@ typedef struct {
   isofarm_function reset;    /* Removes all keys, while no transaction is open. */
   isofarm_function run_task; /* Runs one of tasks, such as a compaction, to its end. */
   const char* tasks;         /* Separated by spaces. */
+  bool has_reverse_scan;     /* Whether scan heeds is_reverse. */
+  bool has_scan_limit;       /* Whether scan heeds limit. */
+  isofarm_function remove_range;
+  isofarm_function savepoint;
+  isofarm_function rollback_to; /* Keeps the savepoint, and discards later ones. */
+  isofarm_function put_if;
 } isofarm_store;
 
 /* These three copy their arguments. isofarm_fail returns ISOFARM_FAILED. */
@@ -533,22 +543,45 @@ static inline int isofarm_compare_bytes(const void* first, size_t first_size, co
   return order != 0 ? order : (first_size > second_size) - (first_size < second_size);
 }
 
+/* Sets the options of call from [REVERSE] [LIMIT count]. Returns whether store supports them. */
+static inline bool isofarm_parse_scan_options(const isofarm_store* store,
+                                              const isofarm_request* request, isofarm_call* call) {
+  const isofarm_bytes* words = request->words;
+  call->is_reverse = request->word_count > 3 && store->has_reverse_scan &&
+                     strcasecmp(words[3].data, "REVERSE") == 0;
+  call->limit = SIZE_MAX;
+  size_t index = call->is_reverse ? 4 : 3;
+  if (request->word_count == index + 2 && store->has_scan_limit &&
+      strcasecmp(words[index].data, "LIMIT") == 0) {
+    call->limit = strtoul(words[index + 1].data, NULL, 10);
+    return call->limit > 0 && strspn(words[index + 1].data, "0123456789") == words[index + 1].size;
+  }
+  return request->word_count == index;
+}
+
+static inline bool isofarm_has_empty_range(const isofarm_call* call) {
+  return isofarm_compare_bytes(call->key.data, call->key.size, call->end.data, call->end.size) >= 0;
+}
+
 /* The following functions return the text that ends the session's reply. */
 
 static inline const char* isofarm_execute_statement(isofarm_session* session,
                                                     const isofarm_request* request) {
   const isofarm_store* store = &session->server->store;
-  const isofarm_call* call = &session->call;
+  isofarm_call* call = &session->call;
   if (isofarm_matches(request, "COMMIT", 0)) {
     bool is_committed = isofarm_call_store(session, store->commit, "-UNKNOWN ");
     isofarm_set_open(session, false);
     return is_committed ? "+OK\r\n" : "";
   } else if (isofarm_matches(request, "GET", 1)) {
     return isofarm_call_read(session, store->get, false);
-  } else if (isofarm_matches(request, "SCAN", 2) && store->scan) {
-    return isofarm_compare_bytes(call->key.data, call->key.size, call->end.data, call->end.size) < 0
-               ? isofarm_call_read(session, store->scan, true)
-               : "*0\r\n";
+  } else if (isofarm_is_command(request, "SCAN") && store->scan &&
+             isofarm_parse_scan_options(store, request, call)) {
+    return isofarm_has_empty_range(call) ? "*0\r\n" : isofarm_call_read(session, store->scan, true);
+  } else if (isofarm_matches(request, "SAVEPOINT", 1) && store->savepoint) {
+    return isofarm_call_update(session, store->savepoint);
+  } else if (isofarm_matches(request, "ROLLBACKTO", 1) && store->rollback_to) {
+    return isofarm_call_update(session, store->rollback_to);
   } else if (call->is_read_only) {
     return ISOFARM_REFUSAL "only reads are valid in a read-only transaction\r\n";
   } else if (isofarm_matches(request, "GETFORUPDATE", 1) && store->get_for_update) {
@@ -559,6 +592,15 @@ static inline const char* isofarm_execute_statement(isofarm_session* session,
     return isofarm_call_update(session, store->append);
   } else if (isofarm_matches(request, "DELETE", 1) && store->remove) {
     return isofarm_call_update(session, store->remove);
+  } else if (isofarm_matches(request, "DELETERANGE", 2) && store->remove_range) {
+    return isofarm_has_empty_range(call) ? "+OK\r\n"
+                                         : isofarm_call_update(session, store->remove_range);
+  } else if (isofarm_matches(request, "PUTIF", 3) && store->put_if) {
+    call->expected = request->words[2];
+    call->value = request->words[3];
+    call->is_written = false;
+    if (!isofarm_call_store(session, store->put_if, "-ERR ")) return "";
+    return call->is_written ? ":1\r\n" : ":0\r\n";
   }
   return ISOFARM_REFUSAL "unknown command, wrong arguments, or a transaction is open\r\n";
 }
@@ -600,12 +642,16 @@ static inline const char* isofarm_execute_request(isofarm_session* session,
     const char* build = store->build ? store->build : "";
     isofarm_append_bulk(&session->reply, build, strlen(build));
   } else if (isofarm_matches(request, "FEATURES", 0)) {
-    char features[128];
-    snprintf(features, sizeof features, "%s %s %s %s %s %s %s %s",
+    char features[256];
+    snprintf(features, sizeof features, "%s %s %s %s %s %s %s %s %s %s %s %s %s",
              store->has_lock_waits ? "waits" : "batch", store->has_read_only ? "read-only" : "",
              store->remove ? "delete" : "", store->append ? "append" : "",
              store->get_for_update ? "lock" : "", store->scan ? "scan" : "",
-             store->reset ? "reset" : "", store->run_task ? "maintain" : "");
+             store->reset ? "reset" : "", store->run_task ? "maintain" : "",
+             store->has_reverse_scan ? "reverse-scan" : "",
+             store->has_scan_limit ? "scan-limit" : "", store->remove_range ? "delete-range" : "",
+             store->savepoint && store->rollback_to ? "savepoint" : "",
+             store->put_if ? "conditional-put" : "");
     isofarm_append_words(&session->reply, features);
   } else if (isofarm_matches(request, "SESSION", 0)) {
     isofarm_append_integer(&session->reply, ':', session->id);

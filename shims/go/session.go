@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"sort"
+	"strconv"
 	"time"
 )
 
@@ -113,8 +114,12 @@ func (s *session[T]) executeStatement(command string, arguments [][]byte) []byte
 		return okReply
 	case command == "GET" && count == 1:
 		return s.formatValue(store.Get(s.transaction, arguments[0]))
-	case command == "SCAN" && count == 2 && store.Scan != nil:
-		return s.scanRange(arguments[0], arguments[1])
+	case command == "SCAN" && count >= 2 && store.Scan != nil:
+		return s.scanRange(arguments[0], arguments[1], arguments[2:])
+	case command == "SAVEPOINT" && count == 1 && store.hasSavepoints():
+		return s.formatResult(okReply, store.Savepoint(s.transaction, string(arguments[0])))
+	case command == "ROLLBACKTO" && count == 1 && store.hasSavepoints():
+		return s.formatResult(okReply, store.RollbackTo(s.transaction, string(arguments[0])))
 	case s.isReadOnly:
 		return refuseRequest("only reads are valid in a read-only transaction")
 	case command == "GETFORUPDATE" && count == 1 && store.GetForUpdate != nil:
@@ -125,19 +130,49 @@ func (s *session[T]) executeStatement(command string, arguments [][]byte) []byte
 		return s.formatResult(okReply, store.Append(s.transaction, arguments[0], arguments[1]))
 	case command == "DELETE" && count == 1 && store.Delete != nil:
 		return s.formatResult(okReply, store.Delete(s.transaction, arguments[0]))
+	case command == "DELETERANGE" && count == 2 && store.DeleteRange != nil:
+		if bytes.Compare(arguments[0], arguments[1]) >= 0 {
+			return okReply
+		}
+		return s.formatResult(okReply, store.DeleteRange(s.transaction, arguments[0], arguments[1]))
+	case command == "PUTIF" && count == 3 && store.PutIf != nil:
+		isWritten, err := store.PutIf(s.transaction, arguments[0], arguments[1], arguments[2])
+		if isWritten {
+			return s.formatResult([]byte(":1\r\n"), err)
+		}
+		return s.formatResult([]byte(":0\r\n"), err)
 	}
 	return refuseRequest("unknown command, wrong arguments, or a transaction is open")
 }
 
-func (s *session[T]) scanRange(start, end []byte) []byte {
+func (s *session[T]) scanRange(start, end []byte, options [][]byte) []byte {
+	store := &s.server.store
+	reverse := len(options) > 0 && bytes.EqualFold(options[0], []byte("REVERSE")) && store.ScanReverse != nil
+	if reverse {
+		options = options[1:]
+	}
+	limit := 0
+	if len(options) == 2 && bytes.EqualFold(options[0], []byte("LIMIT")) && store.ScanLimit != nil {
+		limit, _ = strconv.Atoi(string(options[1]))
+	}
+	if len(options) > 0 && limit <= 0 {
+		return refuseRequest("unsupported option of SCAN")
+	}
 	var rows []byte
 	var err error
 	rowCount := 0
-	if bytes.Compare(start, end) < 0 {
-		err = s.server.store.Scan(s.transaction, start, end, func(key, value []byte) {
-			rows = appendBulk(appendBulk(rows, key), value)
-			rowCount++
-		})
+	visit := func(key, value []byte) {
+		rows = appendBulk(appendBulk(rows, key), value)
+		rowCount++
+	}
+	switch {
+	case bytes.Compare(start, end) >= 0:
+	case limit > 0:
+		err = store.ScanLimit(s.transaction, start, end, reverse, limit, visit)
+	case reverse:
+		err = store.ScanReverse(s.transaction, start, end, visit)
+	default:
+		err = store.Scan(s.transaction, start, end, visit)
 	}
 	return s.formatResult(append(appendInteger(nil, '*', 2*rowCount), rows...), err)
 }

@@ -53,6 +53,17 @@ type Store[T any] struct {
 	GetForUpdate func(transaction T, key []byte) (value []byte, exists bool, err error)
 	// Scan visits the keys from start up to but excluding end, in order. visit copies its arguments.
 	Scan func(transaction T, start, end []byte, visit func(key, value []byte)) error
+	// ScanReverse is Scan from the greatest key down.
+	ScanReverse func(transaction T, start, end []byte, visit func(key, value []byte)) error
+	// ScanLimit visits the first limit rows of Scan or, with reverse, of ScanReverse.
+	ScanLimit func(transaction T, start, end []byte, reverse bool, limit int, visit func(key, value []byte)) error
+	// DeleteRange deletes the keys from start up to but excluding end. It needs Delete.
+	DeleteRange func(transaction T, start, end []byte) error
+	Savepoint   func(transaction T, name string) error
+	// RollbackTo undoes the writes since the savepoint, which remains, and discards later savepoints.
+	RollbackTo func(transaction T, name string) error
+	// PutIf writes value if the key exists with the value expected.
+	PutIf func(transaction T, key, expected, value []byte) (isWritten bool, err error)
 	// Reset removes all keys, while no transaction is open.
 	Reset func() error
 	// Tasks are background tasks by name, such as a compaction. Each runs to its end.
@@ -72,6 +83,11 @@ func (store *Store[T]) listFeatures() []string {
 		{"append", store.Append != nil},
 		{"lock", store.GetForUpdate != nil},
 		{"scan", store.Scan != nil},
+		{"reverse-scan", store.ScanReverse != nil},
+		{"scan-limit", store.ScanLimit != nil},
+		{"delete-range", store.DeleteRange != nil},
+		{"savepoint", store.hasSavepoints()},
+		{"conditional-put", store.PutIf != nil},
 		{"reset", store.Reset != nil},
 		{"maintain", len(store.Tasks) > 0},
 	} {
@@ -80,6 +96,10 @@ func (store *Store[T]) listFeatures() []string {
 		}
 	}
 	return features
+}
+
+func (store *Store[T]) hasSavepoints() bool {
+	return store.Savepoint != nil && store.RollbackTo != nil
 }
 
 // formatError returns the reply to a call that returned err. errorClass is ERR or UNKNOWN.

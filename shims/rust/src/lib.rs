@@ -39,7 +39,7 @@ pub type Result<T> = std::result::Result<T, Error>;
 /// The keys and values of a scan, in order.
 pub type Rows = Vec<(Vec<u8>, Vec<u8>)>;
 
-/// An optional part of the protocol. Each but the first two needs the method of its name.
+/// An optional part of the protocol. Each without a comment needs the method of its name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Feature {
     /// `begin` accepts [`Options::is_read_only`].
@@ -51,6 +51,14 @@ pub enum Feature {
     Append,
     GetForUpdate,
     Reset,
+    /// [`Transaction::scan_with`] heeds `is_reverse`.
+    ReverseScan,
+    /// [`Transaction::scan_with`] heeds `limit`.
+    ScanLimit,
+    DeleteRange,
+    /// Needs [`Transaction::savepoint`] and [`Transaction::rollback_to`].
+    Savepoint,
+    PutIf,
 }
 
 /// The arguments of `BEGIN`.
@@ -116,6 +124,37 @@ pub trait Transaction {
 
     fn get_for_update(&mut self, _key: &[u8]) -> Result<Option<Vec<u8>>> {
         report_missing("get_for_update")
+    }
+
+    /// Reads the first `limit` rows of the range, from the greatest key down if `is_reverse`. Only
+    /// a scan with an option calls this method; `limit` is `usize::MAX` for none.
+    fn scan_with(
+        &mut self,
+        _start: &[u8],
+        _end: &[u8],
+        _is_reverse: bool,
+        _limit: usize,
+    ) -> Result<Rows> {
+        report_missing("scan_with")
+    }
+
+    /// Deletes the keys from `start` up to but excluding `end`, which is greater.
+    fn delete_range(&mut self, _start: &[u8], _end: &[u8]) -> Result<()> {
+        report_missing("delete_range")
+    }
+
+    fn savepoint(&mut self, _name: &[u8]) -> Result<()> {
+        report_missing("savepoint")
+    }
+
+    /// Undoes the writes since the savepoint, which remains, and discards later savepoints.
+    fn rollback_to(&mut self, _name: &[u8]) -> Result<()> {
+        report_missing("rollback_to")
+    }
+
+    /// Writes `value` if `key` exists with the value `expected`, and returns whether it did.
+    fn put_if(&mut self, _key: &[u8], _expected: &[u8], _value: &[u8]) -> Result<bool> {
+        report_missing("put_if")
     }
 }
 

@@ -114,18 +114,43 @@ fn execute_statement(
 ) -> Result<Vec<u8>> {
     match words {
         [b"GET", key] => open.get(key).map(encode_value),
-        [b"SCAN", start, end] => {
-            let rows = if start < end { open.scan(start, end)? } else { Vec::new() };
+        [b"SCAN", start, end, options @ ..] => {
+            let rows = match parse_scan_options(options) {
+                None => return Ok(refuse_request("unsupported option of SCAN")),
+                Some(_) if start >= end => Vec::new(),
+                Some(_) if options.is_empty() => open.scan(start, end)?,
+                Some((is_reverse, limit)) => open.scan_with(start, end, is_reverse, limit)?,
+            };
             let elements: Vec<_> = rows.into_iter().flat_map(|(key, value)| [key, value]).collect();
             Ok(resp::encode_array(&elements))
         }
+        [b"SAVEPOINT", name] => open.savepoint(name).map(encode_success),
+        [b"ROLLBACKTO", name] => open.rollback_to(name).map(encode_success),
         _ if is_read_only => Ok(refuse_request("only reads are valid in a read-only transaction")),
         [b"GETFORUPDATE", key] => open.get_for_update(key).map(encode_value),
         [b"PUT", key, value] => open.put(key, value).map(encode_success),
         [b"APPEND", key, suffix] => open.append(key, suffix).map(encode_success),
         [b"DELETE", key] => open.delete(key).map(encode_success),
+        [b"DELETERANGE", start, end] if start >= end => Ok(resp::OK.to_vec()),
+        [b"DELETERANGE", start, end] => open.delete_range(start, end).map(encode_success),
+        [b"PUTIF", key, expected, value] => {
+            Ok(resp::encode_integer(':', open.put_if(key, expected, value)?.into()))
+        }
         _ => Ok(refuse_request("unknown command, wrong arguments, or a transaction is open")),
     }
+}
+
+/// Parses `[REVERSE] [LIMIT count]`.
+fn parse_scan_options(words: &[&[u8]]) -> Option<(bool, usize)> {
+    let is_reverse = words.first().map_or(false, |word| word.eq_ignore_ascii_case(b"REVERSE"));
+    let limit = match &words[usize::from(is_reverse)..] {
+        [] => usize::MAX,
+        [name, count] if name.eq_ignore_ascii_case(b"LIMIT") => {
+            std::str::from_utf8(count).ok()?.parse().ok()?
+        }
+        _ => return None,
+    };
+    (limit > 0).then_some((is_reverse, limit))
 }
 
 fn encode_success(_: ()) -> Vec<u8> {
@@ -149,6 +174,11 @@ fn list_features<S: Store>() -> Vec<&'static str> {
         Feature::Append => "append",
         Feature::GetForUpdate => "lock",
         Feature::Reset => "reset",
+        Feature::ReverseScan => "reverse-scan",
+        Feature::ScanLimit => "scan-limit",
+        Feature::DeleteRange => "delete-range",
+        Feature::Savepoint => "savepoint",
+        Feature::PutIf => "conditional-put",
     });
     let batch = (!S::FEATURES.contains(&Feature::LockWaits)).then_some("batch");
     names.chain(batch).chain(S::TASKS.first().map(|_| "maintain")).collect()

@@ -4,12 +4,13 @@ import isofarm.config.ConsistencyModel;
 import isofarm.history.proof.Anomaly;
 import isofarm.history.proof.Observation;
 import isofarm.history.proof.Proof;
+import isofarm.history.step.ScanOptions;
 import isofarm.history.table.MalformedScan;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Names the defect of a scan whose keys do not ascend strictly within its range. */
+/** Names the defect of a scan whose rows break its order, range or limit. */
 final class ScanAnomalies {
   private ScanAnomalies() {}
 
@@ -27,8 +28,12 @@ final class ScanAnomalies {
         return createAnomaly("row-out-of-range", List.of(row));
       }
     }
+    ScanOptions options = scan.request().getScanOptions();
+    if (options.hasLimit() && rows.size() > options.limit()) {
+      return createAnomaly("row-beyond-limit", List.of(rows.get(options.limit())));
+    }
     int index = 1;
-    while (rows.get(index - 1).key().compareTo(rows.get(index).key()) < 0) {
+    while (options.isInOrder(rows.get(index - 1).key(), rows.get(index).key())) {
       index++;
     }
     return createAnomaly("unordered-scan", List.of(rows.get(index - 1), rows.get(index)));

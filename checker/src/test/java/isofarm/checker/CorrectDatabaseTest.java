@@ -86,6 +86,24 @@ class CorrectDatabaseTest {
     assertThat(inconclusiveCount).isLessThan(RUN_COUNT / 4 / 5);
   }
 
+  @ParameterizedTest
+  @EnumSource(UnusualEngineRun.Engine.class)
+  void reportsNothingOnAnUnusualEngineWithAllOperations(UnusualEngineRun.Engine engine) {
+    for (int seed = 0; seed < RUN_COUNT / 2; seed++) {
+      History history = StepTabulator.tabulateSteps(new UnusualEngineRun(seed, engine, true).steps);
+      for (ConsistencyModel model : ConsistencyModel.values()) {
+        if (engine.model.implies(model)) {
+          assertThat(Checker.checkRun(history, model).anomalies())
+              .as("seed %d under %s", seed, model)
+              .isEmpty();
+        }
+      }
+      assertThat(Checker.checkHistory(history, engine.model, 1).anomalies())
+          .as("seed %d", seed)
+          .isEmpty();
+    }
+  }
+
   private static int countOmissions(History history, ConsistencyModel model, int seed) {
     CheckResult result = Checker.checkHistory(history, model, 1);
     assertThat(result.anomalies()).as("seed %d", seed).isEmpty();

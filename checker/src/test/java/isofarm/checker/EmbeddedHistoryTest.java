@@ -82,7 +82,7 @@ class EmbeddedHistoryTest {
                         || each.operations.stream()
                             .anyMatch(
                                 step ->
-                                    step.hasVerb(Verb.DELETE)
+                                    (step.hasVerb(Verb.DELETE) || step.hasVerb(Verb.DELETERANGE))
                                         && !model.implies(ConsistencyModel.SERIALIZABLE)))
         && isPassed(Checker.checkHistory(StepTabulator.tabulateSteps(run.steps), model, 1));
   }

@@ -4,6 +4,7 @@ import isofarm.config.ConsistencyModel;
 import isofarm.history.step.Action;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
+import isofarm.history.step.ScanOptions;
 import isofarm.history.step.Step;
 import isofarm.history.step.TransactionMode;
 import isofarm.history.step.Verb;
@@ -17,10 +18,12 @@ import java.util.function.IntFunction;
 /**
  * Parses histories such as {@code 1:r:x 2:w:x:5 2:c 1:r:x:5 1:c}. A token is the session, a verb
  * and its arguments: r (key, result), l (locking read), w, a (key, element), d, s (start, end,
- * rows), c (commit), u (unknown commit), x (rollback). w0 and d0 affect no row. BEGIN is implicit,
- * except that b (level) begins at a weaker level, and level (name) at the run's own. The other
- * actions are n (connect to a node) and, in session 0, q (quiet milliseconds), kill (node) and
- * start (node).
+ * rows), c (commit), u (unknown commit), x (rollback). w0 and d0 affect no row. A scan is reverse
+ * as rs, has the limit 1 as ls, and both as rls. dr is a range delete, sp and to set and roll back
+ * to a savepoint, and if1 and if0 are a PUTIF (key, expected, value) with that reply. BEGIN is
+ * implicit, except that b (level) begins at a weaker level, and level (name) at the run's own. The
+ * other actions are n (connect to a node) and, in session 0, q (quiet milliseconds), kill (node)
+ * and start (node).
  */
 final class Notation {
   private static final Map<String, IntFunction<Action>> ACTIONS =
@@ -79,13 +82,23 @@ final class Notation {
           case "a" -> new Request(Verb.APPEND, first, second + ",");
           case "d", "d0", "d1" -> new Request(Verb.DELETE, first, "");
           case "s" -> new Request(Verb.SCAN, first, second);
+          case "rs", "ls", "rls" ->
+              new Request(Verb.SCAN, first, second)
+                  .withScanOptions(
+                      new ScanOptions(verb.startsWith("r"), verb.contains("l") ? 1 : 0));
+          case "dr" -> new Request(Verb.DELETERANGE, first, second);
+          case "sp" -> new Request(Verb.SAVEPOINT, first, "");
+          case "to" -> new Request(Verb.ROLLBACKTO, first, "");
+          case "if0", "if1" -> Request.createConditionalPut(first, second, arguments.get(2));
           case "x" -> Request.ROLLBACK;
           default -> Request.COMMIT;
         };
     Reply reply =
         switch (verb) {
           case "r", "l" -> arguments.size() < 2 ? Reply.NIL : new Reply.Value(second);
-          case "s" -> new Reply.Rows(arguments.subList(2, arguments.size()));
+          case "if0" -> Reply.MISMATCHED;
+          case "if1" -> Reply.MATCHED;
+          case "s", "rs", "ls", "rls" -> new Reply.Rows(arguments.subList(2, arguments.size()));
           case "w0", "d0" -> Reply.UNCHANGED;
           case "d1" -> Reply.ROW_DELETED;
           case "u" -> new Reply.Failure("UNKNOWN timeout");

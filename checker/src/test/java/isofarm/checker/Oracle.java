@@ -5,6 +5,7 @@ import isofarm.config.ConsistencyModel;
 import isofarm.history.step.Outcome;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
+import isofarm.history.step.ScanOptions;
 import isofarm.history.step.Step;
 import isofarm.history.step.Verb;
 import java.util.ArrayList;
@@ -44,9 +45,15 @@ final class Oracle {
 
   private static List<Request> listWrites(SimulatedTransaction transaction, String key) {
     return transaction.operations.stream()
+        .filter(step -> writesKey(step, key))
         .map(Step::request)
-        .filter(request -> request.verb().isWrite() && request.first().equals(key))
         .toList();
+  }
+
+  private static boolean writesKey(Step step, String key) {
+    return step.request().verb().isWrite()
+        && step.request().coversKey(key)
+        && !step.reply().equals(Reply.MISMATCHED);
   }
 
   private boolean extendOrder() {
@@ -121,16 +128,12 @@ final class Oracle {
           .noneMatch(witness -> reads.stream().anyMatch(read -> isFractured(model, witness, read)));
     }
     Step step = reader.operations.get(operation);
-    if (!readsKey(step.request(), key)) {
+    if (!readsKey(step, key)) {
       return hasAtomicReads(reader, model, cell + 1, reads);
     }
     List<Step> earlier = reader.operations.subList(0, operation);
     boolean readsOwnVersion =
-        earlier.stream()
-            .anyMatch(
-                own ->
-                    (own.hasVerb(Verb.PUT) || own.hasVerb(Verb.DELETE))
-                        && own.request().coversKey(key));
+        earlier.stream().anyMatch(own -> !own.hasVerb(Verb.APPEND) && writesKey(own, key));
     for (int version = 0; version <= (readsOwnVersion ? 0 : order.size()); version++) {
       List<VersionRead> extended = new ArrayList<>(reads);
       if (!readsOwnVersion) {
@@ -143,7 +146,7 @@ final class Oracle {
       }
       String value = SimulatedRun.applyWrites(states.get(version), earlier).get(key);
       if ((version == 0 || writesKey(order.get(version - 1), key))
-          && Objects.equals(value, getResult(step.reply(), key))
+          && Objects.equals(value, getResult(step, key))
           && hasAtomicReads(reader, model, cell + 1, extended)) {
         return true;
       }
@@ -201,10 +204,10 @@ final class Oracle {
     for (int index = 0; index < transaction.operations.size(); index++) {
       Step read = transaction.operations.get(index);
       for (String key : SimulatedRun.KEYS) {
-        if (!readsKey(read.request(), key)) {
+        if (!readsKey(read, key)) {
           continue;
         }
-        String value = getResult(read.reply(), key);
+        String value = getResult(read, key);
         boolean isExplained = false;
         boolean isAbsentRow = value == null && read.request().verb() == Verb.SCAN;
         for (int state = isAbsentRow ? firstAbsent : firstItem; state <= last; state++) {
@@ -221,13 +224,29 @@ final class Oracle {
     return true;
   }
 
-  private static boolean readsKey(Request request, String key) {
-    return request.verb() == Verb.SCAN
-        ? request.first().compareTo(key) <= 0 && key.compareTo(request.second()) < 0
-        : request.verb().isRead() && request.first().equals(key);
+  /** A scan visits the keys in its order until it has its limit of rows. */
+  private static boolean readsKey(Step step, String key) {
+    Request request = step.request();
+    if (!(step.reply() instanceof Reply.Rows)) {
+      return (request.verb().isRead()
+              || (step.hasVerb(Verb.PUTIF) && step.reply().equals(Reply.MATCHED)))
+          && request.first().equals(key);
+    }
+    ScanOptions options = request.getScanOptions();
+    long earlierRowCount =
+        SimulatedRun.KEYS.stream()
+            .filter(other -> options.isInOrder(other, key) && getResult(step, other) != null)
+            .count();
+    return request.first().compareTo(key) <= 0
+        && key.compareTo(request.second()) < 0
+        && (!options.hasLimit() || earlierRowCount < options.limit());
   }
 
-  private static String getResult(Reply reply, String key) {
+  private static String getResult(Step step, String key) {
+    if (step.hasVerb(Verb.PUTIF)) {
+      return step.request().condition();
+    }
+    Reply reply = step.reply();
     if (reply instanceof Reply.Rows rows && rows.keysAndValues().contains(key)) {
       return rows.keysAndValues().get(rows.keysAndValues().indexOf(key) + 1);
     }

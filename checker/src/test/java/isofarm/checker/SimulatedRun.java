@@ -4,15 +4,19 @@ import isofarm.config.ConsistencyModel;
 import isofarm.history.step.Outcome;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
+import isofarm.history.step.ScanOptions;
 import isofarm.history.step.Step;
 import isofarm.history.step.TransactionMode;
 import isofarm.history.step.Verb;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * A small random run on a database that isolates badly: reads return a snapshot, the latest state,
@@ -30,12 +34,34 @@ final class SimulatedRun {
     REPEATED_VALUES,
     MIXED_WRITES,
     /** A third of the transactions run at a weaker level, on any other workload. */
-    MIXED_LEVELS;
+    MIXED_LEVELS,
+    /** Scans may run backwards and have a limit. */
+    SCAN_OPTIONS,
+    RANGE_DELETES,
+    SAVEPOINTS,
+    CONDITIONAL_PUTS,
+    /** The last four together, with appends and mixed levels. */
+    ALL_OPERATIONS;
 
     List<Verb> listVerbs() {
       return switch (this) {
         case LIST_APPEND -> List.of(Verb.GET, Verb.APPEND);
         case LIST_APPEND_WITH_SCANS -> List.of(Verb.GET, Verb.SCAN, Verb.APPEND, Verb.APPEND);
+        case SCAN_OPTIONS ->
+            List.of(Verb.SCAN, Verb.SCAN, Verb.PUT, Verb.PUT, Verb.PUT, Verb.DELETE);
+        case RANGE_DELETES ->
+            List.of(Verb.GET, Verb.GET, Verb.SCAN, Verb.PUT, Verb.PUT, Verb.DELETERANGE);
+        case SAVEPOINTS ->
+            List.of(
+                Verb.GET,
+                Verb.GET,
+                Verb.PUT,
+                Verb.PUT,
+                Verb.SAVEPOINT,
+                Verb.ROLLBACKTO,
+                Verb.ROLLBACKTO);
+        case CONDITIONAL_PUTS -> List.of(Verb.GET, Verb.PUT, Verb.PUTIF, Verb.PUTIF);
+        case ALL_OPERATIONS -> Stream.of(Verb.values()).filter(Verb::isOperation).toList();
         case REGISTER -> List.of(Verb.GET, Verb.GETFORUPDATE, Verb.PUT, Verb.PUT);
         case LOADED_REGISTER, REPEATED_VALUES -> List.of(Verb.GET, Verb.PUT);
         case MIXED_WRITES, MIXED_LEVELS ->
@@ -48,7 +74,9 @@ final class SimulatedRun {
 
   /** What the simulation knows of a transaction, independently of the product's splitter. */
   static final class SimulatedTransaction {
+    /** The operations that no ROLLBACKTO has undone, and the savepoints among them. */
     final List<Step> operations = new ArrayList<>();
+
     int session;
     int start;
     int end;
@@ -78,8 +106,13 @@ final class SimulatedRun {
   /** With {@code loadsKeys}, a first transaction writes every key in any workload. */
   SimulatedRun(long seed, Workload requested, boolean loadsKeys) {
     random = new SplittableRandom(seed);
-    mixesLevels = requested == Workload.MIXED_LEVELS;
-    workload = mixesLevels ? Workload.values()[random.nextInt(requested.ordinal())] : requested;
+    mixesLevels =
+        requested == Workload.MIXED_LEVELS
+            || (requested == Workload.ALL_OPERATIONS && random.nextBoolean());
+    workload =
+        requested == Workload.MIXED_LEVELS
+            ? Workload.values()[random.nextInt(requested.ordinal())]
+            : requested;
     keyCount = 1 + random.nextInt(KEYS.size());
     stalenessRate = random.nextBoolean() ? 0 : 0.3;
     SimulatedTransaction[] open = new SimulatedTransaction[2 + random.nextInt(3)];
@@ -101,7 +134,8 @@ final class SimulatedRun {
         if (transactions.size() < transactionLimit && busyUntil[session] < steps.size() + 1) {
           open[session] = beginTransaction(session);
         }
-      } else if (random.nextInt(4) >= open[session].operations.size()) {
+      } else if (random.nextInt(workload.listVerbs().contains(Verb.SAVEPOINT) ? 8 : 4)
+          >= open[session].operations.size()) {
         runOperation(open[session]);
       } else {
         endTransaction(open[session]);
@@ -124,6 +158,12 @@ final class SimulatedRun {
         case PUT -> result.put(request.first(), request.second());
         case APPEND -> result.merge(request.first(), request.second(), String::concat);
         case DELETE -> result.remove(request.first());
+        case DELETERANGE -> result.keySet().removeIf(request::coversKey);
+        case PUTIF -> {
+          if (operation.reply().equals(Reply.MATCHED)) {
+            result.put(request.first(), request.second());
+          }
+        }
         default -> {}
       }
     }
@@ -171,18 +211,54 @@ final class SimulatedRun {
   private void runOperation(SimulatedTransaction transaction) {
     List<Verb> verbs = workload.listVerbs();
     Verb verb = verbs.get(random.nextInt(verbs.size()));
+    if (verb.namesSavepoint()) {
+      runSavepointCommand(transaction, verb);
+      return;
+    }
     String key = KEYS.get(random.nextInt(keyCount));
     String second =
         switch (verb) {
-          case PUT -> chooseValue("");
+          case PUT, PUTIF -> chooseValue("");
           case APPEND -> chooseValue(",");
-          case SCAN -> random.nextBoolean() ? "c" : "z";
+          case SCAN, DELETERANGE -> random.nextBoolean() ? "c" : "z";
           default -> "";
         };
     Request request = new Request(verb, key, second);
+    if (verb == Verb.SCAN
+        && (workload == Workload.SCAN_OPTIONS || workload == Workload.ALL_OPERATIONS)) {
+      request = request.withScanOptions(new ScanOptions(random.nextBoolean(), random.nextInt(3)));
+    }
     Reply reply = verb.isRead() ? readState(chooseState(transaction), request) : Reply.OK;
+    if (verb == Verb.PUTIF) {
+      String value = chooseState(transaction).get(key);
+      boolean isMatch = value != null && random.nextInt(4) > 0;
+      request = request.withExpectedValue(isMatch ? value : "other");
+      reply = isMatch ? Reply.MATCHED : Reply.MISMATCHED;
+    }
     transaction.operations.add(new Step(transaction.session, request, reply, 0));
     addStatement(transaction.session, request, reply, 0);
+  }
+
+  /** Rolls back to a random savepoint, or sets one. Rarely, the undone writes are committed. */
+  private void runSavepointCommand(SimulatedTransaction transaction, Verb verb) {
+    List<Step> operations = transaction.operations;
+    int[] savepointIndexes =
+        IntStream.range(0, operations.size())
+            .filter(index -> operations.get(index).hasVerb(Verb.SAVEPOINT))
+            .toArray();
+    Request request = new Request(Verb.SAVEPOINT, "s" + steps.size(), "");
+    if (verb == Verb.ROLLBACKTO && savepointIndexes.length > 0) {
+      int index = savepointIndexes[random.nextInt(savepointIndexes.length)];
+      request = new Request(verb, operations.get(index).request().first(), "");
+      List<Step> undone = operations.subList(index + 1, operations.size());
+      if (random.nextDouble() < stalenessRate / 3) {
+        states.add(applyWrites(states.get(states.size() - 1), undone));
+      }
+      undone.clear();
+    } else {
+      operations.add(new Step(transaction.session, request, Reply.OK, 0));
+    }
+    addStatement(transaction.session, request, Reply.OK, 0);
   }
 
   private Map<String, String> chooseState(SimulatedTransaction transaction) {
@@ -200,9 +276,12 @@ final class SimulatedRun {
       return value == null ? Reply.NIL : new Reply.Value(value);
     }
     List<String> rows = new ArrayList<>();
-    new TreeMap<>(state)
-        .subMap(request.first(), request.second())
-        .forEach((key, value) -> rows.addAll(List.of(key, value)));
+    ScanOptions options = request.getScanOptions();
+    state.keySet().stream()
+        .filter(request::coversKey)
+        .sorted(options.isReverse() ? Comparator.reverseOrder() : Comparator.naturalOrder())
+        .limit(options.hasLimit() ? options.limit() : Long.MAX_VALUE)
+        .forEach(key -> rows.addAll(List.of(key, state.get(key))));
     return new Reply.Rows(rows);
   }
 

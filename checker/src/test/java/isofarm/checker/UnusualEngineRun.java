@@ -4,10 +4,12 @@ import isofarm.config.ConsistencyModel;
 import isofarm.history.step.Action;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
+import isofarm.history.step.ScanOptions;
 import isofarm.history.step.Step;
 import isofarm.history.step.TransactionMode;
 import isofarm.history.step.Verb;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -47,6 +49,10 @@ final class UnusualEngineRun {
 
   private static final class Session {
     final List<Request> writes = new ArrayList<>();
+
+    /** For each savepoint, whose name is its index, the number of writes before it. */
+    final List<Integer> savepointWriteCounts = new ArrayList<>();
+
     boolean isOpen;
     boolean isWeaker;
     int timestamp;
@@ -64,6 +70,11 @@ final class UnusualEngineRun {
   private int visibleTimestamp;
 
   UnusualEngineRun(long seed, Engine engine) {
+    this(seed, engine, false);
+  }
+
+  /** {@code hasAllOperations} adds scan options, range deletes, savepoints and conditional puts. */
+  UnusualEngineRun(long seed, Engine engine, boolean hasAllOperations) {
     this.engine = engine;
     random = new SplittableRandom(seed);
     countsRows = random.nextBoolean();
@@ -72,6 +83,8 @@ final class UnusualEngineRun {
       int number = 1 + random.nextInt(SESSION_COUNT);
       if (random.nextInt(60) == 0) {
         runAudit();
+      } else if (hasAllOperations && random.nextInt(3) == 0) {
+        runFurtherOperation(number);
       } else if (random.nextInt(3) > 0) {
         runOperation(number, chooseOperation());
       } else {
@@ -160,6 +173,73 @@ final class UnusualEngineRun {
     steps.add(new Step(number, request, reply, 0));
   }
 
+  /**
+   * A range delete writes only the rows that it sees, and a mismatch leaves no trace of its read.
+   */
+  private void runFurtherOperation(int number) {
+    Session session = openTransaction(number);
+    String key = KEYS.get(random.nextInt(KEYS.size()));
+    Request request;
+    Reply reply = Reply.OK;
+    switch (random.nextInt(6)) {
+      case 0 -> {
+        request =
+            new Request(Verb.SCAN, key, "z")
+                .withScanOptions(new ScanOptions(random.nextBoolean(), 1 + random.nextInt(2)));
+        reply = scanWithLimit(session, request);
+      }
+      case 1 -> {
+        request = new Request(Verb.DELETERANGE, "deleted", random.nextInt(4) == 0 ? "z" : "e");
+        KEYS.stream()
+            .filter(request::coversKey)
+            .filter(each -> readKey(session, each, session.timestamp).isPresent())
+            .toList()
+            .forEach(each -> session.writes.add(new Request(Verb.DELETE, each, "")));
+      }
+      case 2 -> {
+        String expectedValue =
+            random.nextInt(4) == 0
+                ? "other"
+                : readKey(session, key, session.timestamp).orElse("other");
+        request = Request.createConditionalPut(key, expectedValue, Integer.toString(steps.size()));
+        reply = expectedValue.equals("other") ? Reply.MISMATCHED : Reply.MATCHED;
+        if (reply.equals(Reply.MATCHED)) {
+          session.writes.add(new Request(Verb.PUT, key, request.second()));
+        }
+      }
+      default -> request = runSavepointCommand(session);
+    }
+    steps.add(new Step(number, request, reply, 0));
+  }
+
+  /** Reads no key after the last row. */
+  private Reply scanWithLimit(Session session, Request scan) {
+    List<String> keys = new ArrayList<>(KEYS.stream().filter(scan::coversKey).toList());
+    if (scan.getScanOptions().isReverse()) {
+      Collections.reverse(keys);
+    }
+    List<String> rows = new ArrayList<>();
+    for (String key : keys) {
+      if (rows.size() < 2 * scan.getScanOptions().limit()) {
+        readKey(session, key, session.timestamp)
+            .ifPresent(value -> rows.addAll(List.of(key, value)));
+      }
+    }
+    return new Reply.Rows(rows);
+  }
+
+  private Request runSavepointCommand(Session session) {
+    List<Integer> counts = session.savepointWriteCounts;
+    int index = random.nextInt(counts.size() + 1);
+    if (index == counts.size()) {
+      counts.add(session.writes.size());
+      return new Request(Verb.SAVEPOINT, "s" + index, "");
+    }
+    session.writes.subList(counts.get(index), session.writes.size()).clear();
+    counts.subList(index + 1, counts.size()).clear();
+    return new Request(Verb.ROLLBACKTO, "s" + index, "");
+  }
+
   private NavigableMap<Integer, Optional<String>> getVersions(String key) {
     return versionsByKey.computeIfAbsent(key, unused -> new TreeMap<>(Map.of(0, Optional.empty())));
   }
@@ -215,6 +295,7 @@ final class UnusualEngineRun {
             0));
     session.isOpen = false;
     session.writes.clear();
+    session.savepointWriteCounts.clear();
     session.timestamp = engine == Engine.TIMESTAMP_ORDERING ? ++clock : 0;
   }
 }

@@ -23,6 +23,12 @@ final class JdbcSection {
           "append",
           "insert",
           "delete",
+          "scan_reverse",
+          "limit_clause",
+          "delete_range",
+          "update_if",
+          "savepoint",
+          "rollback_to",
           "reset",
           "maintain");
   private static final List<String> REQUIRED_STATEMENT_NAMES = List.of("get", "update");

@@ -33,6 +33,11 @@ public final class ScalarParsers {
           "yield",
           "read-only",
           "batch",
+          "reverse-scan",
+          "scan-limit",
+          "delete-range",
+          "savepoint",
+          "conditional-put",
           "mixed-levels",
           "access-paths",
           ExtraSessions.FEATURE_NAME);

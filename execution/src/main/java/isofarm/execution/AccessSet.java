@@ -22,7 +22,7 @@ public final class AccessSet {
 
     static Query forRequest(Request request) {
       long prefix = packPrefix(request.first());
-      return request.verb() == Verb.SCAN
+      return request.verb().hasRange()
           ? new Query(request, -1, prefix, Math.max(prefix, packPrefix(request.second())))
           : new Query(request, 1L << HashCommon.mix(request.first().hashCode()), prefix, prefix);
     }
@@ -92,6 +92,6 @@ public final class AccessSet {
 
   public static boolean haveCommonKey(Request first, Request second) {
     return first.coversKey(second.first())
-        || (second.verb() == Verb.SCAN && second.coversKey(first.first()));
+        || (second.verb().hasRange() && second.coversKey(first.first()));
   }
 }

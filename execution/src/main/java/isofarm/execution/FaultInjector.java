@@ -473,7 +473,9 @@ final class FaultInjector implements FaultState {
   void acceptReply(Session session, Reply reply) {
     if (session.request.verb() == Verb.BEGIN) {
       session.operations = new ArrayList<>();
-    } else if (session.request.verb().isOperation() && session.isRequestValid) {
+    } else if ((session.request.verb().isRead() || session.request.verb().isWrite())
+        && session.isRequestValid) {
+      // Each is probed alone, which a ROLLBACKTO cannot be.
       session.operations.add(session.request);
     }
     if (session.request.verb() != Verb.ROLLBACK) {

@@ -2,15 +2,16 @@ package isofarm.execution;
 
 import isofarm.base.EnumNames;
 import isofarm.history.step.Request;
+import isofarm.history.step.ScanOptions;
 import isofarm.history.step.Step;
 import isofarm.history.step.TransactionMode;
 import isofarm.history.step.Verb;
 import isofarm.shim.Feature;
 import isofarm.target.TargetInfo;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Decides whether a build has the features and maintenance tasks that a schedule needs. */
 public final class FeatureSupport {
@@ -31,8 +32,9 @@ public final class FeatureSupport {
       return Optional.of(
           "a step needs the task '" + request.first() + "', but TASKS is " + info.tasks());
     }
-    return Optional.ofNullable(findRequiredFeature(request))
+    return listRequiredFeatures(request).stream()
         .filter(feature -> !info.features().contains(feature))
+        .findFirst()
         .map(
             feature ->
                 "a step needs the feature '"
@@ -40,15 +42,32 @@ public final class FeatureSupport {
                     + "', which FEATURES does not list");
   }
 
-  private static @Nullable Feature findRequiredFeature(Request request) {
+  static List<Feature> listRequiredFeatures(Request request) {
     return switch (request.verb()) {
-      case BEGIN -> TransactionMode.fromRequest(request).isReadOnly() ? Feature.READ_ONLY : null;
-      case GETFORUPDATE -> Feature.LOCK;
-      case DELETE -> Feature.DELETE;
-      case SCAN -> Feature.SCAN;
-      case APPEND -> Feature.APPEND;
-      case YIELDS -> Feature.YIELD;
-      default -> null;
+      case BEGIN ->
+          TransactionMode.fromRequest(request).isReadOnly()
+              ? List.of(Feature.READ_ONLY)
+              : List.of();
+      case GETFORUPDATE -> List.of(Feature.LOCK);
+      case DELETE -> List.of(Feature.DELETE);
+      case SCAN -> listScanFeatures(request.getScanOptions());
+      case APPEND -> List.of(Feature.APPEND);
+      case YIELDS -> List.of(Feature.YIELD);
+      case DELETERANGE -> List.of(Feature.DELETE_RANGE);
+      case SAVEPOINT, ROLLBACKTO -> List.of(Feature.SAVEPOINT);
+      case PUTIF -> List.of(Feature.CONDITIONAL_PUT);
+      default -> List.of();
     };
+  }
+
+  private static List<Feature> listScanFeatures(ScanOptions options) {
+    List<Feature> features = new ArrayList<>(List.of(Feature.SCAN));
+    if (options.isReverse()) {
+      features.add(Feature.REVERSE_SCAN);
+    }
+    if (options.hasLimit()) {
+      features.add(Feature.SCAN_LIMIT);
+    }
+    return features;
   }
 }

@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -106,7 +107,21 @@ final class LimitCheck {
         || (rowLimit != null
             && statement.verb() == Verb.SCAN
             && mayHaveMoreRows(statement, rowLimit))
+        || operations.stream()
+            .filter(each -> each.verb() == Verb.DELETERANGE)
+            .anyMatch(each -> mayExceedWriteLimit(each, operations.size(), limits))
         || (valueLimit != null && appendedKeys.anyMatch(key -> mayHaveMoreBytes(key, valueLimit)));
+  }
+
+  /** A target may count each row that {@code rangeDelete} removes as a write, with its bytes. */
+  private boolean mayExceedWriteLimit(
+      Request rangeDelete, int operationCount, Map<Limit, Long> limits) {
+    return limits.containsKey(Limit.TRANSACTION_BYTES)
+        || Stream.of(Limit.TRANSACTION_OPERATIONS, Limit.TRANSACTION_WRITES, Limit.SCAN_ROWS)
+            .map(limits::get)
+            .filter(Objects::nonNull)
+            .anyMatch(
+                limit -> mayHaveMoreRows(rangeDelete, Math.max(0, limit / operationCount - 1)));
   }
 
   /** A refused scan does not tell its rows, so every key that was written in its range counts. */
@@ -134,7 +149,7 @@ final class LimitCheck {
     return streamStepsBackwards()
         .filter(Step::isOperation)
         .map(Step::request)
-        .filter(request -> request.verb().isWrite());
+        .filter(request -> request.verb().isWrite() && !request.verb().hasRange());
   }
 
   private Stream<Step> streamStepsBackwards() {

@@ -1,8 +1,9 @@
 package isofarm.execution;
 
+import isofarm.history.step.Effect;
+import isofarm.history.step.Effects;
 import isofarm.history.step.FaultLog;
 import isofarm.history.step.Reply;
-import isofarm.history.step.Statement;
 import isofarm.history.step.Step;
 import isofarm.history.step.Transaction;
 import isofarm.history.step.Transactions;
@@ -23,12 +24,13 @@ record RefusedKey(String key, int node) {
   static List<RefusedKey> findRefusedKeys(List<Step> steps) {
     Transactions transactions = Transactions.splitSteps(steps);
     FaultLog faults = transactions.getFaults();
+    Effects effects = new Effects(transactions.listTransactions());
     Map<String, Integer> firstIndexesByKey = new HashMap<>();
     Map<String, RefusedKey> refusedKeys = new LinkedHashMap<>();
     for (Transaction transaction : transactions.listTransactions()) {
-      for (Statement statement : transaction.operations()) {
-        String key = statement.request().first();
-        if (!statement.request().verb().isWrite() || statement.reply() instanceof Reply.Failure) {
+      for (Effect effect : effects.listEffects(transaction)) {
+        String key = effect.request().first();
+        if (!effect.request().verb().isWrite() || effect.reply() instanceof Reply.Failure) {
           continue;
         }
         Integer firstIndex = firstIndexesByKey.get(key);
@@ -41,7 +43,7 @@ record RefusedKey(String key, int node) {
           refusedKeys.put(key, new RefusedKey(key, faults.getNode(transaction.session())));
         }
         if (transaction.isCommitted() || key.length() <= SHORT_KEY_LENGTH) {
-          firstIndexesByKey.putIfAbsent(key, statement.stepIndex());
+          firstIndexesByKey.putIfAbsent(key, effect.getStepIndex());
         }
       }
     }

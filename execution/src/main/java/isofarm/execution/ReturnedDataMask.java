@@ -3,6 +3,7 @@ package isofarm.execution;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
 import isofarm.history.step.Step;
+import isofarm.history.step.Verb;
 import isofarm.target.ReplyMask;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -32,7 +33,7 @@ final class ReturnedDataMask {
   }
 
   Reply maskReply(Request statement, Reply reply) {
-    if (reply instanceof Reply.Value value) {
+    if (reply instanceof Reply.Value value && statement.verb() != Verb.PUTIF) {
       String masked = maskValue(statement.first(), value.text());
       return masked.equals(value.text()) ? reply : new Reply.Value(masked);
     } else if (reply instanceof Reply.Rows rows

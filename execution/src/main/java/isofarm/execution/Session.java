@@ -2,6 +2,7 @@ package isofarm.execution;
 
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
+import isofarm.history.step.SavepointStack;
 import isofarm.target.SessionState;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,6 +26,9 @@ final class Session {
 
   /** Whether the latest transaction was declared read-only. */
   boolean isReadOnly;
+
+  /** The savepoints to which the latest transaction is entitled to roll back. */
+  final SavepointStack savepoints = new SavepointStack();
 
   /** Whether the target was disrupted at any time during the current transaction. */
   boolean overlapsFault;

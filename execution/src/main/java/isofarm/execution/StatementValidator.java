@@ -1,6 +1,7 @@
 package isofarm.execution;
 
 import isofarm.history.step.Request;
+import isofarm.history.step.SavepointStack;
 import isofarm.history.step.TransactionMode;
 import isofarm.history.step.Verb;
 import isofarm.shim.Feature;
@@ -24,6 +25,7 @@ record StatementValidator(TargetInfo info) {
     }
     if (request.verb() == Verb.BEGIN && !state.isInTransaction()) {
       session.isReadOnly = TransactionMode.fromRequest(request).isReadOnly();
+      session.savepoints.removeAll();
     }
     if (session.isReadOnly && (request.verb().isWrite() || request.verb() == Verb.GETFORUPDATE)) {
       return false;
@@ -37,19 +39,29 @@ record StatementValidator(TargetInfo info) {
       case RESUME -> false;
       case MAINTAIN -> isIdle && info.tasks().contains(request.first());
       case YIELDS -> isIdle && hasFeature(Feature.YIELD) && request.equals(Request.YIELDS_ON);
-      default -> isOpen && isValidKey(request.first()) && isValidOperation(request);
+      default -> isOpen && isValidKey(request.first()) && isValidOperation(session, request);
     };
   }
 
-  private boolean isValidOperation(Request request) {
+  private boolean isValidOperation(Session session, Request request) {
     String second = request.second();
+    if (!info.features().containsAll(FeatureSupport.listRequiredFeatures(request))) {
+      return false;
+    }
     return switch (request.verb()) {
-      case GETFORUPDATE -> hasFeature(Feature.LOCK);
-      case DELETE -> hasFeature(Feature.DELETE);
-      case SCAN ->
-          hasFeature(Feature.SCAN) && isValidKey(second) && request.first().compareTo(second) < 0;
-      case APPEND -> hasFeature(Feature.APPEND) && second.length() <= MAX_VALUE_BYTES;
-      default -> second.length() <= MAX_VALUE_BYTES;
+      case SCAN, DELETERANGE -> isValidKey(second) && request.first().compareTo(second) < 0;
+      case SAVEPOINT -> {
+        // Databases differ in whether a repeated name hides the earlier savepoint or replaces it.
+        boolean isNew = !session.savepoints.containsName(request.first());
+        if (isNew) {
+          session.savepoints.addSavepoint(request.first(), 0);
+        } else {
+          session.savepoints.removeAll();
+        }
+        yield isNew;
+      }
+      case ROLLBACKTO -> session.savepoints.rollBackTo(request.first()) != SavepointStack.NOT_FOUND;
+      default -> Math.max(second.length(), request.condition().length()) <= MAX_VALUE_BYTES;
     };
   }
 

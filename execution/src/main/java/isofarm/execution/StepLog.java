@@ -31,6 +31,7 @@ final class StepLog {
     final byte[] verbs = new byte[CHUNK_SIZE];
     final String[] firstArguments = new String[CHUNK_SIZE];
     final String[] secondArguments = new String[CHUNK_SIZE];
+    final String[] conditions = new String[CHUNK_SIZE];
     final int[] forms = new int[CHUNK_SIZE];
     final Reply[] replies = new Reply[CHUNK_SIZE];
     final int[] delays = new int[CHUNK_SIZE];
@@ -59,6 +60,7 @@ final class StepLog {
       chunk.verbs[offset] = (byte) request.verb().ordinal();
       chunk.firstArguments[offset] = request.first();
       chunk.secondArguments[offset] = request.second();
+      chunk.conditions[offset] = request.condition();
       chunk.forms[offset] = request.form();
     } else {
       chunk.actions[offset] = step.action();
@@ -104,6 +106,7 @@ final class StepLog {
                 VERBS[chunk.verbs[offset]],
                 chunk.firstArguments[offset],
                 chunk.secondArguments[offset],
+                chunk.conditions[offset],
                 chunk.forms[offset]);
       }
       return new Step(

@@ -3,7 +3,6 @@ package isofarm.execution;
 import isofarm.config.Limit;
 import isofarm.history.step.KeyPrefix;
 import isofarm.history.step.Request;
-import isofarm.history.step.Verb;
 import java.util.EnumMap;
 import java.util.Map;
 
@@ -31,12 +30,16 @@ public final class TransactionSize {
     long secondBytes = operation.second().length();
     quantities.merge(Limit.TRANSACTION_OPERATIONS, 1L, Long::sum);
     quantities.merge(Limit.KEY_BYTES, keyBytes, Math::max);
-    if (operation.verb() == Verb.SCAN) {
+    if (operation.verb().hasRange()) {
       quantities.merge(Limit.KEY_BYTES, secondBytes + keyPrefixBytes, Math::max);
-    } else if (operation.verb().isWrite()) {
+    }
+    if (operation.verb().isWrite()) {
       quantities.merge(Limit.TRANSACTION_WRITES, 1L, Long::sum);
       quantities.merge(Limit.TRANSACTION_BYTES, keyBytes + secondBytes, Long::sum);
-      quantities.merge(Limit.VALUE_BYTES, secondBytes, Math::max);
+    }
+    if (operation.verb().carriesValue()) {
+      quantities.merge(
+          Limit.VALUE_BYTES, Math.max(secondBytes, operation.condition().length()), Math::max);
     }
   }
 

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 
 import isofarm.shim.AbortedException;
+import isofarm.shim.Command;
 import isofarm.shim.ConnectionLostException;
 import isofarm.shim.Transaction;
 import java.sql.Connection;
@@ -32,7 +33,17 @@ final class JdbcSession implements Transaction {
           "snapshot-isolation", Connection.TRANSACTION_REPEATABLE_READ,
           "serializable", Connection.TRANSACTION_SERIALIZABLE);
   static final List<String> STATEMENT_NAMES =
-      List.of("get", "get_for_update", "scan", "update", "append", "insert", "delete");
+      List.of(
+          "get",
+          "get_for_update",
+          "scan",
+          "update",
+          "append",
+          "insert",
+          "delete",
+          "scan_reverse",
+          "delete_range",
+          "update_if");
   private static final HexFormat HEX = HexFormat.of();
 
   private final Connection connection;
@@ -82,14 +93,30 @@ final class JdbcSession implements Transaction {
 
   /** Joins the values of several rows, which the checker then reports as garbage. */
   private byte @Nullable [] queryValue(String name, byte[] key) throws SQLException {
-    List<String> values = queryCells(name, key, "", 1);
+    List<String> values = queryCells(options.getStatement(name), key, "", 1);
     return values.isEmpty() ? null : String.join(" | ", values).getBytes(ISO_8859_1);
   }
 
   @Override
   public void scanRange(byte[] start, byte[] end, BiConsumer<byte[], byte[]> rows)
       throws SQLException {
-    List<String> cells = queryCells("scan", start, HEX.formatHex(end), 2);
+    scanRange(start, end, false, Command.NO_LIMIT, rows);
+  }
+
+  @Override
+  public void scanRange(
+      byte[] start, byte[] end, boolean isReverse, int limit, BiConsumer<byte[], byte[]> rows)
+      throws SQLException {
+    String limitClause =
+        limit == Command.NO_LIMIT
+            ? ""
+            : " " + options.getStatement("limit_clause").replace("$limit", Integer.toString(limit));
+    List<String> cells =
+        queryCells(
+            options.getStatement(isReverse ? "scan_reverse" : "scan") + limitClause,
+            start,
+            HEX.formatHex(end),
+            2);
     for (int index = 0; index < cells.size(); index += 2) {
       rows.accept(HEX.parseHex(cells.get(index)), cells.get(index + 1).getBytes(ISO_8859_1));
     }
@@ -114,6 +141,39 @@ final class JdbcSession implements Transaction {
   @Override
   public boolean deleteKey(byte[] key) throws SQLException {
     return updateRows("delete", key, "") > 0;
+  }
+
+  @Override
+  public void deleteRange(byte[] start, byte[] end) throws SQLException {
+    updateRows("delete_range", start, HEX.formatHex(end));
+  }
+
+  @Override
+  public boolean putIfEqual(byte[] key, byte[] expectedValue, byte[] value) throws SQLException {
+    return executeUpdate(
+            options.getStatement("update_if"),
+            key,
+            new String(value, ISO_8859_1),
+            new String(expectedValue, ISO_8859_1))
+        > 0;
+  }
+
+  @Override
+  public void setSavepoint(String name) throws SQLException {
+    executeSavepointStatement("savepoint", name);
+  }
+
+  @Override
+  public void rollBackToSavepoint(String name) throws SQLException {
+    executeSavepointStatement("rollback_to", name);
+  }
+
+  /** An identifier cannot be a parameter, so {@code savepointName} is inserted in hexadecimal. */
+  private void executeSavepointStatement(String statementName, String savepointName)
+      throws SQLException {
+    String identifier = "s" + HEX.formatHex(savepointName.getBytes(ISO_8859_1));
+    executeUpdate(
+        options.getStatement(statementName).replace("$name", identifier), new byte[0], "", "");
   }
 
   @Override
@@ -192,17 +252,22 @@ final class JdbcSession implements Transaction {
   }
 
   private int updateRows(String name, byte[] key, String value) throws SQLException {
+    return executeUpdate(options.getStatement(name), key, value, "");
+  }
+
+  private int executeUpdate(String template, byte[] key, String value, String expected)
+      throws SQLException {
     try {
-      return bindStatement(name, key, value).executeUpdate();
+      return bindStatement(template, key, value, expected).executeUpdate();
     } catch (SQLException e) {
       throw translateError(e);
     }
   }
 
-  private List<String> queryCells(String name, byte[] key, String end, int columnCount)
+  private List<String> queryCells(String template, byte[] key, String end, int columnCount)
       throws SQLException {
     List<String> cells = new ArrayList<>();
-    try (ResultSet rows = bindStatement(name, key, end).executeQuery()) {
+    try (ResultSet rows = bindStatement(template, key, end, "").executeQuery()) {
       while (rows.next()) {
         for (int column = 1; column <= columnCount; column++) {
           // Some databases store an empty string as NULL.
@@ -215,15 +280,15 @@ final class JdbcSession implements Transaction {
     return cells;
   }
 
-  private PreparedStatement bindStatement(String name, byte[] key, String second)
-      throws SQLException {
-    NamedStatement statement = statements.get(name);
+  private PreparedStatement bindStatement(
+      String template, byte[] key, String second, String expected) throws SQLException {
+    NamedStatement statement = statements.get(template);
     // DuckDB closes a statement that fails.
     if (statement == null || statement.isClosed()) {
-      statement = new NamedStatement(connection, options.getStatement(name));
-      statements.put(name, statement);
+      statement = new NamedStatement(connection, template);
+      statements.put(template, statement);
     }
-    PreparedStatement bound = statement.bindParameters(HEX.formatHex(key), second);
+    PreparedStatement bound = statement.bindParameters(HEX.formatHex(key), second, expected);
     latestStatement = bound;
     return bound;
   }

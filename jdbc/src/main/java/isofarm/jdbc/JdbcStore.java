@@ -15,20 +15,19 @@ import java.util.concurrent.Semaphore;
 
 /** One table of a JDBC database. A session keeps its connection between transactions. */
 final class JdbcStore implements Store {
-  private static final Map<Feature, String> STATEMENTS_BY_FEATURE =
-      Map.of(
-          Feature.APPEND,
-          "append",
-          Feature.DELETE,
-          "delete",
-          Feature.SCAN,
-          "scan",
-          Feature.LOCK,
-          "get_for_update",
-          Feature.RESET,
-          "reset",
-          Feature.MAINTAIN,
-          "maintain");
+  private static final Map<Feature, List<String>> STATEMENTS_BY_FEATURE =
+      Map.ofEntries(
+          Map.entry(Feature.APPEND, List.of("append")),
+          Map.entry(Feature.DELETE, List.of("delete")),
+          Map.entry(Feature.SCAN, List.of("scan")),
+          Map.entry(Feature.LOCK, List.of("get_for_update")),
+          Map.entry(Feature.RESET, List.of("reset")),
+          Map.entry(Feature.MAINTAIN, List.of("maintain")),
+          Map.entry(Feature.REVERSE_SCAN, List.of("scan", "scan_reverse")),
+          Map.entry(Feature.SCAN_LIMIT, List.of("scan", "limit_clause")),
+          Map.entry(Feature.DELETE_RANGE, List.of("delete", "delete_range")),
+          Map.entry(Feature.SAVEPOINT, List.of("savepoint", "rollback_to")),
+          Map.entry(Feature.CONDITIONAL_PUT, List.of("update_if")));
 
   private final JdbcOptions options;
   private Connection control;
@@ -85,7 +84,7 @@ final class JdbcStore implements Store {
   /** The table exists after a restart. */
   private boolean hasTable() {
     try (NamedStatement query = new NamedStatement(control, options.getStatement("get"))) {
-      return query.bindParameters("", "").execute();
+      return query.bindParameters("", "", "").execute();
     } catch (SQLException e) {
       return false;
     }
@@ -121,8 +120,8 @@ final class JdbcStore implements Store {
   public Set<Feature> listFeatures() {
     Set<Feature> features = new HashSet<>(STATEMENTS_BY_FEATURE.keySet());
     STATEMENTS_BY_FEATURE.forEach(
-        (feature, name) -> {
-          if (options.getStatement(name).isEmpty()) {
+        (feature, names) -> {
+          if (names.stream().map(options::getStatement).anyMatch(String::isEmpty)) {
             features.remove(feature);
           }
         });

@@ -9,7 +9,8 @@ import java.util.regex.Pattern;
 
 /** A prepared statement whose template has variables instead of parameter markers. */
 final class NamedStatement implements AutoCloseable {
-  private static final Pattern VARIABLE = Pattern.compile("\\$(key|value|start|end|write_id)\\b");
+  private static final Pattern VARIABLE =
+      Pattern.compile("\\$(key|value|start|end|expected|write_id)\\b");
   private static final AtomicInteger LAST_WRITE_ID = new AtomicInteger();
 
   private final PreparedStatement statement;
@@ -20,12 +21,17 @@ final class NamedStatement implements AutoCloseable {
     statement = connection.prepareStatement(VARIABLE.matcher(template).replaceAll("?"));
   }
 
-  /** Binds {@code first} to $key and $start, and {@code second} to $value and $end. */
-  PreparedStatement bindParameters(String first, String second) throws SQLException {
+  /**
+   * Binds {@code first} to $key and $start, {@code second} to $value and $end, and {@code expected}
+   * to $expected.
+   */
+  PreparedStatement bindParameters(String first, String second, String expected)
+      throws SQLException {
     for (int index = 0; index < variables.size(); index++) {
       switch (variables.get(index)) {
         case "key", "start" -> statement.setString(index + 1, first);
         case "value", "end" -> statement.setString(index + 1, second);
+        case "expected" -> statement.setString(index + 1, expected);
         default -> statement.setInt(index + 1, LAST_WRITE_ID.incrementAndGet());
       }
     }

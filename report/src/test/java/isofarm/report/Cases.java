@@ -91,9 +91,13 @@ public final class Cases {
     String[] stepAndDelay = stepAndSql[0].split(" ~", 2);
     String[] requestAndReply = stepAndDelay[0].split(" -> ", 2);
     String[] words = (requestAndReply[0] + "  ").split(" ", -1);
+    Request request =
+        words.length > 4 && !words[4].isEmpty()
+            ? Request.parseWords(List.of(words).subList(1, words.length - 2), 0)
+            : new Request(Verb.valueOf(words[1]), words[2], words[3]);
     return new Step(
         Integer.parseInt(words[0]),
-        new Request(Verb.valueOf(words[1]), words[2], words[3]),
+        request,
         requestAndReply.length == 1 ? Reply.OK : parseReply(requestAndReply[1]),
         stepAndDelay.length == 1 ? 0 : Integer.parseInt(stepAndDelay[1]),
         false,

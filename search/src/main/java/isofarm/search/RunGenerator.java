@@ -346,6 +346,9 @@ final class RunGenerator implements PlanListener {
     if (tasks.isEmpty()) {
       features.remove(Feature.MAINTAIN);
     }
+    if (!features.contains(Feature.DELETE)) {
+      features.remove(Feature.DELETE_RANGE);
+    }
     if (!strategy.isScheduled()) {
       features.remove(Feature.YIELD);
     }

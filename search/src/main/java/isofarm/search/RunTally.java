@@ -38,7 +38,7 @@ final class RunTally implements StatementSource {
           reply instanceof Reply.Value
               || (reply instanceof Reply.Rows rows && !rows.keysAndValues().isEmpty());
 
-      if (lastVerb.isWrite() || (hasData && !hasWritten)) {
+      if (lastVerb.isWrite() ? !reply.equals(Reply.MISMATCHED) : hasData && !hasWritten) {
         effectiveVerbs.add(lastVerb);
       }
       hasWritten |= lastVerb.isWrite();
@@ -183,7 +183,10 @@ final class RunTally implements StatementSource {
         unknownCount,
         blockedCount,
         collectCounts(verbCounts, verb -> true),
-        new RunEvidence(collectCounts(effectiveCounts, Verb::isOperation), List.of(), faultCounts)
+        new RunEvidence(
+                collectCounts(effectiveCounts, verb -> verb.isRead() || verb.isWrite()),
+                List.of(),
+                faultCounts)
             .addEvidence(surveyed));
   }
 

@@ -82,7 +82,7 @@ class RunGeneratorTest {
 
   @Test
   void usesEveryVerbAndFormOfAFullTarget() {
-    List<Release> releases = generateRun(createCampaign("portfolio", 0, null), FULL_TARGET, 1);
+    List<Release> releases = generateRun(createCampaign("portfolio", 0, 40_000), FULL_TARGET, 1);
 
     assertThat(listVerbs(releases)).containsExactlyInAnyOrder(Verb.values());
     assertThat(releases.stream().map(release -> release.request().form()).distinct())

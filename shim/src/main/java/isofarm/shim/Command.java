@@ -27,7 +27,14 @@ public enum Command {
   TASKS(0, Feature.MAINTAIN),
   MAINTAIN(1, Feature.MAINTAIN),
   YIELDS(1, Feature.YIELD),
-  RESUME(0, Feature.YIELD);
+  RESUME(0, Feature.YIELD),
+  DELETERANGE(2, Feature.DELETE_RANGE),
+  SAVEPOINT(1, Feature.SAVEPOINT),
+  ROLLBACKTO(1, Feature.SAVEPOINT),
+  PUTIF(3, Feature.CONDITIONAL_PUT);
+
+  /** The limit of a scan without {@code LIMIT}. */
+  public static final int NO_LIMIT = Integer.MAX_VALUE;
 
   private static final Map<String, Command> BY_NAME = new HashMap<>();
 
@@ -64,7 +71,8 @@ public enum Command {
     Command command = findByName(request.get(0));
     if (command == null || !command.isOffered(features)) {
       throw new IllegalArgumentException("unknown command '" + request.get(0) + "'");
-    } else if (request.size() - 1 != command.argumentCount
+    } else if (request.size() - 1 - (command == SCAN ? countScanOptionWords(request, features) : 0)
+            != command.argumentCount
         && !(command == BEGIN
             && declaresReadOnly(request)
             && features.contains(Feature.READ_ONLY))) {
@@ -79,6 +87,31 @@ public enum Command {
     return command;
   }
 
+  /**
+   * Returns how many words after the range of {@code scan} are options that {@code features} offer.
+   */
+  private static int countScanOptionWords(List<String> scan, Set<Feature> features) {
+    return (features.contains(Feature.REVERSE_SCAN) && isReverseScan(scan) ? 1 : 0)
+        + (features.contains(Feature.SCAN_LIMIT) && parseScanLimit(scan) != NO_LIMIT ? 2 : 0);
+  }
+
+  /** Returns whether {@code scan} is {@code SCAN start end REVERSE}, with or without a limit. */
+  public static boolean isReverseScan(List<String> scan) {
+    return scan.size() > 3 && scan.get(3).equalsIgnoreCase("REVERSE");
+  }
+
+  /**
+   * Returns the count with which {@code scan} ends after {@code LIMIT}, or else {@link #NO_LIMIT}.
+   */
+  public static int parseScanLimit(List<String> scan) {
+    int lastIndex = scan.size() - 1;
+    return lastIndex >= 4
+            && scan.get(lastIndex - 1).equalsIgnoreCase("LIMIT")
+            && scan.get(lastIndex).matches("[1-9][0-9]{0,8}")
+        ? Integer.parseInt(scan.get(lastIndex))
+        : NO_LIMIT;
+  }
+
   /** Returns whether {@code begin} is {@code BEGIN level read-only}. */
   public static boolean declaresReadOnly(List<String> begin) {
     return begin.size() == 3 && begin.get(2).equalsIgnoreCase("read-only");
@@ -86,7 +119,12 @@ public enum Command {
 
   /** Returns whether a read-only transaction must refuse this command. */
   public boolean isWriteOrLock() {
-    return this == PUT || this == APPEND || this == DELETE || this == GETFORUPDATE;
+    return this == PUT
+        || this == APPEND
+        || this == DELETE
+        || this == GETFORUPDATE
+        || this == DELETERANGE
+        || this == PUTIF;
   }
 
   private boolean isOffered(Set<Feature> features) {

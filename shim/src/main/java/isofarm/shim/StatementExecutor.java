@@ -7,6 +7,7 @@ import isofarm.shim.server.Line;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -148,6 +149,11 @@ final class StatementExecutor {
         case GET -> encodeValue(open.getValue(getBytes(request, 1)));
         case GETFORUPDATE -> encodeValue(open.getValueForUpdate(getBytes(request, 1)));
         case SCAN -> scanRange(open, request);
+        case PUTIF ->
+            new Line(
+                open.putIfEqual(getBytes(request, 1), getBytes(request, 2), getBytes(request, 3))
+                    ? ":1"
+                    : ":0");
         case DELETE ->
             open.deleteKey(getBytes(request, 1))
                 ? (store.hasRows() ? new Line("+OK 1 row") : Line.OK)
@@ -171,6 +177,13 @@ final class StatementExecutor {
       case PUT -> open.putValue(getBytes(request, 1), getBytes(request, 2));
       case APPEND -> open.appendValue(getBytes(request, 1), getBytes(request, 2));
 
+      case DELETERANGE -> {
+        if (request.get(1).compareTo(request.get(2)) < 0) {
+          open.deleteRange(getBytes(request, 1), getBytes(request, 2));
+        }
+      }
+      case SAVEPOINT -> open.setSavepoint(request.get(1));
+      case ROLLBACKTO -> open.rollBackToSavepoint(request.get(1));
       case COMMIT -> {
         commitWithRetries(open);
         transaction = null;
@@ -195,14 +208,21 @@ final class StatementExecutor {
 
   private static Encodable scanRange(Transaction open, List<String> request) throws Exception {
     List<String> keysAndValues = new ArrayList<>();
-    if (request.get(1).compareTo(request.get(2)) < 0) {
+    BiConsumer<byte[], byte[]> rows =
+        (key, value) -> {
+          keysAndValues.add(new String(key, ISO_8859_1));
+          keysAndValues.add(new String(value, ISO_8859_1));
+        };
+    boolean isEmpty = request.get(1).compareTo(request.get(2)) >= 0;
+    if (!isEmpty && request.size() == 3) {
+      open.scanRange(getBytes(request, 1), getBytes(request, 2), rows);
+    } else if (!isEmpty) {
       open.scanRange(
           getBytes(request, 1),
           getBytes(request, 2),
-          (key, value) -> {
-            keysAndValues.add(new String(key, ISO_8859_1));
-            keysAndValues.add(new String(value, ISO_8859_1));
-          });
+          Command.isReverseScan(request),
+          Command.parseScanLimit(request),
+          rows);
     }
     return new BulkArray(keysAndValues);
   }

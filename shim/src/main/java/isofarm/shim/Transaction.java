@@ -44,6 +44,43 @@ public interface Transaction extends LockWaiter {
   }
 
   /**
+   * Passes the first {@code limit} rows of the range to {@code rows}, from the greatest key down if
+   * {@code isReverse}. Only a scan with an option calls this method.
+   *
+   * @param limit positive; {@link Integer#MAX_VALUE} for none
+   */
+  default void scanRange(
+      byte[] start, byte[] end, boolean isReverse, int limit, BiConsumer<byte[], byte[]> rows)
+      throws Exception {
+    throw new UnsupportedOperationException("scanRange with options");
+  }
+
+  /** Deletes the keys from {@code start} up to but excluding {@code end}, which is greater. */
+  default void deleteRange(byte[] start, byte[] end) throws Exception {
+    throw new UnsupportedOperationException("deleteRange");
+  }
+
+  default void setSavepoint(String name) throws Exception {
+    throw new UnsupportedOperationException("setSavepoint");
+  }
+
+  /**
+   * Undoes the writes since the savepoint {@code name}, which remains, and discards later
+   * savepoints.
+   */
+  default void rollBackToSavepoint(String name) throws Exception {
+    throw new UnsupportedOperationException("rollBackToSavepoint");
+  }
+
+  /**
+   * Writes {@code value} if {@code key} exists with {@code expectedValue}, and returns whether it
+   * did.
+   */
+  default boolean putIfEqual(byte[] key, byte[] expectedValue, byte[] value) throws Exception {
+    throw new UnsupportedOperationException("putIfEqual");
+  }
+
+  /**
    * Makes the statement that {@code thread} is executing fail, because its client has disconnected.
    * Another thread calls this. Override it if an interrupt damages the store.
    */

@@ -18,6 +18,7 @@ import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 
@@ -33,6 +34,7 @@ public final class InMemoryDriver implements Driver {
   private final List<String> tasks;
 
   private String build = "in-memory";
+  private Set<Feature> features = EnumSet.allOf(Feature.class);
 
   public InMemoryDriver(Database database, BooleanSupplier isTimerAbortDue) {
     this.database = database;
@@ -50,9 +52,14 @@ public final class InMemoryDriver implements Driver {
     return this;
   }
 
+  public InMemoryDriver setFeatures(Set<Feature> newFeatures) {
+    features = newFeatures;
+    return this;
+  }
+
   @Override
   public TargetInfo getInfo() {
-    return new TargetInfo(build, EnumSet.allOf(Feature.class), tasks);
+    return new TargetInfo(build, features, tasks);
   }
 
   @Override
@@ -79,7 +86,11 @@ public final class InMemoryDriver implements Driver {
   private static Reply convertReply(isofarm.standin.engine.Reply reply) {
     if (reply instanceof Line line) {
       String text = line.text().substring(1);
-      return line.text().startsWith("+") ? new Reply.Status(text) : new Reply.Failure(text);
+      return switch (line.text().charAt(0)) {
+        case '+' -> new Reply.Status(text);
+        case ':' -> new Reply.Value(text);
+        default -> new Reply.Failure(text);
+      };
     } else if (reply instanceof Bulk bulk) {
       return bulk.value() == null ? Reply.NIL : new Reply.Value(bulk.value());
     }

@@ -11,6 +11,7 @@ import isofarm.standin.engine.EngineKind;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -20,6 +21,19 @@ class BugProofTest {
   /** Enough seeds for both outcomes of the coin-toss bugs. */
   private static final int SEED_COUNT = 8;
 
+  private static final Map<Bug, String> CLASSES_WITHOUT_CYCLE =
+      Map.of(
+          Bug.UNLOCK_BEFORE_UNDO,
+          "G1a",
+          Bug.REVERSE_SCAN_INCLUDES_END,
+          "malformed-scan",
+          Bug.LIMIT_COUNTS_TOMBSTONES,
+          "internal",
+          Bug.RANGE_DELETE_SKIPS_OWN_INSERTS,
+          "internal",
+          Bug.SAVEPOINT_KEEPS_OVERWRITES,
+          "internal");
+
   @ParameterizedTest
   @MethodSource("isofarm.standin.BugScriptTest#listBugs")
   void checkerProvesAnomalyOnlyWithBugOn(Bug bug) throws IOException {
@@ -27,8 +41,8 @@ class BugProofTest {
     for (long seed = 0; seed < SEED_COUNT; seed++) {
       anomalies.addAll(findAnomalies(bug, Set.of(bug), seed));
     }
-    if (bug == Bug.UNLOCK_BEFORE_UNDO) {
-      assertThat(anomalies).extracting(Anomaly::adyaClass).contains("G1a");
+    if (CLASSES_WITHOUT_CYCLE.containsKey(bug)) {
+      assertThat(anomalies).extracting(Anomaly::adyaClass).contains(CLASSES_WITHOUT_CYCLE.get(bug));
     } else {
       assertThat(anomalies).anyMatch(Anomaly::isConfirmable);
     }

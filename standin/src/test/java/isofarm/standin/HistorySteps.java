@@ -21,6 +21,7 @@ final class HistorySteps {
   private static Reply parseReply(String text) {
     return switch (text.charAt(0)) {
       case '+' -> new Reply.Status(text.substring(1));
+      case ':' -> new Reply.Value(text.substring(1));
       case '-' -> new Reply.Failure(text.substring(1));
       case '[' ->
           new Reply.Rows(

@@ -31,7 +31,17 @@ record Script(List<Script.Step> steps) {
   static final int NO_SESSION = 0;
 
   private static final Set<String> DATA_VERBS =
-      Set.of("GET", "GETFORUPDATE", "SCAN", "PUT", "APPEND", "DELETE");
+      Set.of(
+          "GET",
+          "GETFORUPDATE",
+          "SCAN",
+          "PUT",
+          "APPEND",
+          "DELETE",
+          "DELETERANGE",
+          "SAVEPOINT",
+          "ROLLBACKTO",
+          "PUTIF");
 
   /** The expected replies are null if the script gives none. */
   record Step(int session, List<String> request, String replyWithBug, String replyWithoutBug) {

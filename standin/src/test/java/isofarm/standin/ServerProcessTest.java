@@ -127,7 +127,7 @@ class ServerProcessTest {
     try (StandinProcess standin = new StandinProcess(dataDirectory, "--list-bugs")) {
       List<String> lines = standin.process.inputReader(UTF_8).lines().toList();
       assertThat(lines)
-          .hasSize(66)
+          .hasSize(76)
           .contains("write-skew\tserializable\tserializable\tserializable\twrite-skew\t4\t2");
       assertThat(lines).anyMatch(line -> line.matches("log-gap-padded\t.*\treserved-22\t.*"));
     }

@@ -69,6 +69,10 @@ class ShimLibraryIT {
       Result doctor = assertCorrectTarget(writeCampaign(language, mode));
       assertThat(doctor.stdout())
           .containsPattern("Optional features: .*" + (mode.equals("locking") ? "waits" : "batch"));
+      if (mode.equals("snapshot")) {
+        assertThat(doctor.stdout())
+            .contains("reverse-scan, scan-limit, delete-range, savepoint, conditional-put");
+      }
     }
   }
 

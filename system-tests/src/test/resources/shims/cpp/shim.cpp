@@ -1,16 +1,19 @@
 // A multi-version store. STORE_MODE is snapshot, lost-update (no conflict check) or locking.
 #include <isofarm.h>
 
+#include <algorithm>
 #include <map>
 #include <mutex>
 #include <optional>
 #include <string>
+#include <vector>
 
 using Value = std::optional<std::string>;
 
 struct Transaction {
   int snapshot;
   std::map<std::string, Value> writes;
+  std::map<std::string, std::map<std::string, Value>> savepoints;
 };
 
 static const std::string mode = getenv("STORE_MODE");
@@ -37,6 +40,16 @@ static isofarm_status write_value(isofarm_call* call, Value value) {
   return conflicts && mode == "snapshot" ? ISOFARM_ABORTED : ISOFARM_OK;
 }
 
+static std::vector<std::string> list_keys(isofarm_call* call) {
+  std::lock_guard guard(store_mutex);
+  std::vector<std::string> keys;
+  auto end = versions_by_key.lower_bound(copy_bytes(call->end));
+  for (auto row = versions_by_key.lower_bound(copy_bytes(call->key)); row != end; ++row) {
+    keys.push_back(row->first);
+  }
+  return keys;
+}
+
 static isofarm_status end_transaction(isofarm_call* call) {
   delete &get_transaction(call);
   if (mode == "locking") transaction_mutex.unlock();
@@ -53,7 +66,7 @@ isofarm_store isofarm_open_store(const char*) {
   store.begin = [](isofarm_call* call) {
     if (mode == "locking") transaction_mutex.lock();
     std::lock_guard guard(store_mutex);
-    call->transaction = new Transaction{last_timestamp, {}};
+    call->transaction = new Transaction{last_timestamp, {}, {}};
     return ISOFARM_OK;
   };
   store.get = store.get_for_update = [](isofarm_call* call) {
@@ -68,16 +81,36 @@ isofarm_store isofarm_open_store(const char*) {
     return write_value(call, prefix.value_or("") + copy_bytes(call->value));
   };
   store.scan = [](isofarm_call* call) {
-    std::unique_lock guard(store_mutex);
-    std::map<std::string, std::map<int, Value>> range(
-        versions_by_key.lower_bound(copy_bytes(call->key)),
-        versions_by_key.lower_bound(copy_bytes(call->end)));
-    guard.unlock();
-    for (auto& [key, versions] : range) {
+    std::vector<std::string> keys = list_keys(call);
+    if (call->is_reverse) std::reverse(keys.begin(), keys.end());
+    size_t row_count = 0;
+    for (auto& key : keys) {
       Value value = read_value(get_transaction(call), key);
-      if (value) isofarm_return_row(call, key.data(), key.size(), value->data(), value->size());
+      if (value && row_count++ < call->limit) {
+        isofarm_return_row(call, key.data(), key.size(), value->data(), value->size());
+      }
     }
     return ISOFARM_OK;
+  };
+  store.has_reverse_scan = store.has_scan_limit = true;
+  store.remove_range = [](isofarm_call* call) {
+    for (auto& key : list_keys(call)) get_transaction(call).writes[key] = std::nullopt;
+    return ISOFARM_OK;
+  };
+  store.savepoint = [](isofarm_call* call) {
+    get_transaction(call).savepoints[copy_bytes(call->key)] = get_transaction(call).writes;
+    return ISOFARM_OK;
+  };
+  store.rollback_to = [](isofarm_call* call) {
+    auto& savepoints = get_transaction(call).savepoints;
+    if (!savepoints.count(copy_bytes(call->key))) return isofarm_fail(call, "no such savepoint");
+    get_transaction(call).writes = savepoints[copy_bytes(call->key)];
+    return ISOFARM_OK;
+  };
+  store.put_if = [](isofarm_call* call) {
+    Value value = read_value(get_transaction(call), copy_bytes(call->key));
+    call->is_written = value == copy_bytes(call->expected);
+    return call->is_written ? write_value(call, copy_bytes(call->value)) : ISOFARM_OK;
   };
   store.commit = [](isofarm_call* call) {
     std::lock_guard guard(store_mutex);

@@ -4,6 +4,7 @@ package main
 import (
 	"fmt"
 	"log"
+	"math"
 	"os"
 	"sort"
 	"sync"
@@ -18,8 +19,9 @@ type version struct {
 }
 
 type transaction struct {
-	snapshot int
-	writes   map[string][]byte
+	snapshot   int
+	writes     map[string][]byte
+	savepoints map[string]map[string][]byte
 }
 
 var (
@@ -59,7 +61,7 @@ func (t *transaction) putValue(key, value []byte) error {
 	return t.checkConflict(string(key))
 }
 
-func (t *transaction) scanRange(start, end []byte, visit func(key, value []byte)) error {
+func (t *transaction) scanRange(start, end []byte, reverse bool, limit int, visit func(key, value []byte)) error {
 	var keys []string
 	storeMutex.Lock()
 	for key := range versionsByKey {
@@ -68,13 +70,22 @@ func (t *transaction) scanRange(start, end []byte, visit func(key, value []byte)
 		}
 	}
 	storeMutex.Unlock()
-	sort.Strings(keys)
+	sort.Slice(keys, func(first, second int) bool { return keys[first] < keys[second] != reverse })
 	for _, key := range keys {
-		if value, exists, _ := t.getValue([]byte(key)); exists {
+		if value, exists, _ := t.getValue([]byte(key)); exists && limit > 0 {
 			visit([]byte(key), value)
+			limit--
 		}
 	}
 	return nil
+}
+
+func copyWrites(writes map[string][]byte) map[string][]byte {
+	copied := map[string][]byte{}
+	for key, value := range writes {
+		copied[key] = value
+	}
+	return copied
 }
 
 func (t *transaction) commitTransaction() error {
@@ -111,7 +122,7 @@ func openStore(string) isofarm.Store[*transaction] {
 			}
 			storeMutex.Lock()
 			defer storeMutex.Unlock()
-			return &transaction{lastTimestamp, map[string][]byte{}}, nil
+			return &transaction{lastTimestamp, map[string][]byte{}, map[string]map[string][]byte{}}, nil
 		},
 		Get:          (*transaction).getValue,
 		GetForUpdate: (*transaction).getValue,
@@ -121,7 +132,33 @@ func openStore(string) isofarm.Store[*transaction] {
 			prefix, _, _ := t.getValue(key)
 			return t.putValue(key, append(append([]byte{}, prefix...), suffix...))
 		},
-		Scan:     (*transaction).scanRange,
+		Scan: func(t *transaction, start, end []byte, visit func(key, value []byte)) error {
+			return t.scanRange(start, end, false, math.MaxInt, visit)
+		},
+		ScanReverse: func(t *transaction, start, end []byte, visit func(key, value []byte)) error {
+			return t.scanRange(start, end, true, math.MaxInt, visit)
+		},
+		ScanLimit: (*transaction).scanRange,
+		DeleteRange: func(t *transaction, start, end []byte) error {
+			return t.scanRange(start, end, false, math.MaxInt, func(key, _ []byte) { t.writes[string(key)] = nil })
+		},
+		Savepoint: func(t *transaction, name string) error {
+			t.savepoints[name] = copyWrites(t.writes)
+			return nil
+		},
+		RollbackTo: func(t *transaction, name string) error {
+			if t.savepoints[name] == nil {
+				return fmt.Errorf("no savepoint %q", name)
+			}
+			t.writes = copyWrites(t.savepoints[name])
+			return nil
+		},
+		PutIf: func(t *transaction, key, expected, value []byte) (bool, error) {
+			if current, exists, _ := t.getValue(key); !exists || string(current) != string(expected) {
+				return false, nil
+			}
+			return true, t.putValue(key, value)
+		},
 		Commit:   (*transaction).commitTransaction,
 		Rollback: (*transaction).endTransaction,
 		Reset: func() error {

@@ -107,7 +107,8 @@ final class SimulatedFarm implements TimeSource, AutoCloseable {
   SimulatedFarm(Path directory, long seed, Set<Bug> bugs, Duration duration, int workerCount)
       throws IOException {
     this.directory = directory;
-    addProgram("in-memory", () -> startInstance(bugs, EnumSet.allOf(Feature.class)));
+    addProgram(
+        "in-memory", () -> startInstance(bugs, EnumSet.range(Feature.APPEND, Feature.BATCH)));
     random = new Random(seed);
     coordinator = new InMemoryCoordinator(Files.createDirectory(directory.resolve("blobs")));
     Path file =
@@ -269,7 +270,8 @@ final class SimulatedFarm implements TimeSource, AutoCloseable {
     return new Instance(
         new InMemoryDriver(
                 new Database(EngineKind.SNAPSHOT, bugs, features, build, engineRandom), () -> false)
-            .setBuild(build));
+            .setBuild(build)
+            .setFeatures(features));
   }
 
   private Object sendRequest(Method method, Object[] arguments) throws Throwable {

@@ -222,7 +222,8 @@ public final class ProofText {
           case "changed-reread" -> "The two reads of " + first + " returned different versions";
           case "future-read" -> first + " read a value before it wrote that value";
           case "duplicate-elements" -> "The list repeats an element";
-          case "garbage-read" -> "The result has a value that no transaction writes to this key";
+          case "garbage-read" ->
+              "The result has a value that no transaction writes to this key, or only with a PUTIF that did not match or a write that ROLLBACKTO undid";
           case "reordered-appends" ->
               "The list does not have the appends of " + first + " in order";
           case "lost-append" ->
@@ -248,7 +249,17 @@ public final class ProofText {
           case "duplicate-row" -> "One scan returned the key twice";
           case ExactCheck.NAME ->
               "No other write can have produced these reads, and no valid order of these transactions does";
-          case "unordered-scan" -> "One scan returned these keys in descending order";
+          case "unordered-scan" ->
+              anomaly
+                          .proof()
+                          .observations()
+                          .get(0)
+                          .key()
+                          .compareTo(anomaly.proof().observations().get(1).key())
+                      > 0
+                  ? "One scan returned these keys in descending order"
+                  : "One reverse scan returned these keys in ascending order";
+          case "row-beyond-limit" -> "The scan had reached its limit before this row";
           case "row-out-of-range" -> "The key is outside the range of the scan";
           default -> "No order of the appends gives both values";
         };

@@ -8,6 +8,7 @@ import isofarm.history.step.Outcome;
 import isofarm.history.step.Request;
 import isofarm.history.step.Verb;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -16,6 +17,11 @@ import java.util.regex.Pattern;
 final class KeyEvidence {
   private static final Pattern AFTER_TERMINATOR =
       Pattern.compile("(?<=" + Request.ELEMENT_TERMINATOR + ")");
+
+  /** The order of one transaction's accesses. */
+  static final Comparator<Observation> ACCESS_ORDER =
+      Comparator.comparingInt(Observation::operation)
+          .thenComparing(access -> access.verb().isWrite());
 
   private final RecordedHistory history;
   private final List<Observation> cited;
@@ -104,9 +110,11 @@ final class KeyEvidence {
         .toList();
   }
 
-  /** Returns whether both belong to one transaction, in this order. */
+  /**
+   * Returns whether both belong to one transaction, in this order. A PUTIF reads before it writes.
+   */
   static boolean precedes(Observation first, Observation second) {
-    return first.transaction() == second.transaction() && first.operation() < second.operation();
+    return first.transaction() == second.transaction() && ACCESS_ORDER.compare(first, second) < 0;
   }
 
   /** Returns whether {@code read} shows the earlier writes of its own transaction. */

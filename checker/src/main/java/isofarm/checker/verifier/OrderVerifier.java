@@ -9,7 +9,6 @@ import isofarm.history.step.Outcome;
 import isofarm.history.step.Verb;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -48,7 +47,7 @@ final class OrderVerifier {
     rowDeletes = cited.stream().filter(each -> deletesCitedRow(history, cited, each)).toList();
     operations =
         cited.stream()
-            .sorted(Comparator.comparingInt(Observation::operation))
+            .sorted(KeyEvidence.ACCESS_ORDER)
             .collect(Collectors.groupingBy(Observation::transaction));
     hasMixedLevels =
         cited.stream()

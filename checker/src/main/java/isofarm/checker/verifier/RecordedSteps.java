@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Answers the verifier's questions from requests and replies. */
@@ -26,8 +27,13 @@ final class RecordedSteps implements RecordedHistory {
   private final OwnModels ownModels;
   private final Transactions transactions;
 
-  /** The transactions that write each key, ascending. */
+  /** The transactions with a request to write each key, ascending, apart from range deletes. */
   private final Map<String, List<Transaction>> writersOfKey = new HashMap<>();
+
+  private final List<RangeDelete> rangeDeletes = new ArrayList<>();
+  private final Map<Long, RecordedTransaction> recordedById = new HashMap<>();
+
+  private record RangeDelete(Transaction transaction, Request request) {}
 
   RecordedSteps(List<Step> steps) {
     this.steps = steps;
@@ -35,7 +41,9 @@ final class RecordedSteps implements RecordedHistory {
     ownModels = new OwnModels(steps, transactions.listTransactions());
     for (Transaction transaction : transactions.listTransactions()) {
       for (Statement operation : transaction.operations()) {
-        if (operation.request().verb().isWrite()) {
+        if (operation.request().verb() == Verb.DELETERANGE) {
+          rangeDeletes.add(new RangeDelete(transaction, operation.request()));
+        } else if (operation.request().verb().isWrite()) {
           List<Transaction> writers =
               writersOfKey.computeIfAbsent(operation.request().first(), key -> new ArrayList<>());
           if (writers.isEmpty() || writers.get(writers.size() - 1).id() != transaction.id()) {
@@ -57,67 +65,38 @@ final class RecordedSteps implements RecordedHistory {
     if (found == null) {
       return null;
     }
-    boolean hasFailedWrite =
-        found.operations().stream()
-            .anyMatch(
-                operation ->
-                    operation.request().verb().isWrite()
-                        && operation.reply() instanceof Reply.Failure);
     return new Summary(
         found.session(),
         found.id(),
         found.endIndex(),
         found.outcome(),
-        hasFailedWrite,
+        getRecorded(id).hasFailedWrite(),
         ownModels.findModel(found));
   }
 
   @Override
   public List<Observation> listAccesses(long id, String key) {
-    List<Observation> accesses = new ArrayList<>();
-    addAccesses(transactions.getTransaction(id), key, true, accesses);
-    return accesses;
+    return getRecorded(id).listAccesses(key);
+  }
+
+  private RecordedTransaction getRecorded(long id) {
+    return recordedById.computeIfAbsent(
+        id, unused -> new RecordedTransaction(transactions.getTransaction(id)));
   }
 
   @Override
   public List<Observation> listWrites(String key) {
-    List<Observation> writes = new ArrayList<>();
-    for (Transaction transaction : writersOfKey.getOrDefault(key, List.of())) {
-      addAccesses(transaction, key, false, writes);
-    }
-    return writes;
-  }
-
-  private static void addAccesses(
-      Transaction transaction, String key, boolean includesReads, List<Observation> accesses) {
-    for (int index = 0; index < transaction.operations().size(); index++) {
-      Statement operation = transaction.operations().get(index).toEffect();
-      Verb verb = operation.request().verb();
-      if ((includesReads || verb.isWrite()) && coversKey(operation, key)) {
-        accesses.add(
-            new Observation(transaction.id(), index, verb, key, findValue(operation, key)));
-      }
-    }
-  }
-
-  private static boolean coversKey(Statement operation, String key) {
-    Request request = operation.request();
-    return request.coversKey(key)
-        || (request.verb() == Verb.SCAN && findValue(operation, key) != null);
-  }
-
-  private static @Nullable String findValue(Statement operation, String key) {
-    Verb verb = operation.request().verb();
-    if (verb.isWrite()) {
-      return verb == Verb.DELETE ? null : operation.request().second();
-    } else if (operation.reply() instanceof Reply.Rows rows) {
-      for (int index = 0; index + 1 < rows.keysAndValues().size(); index += 2) {
-        if (rows.keysAndValues().get(index).equals(key)) {
-          return rows.keysAndValues().get(index + 1);
-        }
-      }
-    }
-    return operation.reply() instanceof Reply.Value value ? value.text() : null;
+    return Stream.concat(
+            writersOfKey.getOrDefault(key, List.of()).stream(),
+            rangeDeletes.stream()
+                .filter(each -> each.request.coversKey(key))
+                .map(RangeDelete::transaction))
+        .map(Transaction::id)
+        .distinct()
+        .sorted()
+        .flatMap(id -> listAccesses(id, key).stream())
+        .filter(access -> access.verb().isWrite())
+        .toList();
   }
 
   @Override
@@ -145,8 +124,8 @@ final class RecordedSteps implements RecordedHistory {
 
   @Override
   public boolean isRowDelete(Observation write) {
-    return write.verb() == Verb.DELETE
-        && transactions.getStatement(write).reply().equals(Reply.ROW_DELETED);
+    Statement statement = transactions.getStatement(write);
+    return statement.request().verb() == Verb.DELETE && statement.reply().equals(Reply.ROW_DELETED);
   }
 
   @Override
@@ -157,10 +136,15 @@ final class RecordedSteps implements RecordedHistory {
   @Override
   public List<String> listWrittenKeys(long id) {
     return transactions.getTransaction(id).operations().stream()
-        .map(operation -> operation.toEffect().request())
+        .map(Statement::request)
         .filter(request -> request.verb().isWrite())
-        .map(Request::first)
+        .flatMap(
+            request ->
+                request.verb().hasRange()
+                    ? writersOfKey.keySet().stream().filter(request::coversKey).sorted()
+                    : Stream.of(request.first()))
         .distinct()
+        .filter(key -> listAccesses(id, key).stream().anyMatch(access -> access.verb().isWrite()))
         .toList();
   }
 }

@@ -6,10 +6,11 @@ import isofarm.checker.verifier.RecordedHistory.Scan;
 import isofarm.history.proof.Anomaly;
 import isofarm.history.proof.Observation;
 import isofarm.history.step.Outcome;
+import isofarm.history.step.ScanOptions;
 import isofarm.history.step.Verb;
 import java.util.List;
 
-/** Verifies that the cited rows of one scan do not ascend strictly within its range. */
+/** Verifies that the cited rows of one scan break its order, range or limit. */
 final class ScanVerifier {
   private ScanVerifier() {}
 
@@ -31,10 +32,18 @@ final class ScanVerifier {
         "the scan did not return a cited row");
     boolean isPair =
         cited.size() == 2 && scan.rows().indexOf(first) < scan.rows().lastIndexOf(last);
+    ScanOptions options = scan.request().getScanOptions();
     boolean isShown =
         switch (anomaly.anomaly()) {
           case "duplicate-row" -> isPair && first.key().equals(last.key());
-          case "unordered-scan" -> isPair && first.key().compareTo(last.key()) > 0;
+          case "unordered-scan" ->
+              isPair
+                  && Integer.signum(first.key().compareTo(last.key()))
+                      == (options.isReverse() ? -1 : 1);
+          case "row-beyond-limit" ->
+              cited.size() == 1
+                  && options.hasLimit()
+                  && scan.rows().lastIndexOf(first) >= options.limit();
           case "row-out-of-range" -> cited.size() == 1 && !scan.request().coversKey(first.key());
           default -> false;
         };

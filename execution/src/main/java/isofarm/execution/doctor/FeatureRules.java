@@ -31,6 +31,11 @@ final class FeatureRules {
           "list workloads, whose reads reveal the whole version order, so that more anomalies can be proved";
       case DELETE -> "bugs in tombstones and in re-inserting keys";
       case SCAN -> "phantoms and other predicate anomalies";
+      case REVERSE_SCAN -> "bugs in backward iterators and in the locks that they take";
+      case SCAN_LIMIT -> "bugs in scans that end early, and in the range that they protect";
+      case DELETE_RANGE -> "bugs in range tombstones and in their conflicts";
+      case SAVEPOINT -> "bugs in partial rollbacks";
+      case CONDITIONAL_PUT -> "bugs in compare-and-set";
       case BATCH -> "several times as many statements per second, if statements take microseconds";
       case LOCK -> "bugs in locking reads";
       case READ_ONLY -> "bugs in the optimizations for declared read-only transactions";
@@ -56,6 +61,22 @@ final class FeatureRules {
           new Rule(
               "BATCH executes in order, and ends at a lock wait or a wake-up",
               BatchRule::checkBatches);
+      case REVERSE_SCAN ->
+          new Rule(
+              "SCAN REVERSE returns start <= key < end in descending order",
+              OperationRules::checkReverseScan);
+      case SCAN_LIMIT ->
+          new Rule("SCAN LIMIT returns the first rows", OperationRules::checkScanLimit);
+      case DELETE_RANGE ->
+          new Rule("DELETERANGE removes start <= key < end", OperationRules::checkRangeDelete);
+      case SAVEPOINT ->
+          new Rule(
+              "ROLLBACKTO undoes the later writes and keeps its savepoint",
+              OperationRules::checkSavepoints);
+      case CONDITIONAL_PUT ->
+          new Rule(
+              "PUTIF writes only if the key has the expected value",
+              OperationRules::checkConditionalPut);
       case LOCK -> new Rule("GETFORUPDATE reads as GET does", FeatureRules::checkLockingRead);
       case WAITS ->
           new Rule(

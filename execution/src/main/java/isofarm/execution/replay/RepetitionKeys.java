@@ -33,7 +33,7 @@ record RepetitionKeys(KeyPrefix prefix, List<String> rankedKeys) {
         steps.stream()
             .filter(Step::isOperation)
             .map(Step::request)
-            .flatMap(each -> Stream.of(each.first(), each.verb() == Verb.SCAN ? each.second() : ""))
+            .flatMap(each -> Stream.of(each.first(), each.verb().hasRange() ? each.second() : ""))
             .distinct()
             .sorted()
             .toList();
@@ -64,9 +64,7 @@ record RepetitionKeys(KeyPrefix prefix, List<String> rankedKeys) {
         || !request.verb().isOperation()) {
       return prefix.addToAction(action);
     }
-    String second = request.verb() == Verb.SCAN ? formatRank(request.second()) : request.second();
-    return prefix.addToRequest(
-        new Request(request.verb(), formatRank(request.first()), second, request.form()));
+    return prefix.addToRequest(request.mapKeys(this::formatRank));
   }
 
   private String formatRank(String key) {

@@ -37,7 +37,10 @@ public final class Traces {
     long hash =
         HashCommon.murmurHash3(
             seed + ((long) request.form() << Integer.SIZE) + request.verb().ordinal());
-    return hashText(hashText(hash, request.first()), request.second());
+    long argumentHash = hashText(hashText(hash, request.first()), request.second());
+    return request.condition().isEmpty()
+        ? argumentHash
+        : hashText(argumentHash, request.condition());
   }
 
   /** Avoids {@link String#hashCode}, because the generator chooses keys on which that collides. */

@@ -6,8 +6,10 @@ import isofarm.history.finding.RunOrigin;
 import isofarm.history.proof.Anomaly;
 import isofarm.history.step.Action;
 import isofarm.history.step.DiskLoss;
+import isofarm.history.step.Request;
 import isofarm.history.step.Step;
 import isofarm.history.step.TransactionMode;
+import isofarm.history.step.Verb;
 import java.util.List;
 
 /**
@@ -15,12 +17,15 @@ import java.util.List;
  * can express it: format 2 adds steps that are not requests, transaction modes, failures that are
  * not anomalies, and derivations; format 3 adds drawn settings, roles, rotations and quiet periods;
  * format 4 adds the key {@code execution} and the steps of sandboxed runs; format 5 adds further
- * such steps.
+ * such steps, scan options, range deletes, savepoints and conditional puts.
  */
 final class FormatVersion {
   private FormatVersion() {}
 
   private static boolean needsFormat5(Action action) {
+    if (action instanceof Request request) {
+      return request.verb().compareTo(Verb.RESUME) > 0 || !request.condition().isEmpty();
+    }
     return (action instanceof Action.Seed seed
             && (!seed.yieldPoints().isEmpty() || seed.skipsProbes()))
         || action instanceof Action.Preempt

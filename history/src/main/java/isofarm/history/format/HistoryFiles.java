@@ -105,7 +105,11 @@ public final class HistoryFiles {
       Step step = steps.get(index);
       if (step.action() instanceof Action.Clear) {
         steps.subList(clearIndex, index).stream()
-            .filter(each -> each.isOperation() && each.request().verb().isWrite())
+            .filter(
+                each ->
+                    each.isOperation()
+                        && each.request().verb().isWrite()
+                        && !each.request().verb().hasRange())
             .forEach(write -> clearedKeys.add(write.request().first()));
         clearIndex = index;
       } else if (step.isOperation()) {

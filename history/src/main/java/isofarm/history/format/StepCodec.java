@@ -3,6 +3,7 @@ package isofarm.history.format;
 import isofarm.base.Json;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
+import isofarm.history.step.ScanOptions;
 import isofarm.history.step.Step;
 import isofarm.history.step.StepParser;
 import isofarm.history.step.Verb;
@@ -31,7 +32,11 @@ public final class StepCodec {
           Verb.ROLLBACK,
           Verb.MAINTAIN,
           Verb.YIELDS,
-          Verb.RESUME);
+          Verb.RESUME,
+          Verb.DELETERANGE,
+          Verb.SAVEPOINT,
+          Verb.ROLLBACKTO,
+          Verb.PUTIF);
 
   /** Replaces the verb code of a step that is not a request. The step follows as JSON. */
   private static final int ACTION_CODE = 127;
@@ -41,6 +46,7 @@ public final class StepCodec {
 
   private static final int RACED_FLAG = 1;
   private static final int SQL_FLAG = 2;
+  private static final int CONDITION_FLAG = 4;
 
   private static final int OK_REPLY = 0;
   private static final int NIL_REPLY = 1;
@@ -76,7 +82,13 @@ public final class StepCodec {
       writer.writeString(request.second());
       writer.writeInteger(request.form());
       writer.writeInteger(step.session());
-      writer.writeInteger((step.raced() ? RACED_FLAG : 0) | (sql == null ? 0 : SQL_FLAG));
+      writer.writeInteger(
+          (step.raced() ? RACED_FLAG : 0)
+              | (sql == null ? 0 : SQL_FLAG)
+              | (request.condition().isEmpty() ? 0 : CONDITION_FLAG));
+      if (!request.condition().isEmpty()) {
+        writer.writeString(request.condition());
+      }
       writeReply(writer, step.reply());
       writer.writeInteger(step.delay());
       if (sql != null) {
@@ -124,17 +136,29 @@ public final class StepCodec {
       Verb verb = VERBS.get(code);
       Request request =
           new Request(verb, reader.readString(), reader.readString(), reader.readInteger());
+
+      int session = reader.readInteger();
+      int flags = reader.readInteger();
+      if ((flags & CONDITION_FLAG) != 0) {
+        request = addCondition(request, reader.readString());
+      }
       if (!verb.isWrite()) {
         request = sharedRequests.computeIfAbsent(request, first -> first);
       }
-      int session = reader.readInteger();
-      int flags = reader.readInteger();
       Reply reply = readReply(reader);
       int delay = reader.readCount("delay", Integer.MAX_VALUE);
       String sql = (flags & SQL_FLAG) == 0 ? null : reader.readString();
       steps.add(new Step(session, request, reply, delay, (flags & RACED_FLAG) != 0, sql));
     }
     return steps;
+  }
+
+  private static Request addCondition(Request request, String condition) throws IOException {
+    return switch (request.verb()) {
+      case PUTIF -> request.withExpectedValue(condition);
+      case SCAN -> request.withScanOptions(ScanOptions.parseText(condition));
+      default -> throw new IOException(request.verb() + " has a condition");
+    };
   }
 
   private static Reply readReply(BinaryReader reader) throws IOException {

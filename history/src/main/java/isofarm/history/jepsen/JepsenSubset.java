@@ -1,5 +1,7 @@
 package isofarm.history.jepsen;
 
+import isofarm.history.step.Effect;
+import isofarm.history.step.Effects;
 import isofarm.history.step.Outcome;
 import isofarm.history.step.OwnModels;
 import isofarm.history.step.Reply;
@@ -23,6 +25,7 @@ import java.util.TreeSet;
  */
 final class JepsenSubset {
   private final OwnModels ownModels;
+  private final Effects effects;
   private final Map<String, Set<Integer>> writersByKey = new HashMap<>();
 
   /** The keys with appends that do not form a list. */
@@ -35,17 +38,18 @@ final class JepsenSubset {
 
   JepsenSubset(List<Step> steps, List<Transaction> transactions) {
     ownModels = new OwnModels(steps, transactions);
+    effects = new Effects(transactions);
     Set<String> appendedKeys = new HashSet<>();
     for (Transaction transaction : transactions) {
-      List<Statement> writes =
-          transaction.operations().stream()
-              .filter(each -> each.toEffect().request().verb().isWrite())
+      List<Effect> writes =
+          effects.listEffects(transaction).stream()
+              .filter(each -> each.request().verb().isWrite())
               .toList();
       boolean hidesReads =
           transaction.outcome() != Outcome.ABORTED
               && (ownModels.findModel(transaction) != null
                   || writes.stream().anyMatch(write -> write.reply() instanceof Reply.Failure));
-      for (Statement write : writes) {
+      for (Effect write : writes) {
         String key = write.request().first();
         writersByKey.computeIfAbsent(key, unused -> new HashSet<>()).add(transaction.id());
         if (hidesReads) {
@@ -79,8 +83,11 @@ final class JepsenSubset {
   /** Returns the writes and item reads of {@code transaction}. A scan is a read of each row. */
   List<Statement> selectOperations(Transaction transaction) {
     List<Statement> operations = new ArrayList<>();
-    for (Statement statement : transaction.operations()) {
-      Statement operation = statement.toEffect();
+    for (Effect effect : effects.listEffects(transaction)) {
+      Statement statement = effect.source();
+      Statement operation =
+          new Statement(
+              statement.stepIndex(), statement.replyStepIndex(), effect.request(), effect.reply());
       var unused =
           recordLoss(
               statement.request().verb() == Verb.DELETE && Reply.isRowCount(statement.reply()),

@@ -46,12 +46,10 @@ public record KeyPrefix(String text) {
           step.raced(),
           null);
     }
-    Request request = step.request();
-    String second = request.second().substring(request.verb() == Verb.SCAN ? text.length() : 0);
+
     return new Step(
         step.session(),
-        new Request(
-            request.verb(), request.first().substring(text.length()), second, request.form()),
+        step.request().mapKeys(key -> key.substring(text.length())),
         removeFromReply(step.reply()),
         step.delay(),
         step.raced(),
@@ -63,11 +61,7 @@ public record KeyPrefix(String text) {
   }
 
   public Request addToRequest(Request request) {
-    if (text.isEmpty() || !request.verb().isOperation()) {
-      return request;
-    }
-    String second = request.verb() == Verb.SCAN ? text + request.second() : request.second();
-    return new Request(request.verb(), text + request.first(), second, request.form());
+    return text.isEmpty() ? request : request.mapKeys(key -> text + key);
   }
 
   /** A scanned key without the prefix is outside the scanned range, and is left as it is. */

@@ -35,11 +35,15 @@ public final class OwnModels {
   public OwnModels(List<Step> steps, List<Transaction> transactions) {
     this.steps = steps;
     Map<String, Row> rows = new HashMap<>();
+    Effects effects = new Effects(transactions);
     for (Transaction transaction : transactions) {
       for (Statement operation : transaction.operations()) {
         if (operation.request().verb() == Verb.DELETE
             && operation.reply().equals(Reply.ROW_DELETED)) {
           rows.put(operation.request().first(), new Row());
+        } else if (operation.request().verb() == Verb.DELETERANGE) {
+          // It has no row count, so it may have removed rows as SQL does.
+          effects.listDeletedKeys(operation.request()).forEach(key -> rows.put(key, new Row()));
         }
       }
     }
@@ -47,13 +51,14 @@ public final class OwnModels {
       transactions.stream()
           .filter(transaction -> transaction.outcome() != Outcome.ABORTED)
           .sorted(Comparator.comparingInt(Transaction::endIndex))
-          .forEachOrdered(transaction -> applyWrites(transaction, rows));
+          .forEachOrdered(
+              transaction -> applyWrites(transaction, effects.listEffects(transaction), rows));
     }
   }
 
-  private void applyWrites(Transaction transaction, Map<String, Row> rows) {
-    for (Statement operation : transaction.operations()) {
-      Verb verb = operation.toEffect().request().verb();
+  private void applyWrites(Transaction transaction, List<Effect> effects, Map<String, Row> rows) {
+    for (Effect operation : effects) {
+      Verb verb = operation.request().verb();
       Row row = verb.isWrite() ? rows.get(operation.request().first()) : null;
       if (row == null) {
         continue;

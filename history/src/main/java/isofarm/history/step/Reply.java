@@ -13,6 +13,12 @@ public sealed interface Reply {
   /** A DELETE that removed a row. A later write of the key inserts an unrelated row. */
   Reply ROW_DELETED = new Status("OK 1 row");
 
+  /** A PUTIF that found its expected value and wrote, as the integer 1 is recorded. */
+  Reply MATCHED = new Value("1");
+
+  /** A PUTIF that wrote nothing. */
+  Reply MISMATCHED = new Value("0");
+
   /** The connection was lost or closed before the reply. The session number is not used again. */
   Reply CLOSED = new Failure("CLOSED");
 

@@ -3,16 +3,22 @@ package isofarm.history.step;
 import isofarm.base.EnumNames;
 import isofarm.base.InvalidInputException;
 import java.util.List;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /**
  * One target-protocol request.
  *
- * @param first the key, scan start, isolation level or task name; empty if the verb takes none
- * @param second the value, suffix, scan end or rest of a {@link TransactionMode}; empty if the verb
+ * @param first the key, range start, isolation level, savepoint or task name; empty if the verb
  *     takes none
+ * @param second the value, suffix, range end or rest of a {@link TransactionMode}; empty if the
+ *     verb takes none
+ * @param condition the value that a PUTIF expects, or the {@link ScanOptions} of a SCAN; otherwise
+ *     empty
  * @param form which equivalent statement form a SQL target uses, modulo the number that it has
  */
-public record Request(Verb verb, String first, String second, int form) implements Action {
+public record Request(Verb verb, String first, String second, String condition, int form)
+    implements Action {
   public static final Request COMMIT = new Request(Verb.COMMIT, "", "");
   public static final Request ROLLBACK = new Request(Verb.ROLLBACK, "", "");
   public static final Request RESUME = new Request(Verb.RESUME, "", "");
@@ -23,6 +29,14 @@ public record Request(Verb verb, String first, String second, int form) implemen
 
   public Request(Verb verb, String first, String second) {
     this(verb, first, second, 0);
+  }
+
+  public Request(Verb verb, String first, String second, int form) {
+    this(verb, first, second, "", form);
+  }
+
+  public static Request createConditionalPut(String key, String expectedValue, String value) {
+    return new Request(Verb.PUTIF, key, value, expectedValue, 0);
   }
 
   /**
@@ -40,6 +54,11 @@ public record Request(Verb verb, String first, String second, int form) implemen
       }
       return new Request(verb, words.get(1), TransactionMode.READ_ONLY, form);
     }
+    if (verb == Verb.SCAN && words.size() > 3) {
+      return request.withScanOptions(ScanOptions.parseWords(words.subList(3, words.size())));
+    } else if (verb == Verb.PUTIF && words.size() == 4) {
+      return createConditionalPut(words.get(1), words.get(2), words.get(3)).withForm(form);
+    }
     int expectedCount = request.listWords().size() - 1;
     if (words.size() - 1 != expectedCount) {
       throw new InvalidInputException(
@@ -49,7 +68,44 @@ public record Request(Verb verb, String first, String second, int form) implemen
   }
 
   public Request withForm(int newForm) {
-    return new Request(verb, first, second, newForm);
+    return new Request(verb, first, second, condition, newForm);
+  }
+
+  public Request withScanOptions(ScanOptions options) {
+    return new Request(verb, first, second, String.join(" ", options.listWords()), form);
+  }
+
+  public ScanOptions getScanOptions() {
+    return verb == Verb.SCAN ? ScanOptions.parseText(condition) : ScanOptions.NONE;
+  }
+
+  /**
+   * Returns this request with {@code mapping} applied to its key, or to both bounds of its range.
+   */
+  public Request mapKeys(UnaryOperator<String> mapping) {
+    return verb.isRead() || verb.isWrite()
+        ? new Request(
+            verb,
+            mapping.apply(first),
+            verb.hasRange() ? mapping.apply(second) : second,
+            condition,
+            form)
+        : this;
+  }
+
+  /** Returns this request with another value or suffix. Requires {@link Verb#carriesValue}. */
+  public Request withValue(String value) {
+    return new Request(verb, first, value, condition, form);
+  }
+
+  /** Returns this PUTIF with another expected value. */
+  public Request withExpectedValue(String expectedValue) {
+    return new Request(verb, first, second, expectedValue, form);
+  }
+
+  /** Returns the key, or both bounds of the range; nothing if the verb has neither. */
+  public List<String> listKeys() {
+    return verb.hasRange() ? List.of(first, second) : verb.hasOneKey() ? List.of(first) : List.of();
   }
 
   /** Returns whether this is an APPEND of exactly one list element. */
@@ -59,11 +115,11 @@ public record Request(Verb verb, String first, String second, int form) implemen
         && second.indexOf(ELEMENT_TERMINATOR) == second.length() - 1;
   }
 
-  /** Returns whether this operation reads or writes {@code key}. */
+  /** Returns whether this operation may read or write {@code key}. */
   public boolean coversKey(String key) {
-    return verb == Verb.SCAN
+    return verb.hasRange()
         ? first.compareTo(key) <= 0 && key.compareTo(second) < 0
-        : first.equals(key);
+        : first.equals(key) && !verb.namesSavepoint();
   }
 
   /** Returns the verb and its arguments, as they are sent. */
@@ -74,8 +130,16 @@ public record Request(Verb verb, String first, String second, int form) implemen
           second.startsWith(TransactionMode.READ_ONLY)
               ? List.of(verb.name(), first, TransactionMode.READ_ONLY)
               : List.of(verb.name(), first);
-      case GET, GETFORUPDATE, DELETE, MAINTAIN, YIELDS -> List.of(verb.name(), first);
-      case PUT, APPEND, SCAN -> List.of(verb.name(), first, second);
+      case GET, GETFORUPDATE, DELETE, MAINTAIN, YIELDS, SAVEPOINT, ROLLBACKTO ->
+          List.of(verb.name(), first);
+      case PUT, APPEND, DELETERANGE -> List.of(verb.name(), first, second);
+      case PUTIF -> List.of(verb.name(), first, condition, second);
+      case SCAN ->
+          condition.isEmpty()
+              ? List.of(verb.name(), first, second)
+              : Stream.concat(
+                      Stream.of(verb.name(), first, second), getScanOptions().listWords().stream())
+                  .toList();
     };
   }
 }

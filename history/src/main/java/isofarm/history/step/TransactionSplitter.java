@@ -43,6 +43,8 @@ final class TransactionSplitter {
     /** Whether a disconnect or a kill ended the connection, so that no later COMMIT arrives. */
     boolean isDisconnected;
 
+    @Nullable SavepointStack savepoints;
+
     int endIndex;
 
     Builder(int index, int session) {
@@ -53,6 +55,15 @@ final class TransactionSplitter {
     void close(Outcome finalOutcome) {
       outcome = finalOutcome;
       isOpen = false;
+    }
+
+    /** Returns false if {@code request} is a ROLLBACKTO that names no savepoint. */
+    boolean applySavepointCommand(Request request) {
+      savepoints = savepoints == null ? new SavepointStack() : savepoints;
+      if (request.verb() == Verb.SAVEPOINT) {
+        savepoints.addSavepoint(request.first(), 0);
+      }
+      return savepoints.rollBackTo(request.first()) != SavepointStack.NOT_FOUND;
     }
 
     Transaction build(List<Step> steps) {
@@ -223,7 +234,8 @@ final class TransactionSplitter {
       owner.close(isCommitted ? Outcome.COMMITTED : Outcome.UNKNOWN);
     } else if (verb == Verb.BEGIN && start == owner.stepIndexes.getInt(0) && isRefusal(reply)) {
       owner.close(Outcome.ABORTED);
-    } else if (!isExpectedReply(verb, reply)) {
+    } else if (!isExpectedReply(verb, reply)
+        || (verb.namesSavepoint() && !owner.applySavepointCommand(request))) {
       owner.hasFailedStatement = true;
     }
   }
@@ -231,6 +243,7 @@ final class TransactionSplitter {
   private static boolean isExpectedReply(Verb verb, Reply reply) {
     return switch (verb) {
       case GET, GETFORUPDATE -> reply instanceof Reply.Value || reply instanceof Reply.Nil;
+      case PUTIF -> reply.equals(Reply.MATCHED) || reply.equals(Reply.MISMATCHED);
       case SCAN -> reply instanceof Reply.Rows rows && rows.keysAndValues().size() % 2 == 0;
       default -> !(reply instanceof Reply.Failure);
     };

@@ -11,19 +11,32 @@ import java.util.Set;
 final class WriteIndex {
   private final Map<String, List<Write>> writesByKey = new HashMap<>();
 
-  private record Write(Transaction transaction, Request request) {}
+  /**
+   * {@code isRevocable} says that a later reply of the transaction can show that it had no effect.
+   */
+  private record Write(Transaction transaction, Request request, boolean isRevocable) {}
 
   WriteIndex(List<Transaction> transactions) {
+    Effects effects = new Effects(transactions);
     for (Transaction transaction : transactions) {
+      boolean hasSavepoint =
+          transaction.operations().stream()
+              .anyMatch(each -> each.request().verb().namesSavepoint());
       for (Statement operation : transaction.operations()) {
         Request request = operation.request();
-        if (request.verb().isWrite()) {
-          writesByKey
-              .computeIfAbsent(request.first(), unused -> new ArrayList<>())
-              .add(new Write(transaction, request));
+        if (request.verb() == Verb.DELETERANGE) {
+          for (String key : effects.listDeletedKeys(request)) {
+            addWrite(new Write(transaction, new Request(Verb.DELETE, key, ""), hasSavepoint));
+          }
+        } else if (request.verb().isWrite()) {
+          addWrite(new Write(transaction, request, hasSavepoint || request.verb() == Verb.PUTIF));
         }
       }
     }
+  }
+
+  private void addWrite(Write write) {
+    writesByKey.computeIfAbsent(write.request().first(), unused -> new ArrayList<>()).add(write);
   }
 
   /**
@@ -35,7 +48,9 @@ final class WriteIndex {
     List<Transaction> deleters = new ArrayList<>();
     for (String key : keys) {
       List<Write> writes = writesByKey.getOrDefault(key, List.of());
-      boolean isRegular = areRegular(writes.stream().map(Write::request).toList());
+      boolean isRegular =
+          writes.stream().noneMatch(Write::isRevocable)
+              && areRegular(writes.stream().map(Write::request).toList());
       for (Write write : writes) {
         // What a read of an irregular key implies depends on all its writes and their outcomes.
         if (!isRegular) {

@@ -2,9 +2,10 @@ package isofarm.history.table;
 
 import static isofarm.history.table.History.NONE;
 
+import isofarm.history.step.Effect;
+import isofarm.history.step.Effects;
 import isofarm.history.step.Outcome;
 import isofarm.history.step.Request;
-import isofarm.history.step.Statement;
 import isofarm.history.step.Transaction;
 import isofarm.history.step.Verb;
 import java.util.ArrayList;
@@ -43,20 +44,20 @@ final class LiveKeys {
 
   private int currentId = NONE;
 
-  LiveKeys(List<Transaction> transactions, Set<String> deletedKeys) {
+  LiveKeys(List<Transaction> transactions, Effects effects, Set<String> deletedKeys) {
     Map<String, NavigableSet<Integer>> deleteEndsByKey = new HashMap<>();
     for (Transaction transaction : transactions) {
-      for (Statement statement : transaction.operations()) {
-        if (transaction.isCommitted() && statement.toEffect().request().verb() == Verb.DELETE) {
+      for (Effect effect : effects.listEffects(transaction)) {
+        if (transaction.isCommitted() && effect.request().verb() == Verb.DELETE) {
           deleteEndsByKey
-              .computeIfAbsent(statement.request().first(), key -> new TreeSet<>())
+              .computeIfAbsent(effect.request().first(), key -> new TreeSet<>())
               .add(transaction.endIndex());
         }
       }
     }
     for (Transaction transaction : transactions) {
-      for (Statement statement : transaction.operations()) {
-        Request request = statement.toEffect().request();
+      for (Effect effect : effects.listEffects(transaction)) {
+        Request request = effect.request();
         if (request.verb().isWrite()
             && request.verb() != Verb.DELETE
             && transaction.outcome() != Outcome.ABORTED

@@ -5,7 +5,7 @@ import isofarm.history.step.Request;
 import java.util.List;
 
 /**
- * A scan of a committed transaction whose keys do not ascend strictly within its range.
+ * A scan of a committed transaction whose rows break its order, range or limit.
  *
  * @param rows the returned rows, in order
  */

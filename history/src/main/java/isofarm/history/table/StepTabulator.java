@@ -4,10 +4,13 @@ import static isofarm.history.table.History.NONE;
 
 import isofarm.config.ConsistencyModel;
 import isofarm.history.proof.Observation;
+import isofarm.history.step.Effect;
+import isofarm.history.step.Effects;
 import isofarm.history.step.Outcome;
 import isofarm.history.step.OwnModels;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
+import isofarm.history.step.ScanOptions;
 import isofarm.history.step.Statement;
 import isofarm.history.step.Step;
 import isofarm.history.step.Transaction;
@@ -70,6 +73,7 @@ public final class StepTabulator {
   private final NavigableMap<String, KeyState> deletableKeys = new TreeMap<>();
 
   private final List<Transaction> transactions;
+  private final Effects effects;
   private @Nullable LiveKeys liveKeys;
 
   /**
@@ -106,6 +110,7 @@ public final class StepTabulator {
 
   private StepTabulator(int stepCount, List<Transaction> transactions) {
     this.transactions = transactions;
+    effects = new Effects(transactions);
     keys = new HashMap<>(stepCount / 4);
     keyOfStep = new KeyState[stepCount];
   }
@@ -147,15 +152,21 @@ public final class StepTabulator {
     return state;
   }
 
+  /** Requires that {@link #classifyKeys} has seen {@code effect}. */
+  private KeyState findKeyState(Effect effect) {
+    return effect.source().request().verb().hasRange()
+        ? getKeyState(effect.request().first())
+        : keyOfStep[effect.getStepIndex()];
+  }
+
   private void classifyKeys(Transaction transaction) {
-    for (Statement statement : transaction.operations()) {
-      Statement operation = statement.toEffect();
+    for (Effect operation : effects.listEffects(transaction)) {
       Verb verb = operation.request().verb();
       if (verb == Verb.SCAN || (verb.isRead() && !transaction.isCommitted())) {
         continue;
       }
       KeyState state = getKeyState(operation.request().first());
-      keyOfStep[operation.stepIndex()] = state;
+      keyOfStep[operation.getStepIndex()] = state;
       boolean appendsElement = operation.request().appendsElement();
       state.hasElementAppend |= appendsElement;
       state.hasOtherWrite |= verb.isWrite() && !appendsElement;
@@ -164,14 +175,18 @@ public final class StepTabulator {
         deletableKeys.put(state.name, state);
       }
       if (verb.isWrite() && transaction.outcome() != Outcome.ABORTED) {
-        state.firstWriteStep = Math.min(state.firstWriteStep, operation.stepIndex());
+        state.firstWriteStep = Math.min(state.firstWriteStep, operation.getStepIndex());
       }
     }
   }
 
   private static boolean isWellFormed(Request scan, List<String> rows) {
+    ScanOptions options = scan.getScanOptions();
+    if (options.hasLimit() && rows.size() / 2 > options.limit()) {
+      return false;
+    }
     for (int row = 2; row < rows.size(); row += 2) {
-      if (rows.get(row - 2).compareTo(rows.get(row)) >= 0) {
+      if (!options.isInOrder(rows.get(row - 2), rows.get(row))) {
         return false;
       }
     }
@@ -188,33 +203,33 @@ public final class StepTabulator {
   }
 
   private void addTransaction(Transaction transaction) {
-    List<Statement> operations = transaction.operations();
+    List<Effect> operations = effects.listEffects(transaction);
     Set<KeyState> deletedKeys = null;
-    for (int index = 0; index < operations.size(); index++) {
-      Statement statement = operations.get(index);
+    for (Effect operation : operations) {
+      int index = operation.operation();
+      Statement statement = operation.source();
       if (statement.isUnchangedWrite()) {
         history.markUnchangedWrite(index);
       }
-      Statement operation = statement.toEffect();
       Request request = operation.request();
       if (request.verb().isWrite()) {
         addWrite(index, operation);
       } else if (transaction.isCommitted() && operation.reply() instanceof Reply.Rows rows) {
         deletedKeys = deletedKeys == null ? listDeletedKeys(operations) : deletedKeys;
-        if (!isWellFormed(request, rows.keysAndValues())) {
-          addMalformedScan(transaction.id(), index, request, rows.keysAndValues());
+        if (!isWellFormed(statement.request(), rows.keysAndValues())) {
+          addMalformedScan(transaction.id(), index, statement.request(), rows.keysAndValues());
         }
         addReturnedRows(index, operation, rows.keysAndValues());
         for (KeyState state :
             selectDeletedKeys(transaction, request, rows.keysAndValues(), deletedKeys)) {
-          if (state.lastScanStep != operation.stepIndex() && request.coversKey(state.name)) {
+          if (state.lastScanStep != operation.getStepIndex() && request.coversKey(state.name)) {
             addRead(index, Verb.SCAN, state, null);
           }
         }
         addAbsentRows(index, operation, transaction.endIndex());
       } else if (transaction.isCommitted()) {
         String text = operation.reply() instanceof Reply.Value value ? value.text() : null;
-        addRead(index, request.verb(), keyOfStep[operation.stepIndex()], text);
+        addRead(index, request.verb(), findKeyState(operation), text);
       }
     }
     history.addTransaction(
@@ -223,19 +238,18 @@ public final class StepTabulator {
         transaction.id(),
         transaction.endIndex(),
         transaction.outcome(),
-        operations.size());
+        transaction.operations().size());
   }
 
   /**
    * Returns the keys that {@code operations} access and that any transaction may have deleted. The
    * absence of another deleted key from a scan gives no edge, and there may be very many.
    */
-  private Set<KeyState> listDeletedKeys(List<Statement> operations) {
+  private Set<KeyState> listDeletedKeys(List<Effect> operations) {
     Set<KeyState> accessedKeys = new LinkedHashSet<>();
-    for (Statement statement : operations) {
-      Statement operation = statement.toEffect();
+    for (Effect operation : operations) {
       if (operation.request().verb() != Verb.SCAN) {
-        addIfDeleted(keyOfStep[operation.stepIndex()], accessedKeys);
+        addIfDeleted(findKeyState(operation), accessedKeys);
       } else if (operation.reply() instanceof Reply.Rows rows) {
         for (int row = 0; row < rows.keysAndValues().size(); row += 2) {
           addIfDeleted(getKeyState(rows.keysAndValues().get(row)), accessedKeys);
@@ -251,9 +265,9 @@ public final class StepTabulator {
     }
   }
 
-  private void addWrite(int index, Statement operation) {
+  private void addWrite(int index, Effect operation) {
     Request request = operation.request();
-    KeyState state = keyOfStep[operation.stepIndex()];
+    KeyState state = findKeyState(operation);
     int key = state.key;
     String text = request.second();
     if (operation.reply() instanceof Reply.Failure) {
@@ -315,11 +329,11 @@ public final class StepTabulator {
         && text.regionMatches(0, lastText, 0, length);
   }
 
-  private void addReturnedRows(int index, Statement scan, List<String> rows) {
+  private void addReturnedRows(int index, Effect scan, List<String> rows) {
     for (int row = 0; row < rows.size(); row += 2) {
       KeyState state = getKeyState(rows.get(row));
-      if (state.lastScanStep != scan.stepIndex()) {
-        state.lastScanStep = scan.stepIndex();
+      if (state.lastScanStep != scan.getStepIndex()) {
+        state.lastScanStep = scan.getStepIndex();
         addRead(index, Verb.SCAN, state, rows.get(row + 1));
       }
     }
@@ -333,7 +347,7 @@ public final class StepTabulator {
       return rangeKeys;
     }
     if (liveKeys == null) {
-      liveKeys = new LiveKeys(transactions, deletableKeys.keySet());
+      liveKeys = new LiveKeys(transactions, effects, deletableKeys.keySet());
     }
     SortedSet<String> liveNames = liveKeys.findKeys(transaction, scan);
     Set<KeyState> selected = new LinkedHashSet<>(accessedKeys);
@@ -357,7 +371,7 @@ public final class StepTabulator {
     return rangeKeys;
   }
 
-  private void addAbsentRows(int index, Statement scan, int transactionEnd) {
+  private void addAbsentRows(int index, Effect scan, int transactionEnd) {
     Request request = scan.request();
     KeyState[] sorted = getSortedPermanentKeys();
     int startRank = findRank(sorted, 0, sorted.length, request.first());
@@ -376,7 +390,7 @@ public final class StepTabulator {
     int futureKeyCount = 0;
     for (int rank = startRank; rank < endRank; rank++) {
       KeyState state = sorted[rank];
-      if (state.lastScanStep == scan.stepIndex()) {
+      if (state.lastScanStep == scan.getStepIndex()) {
         continue;
       }
       if (state.firstWriteStep > transactionEnd
@@ -384,7 +398,7 @@ public final class StepTabulator {
         history.addTruncatedScan(
             new TruncatedScan(history.getTransactionCount(), state.name, request.second()));
         for (int written : findWrittenRanks(transactionEnd).subSet(rank, endRank)) {
-          if (sorted[written].lastScanStep != scan.stepIndex()
+          if (sorted[written].lastScanStep != scan.getStepIndex()
               && sorted[written].firstWriteStep <= transactionEnd) {
             addRead(index, Verb.SCAN, sorted[written], null);
           }

@@ -114,8 +114,13 @@ public final class PythonScript {
         counterexample.steps().stream()
             .filter(step -> step.isOperation() && step.isBlocked())
             .count();
+    long savepointCount =
+        counterexample.steps().stream()
+            .filter(step -> step.isRequest() && step.request().verb().namesSavepoint())
+            .count();
     boolean isMostlyUncited =
-        citedCount > 0 && counterexample.countOperations() - 2 * waitCount > 2L * citedCount;
+        citedCount > 0
+            && counterexample.countOperations() - savepointCount - 2 * waitCount > 2L * citedCount;
     return formatAbsenceRule(
         runCount.orElse(AbsenceRule.MINIMUM_RUN_COUNT),
         runCount.isEmpty()

@@ -95,7 +95,7 @@ final class RegressionTest {
       script.append("    ").append(step.session()).append(step.isBlocked() ? "* " : " ");
       script.append(encodeWords(step.request().listWords()));
       if (decisiveSteps.contains(index)) {
-        script.append(" => ").append(encodeWords(listLines(step.reply())));
+        script.append(" => ").append(encodeWords(listLines(step)));
       }
       script.append('\n').append(renderCompletions(steps, index));
       if (step.hasVerb(Verb.COMMIT)
@@ -125,6 +125,12 @@ final class RegressionTest {
                 "    %d %s\n"
                     .formatted(step.session(), Reply.isAborted(step.reply()) ? "ROLLBACK" : "PING"))
         .collect(joining());
+  }
+
+  private static List<String> listLines(Step step) {
+    return step.hasVerb(Verb.PUTIF) && step.reply() instanceof Reply.Value digits
+        ? List.of(":" + digits.text())
+        : listLines(step.reply());
   }
 
   /** Returns the RESP lines with which an equal reply starts. */

@@ -45,7 +45,10 @@ final class ReproductionCriteria {
     for (Transaction transaction : transactions.listTransactions()) {
       if (citedIds.contains((long) transaction.id())
           || transaction.operations().stream()
-              .anyMatch(each -> each.request().verb() == Verb.DELETE)) {
+              .anyMatch(
+                  each ->
+                      each.request().verb() == Verb.DELETE
+                          || each.request().verb() == Verb.DELETERANGE)) {
         transaction
             .stepIndexes()
             .intStream()
@@ -59,6 +62,7 @@ final class ReproductionCriteria {
   /** A proof holds for every outcome of a commit that it does not know. */
   private static boolean isWriteOrSettledCommit(Step step, Transaction transaction) {
     return step.request().verb().isWrite()
+        || step.request().verb().namesSavepoint()
         || (step.hasVerb(Verb.COMMIT) && transaction.outcome() != Outcome.UNKNOWN);
   }
 

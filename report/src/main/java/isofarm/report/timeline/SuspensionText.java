@@ -113,8 +113,10 @@ final class SuspensionText {
           case MAINTAIN -> "runs the task " + step.request().first();
           case GET, GETFORUPDATE -> "reads";
           case SCAN -> "scans";
-          case PUT, APPEND -> "writes";
-          case DELETE -> "deletes";
+          case PUT, APPEND, PUTIF -> "writes";
+          case DELETE, DELETERANGE -> "deletes";
+          case SAVEPOINT -> "sets a savepoint";
+          case ROLLBACKTO -> "rolls back to a savepoint";
           case YIELDS, RESUME -> "continues";
         };
     return "session " + step.session() + " " + verb;

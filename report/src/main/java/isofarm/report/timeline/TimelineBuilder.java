@@ -127,7 +127,9 @@ final class TimelineBuilder {
     return transaction.outcome() != Outcome.ABORTED
         && transaction.operations().stream()
             .map(Statement::request)
-            .anyMatch(request -> request.verb().isWrite() && citedKeys.contains(request.first()));
+            .anyMatch(
+                request ->
+                    request.verb().isWrite() && citedKeys.stream().anyMatch(request::coversKey));
   }
 
   /**

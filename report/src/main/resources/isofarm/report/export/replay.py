@@ -34,9 +34,13 @@ from race import RaceTimer
 
 # A reply is None (nil), bytes (bulk string), int, a list, or a str that starts with + or -.
 Reply = Union[None, bytes, int, str, List["Reply"]]
+Rows = dict[bytes, bytes]
 CLOSED = "-CLOSED"
 READ_VERBS = ("GET", "GETFORUPDATE", "SCAN")
-WRITE_VERBS = ("PUT", "APPEND", "DELETE")
+VALUE_VERBS = ("PUT", "APPEND", "PUTIF")
+WRITE_VERBS = (*VALUE_VERBS, "DELETE", "DELETERANGE")
+RANGE_VERBS = ("SCAN", "DELETERANGE")
+DATA_VERBS = (*READ_VERBS, *WRITE_VERBS, "SAVEPOINT", "ROLLBACKTO")
 # A server that aborts half of all transactions by chance fails every attempt once in 1,000.
 SERIAL_ATTEMPT_COUNT = 10
 # In a race, a statement counts as blocked after this many seconds.
@@ -55,7 +59,11 @@ FEATURES_BY_VERB = {
     "SCAN": b"scan",
     "GETFORUPDATE": b"lock",
     "MAINTAIN": b"maintain",
+    "DELETERANGE": b"delete-range",
+    "SAVEPOINT": b"savepoint",
+    "PUTIF": b"conditional-put",
 }
+FEATURES_BY_SCAN_OPTION = {"REVERSE": b"reverse-scan", "LIMIT": b"scan-limit"}
 LIMIT_ERROR = re.compile(
     r"(?i)too[ _-]?(large|long|big|many|old)|transaction.{0,20}(expired|timed[ _-]?out)"
     r"|(exceed|reach|than).{0,40}(limit|max|quota)|(limit|max|quota).{0,40}(exceed|reach)"
@@ -221,8 +229,10 @@ class Replay:
         for request in (step.request for step in STEPS if step.request):
             is_read_only = request[0] == "BEGIN" and "read-only" in request[2:]
             feature = b"read-only" if is_read_only else FEATURES_BY_VERB.get(request[0])
-            if feature and feature not in features:
-                raise ValueError(f"the server lacks the feature {feature.decode()}")
+            options = request[3:] if request[0] == "SCAN" else []
+            for each in (feature, *map(FEATURES_BY_SCAN_OPTION.get, options)):
+                if each and each not in features:
+                    raise ValueError(f"the server lacks the feature {each.decode()}")
             if request[0] == "MAINTAIN":
                 tasks = self.control.call_command("TASKS")
                 if not isinstance(tasks, list) or request[1].encode("latin-1") not in tasks:
@@ -380,7 +390,7 @@ class Replay:
                 self.receive_reply(session)
             if session.connection.stream.closed:
                 return
-            if session.aborted and step.request[0] in (*READ_VERBS, *WRITE_VERBS, "COMMIT"):
+            if session.aborted and step.request[0] in (*DATA_VERBS, "COMMIT"):
                 return
             session.statement_index = index
         self.send_request(session, index, add_prefix(step.request, self.prefix))
@@ -544,12 +554,13 @@ class Replay:
             for write in list_writes(indexes)
         }
         # An APPEND to a value without a final comma joins two elements.
-        requests = [step.request for step in STEPS if step.request[:1] in (["PUT"], ["APPEND"])]
+        writes = (step.request for step in STEPS if step.request and step.request[0] in VALUE_VERBS)
+        requests = [(write[0], write[1], write[-1]) for write in writes]
         joined_keys = {key for verb, key, _ in requests if verb == "APPEND"}
         joined_keys &= {key for _, key, value in requests if value and not value.endswith(",")}
         for indexes in transactions:
             own_writes = list_writes(indexes)
-            for index in indexes:
+            for index in (each for each in indexes if STEPS[each].request[0] != "PUTIF"):
                 for row in list_elements(STEPS[index].request, self.results.get(index)):
                     if row not in live_writes and row not in own_writes and row[0] not in joined_keys:
                         raise ServerFailure(f"step {index + 1} read a value that no commit wrote")
@@ -736,6 +747,8 @@ def has_valid_type(verb: str, reply: Reply) -> bool:
         return True
     if verb == "SCAN":
         return isinstance(reply, list) and len(reply) % 2 == 0
+    if verb == "PUTIF":
+        return reply in (b"0", b"1")
     if verb in READ_VERBS:
         return reply is None or isinstance(reply, bytes)
     return reply == "+OK" or (verb in ("PUT", "DELETE") and reply in ("+OK 0 rows", "+OK 1 row"))
@@ -758,7 +771,7 @@ def is_cancelled(index: int) -> bool:
 
 
 def add_prefix(request: list[str], prefix: str) -> list[str]:
-    key_count = 2 if request[0] == "SCAN" else int(request[0] in (*READ_VERBS, *WRITE_VERBS))
+    key_count = 2 if request[0] in RANGE_VERBS else int(request[0] in (*READ_VERBS, *WRITE_VERBS))
     return [prefix * (0 < index <= key_count) + word for index, word in enumerate(request)]
 
 
@@ -783,7 +796,7 @@ def list_transactions() -> list[list[int]]:
         if verb == "BEGIN":
             latest[step.session] = []
             transactions.append(latest[step.session])
-        if verb in ("BEGIN", *READ_VERBS, *WRITE_VERBS, "COMMIT"):
+        if verb in ("BEGIN", *DATA_VERBS, "COMMIT"):
             latest.get(step.session, []).append(index)
     return transactions
 
@@ -793,8 +806,8 @@ def list_writes(indexes: list[int]) -> set[tuple[str, str]]:
     return {
         element
         for request in requests
-        if request[0] in ("PUT", "APPEND")
-        for element in list_elements(request, request[2].encode("latin-1"))
+        if request[0] in VALUE_VERBS
+        for element in list_elements(request, request[-1].encode("latin-1"))
     }
 
 
@@ -807,15 +820,31 @@ def list_elements(request: list[str], reply: Reply) -> list[tuple[str, str]]:
     return [(key, part) for key, value in zip(words[::2], words[1::2]) for part in value.split(",")]
 
 
-def compute_reply(request: list[str], rows: dict[bytes, bytes]) -> Reply:
+def compute_reply(request: list[str], rows: Rows, savepoints: dict[bytes, Rows]) -> Reply:
     """Applies request to rows, and returns the reply of a server without concurrency."""
     verb, (key, value, *_) = request[0], [word.encode("latin-1") for word in (*request[1:], "", "")]
+    range_keys = sorted(each for each in rows if key <= each < value)
     if verb == "SCAN":
-        return [item for row in sorted(rows.items()) if key <= row[0] < value for item in row]
+        range_keys.sort(reverse="REVERSE" in request[3:])
+        limit = int(request[-1]) if "LIMIT" in request[3:] else None
+        return [item for each in range_keys[:limit] for item in (each, rows[each])]
+    if verb == "PUTIF":
+        if rows.get(key) != value:
+            return b"0"
+        rows[key] = request[3].encode("latin-1")
+        return b"1"
     if verb in READ_VERBS:
         return rows.get(key)
     if verb == "DELETE":
         rows.pop(key, None)
+    elif verb == "DELETERANGE":
+        for each in range_keys:
+            del rows[each]
+    elif verb == "SAVEPOINT":
+        savepoints[key] = dict(rows)
+    elif verb == "ROLLBACKTO":
+        rows.clear()
+        rows.update(savepoints.get(key, {}))
     elif verb in WRITE_VERBS:
         rows[key] = (rows.get(key, b"") if verb == "APPEND" else b"") + value
     return "+OK"
@@ -844,12 +873,14 @@ def find_serial_difference(
     for requests in transactions:
         for attempt in range(1, SERIAL_ATTEMPT_COUNT + 1):
             rows = dict(committed_rows)
+            savepoints: dict[bytes, Rows] = {}
             for request in (*requests, ["COMMIT"]):
                 reply = remove_prefix(connection.call_command(*add_prefix(request, prefix)), prefix)
                 if are_equivalent(reply, "-ABORTED") and attempt < SERIAL_ATTEMPT_COUNT:
                     break
+                reply = normalize_reply(request[0], reply) if request[0] == "PUTIF" else reply
                 is_write = request[0] in WRITE_VERBS and str(reply).startswith("+OK ")
-                if compute_reply(request, rows) != ("+OK" if is_write else reply):
+                if compute_reply(request, rows, savepoints) != ("+OK" if is_write else reply):
                     difference = f"without concurrency, {request[0]} got {abbreviate_value(reply)}"
                     if isinstance(reply, str):
                         return difference
@@ -1020,7 +1051,7 @@ def judge_replay(replay: Replay, serial_prefix: str, writes_marker: bool) -> str
     transactions = list_serial_transactions()
     rows: dict[bytes, bytes] = {}
     try:
-        scans = (step.request for step in STEPS if step.request[:1] == ["SCAN"])
+        scans = (step.request[:3] for step in STEPS if step.request and step.request[0] in RANGE_VERBS)
         is_scanned = any(start <= serial_prefix + "marker" < end for _, start, end in scans)
         if writes_marker and transactions and not is_scanned:
             begin = transactions[0][0]

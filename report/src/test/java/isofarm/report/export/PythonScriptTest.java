@@ -74,6 +74,10 @@ class PythonScriptTest {
 
   private record Result(int exitCode, String output) {}
 
+  private static String formatTransaction(String... operations) {
+    return "1 BEGIN snapshot-isolation\n1 " + String.join("\n1 ", operations) + "\n1 COMMIT\n";
+  }
+
   static Stream<Arguments> listBugs() {
     String specialKey = " k\"\\\u0001\u00ff";
     return Stream.of(
@@ -83,6 +87,21 @@ class PythonScriptTest {
             "phantom",
             "--engine serializable",
             Cases.WRITE_SKEW.replace("GET x", "SCAN x xx").replace("GET y", "SCAN y yy")),
+        Arguments.of(
+            "reverse-range-unmarked",
+            "--engine serializable",
+            Cases.WRITE_SKEW
+                .replace("GET x", "SCAN x xx REVERSE LIMIT 2")
+                .replace("GET y", "SCAN y yy REVERSE")),
+        Arguments.of(
+            "range-delete-skips-own-inserts",
+            "--engine snapshot",
+            formatTransaction("PUT x 1", "DELETERANGE a z", "GET x")),
+        Arguments.of(
+            "savepoint-keeps-overwrites",
+            "--engine snapshot",
+            formatTransaction(
+                "PUT x 1", "SAVEPOINT s", "PUTIF x 1 2", "ROLLBACKTO s", "PUTIF x 2 3")),
         Arguments.of("group-grant-overrun", "--engine locking", BLOCKED_READ_SKEW),
         Arguments.of("publish-before-install", "--engine snapshot", PAUSED_COMMIT));
   }

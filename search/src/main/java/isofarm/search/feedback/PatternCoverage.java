@@ -54,13 +54,13 @@ public final class PatternCoverage {
     if (transaction == null) {
       return;
     }
-    long keys = verb == Verb.SCAN ? -1L : 1L << HashCommon.mix(request.first().hashCode());
+    long keys = verb.hasRange() ? -1L : 1L << HashCommon.mix(request.first().hashCode());
     transaction.reads |= verb.isRead() ? keys : 0;
     transaction.writes |= verb.isWrite() ? keys : 0;
     transaction.flags |=
         switch (verb) {
           case SCAN -> SCANNED;
-          case DELETE -> DELETED;
+          case DELETE, DELETERANGE -> DELETED;
           case GETFORUPDATE -> LOCKED;
           case RESUME -> PAUSED;
           default -> 0;

@@ -212,6 +212,9 @@ final class RequestRouter {
     client.restartIdleTimeout();
     if (client.state.isClosed()) {
       client.socket.closeChannel();
+    } else if (client.state.getStatementVerb() == Verb.PUTIF
+        && reply instanceof Reply.Value digits) {
+      client.socket.writeReply(encoder.encodeInteger(digits.text()));
     } else {
       sendReply(client, reply);
     }

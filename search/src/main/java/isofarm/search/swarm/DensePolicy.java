@@ -28,7 +28,10 @@ public final class DensePolicy {
           Parameter.SCANS,
           Parameter.LOCKING_READS,
           Parameter.MAINTENANCE,
-          Parameter.YIELDS);
+          Parameter.YIELDS,
+          Parameter.RANGE_DELETES,
+          Parameter.SAVEPOINTS,
+          Parameter.CONDITIONAL_PUTS);
 
   private static final int PLAIN_PERCENT = 50;
 

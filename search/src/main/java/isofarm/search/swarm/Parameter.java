@@ -156,7 +156,19 @@ public enum Parameter {
   /** Whether some transactions run below the campaign's isolation level. */
   WEAKER_LEVELS(0, 95, 1, 5),
   /** The percentage of programs that stop at the target's pause points. */
-  YIELDS(Feature.YIELD, 0, 55, 50, 20, 100, 25);
+  YIELDS(Feature.YIELD, 0, 55, 50, 20, 100, 25),
+  /** The percentage of scans that run backwards. */
+  REVERSE_SCANS(Feature.REVERSE_SCAN, 0, 78, 50, 10, 100, 12),
+  /** The percentage of scans that have a limit. */
+  SCAN_LIMITS(Feature.SCAN_LIMIT, 0, 88, 40, 7, 90, 5),
+  /** The percentage of register writes that delete a range. */
+  RANGE_DELETES(Feature.DELETE_RANGE, 0, 96, 25, 2, 60, 2),
+  /**
+   * The percentage of accesses that follow a savepoint, or statements that are rolled back to one.
+   */
+  SAVEPOINTS(Feature.SAVEPOINT, 0, 95, 30, 3, 70, 2),
+  /** The percentage of register writes that are conditional. */
+  CONDITIONAL_PUTS(Feature.CONDITIONAL_PUT, 0, 96, 40, 2, 90, 2);
 
   public static final List<Parameter> ALL = List.of(values());
 

@@ -64,7 +64,13 @@ public final class Settings {
     return isEnabled(Parameter.EQUAL_VALUES)
         || isEnabled(Parameter.EMPTY_VALUES)
         || isEnabled(Parameter.MIXED_WRITES)
-        || isEnabled(Parameter.WEAKER_LEVELS);
+        || isEnabled(Parameter.WEAKER_LEVELS)
+        || needsKnownRows();
+  }
+
+  /** Returns whether the round needs new registers that are preloaded with short, unique values. */
+  public boolean needsKnownRows() {
+    return isEnabled(Parameter.RANGE_DELETES) || isEnabled(Parameter.CONDITIONAL_PUTS);
   }
 
   public boolean isEnabled(Parameter parameter) {

@@ -2,12 +2,19 @@ package isofarm.search.swarm;
 
 import isofarm.base.InvalidInputException;
 import isofarm.shim.Feature;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
 /** Draws the settings of each round. */
 public final class SettingsSampler {
+  /**
+   * The number of parameters that draw from the run's random source. The later ones derive a source
+   * from those draws, so that adding one changes no schedule of a target without its feature.
+   */
+  private static final int SHARED_STREAM_COUNT = Parameter.REVERSE_SCANS.ordinal();
+
   private final int[][] weights = new int[Parameter.ALL.size()][];
   private final SeededRandom random;
 
@@ -34,10 +41,16 @@ public final class SettingsSampler {
 
   public Settings drawSettings() {
     int[] values = new int[weights.length];
-    for (int index = 0; index < values.length; index++) {
-      values[index] = Parameter.ALL.get(index).getValue(random.drawWeightedIndex(weights[index]));
-    }
+    drawValues(values, 0, SHARED_STREAM_COUNT, random);
+    drawValues(
+        values, SHARED_STREAM_COUNT, values.length, new SeededRandom(Arrays.hashCode(values)));
     return new Settings(values);
+  }
+
+  private void drawValues(int[] values, int startIndex, int endIndex, SeededRandom source) {
+    for (int index = startIndex; index < endIndex; index++) {
+      values[index] = Parameter.ALL.get(index).getValue(source.drawWeightedIndex(weights[index]));
+    }
   }
 
   private static int[] resolveWeights(Parameter parameter, Map<String, List<Integer>> overrides) {

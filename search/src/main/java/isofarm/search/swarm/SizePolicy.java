@@ -35,7 +35,11 @@ public final class SizePolicy {
           Parameter.WIDE_SCANS,
           Parameter.LOCKING_READS,
           Parameter.LONG_LIVED,
-          Parameter.YIELDS);
+          Parameter.YIELDS,
+          Parameter.SCAN_LIMITS,
+          Parameter.RANGE_DELETES,
+          Parameter.SAVEPOINTS,
+          Parameter.CONDITIONAL_PUTS);
 
   /** These would soon make a key group too large or too ambiguous for further rounds. */
   public static final List<Parameter> REUSE_LIMITERS =
@@ -46,7 +50,9 @@ public final class SizePolicy {
           Parameter.EQUAL_VALUES,
           Parameter.EMPTY_VALUES,
           Parameter.MIXED_WRITES,
-          Parameter.WEAKER_LEVELS);
+          Parameter.WEAKER_LEVELS,
+          Parameter.RANGE_DELETES,
+          Parameter.CONDITIONAL_PUTS);
 
   private static final int INITIAL_SIZE_LIMIT = 4;
   private static final int LARGE_SIZE = 8;

@@ -30,7 +30,8 @@ public final class AuxiliaryPrograms {
       if (!key.isWritten
           && (round.drawChance(Parameter.PRELOAD)
               || round.drawChance(Parameter.DELETES)
-              || round.settings.isEnabled(Parameter.EQUAL_VALUES))) {
+              || round.settings.isEnabled(Parameter.EQUAL_VALUES)
+              || round.hasKnownRows())) {
         keys.add(key);
       }
     }

@@ -168,7 +168,11 @@ public final class ConflictGenerator {
         suspended == null
             ? List.of()
             : suspended.program.statements().stream()
-                .filter(each -> each.key() == null && each.request().verb().isWrite())
+                .filter(
+                    each ->
+                        each.key() == null
+                            && each.request().verb().isWrite()
+                            && !each.request().verb().hasRange())
                 .map(Statement::request)
                 .filter(write -> !VolumeFiller.isFiller(write))
                 .map(Request::first)

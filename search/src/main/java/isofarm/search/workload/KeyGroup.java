@@ -26,6 +26,9 @@ public final class KeyGroup {
   /** Whether the group serves one round only. */
   private final boolean needsOwnKeys;
 
+  /** Whether the group was created for range deletes or conditional puts, and has no build-up. */
+  final boolean hasKnownRows;
+
   private final int variant;
   private final String rangePrefix;
   private final List<Key> contendedKeys = new ArrayList<>();
@@ -36,6 +39,7 @@ public final class KeyGroup {
     this.keySpace = keySpace;
     this.isHot = isHot;
     needsOwnKeys = settings.needsOwnKeys();
+    hasKnownRows = settings.needsKnownRows() && !settings.isEnabled(Parameter.BUILD_UP);
     SeededRandom random = workload.getRandom();
     this.workload = workload;
     spelling = KeySpelling.values()[settings.getValue(Parameter.SPELLING)];

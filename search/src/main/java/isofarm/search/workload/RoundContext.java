@@ -2,10 +2,12 @@ package isofarm.search.workload;
 
 import isofarm.config.ConsistencyModel;
 import isofarm.history.step.Request;
+import isofarm.history.step.ScanOptions;
 import isofarm.history.step.Verb;
 import isofarm.search.swarm.Parameter;
 import isofarm.search.swarm.SeededRandom;
 import isofarm.search.swarm.Settings;
+import isofarm.shim.Feature;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -20,6 +22,7 @@ public final class RoundContext {
   /** Reply bytes grow with the value size times the square of the transaction count. */
   private static final int REPLY_BYTE_BUDGET = 300_000;
 
+  private static final int MAX_SCAN_LIMIT = 6;
   private static final int PRELOADED_VALUE_PERCENT = 65;
 
   private static final int WEAKER_FIRST_PERCENT = 70;
@@ -40,10 +43,13 @@ public final class RoundContext {
     this.group = group;
     random = workload.getRandom();
     keys = group.selectKeys(keyCount, settings);
+    // A shrinker cannot shorten a value by itself while a conditional put expects it.
     valueSize =
-        Math.min(
-            settings.getValue(Parameter.VALUE_SIZE),
-            REPLY_BYTE_BUDGET / transactionCount / transactionCount);
+        hasKnownRows() && settings.isEnabled(Parameter.CONDITIONAL_PUTS)
+            ? 0
+            : Math.min(
+                settings.getValue(Parameter.VALUE_SIZE),
+                REPLY_BYTE_BUDGET / transactionCount / transactionCount);
     forms = new FormChooser(workload, settings);
   }
 
@@ -89,10 +95,23 @@ public final class RoundContext {
   /** Returns a point read, a locking read or a scan that covers {@code key}. */
   Request createRead(Key key) {
     if (drawChance(Parameter.SCANS)) {
-      return createScan(key);
+      return addScanOptions(createScan(key));
     }
     return new Request(
         drawChance(Parameter.LOCKING_READS) ? Verb.GETFORUPDATE : Verb.GET, key.name, "");
+  }
+
+  /** Returns whether the round may delete ranges and write conditionally. */
+  boolean hasKnownRows() {
+    return group.hasKnownRows && settings.needsKnownRows();
+  }
+
+  private Request addScanOptions(Request scan) {
+    ScanOptions options =
+        new ScanOptions(
+            drawChance(Parameter.REVERSE_SCANS),
+            drawChance(Parameter.SCAN_LIMITS) ? random.drawLogUniform(1, MAX_SCAN_LIMIT) : 0);
+    return options.equals(ScanOptions.NONE) ? scan : scan.withScanOptions(options);
   }
 
   /** Returns whether writes of {@code key} can mix verbs or repeat a value. */
@@ -105,6 +124,10 @@ public final class RoundContext {
 
   /** Returns an append, a put or a delete. */
   Request createWrite(Key key) {
+    if (hasKnownRows() && drawChance(Parameter.RANGE_DELETES)) {
+      recordWrite(key, false, 0);
+      return createRange(Verb.DELETERANGE, key);
+    }
     // Deleting an absent key is a distinct code path, but it rarely creates a dependency.
     if (!key.isList && drawChance(Parameter.DELETES) && (key.isPresent || random.drawChance(10))) {
       return createDelete(key);
@@ -129,6 +152,38 @@ public final class RoundContext {
    */
   private @Nullable String drawEarlierValue(Key key) {
     return random.drawChance(PRELOADED_VALUE_PERCENT) ? key.firstValue : key.latestValue;
+  }
+
+  /** Returns whether the next write of {@code key} is a {@link #createConditionalPut}. */
+  boolean drawConditionalPut(Key key) {
+    return hasKnownRows() && key.firstValue != null && drawChance(Parameter.CONDITIONAL_PUTS);
+  }
+
+  /** Expects {@code ownValue} if the transaction has put one, but sometimes the value before it. */
+  Request createConditionalPut(Key key, @Nullable String ownValue) {
+    String expectedValue =
+        ownValue != null && random.drawChance(75)
+            ? ownValue
+            : Objects.requireNonNull(drawEarlierValue(key));
+    return Request.createConditionalPut(
+        key.name, expectedValue, createValueWrite(key, false).second());
+  }
+
+  /**
+   * Returns a write of {@code key} that will be rolled back, so that later requests do not expect
+   * it.
+   */
+  Request createUndoneWrite(Key key) {
+    key.needsFinalRead = true;
+    if (hasKnownRows() && drawChance(Parameter.RANGE_DELETES)) {
+      return createRange(Verb.DELETERANGE, key);
+    } else if (workload.hasFeature(Feature.DELETE) && random.drawChance(25)) {
+      return new Request(Verb.DELETE, key.name, "");
+    }
+    String value = workload.createValue(0);
+    return key.isList
+        ? new Request(Verb.APPEND, key.name, value + Request.ELEMENT_TERMINATOR)
+        : new Request(Verb.PUT, key.name, value);
   }
 
   Request createDelete(Key key) {
@@ -167,11 +222,15 @@ public final class RoundContext {
     return new Request(Verb.APPEND, key.name, element + Request.ELEMENT_TERMINATOR);
   }
 
-  /** Puts each bound at the end of the range, next to {@code key}, or on another key. */
   private Request createScan(Key key) {
     if (drawChance(Parameter.WIDE_SCANS)) {
       return group.keySpace.createWideScan(key);
     }
+    return createRange(Verb.SCAN, key);
+  }
+
+  /** Puts each bound at the end of the key's range, next to {@code key}, or on another key. */
+  private Request createRange(Verb verb, Key key) {
     String start = random.drawChance(40) ? key.name : key.rangePrefix;
     String end = random.drawChance(35) ? key.name + "!" : key.computeRangeEnd();
     Key neighbor = random.drawElement(keys);
@@ -182,7 +241,7 @@ public final class RoundContext {
         start = neighbor.name;
       }
     }
-    return new Request(Verb.SCAN, start, end);
+    return new Request(verb, start, end);
   }
 
   private static void recordWrite(Key key, boolean isPresent, int byteCount) {

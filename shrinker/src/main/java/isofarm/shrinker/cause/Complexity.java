@@ -11,6 +11,7 @@ import isofarm.shrinker.phenomenon.Occurrence;
 import isofarm.shrinker.phenomenon.Trace;
 import isofarm.shrinker.schedule.Recording;
 import isofarm.shrinker.schedule.Renaming;
+import isofarm.shrinker.schedule.ScheduleOrder;
 import java.util.Arrays;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
@@ -37,6 +38,7 @@ record Complexity(Occurrence occurrence) {
       occurrence.core().stream()
           .filter(access -> access.verb().isRead() && access.hasWaited())
           .count(),
+      ScheduleOrder.countComposites(trace.getSteps()),
       countSteps(step -> step.hasVerb(Verb.SCAN) || step.hasVerb(Verb.APPEND)),
       countSteps(Complexity::hasEffect) - countIndexes(trace::isPrivateRead),
       countSteps(Step::isBlocked)

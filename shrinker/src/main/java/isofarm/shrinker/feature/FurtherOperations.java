@@ -33,9 +33,13 @@ public final class FurtherOperations {
         : List.of();
   }
 
-  /** A core transaction's first read of a private key only takes the snapshot. */
+  /**
+   * A core transaction's first read of a private key only takes the snapshot. Savepoints are a
+   * feature of their own.
+   */
   private static boolean isFurther(Occurrence occurrence, Transaction transaction, int index) {
     return !occurrence.isCoreStep(index)
+        && !occurrence.trace().getStep(index).request().verb().namesSavepoint()
         && !(transaction.operations().get(0).stepIndex() == index
             && occurrence.isCoreTransaction(transaction)
             && occurrence.trace().isPrivateRead(index));
@@ -76,7 +80,13 @@ public final class FurtherOperations {
                 .toList();
         largest = further.size() > largest.size() ? further : largest;
       } else {
-        otherCount += Math.max(1, transaction.operations().size());
+        otherCount +=
+            Math.max(
+                1,
+                (int)
+                    transaction.operations().stream()
+                        .filter(each -> !each.request().verb().namesSavepoint())
+                        .count());
       }
     }
     // Without core accesses, the operations of the failure itself are counted too.

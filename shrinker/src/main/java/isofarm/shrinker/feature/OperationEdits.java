@@ -1,6 +1,5 @@
 package isofarm.shrinker.feature;
 
-import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
 import isofarm.history.step.Step;
 import isofarm.history.step.Transaction;
@@ -51,8 +50,7 @@ public final class OperationEdits {
 
   static List<Edit> replaceValue(Site site) {
     String value = createPut(site, "").second();
-    return List.of(
-        mapRequest(site, old -> new Request(old.verb(), old.first(), value, old.form())));
+    return List.of(mapRequest(site, old -> old.withValue(value)));
   }
 
   /** Replaces an append or a delete by a PUT, also after a GET, or a delete by a GET. */
@@ -131,7 +129,11 @@ public final class OperationEdits {
     Request scan = site.getStep().request();
     List<String> writtenKeys =
         site.getTrace().getSteps().stream()
-            .filter(step -> step.isOperation() && step.request().verb().isWrite())
+            .filter(
+                step ->
+                    step.isOperation()
+                        && step.request().verb().isWrite()
+                        && !step.request().verb().hasRange())
             .map(step -> step.request().first())
             .filter(scan::coversKey)
             .distinct()
@@ -155,18 +157,11 @@ public final class OperationEdits {
   }
 
   private static Edit replaceByReads(Site site, List<String> keys) {
-    Step scan = site.getStep();
-    return editor -> {
-      editor.replaceRequest(
-          site.index(), keys.isEmpty() ? site.createPrivateRead() : createGet(keys.get(0)));
-      keys.stream()
-          .skip(1)
-          .forEach(
-              key ->
-                  editor.insertAfter(
-                      site.index(),
-                      new Step(scan.session(), createGet(key), Reply.NIL, scan.delay())));
-    };
+    return CompositeEdits.replaceByRequests(
+        site,
+        keys.isEmpty()
+            ? List.of(site.createPrivateRead())
+            : keys.stream().map(OperationEdits::createGet).toList());
   }
 
   static List<Edit> removeReadOnly(Site site) {

@@ -2,6 +2,7 @@ package isofarm.shrinker.feature;
 
 import isofarm.history.step.Action;
 import isofarm.history.step.Reply;
+import isofarm.history.step.ScanOptions;
 import isofarm.history.step.TransactionMode;
 import isofarm.history.step.Verb;
 import isofarm.shrinker.schedule.Renaming;
@@ -119,8 +120,27 @@ public enum WorkloadFeature {
           .or(site -> Reply.isAborted(site.getStep().reply()))
           .and(Predicate.not(FaultSites::endsLastReader)),
       InterleavingEdits::removeAbort),
+  SAVEPOINT(
+      Rank.EVENT,
+      "a savepoint",
+      hasVerb(Verb.SAVEPOINT).or(hasVerb(Verb.ROLLBACKTO)),
+      CompositeEdits::removeSavepoint),
+  CONDITIONAL_PUT(
+      Rank.EVENT, "a conditional put", hasVerb(Verb.PUTIF), CompositeEdits::replaceConditionalPut),
+  RANGE_DELETE(
+      Rank.EVENT, "a range delete", hasVerb(Verb.DELETERANGE), CompositeEdits::replaceRangeDelete),
   DELETE(Rank.EVENT, "a delete", hasVerb(Verb.DELETE), OperationEdits::replaceWrite),
   SCAN(Rank.EVENT, "a scan", hasEssentialVerb(Verb.SCAN), OperationEdits::replaceScan),
+  SCAN_LIMIT(
+      Rank.EVENT,
+      "a row limit",
+      hasScanOption(ScanOptions::hasLimit),
+      CompositeEdits::removeScanLimit),
+  REVERSE_SCAN(
+      Rank.EVENT,
+      "reverse order",
+      hasScanOption(ScanOptions::isReverse),
+      CompositeEdits::removeReversal),
   LOCKING_READ(
       Rank.EVENT,
       "a locking read",
@@ -212,6 +232,10 @@ public enum WorkloadFeature {
 
   private static Predicate<Site> hasEssentialVerb(Verb verb) {
     return hasVerb(verb).and(site -> !site.isUndone() && !FaultSites.isIncidental(site));
+  }
+
+  private static Predicate<Site> hasScanOption(Predicate<ScanOptions> isMatch) {
+    return hasVerb(Verb.SCAN).and(site -> isMatch.test(site.getStep().request().getScanOptions()));
   }
 
   private static Predicate<Site> hasAction(Class<? extends Action> type) {

@@ -2,6 +2,8 @@ package isofarm.shrinker.phenomenon;
 
 import isofarm.history.proof.Observation;
 import isofarm.history.step.Action;
+import isofarm.history.step.Effect;
+import isofarm.history.step.Effects;
 import isofarm.history.step.FaultLog;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
@@ -40,15 +42,16 @@ public final class Trace {
     steps = schedule.getSteps();
     transactions = Transactions.splitSteps(steps);
     for (Step step : steps) {
-      if (step.isOperation() && !step.hasVerb(Verb.SCAN)) {
+      if (step.isOperation() && step.request().verb().hasOneKey()) {
         getKeyHistory(step.request().first());
       }
     }
+    Effects effects = new Effects(listTransactions());
     for (Transaction transaction : listTransactions()) {
       firstIdsBySession.putIfAbsent(transaction.session(), transaction.id());
-      for (Statement operation : transaction.operations()) {
+      for (Effect operation : effects.listEffects(transaction)) {
         if (!(operation.reply() instanceof Reply.Failure)) {
-          addOperation(transaction, operation.toEffect());
+          addOperation(transaction, operation);
         }
       }
     }
@@ -87,7 +90,10 @@ public final class Trace {
     int stepIndex = transactions.getStatement(cited).stepIndex();
     KeyHistory history = getKeyHistory(cited.key());
     return Stream.concat(history.getWrites().stream(), history.getReads().stream())
-        .filter(access -> access.stepIndex() == stepIndex)
+        .filter(
+            access ->
+                access.stepIndex() == stepIndex
+                    && access.verb().isWrite() == cited.verb().isWrite())
         .findFirst();
   }
 
@@ -123,7 +129,7 @@ public final class Trace {
   /** Returns whether the step at {@code index} is the only access of its key. */
   public boolean hasPrivateKey(int index) {
     Step step = getStep(index);
-    if (!step.isOperation() || step.hasVerb(Verb.SCAN)) {
+    if (!step.isOperation() || !step.request().verb().hasOneKey()) {
       return false;
     }
     KeyHistory history = getKeyHistory(step.request().first());
@@ -213,7 +219,7 @@ public final class Trace {
     return histories.computeIfAbsent(key, unusedKey -> new KeyHistory());
   }
 
-  private void addOperation(Transaction transaction, Statement operation) {
+  private void addOperation(Transaction transaction, Effect operation) {
     Request request = operation.request();
     Map<String, @Nullable String> values = new HashMap<>();
     if (operation.reply() instanceof Reply.Rows rows) {
@@ -240,8 +246,8 @@ public final class Trace {
                         request.verb(),
                         key,
                         value,
-                        operation.stepIndex(),
-                        getReplyIndex(operation),
+                        operation.getStepIndex(),
+                        getReplyIndex(operation.source()),
                         firstReplyIndex,
                         commitIndex)));
   }

@@ -336,6 +336,7 @@ final class RemovalCheck {
                 step ->
                     step.request().verb().isRead()
                         || step.hasVerb(Verb.DELETE)
+                        || step.hasVerb(Verb.PUTIF)
                         || step.sql() != null
                         || Reply.isRowCount(step.reply()));
   }

@@ -73,11 +73,7 @@ final class Amplification {
         factor,
         (source, copyNumber) -> {
           Request copy = changeKey(source.request(), copyNumber);
-          return new Step(
-              source.session(),
-              new Request(copy.verb(), lowerKey + "_" + copy.first(), copy.second(), copy.form()),
-              Reply.OK,
-              0);
+          return new Step(source.session(), copy.mapKeys(key -> lowerKey + "_" + key), Reply.OK, 0);
         });
   }
 
@@ -139,7 +135,7 @@ final class Amplification {
 
   static boolean isKeyOperation(Schedule schedule, Unit unit) {
     return unit.kind() == Unit.Kind.OPERATION
-        && !schedule.getStep(unit.getFirstIndex()).hasVerb(Verb.SCAN);
+        && schedule.getStep(unit.getFirstIndex()).request().verb().hasOneKey();
   }
 
   static boolean isUninterrupted(Schedule schedule, Unit unit) {
@@ -151,15 +147,13 @@ final class Amplification {
 
   /** The new key sorts next to the old one, so that the same scans cover it. */
   private static Request changeKey(Request request, int copyNumber) {
-    return new Request(
-        request.verb(), request.first() + "_" + copyNumber, request.second(), request.form());
+    return request.mapKeys(key -> key + "_" + copyNumber);
   }
 
   /** The checker identifies a write by its value. */
   private static Request changeValue(Request request, int copyNumber) {
-    return request.verb().isWrite() && !request.second().isEmpty()
-        ? new Request(
-            request.verb(), request.first(), copyNumber + "_" + request.second(), request.form())
+    return request.verb().carriesValue() && !request.second().isEmpty()
+        ? request.withValue(copyNumber + "_" + request.second())
         : request;
   }
 

@@ -13,6 +13,7 @@ import java.util.PrimitiveIterator;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /** Edits that give keys and values short names. */
@@ -29,15 +30,16 @@ public final class Renaming {
   }
 
   public static boolean hasLongValue(Request request) {
-    return request.verb().isWrite() && request.second().length() > SHORT_VALUE_LENGTH;
+    return request.verb().carriesValue() && request.second().length() > SHORT_VALUE_LENGTH;
   }
 
   /** Gives each write a distinct new value. A value that is empty or long keeps its length. */
   public static Schedule replaceValues(Schedule schedule, String prefix) {
     PrimitiveIterator.OfInt numbers = IntStream.range(0, schedule.countSteps()).iterator();
-    return schedule.mapRequests(
+    return mapValues(
+        schedule,
         old -> {
-          if (!old.verb().isWrite() || old.second().isEmpty()) {
+          if (!old.verb().carriesValue() || old.second().isEmpty()) {
             return old;
           }
           String name = prefix + numbers.nextInt() + "v";
@@ -45,7 +47,7 @@ public final class Renaming {
               hasLongValue(old)
                   ? old.second().substring(name.length())
                   : String.valueOf(Request.ELEMENT_TERMINATOR);
-          return new Request(old.verb(), old.first(), name + rest, old.form());
+          return old.withValue(name + rest);
         });
   }
 
@@ -54,10 +56,7 @@ public final class Renaming {
     SortedSet<String> keys = new TreeSet<>();
     for (Step step : schedule.getSteps()) {
       if (step.isOperation()) {
-        keys.add(step.request().first());
-      }
-      if (step.hasVerb(Verb.SCAN)) {
-        keys.add(step.request().second());
+        keys.addAll(step.request().listKeys());
       }
     }
     return List.copyOf(keys);
@@ -99,17 +98,29 @@ public final class Renaming {
   }
 
   private static Schedule mapKeys(Schedule schedule, Map<String, String> names) {
-    return schedule.mapRequests(
-        request ->
-            !request.verb().isOperation()
-                ? request
-                : new Request(
-                    request.verb(),
-                    names.getOrDefault(request.first(), request.first()),
-                    request.verb() == Verb.SCAN
-                        ? names.getOrDefault(request.second(), request.second())
-                        : request.second(),
-                    request.form()));
+    return schedule.mapRequests(request -> request.mapKeys(key -> names.getOrDefault(key, key)));
+  }
+
+  /**
+   * Applies {@code mapping}, and makes each PUTIF expect the new value of the write that it
+   * expected.
+   */
+  private static Schedule mapValues(Schedule schedule, UnaryOperator<Request> mapping) {
+    Map<List<String>, String> newValues = new HashMap<>();
+    return schedule
+        .mapRequests(
+            old -> {
+              Request mapped = mapping.apply(old);
+              newValues.put(List.of(old.first(), old.second()), mapped.second());
+              return mapped;
+            })
+        .mapRequests(
+            request ->
+                request.verb() == Verb.PUTIF
+                    ? request.withExpectedValue(
+                        newValues.getOrDefault(
+                            List.of(request.first(), request.condition()), request.condition()))
+                    : request);
   }
 
   private static String formatKeyName(int index, int keyCount) {
@@ -147,7 +158,7 @@ public final class Renaming {
     Schedule.Builder builder = schedule.createBuilder();
     for (int index = 0; index < schedule.countSteps(); index++) {
       Step step = schedule.getStep(index);
-      if (uncitedIndexes.get(index) && !step.hasVerb(Verb.SCAN)) {
+      if (uncitedIndexes.get(index) && step.request().verb().hasOneKey()) {
         String key = step.request().first();
         key = uncitedKeys.contains(key) ? uncitedKeys.first() : key;
         Request request =
@@ -161,10 +172,10 @@ public final class Renaming {
     return builder.build();
   }
 
-  /** Returns the distinct PUT and APPEND requests in release order. */
+  /** Returns the distinct requests that write a value, in release order. */
   public static List<Request> listValueWrites(Schedule schedule) {
     return schedule.getSteps().stream()
-        .filter(step -> step.hasVerb(Verb.PUT) || step.hasVerb(Verb.APPEND))
+        .filter(step -> step.isOperation() && step.request().verb().carriesValue())
         .map(Step::request)
         .distinct()
         .toList();
@@ -181,9 +192,9 @@ public final class Renaming {
       String value =
           (index + 1) + (write.verb() == Verb.APPEND ? "" + Request.ELEMENT_TERMINATOR : "");
       if (isSelected.test(write) && !keptValues.contains(value)) {
-        replacements.put(write, new Request(write.verb(), write.first(), value, write.form()));
+        replacements.put(write, write.withValue(value));
       }
     }
-    return schedule.mapRequests(request -> replacements.getOrDefault(request, request));
+    return mapValues(schedule, request -> replacements.getOrDefault(request, request));
   }
 }

@@ -28,8 +28,7 @@ public final class Rewrites {
 
   /** Uses the first statement form of a SQL target everywhere. */
   public static Schedule resetForms(Schedule schedule) {
-    return schedule.mapRequests(
-        request -> new Request(request.verb(), request.first(), request.second()));
+    return schedule.mapRequests(request -> request.withForm(0));
   }
 
   /**

@@ -2,6 +2,8 @@ package isofarm.shrinker.schedule;
 
 import isofarm.history.step.Action;
 import isofarm.history.step.Reply;
+import isofarm.history.step.Request;
+import isofarm.history.step.ScanOptions;
 import isofarm.history.step.Step;
 import isofarm.history.step.TransactionMode;
 import isofarm.history.step.Verb;
@@ -40,6 +42,7 @@ public final class ScheduleOrder {
       countSteps(steps, step -> Reply.isAborted(step.reply())),
       countSteps(steps, step -> step.hasVerb(Verb.YIELDS)),
       countSteps(steps, TransactionMode::hasOptions),
+      countComposites(steps),
       countSteps(steps, Step::isBlocked),
       steps.stream().filter(Step::isRequest).mapToLong(step -> step.request().form()).sum(),
       steps.stream().mapToInt(Step::session).distinct().count(),
@@ -52,6 +55,24 @@ public final class ScheduleOrder {
           .sum(),
       steps.size()
     };
+  }
+
+  /**
+   * Returns the number of scan options, range deletes and conditional puts, which plain operations
+   * may replace.
+   */
+  public static long countComposites(List<Step> steps) {
+    return steps.stream()
+        .filter(Step::isOperation)
+        .mapToLong(step -> countComposites(step.request()))
+        .sum();
+  }
+
+  private static int countComposites(Request request) {
+    ScanOptions options = request.getScanOptions();
+    return (options.isReverse() ? 1 : 0)
+        + (options.hasLimit() ? 1 : 0)
+        + (request.verb() == Verb.DELETERANGE || request.verb() == Verb.PUTIF ? 1 : 0);
   }
 
   private static long countSteps(List<Step> steps, Predicate<Step> predicate) {

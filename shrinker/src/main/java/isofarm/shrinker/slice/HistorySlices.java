@@ -143,7 +143,11 @@ public final class HistorySlices {
     return InitialValues.insertInitialValues(
         slice.isShort()
             ? slice
-            : slice.removeSteps(step -> step.isOperation() && !coversCitedKey(step.request())),
+            : slice.removeSteps(
+                step ->
+                    step.isOperation()
+                        && !step.request().verb().namesSavepoint()
+                        && !coversCitedKey(step.request())),
         citedKeys);
   }
 
@@ -167,7 +171,7 @@ public final class HistorySlices {
             new VolumeSlices(
                 history, transactions, collectSteps(writesInWindow()), windowStart, windowEnd);
     return List.of(
-        () -> sliceSparsely(each -> streamCommittedKeys(each).anyMatch(citedKeys::contains)),
+        () -> sliceSparsely(this::writesCitedKey),
         () -> volume.get().sliceWithOpenTransactions(),
         () -> volume.get().sliceWithWindowRows(),
         () -> sliceWithFiller(0, fillerLimit, Integer::toString),
@@ -260,7 +264,11 @@ public final class HistorySlices {
     Predicate<Request> isRelated =
         write ->
             write.verb().isWrite()
-                && accesses.stream().anyMatch(access -> access.coversKey(write.first()));
+                && accesses.stream()
+                    .anyMatch(
+                        access ->
+                            access.coversKey(write.first())
+                                || (write.verb().hasRange() && write.coversKey(access.first())));
     List<Transaction> writers =
         transactions.listTransactions().stream()
             .filter(each -> each.id() <= windowEnd && streamRequests(each).anyMatch(isRelated))
@@ -304,7 +312,7 @@ public final class HistorySlices {
   }
 
   private Predicate<Transaction> writesInWindow() {
-    return overlapsWindow(0).and(each -> streamCommittedKeys(each).anyMatch(citedKeys::contains));
+    return overlapsWindow(0).and(this::writesCitedKey);
   }
 
   /** Selects the last writing transaction to commit before each step of the open {@code kept}. */
@@ -352,15 +360,19 @@ public final class HistorySlices {
     return transaction.operations().stream().map(Statement::request);
   }
 
-  /** Returns the keys that {@code transaction} wrote, unless it aborted. */
-  private static Stream<String> streamCommittedKeys(Transaction transaction) {
+  private boolean writesCitedKey(Transaction transaction) {
+    return streamCommittedWrites(transaction).anyMatch(this::coversCitedKey);
+  }
+
+  /** Returns the writes of {@code transaction}, unless it aborted. */
+  private static Stream<Request> streamCommittedWrites(Transaction transaction) {
     return transaction.outcome() == Outcome.ABORTED
         ? Stream.empty()
-        : streamRequests(transaction).filter(each -> each.verb().isWrite()).map(Request::first);
+        : streamRequests(transaction).filter(each -> each.verb().isWrite());
   }
 
   private static boolean commitsWrite(Transaction transaction) {
-    return streamCommittedKeys(transaction).findAny().isPresent();
+    return streamCommittedWrites(transaction).findAny().isPresent();
   }
 
   /** Includes the tasks before the first transaction, which create indexes. */

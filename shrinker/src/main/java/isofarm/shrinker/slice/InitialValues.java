@@ -44,7 +44,7 @@ final class InitialValues {
   private static Optional<String> findInitialValue(List<Step> steps, String key) {
     List<String> written =
         steps.stream()
-            .filter(step -> step.hasVerb(Verb.PUT) || step.hasVerb(Verb.APPEND))
+            .filter(step -> step.isOperation() && step.request().verb().carriesValue())
             .filter(step -> step.request().first().equals(key))
             .map(step -> step.request().second())
             .filter(text -> !text.isEmpty())
@@ -64,9 +64,12 @@ final class InitialValues {
           .filter(row -> cells.get(2 * row).equals(key))
           .mapToObj(row -> cells.get(2 * row + 1));
     }
-    return step.reply() instanceof Reply.Value value && step.request().first().equals(key)
-        ? Stream.of(value.text())
-        : Stream.empty();
+    if (!(step.reply() instanceof Reply.Value value) || !step.request().first().equals(key)) {
+      return Stream.empty();
+    } else if (step.hasVerb(Verb.PUTIF)) {
+      return value.equals(Reply.MATCHED) ? Stream.of(step.request().condition()) : Stream.empty();
+    }
+    return Stream.of(value.text());
   }
 
   /** Returns the index of the first of {@code elements} in {@code value}, or else its length. */

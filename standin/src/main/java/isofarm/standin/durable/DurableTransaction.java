@@ -10,6 +10,7 @@ import isofarm.standin.locking.LockingTransaction;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A locking transaction that logs its writes and its outcome. */
@@ -33,6 +34,7 @@ final class DurableTransaction extends LockingTransaction {
   protected Outcome executeActive(Statement statement) {
     return switch (statement.getKind()) {
       case PUT, APPEND, DELETE -> writeAndLogRow(statement);
+      case DELETE_RANGE, PUT_IF, ROLLBACK_TO -> writeAndLogRows(statement);
       case COMMIT -> writes.isEmpty() ? super.executeActive(statement) : advanceCommit(statement);
       default -> super.executeActive(statement);
     };
@@ -41,14 +43,31 @@ final class DurableTransaction extends LockingTransaction {
   private Outcome writeAndLogRow(Statement statement) {
     Outcome outcome = super.executeActive(statement);
     if (outcome instanceof Reply) {
-      if (engine.openWriters.add(this)) {
-        transactionId = engine.allocateTransactionId();
-      }
-      String value = engine.memory.getRows().get(statement.getKey());
-      writes.put(statement.getKey(), value);
-      engine.log.bufferWrite(transactionId, statement.getKey(), value);
+      logRow(statement.getKey(), engine.memory.getRows().get(statement.getKey()));
     }
     return outcome;
+  }
+
+  /** Logs the rows that {@code statement} has changed, which may be none. */
+  private Outcome writeAndLogRows(Statement statement) {
+    Outcome outcome = super.executeActive(statement);
+    if (outcome instanceof Reply) {
+      for (Map.Entry<String, @Nullable String> row : copyWrittenRows().entrySet()) {
+        if (!writes.containsKey(row.getKey())
+            || !Objects.equals(writes.get(row.getKey()), row.getValue())) {
+          logRow(row.getKey(), row.getValue());
+        }
+      }
+    }
+    return outcome;
+  }
+
+  private void logRow(String key, @Nullable String value) {
+    if (engine.openWriters.add(this)) {
+      transactionId = engine.allocateTransactionId();
+    }
+    writes.put(key, value);
+    engine.log.bufferWrite(transactionId, key, value);
   }
 
   /** Copies this transaction's writes to the log that a checkpoint starts. */

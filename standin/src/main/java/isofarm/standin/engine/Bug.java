@@ -80,7 +80,18 @@ public enum Bug {
   LEASE_COUNTS_TICKS("lease-counts-ticks", REPLICATED, 2, 2),
   RECEIVED_ROWS_IGNORED("received-rows-ignored", REPLICATED, 2, 2),
   LATE_COMMIT_ACCEPTED("late-commit-accepted", REPLICATED, 3, 2),
-  LOG_GAP_PADDED("log-gap-padded", REPLICATED, 2, 2);
+  LOG_GAP_PADDED("log-gap-padded", REPLICATED, 2, 2),
+
+  REVERSE_SCAN_INCLUDES_END("reverse-scan-includes-end", SNAPSHOT, 2, 1),
+  REVERSE_RANGE_UNMARKED("reverse-range-unmarked", SERIALIZABLE, 4, 2),
+  LIMIT_COUNTS_TOMBSTONES("limit-counts-tombstones", SNAPSHOT, 3, 2),
+  LIMIT_UNMARKS_LAST_ROW("limit-unmarks-last-row", SERIALIZABLE, 6, 3),
+  RANGE_DELETE_SKIPS_OWN_INSERTS("range-delete-skips-own-inserts", SNAPSHOT, 3, 1),
+  RANGE_DELETE_UNVALIDATED("range-delete-unvalidated", SNAPSHOT, 5, 3),
+  SAVEPOINT_KEEPS_OVERWRITES("savepoint-keeps-overwrites", SNAPSHOT, 5, 1),
+  SAVEPOINT_RELEASES_READ_LOCKS("savepoint-releases-read-locks", LOCKING, 5, 2),
+  CONDITIONAL_PUT_UNVALIDATED("conditional-put-unvalidated", SNAPSHOT, 3, 3),
+  COMPARE_BEFORE_LOCK("compare-before-lock", LOCKING, 4, 3);
 
   private final String optionName;
   private final EngineKind engine;

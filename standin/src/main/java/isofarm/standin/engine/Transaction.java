@@ -16,6 +16,8 @@ public abstract class Transaction {
           Statement.Kind.PUT,
           Statement.Kind.APPEND,
           Statement.Kind.DELETE,
+          Statement.Kind.DELETE_RANGE,
+          Statement.Kind.PUT_IF,
           Statement.Kind.GET_FOR_UPDATE);
 
   protected final LockTable lockTable;

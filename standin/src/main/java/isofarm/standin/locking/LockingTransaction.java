@@ -1,5 +1,6 @@
 package isofarm.standin.locking;
 
+import isofarm.shim.Command;
 import isofarm.standin.engine.Bug;
 import isofarm.standin.engine.IsolationLevel;
 import isofarm.standin.engine.KeyRange;
@@ -7,14 +8,15 @@ import isofarm.standin.engine.LockMode;
 import isofarm.standin.engine.Outcome;
 import isofarm.standin.engine.PausePoint;
 import isofarm.standin.engine.Reply;
+import isofarm.standin.engine.Savepoints;
 import isofarm.standin.engine.Statement;
 import isofarm.standin.engine.Transaction;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,7 +34,9 @@ public class LockingTransaction extends Transaction {
   /** The value of each written key before this transaction's first write to it. */
   private final Map<String, @Nullable String> undoLog = new HashMap<>();
 
-  /** The value that the paused statement saw when it located its row. */
+  private final Savepoints<@Nullable String> savepoints = new Savepoints<>();
+
+  /** The value that the paused or blocked statement saw when it located its row. */
   private @Nullable String locatedValue;
 
   protected LockingTransaction(LockingEngine engine, int sessionId, IsolationLevel level) {
@@ -47,7 +51,11 @@ public class LockingTransaction extends Transaction {
         switch (statement.getKind()) {
           case GET -> readRow(statement, LockMode.SHARED);
           case GET_FOR_UPDATE -> readRow(statement, LockMode.EXCLUSIVE);
-          case SCAN -> scanRange(new KeyRange(statement.getKey(), statement.getArgument()));
+          case SCAN -> scanRange(statement);
+          case DELETE_RANGE -> deleteRange(statement);
+          case PUT_IF -> putIfEqual(statement);
+          case SAVEPOINT -> savepoints.addSavepoint(statement.getKey(), copyWrittenRows());
+          case ROLLBACK_TO -> rollBackToSavepoint(statement.getKey());
           case PUT, APPEND, DELETE -> writeRow(statement);
           case COMMIT -> commitWrites();
           case ROLLBACK -> executeRollback(statement);
@@ -77,13 +85,19 @@ public class LockingTransaction extends Transaction {
     return new Reply.Bulk(engine.rows.get(key));
   }
 
-  private Outcome scanRange(KeyRange range) {
-    SortedMap<String, @Nullable String> rows = range.selectEntries(engine.rows);
+  /**
+   * A scan with a limit locks its range once it knows the last row. A wait makes it start again.
+   */
+  private Outcome scanRange(Statement scan) {
+    KeyRange range = scan.getRange();
+    SortedMap<String, @Nullable String> rows = scan.orderRows(range.selectEntries(engine.rows));
+    boolean hasLimit = scan.getLimit() != Command.NO_LIMIT;
     if (level == IsolationLevel.SERIALIZABLE
+        && !hasLimit
         && !(engine.bugs.contains(Bug.EMPTY_RANGE_UNLOCKED) && rows.isEmpty())) {
       lockRange(range);
     }
-    SortedMap<String, String> result = new TreeMap<>();
+    Map<String, String> result = new LinkedHashMap<>();
     for (Map.Entry<String, @Nullable String> row : rows.entrySet()) {
       if (!lockTable.acquireLock(this, row.getKey(), LockMode.SHARED)) {
         return Outcome.Blocked.ON_LOCK;
@@ -92,8 +106,70 @@ public class LockingTransaction extends Transaction {
       if (value != null) {
         result.put(row.getKey(), value);
       }
+      if (result.size() == scan.getLimit()) {
+        range = scan.getRangeUpTo(row.getKey());
+        break;
+      }
+    }
+    if (level == IsolationLevel.SERIALIZABLE && hasLimit) {
+      lockRange(range);
     }
     return Reply.Array.ofRows(result);
+  }
+
+  private Outcome deleteRange(Statement statement) {
+    if (level == IsolationLevel.SERIALIZABLE) {
+      lockRange(statement.getRange());
+    }
+    List<String> keys = new ArrayList<>(statement.getRange().selectEntries(engine.rows).keySet());
+    for (String key : keys) {
+      if (!lockTable.acquireLock(this, key, LockMode.EXCLUSIVE)) {
+        return Outcome.Blocked.ON_LOCK;
+      }
+    }
+    for (String key : keys) {
+      updateRow(key, statement);
+    }
+    return Reply.Line.OK;
+  }
+
+  private Outcome putIfEqual(Statement statement) {
+    String key = statement.getKey();
+    boolean comparesEarly = engine.bugs.contains(Bug.COMPARE_BEFORE_LOCK) && locatedValue != null;
+    String value = comparesEarly ? locatedValue : engine.rows.get(key);
+    if (!lockTable.acquireLock(this, key, LockMode.EXCLUSIVE)) {
+      locatedValue = value;
+      return Outcome.Blocked.ON_LOCK;
+    }
+    locatedValue = null;
+    if (!statement.expectsValue(value)) {
+      return Reply.Line.ofInteger(0);
+    }
+    updateRow(key, statement);
+    return Reply.Line.ofInteger(1);
+  }
+
+  /** Returns the current value of each key that this transaction has written; null means absent. */
+  protected final Map<String, @Nullable String> copyWrittenRows() {
+    Map<String, @Nullable String> rows = new HashMap<>();
+    for (String key : undoLog.keySet()) {
+      rows.put(key, engine.rows.get(key));
+    }
+    return rows;
+  }
+
+  /** Keeps all locks. */
+  private Reply rollBackToSavepoint(String name) {
+    Map<String, @Nullable String> earlierRows = savepoints.rollBackTo(name);
+    if (earlierRows == null) {
+      return Savepoints.UNKNOWN_NAME;
+    }
+    engine.rows.putAll(undoLog);
+    engine.rows.putAll(earlierRows);
+    if (engine.bugs.contains(Bug.SAVEPOINT_RELEASES_READ_LOCKS)) {
+      lockTable.releaseSharedLocks(this);
+    }
+    return Reply.Line.OK;
   }
 
   private void lockRange(KeyRange range) {
@@ -113,12 +189,16 @@ public class LockingTransaction extends Transaction {
         || (!engine.rows.containsKey(key) && !acquireInsertPermission(key))) {
       return Outcome.Blocked.ON_LOCK;
     }
+    updateRow(key, statement);
+    return Reply.Line.OK;
+  }
+
+  private void updateRow(String key, Statement statement) {
     String oldValue = engine.rows.get(key);
     if (!undoLog.containsKey(key)) {
       undoLog.put(key, oldValue);
     }
     engine.rows.put(key, statement.computeNewValue(oldValue));
-    return Reply.Line.OK;
   }
 
   /** Returns false after queueing behind a transaction whose locked range contains {@code key}. */

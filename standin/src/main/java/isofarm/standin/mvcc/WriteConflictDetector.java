@@ -62,6 +62,8 @@ final class WriteConflictDetector {
       boolean isMissed =
           switch (bug) {
             case LOST_UPDATE -> transaction.readTimestamps.containsKey(key);
+            case RANGE_DELETE_UNVALIDATED, CONDITIONAL_PUT_UNVALIDATED ->
+                transaction.unvalidatedKeys.contains(key);
             case LAST_COMMIT_ONLY -> stamp != lastStamp;
             case TIMESTAMP_WRAPAROUND ->
                 (stamp & NARROW_TIMESTAMP_MASK) <= (transaction.snapshot & NARROW_TIMESTAMP_MASK);

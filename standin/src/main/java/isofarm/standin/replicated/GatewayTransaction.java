@@ -4,6 +4,7 @@ import isofarm.standin.engine.BufferedWrite;
 import isofarm.standin.engine.Bug;
 import isofarm.standin.engine.KeyRange;
 import isofarm.standin.engine.Reply;
+import isofarm.standin.engine.Savepoints;
 import isofarm.standin.engine.Statement;
 import isofarm.standin.replicated.Operation.Read;
 import java.util.ArrayList;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class GatewayTransaction extends AsynchronousTransaction {
   private final List<List<Read>> readsByShard = new ArrayList<>();
   private final SortedMap<String, BufferedWrite> writes = new TreeMap<>();
+  private final Savepoints<BufferedWrite> savepoints = new Savepoints<>();
   private final long initialCommitCount;
   private int readCount;
   private int pendingCallCount;
@@ -35,8 +37,10 @@ final class GatewayTransaction extends AsynchronousTransaction {
   void startStatement(Statement statement) {
     String key = statement.getKey();
     switch (statement.getKind()) {
-      case GET, GET_FOR_UPDATE -> readKey(key);
-      case SCAN -> scanRange(new KeyRange(key, statement.getArgument()));
+      case GET, GET_FOR_UPDATE, PUT_IF -> readKey(statement);
+      case SCAN, DELETE_RANGE -> scanRange(statement);
+      case SAVEPOINT -> completeStatement(savepoints.addSavepoint(key, writes));
+      case ROLLBACK_TO -> completeStatement(rollBackToSavepoint(key));
       case PUT, APPEND, DELETE -> {
         writes.put(key, BufferedWrite.mergeStatement(writes.get(key), statement));
         completeStatement(Reply.Line.OK);
@@ -46,25 +50,58 @@ final class GatewayTransaction extends AsynchronousTransaction {
     }
   }
 
-  private void readKey(String key) {
+  private Reply rollBackToSavepoint(String name) {
+    Map<String, BufferedWrite> earlierWrites = savepoints.rollBackTo(name);
+    if (earlierWrites == null) {
+      return Savepoints.UNKNOWN_NAME;
+    }
+    writes.clear();
+    writes.putAll(earlierWrites);
+    return Reply.Line.OK;
+  }
+
+  /** Completes {@code statement} on the {@code rows} that it has read, and returns its reply. */
+  private Reply applyStatement(Statement statement, SortedMap<String, String> rows) {
+    String value = rows.get(statement.getKey());
+    return switch (statement.getKind()) {
+      case SCAN -> Reply.Array.ofRows(statement.selectRows(rows));
+      case DELETE_RANGE -> {
+        for (String key : rows.keySet()) {
+          writes.put(key, BufferedWrite.mergeStatement(null, statement));
+        }
+        yield Reply.Line.OK;
+      }
+      case PUT_IF -> {
+        if (statement.expectsValue(value)) {
+          writes.put(statement.getKey(), BufferedWrite.mergeStatement(null, statement));
+        }
+        yield Reply.Line.ofInteger(statement.expectsValue(value) ? 1 : 0);
+      }
+      default -> new Reply.Bulk(value);
+    };
+  }
+
+  private void readKey(Statement statement) {
+    String key = statement.getKey();
     if (key.equals(engine.cachedAbsentKey) && writes.isEmpty()) {
-      completeStatement(new Reply.Bulk(null));
+      completeStatement(applyStatement(statement, new TreeMap<>()));
       return;
     }
     readShard(
-        ReplicatedEngine.findShard(key), new KeyRange(key, key + '\0'), new TreeMap<>(), false);
+        ReplicatedEngine.findShard(key), new KeyRange(key, key + '\0'), new TreeMap<>(), statement);
   }
 
-  private void scanRange(KeyRange range) {
+  private void scanRange(Statement statement) {
     SortedMap<String, String> rows = new TreeMap<>();
     for (int shard = 0; shard < ReplicatedEngine.SHARD_COUNT; shard++) {
-      readShard(shard, range, rows, true);
+      readShard(shard, statement.getRange(), rows, statement);
     }
   }
 
   /** Adds the rows of {@code shard} to {@code rows}. The statement's last call replies. */
   private void readShard(
-      int shard, KeyRange range, SortedMap<String, String> rows, boolean isScan) {
+      int shard, KeyRange range, SortedMap<String, String> rows, Statement statement) {
+    boolean isScan = statement.getKind() == Statement.Kind.SCAN;
     pendingCallCount++;
     engine.calls.startCall(
         shard,
@@ -80,8 +117,7 @@ final class GatewayTransaction extends AsynchronousTransaction {
           if (--pendingCallCount == 0) {
             lastAbsentKey = rows.isEmpty() ? range.start() : null;
             applyOwnWrites(range, rows);
-            completeStatement(
-                isScan ? Reply.Array.ofRows(rows) : new Reply.Bulk(rows.get(range.start())));
+            completeStatement(applyStatement(statement, rows));
           }
         });
   }

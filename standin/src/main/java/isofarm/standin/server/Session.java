@@ -71,6 +71,10 @@ public final class Session implements RequestHandler {
       case APPEND -> Statement.Kind.APPEND;
       case DELETE -> Statement.Kind.DELETE;
       case SCAN -> Statement.Kind.SCAN;
+      case DELETERANGE -> Statement.Kind.DELETE_RANGE;
+      case PUTIF -> Statement.Kind.PUT_IF;
+      case SAVEPOINT -> Statement.Kind.SAVEPOINT;
+      case ROLLBACKTO -> Statement.Kind.ROLLBACK_TO;
       case GETFORUPDATE -> Statement.Kind.GET_FOR_UPDATE;
       case COMMIT -> Statement.Kind.COMMIT;
       case ROLLBACK -> Statement.Kind.ROLLBACK;
@@ -142,8 +146,7 @@ public final class Session implements RequestHandler {
 
   private void startStatement(Statement.Kind kind, List<String> request) {
     if (transaction != null) {
-      statement =
-          new Statement(kind, getArgument(request, 1), getArgument(request, 2), yieldsEnabled);
+      statement = Statement.fromRequest(kind, request, yieldsEnabled);
       continueStatement();
     } else if (kind == Statement.Kind.ROLLBACK) {
       replySink.sendReply(Reply.Line.OK);

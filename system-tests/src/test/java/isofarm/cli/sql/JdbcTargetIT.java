@@ -280,6 +280,36 @@ class JdbcTargetIT {
     }
   }
 
+  @Test
+  void optionalStatementsAddTheirOperations() throws InterruptedException {
+    List<Step> steps =
+        runSchedule(
+            SqlExample.HSQLDB_OPERATIONS.requireCampaign(),
+            """
+            1 BEGIN snapshot-isolation
+            1 PUT x 1
+            1 PUT y 2
+            1 PUTIF y 1 3
+            1 PUTIF y 2 4
+            1 SAVEPOINT s
+            1 DELETERANGE y z
+            1 SCAN a z REVERSE
+            1 ROLLBACKTO s
+            1 SCAN a z REVERSE LIMIT 1
+            """);
+
+    assertThat(steps.subList(3, 10))
+        .extracting(Step::reply)
+        .containsExactly(
+            Reply.MISMATCHED,
+            Reply.MATCHED,
+            Reply.OK,
+            Reply.OK,
+            new Reply.Rows(List.of("x", "1")),
+            Reply.OK,
+            new Reply.Rows(List.of("y", "4")));
+  }
+
   private Campaign readWithKeys(SqlExample example, String targetKeys) throws IOException {
     String text =
         Files.readString(example.requireFile())

@@ -23,6 +23,7 @@ enum SqlExample {
   MARIADB_SNAPSHOT_ISOLATION("mariadb-snapshot-isolation", "/usr/sbin/mariadbd"),
   DERBY("derby", "/opt/isofarm-databases/jdbc/derby.jar"),
   HSQLDB("hsqldb", "/opt/isofarm-databases/jdbc/hsqldb.jar"),
+  HSQLDB_OPERATIONS("hsqldb-operations", "/opt/isofarm-databases/jdbc/hsqldb.jar"),
   DUCKDB("duckdb", "/opt/isofarm-databases/jdbc/duckdb_jdbc.jar"),
   H2("h2", System.getProperty("java.home") + "/bin/java");
 

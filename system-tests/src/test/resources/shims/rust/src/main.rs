@@ -25,6 +25,7 @@ struct Transaction<'a> {
     table: &'a Mutex<Table>,
     snapshot: u64,
     writes: BTreeMap<Vec<u8>, Value>,
+    savepoints: BTreeMap<Vec<u8>, BTreeMap<Vec<u8>, Value>>,
     _guard: Option<MutexGuard<'a, ()>>,
 }
 
@@ -43,6 +44,11 @@ impl<const IS_LOCKING: bool> isofarm::Store for Store<IS_LOCKING> {
             Feature::Scan,
             Feature::Append,
             Feature::GetForUpdate,
+            Feature::ReverseScan,
+            Feature::ScanLimit,
+            Feature::DeleteRange,
+            Feature::Savepoint,
+            Feature::PutIf,
             Feature::Reset,
         ]
     };
@@ -55,7 +61,13 @@ impl<const IS_LOCKING: bool> isofarm::Store for Store<IS_LOCKING> {
     fn begin(&self, _: Options) -> Result<Box<dyn isofarm::Transaction + '_>> {
         let _guard = IS_LOCKING.then(|| self.transaction_mutex.lock().unwrap());
         let snapshot = self.table.lock().unwrap().last_timestamp;
-        Ok(Box::new(Transaction { table: &self.table, snapshot, writes: BTreeMap::new(), _guard }))
+        Ok(Box::new(Transaction {
+            table: &self.table,
+            snapshot,
+            writes: BTreeMap::new(),
+            savepoints: BTreeMap::new(),
+            _guard,
+        }))
     }
 
     fn reset(&self) -> Result<()> {
@@ -114,6 +126,43 @@ impl isofarm::Transaction for Transaction<'_> {
         let keys: Vec<_> = range.map(|(key, _)| key.clone()).collect();
         drop(table);
         Ok(keys.into_iter().filter_map(|key| Some((key.clone(), self.get(&key).ok()??))).collect())
+    }
+
+    fn scan_with(
+        &mut self,
+        start: &[u8],
+        end: &[u8],
+        is_reverse: bool,
+        limit: usize,
+    ) -> Result<Rows> {
+        let mut rows = self.scan(start, end)?;
+        if is_reverse {
+            rows.reverse();
+        }
+        rows.truncate(limit);
+        Ok(rows)
+    }
+
+    fn delete_range(&mut self, start: &[u8], end: &[u8]) -> Result<()> {
+        self.scan(start, end)?.iter().try_for_each(|(key, _)| self.delete(key))
+    }
+
+    fn savepoint(&mut self, name: &[u8]) -> Result<()> {
+        self.savepoints.insert(name.to_vec(), self.writes.clone());
+        Ok(())
+    }
+
+    fn rollback_to(&mut self, name: &[u8]) -> Result<()> {
+        let writes = self.savepoints.get(name).ok_or(Error::Failed("no such savepoint".into()))?;
+        self.writes = writes.clone();
+        Ok(())
+    }
+
+    fn put_if(&mut self, key: &[u8], expected: &[u8], value: &[u8]) -> Result<bool> {
+        if self.get(key)?.as_deref() != Some(expected) {
+            return Ok(false);
+        }
+        self.put(key, value).map(|()| true)
     }
 
     fn commit(self: Box<Self>) -> Result<()> {

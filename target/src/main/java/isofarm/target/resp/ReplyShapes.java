@@ -22,6 +22,10 @@ final class ReplyShapes {
       if (!(reply instanceof Reply.Rows rows && rows.keysAndValues().size() % 2 == 0)) {
         throw createViolation(verb.name(), "an array of even length", reply);
       }
+    } else if (verb == Verb.PUTIF) {
+      if (!reply.equals(Reply.MATCHED) && !reply.equals(Reply.MISMATCHED)) {
+        throw createViolation(verb.name(), ":1 or :0", reply);
+      }
     } else if (verb.isRead()) {
       if (!(reply instanceof Reply.Value || reply instanceof Reply.Nil)) {
         throw createViolation(verb.name(), "a bulk string or nil", reply);

@@ -33,6 +33,11 @@ public final class RespEncoder {
     return finishMessage();
   }
 
+  public ByteBuffer encodeInteger(String digits) {
+    appendLine(':', digits);
+    return finishMessage();
+  }
+
   /** Adds one step to the argument of BATCH. */
   void appendBatchStep(String sessionIdentifier, List<String> words) {
     appendLine(':', sessionIdentifier);

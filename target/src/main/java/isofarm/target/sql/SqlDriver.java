@@ -113,7 +113,18 @@ final class SqlDriver implements Driver {
         new StatementFormatter(
             database.dialect(), metadata.getDatabaseMajorVersion(), process == null);
     Set<Feature> features =
-        EnumSet.of(Feature.APPEND, Feature.DELETE, Feature.SCAN, Feature.LOCK, Feature.RESET);
+        EnumSet.of(
+            Feature.APPEND,
+            Feature.DELETE,
+            Feature.SCAN,
+            Feature.LOCK,
+            Feature.RESET,
+            Feature.REVERSE_SCAN,
+            Feature.SCAN_LIMIT,
+            Feature.DELETE_RANGE,
+            Feature.SAVEPOINT,
+            Feature.CONDITIONAL_PUT);
+    features.removeAll(database.dialect().listUnsupportedFeatures());
     if (database.dialect().supportsReadOnly()) {
       features.add(Feature.READ_ONLY);
     }

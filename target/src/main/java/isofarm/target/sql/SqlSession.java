@@ -220,6 +220,7 @@ final class SqlSession {
       case GET, GETFORUPDATE ->
           cells.isEmpty() ? Reply.NIL : new Reply.Value(String.join(ROW_SEPARATOR, cells));
       case SCAN -> new Reply.Rows(cells);
+      case PUTIF -> result.affectedRowCount() == 0 ? Reply.MISMATCHED : Reply.MATCHED;
       case DELETE -> result.affectedRowCount() == 0 ? Reply.UNCHANGED : Reply.ROW_DELETED;
       case PUT ->
           result.affectedRowCount() == 0 && dialect.skipsEqualValues() ? Reply.UNCHANGED : Reply.OK;

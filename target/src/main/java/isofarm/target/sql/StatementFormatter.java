@@ -7,6 +7,7 @@ import isofarm.base.InvalidInputException;
 import isofarm.config.IsolationLevel;
 import isofarm.config.sql.SqlSchema;
 import isofarm.history.step.Request;
+import isofarm.history.step.ScanOptions;
 import isofarm.history.step.TransactionMode;
 import isofarm.history.step.Verb;
 import isofarm.target.StatementForms;
@@ -24,7 +25,9 @@ import org.jspecify.annotations.Nullable;
 /** Translates requests into SQL text for one server version. */
 final class StatementFormatter {
   private static final Pattern VARIABLE_BOUNDARY =
-      Pattern.compile("(?=\\$)|(?<=\\$(?:key|value|start|end|successor|hash))");
+      Pattern.compile("(?=\\$)|(?<=\\$(?:key|value|start|end|successor|hash|expected|order))");
+
+  private static final Pattern PLAIN_NAME = Pattern.compile("[a-z0-9]{1,32}");
 
   private final Dialect dialect;
   private final SqlCatalog catalog;
@@ -71,7 +74,10 @@ final class StatementFormatter {
   @Nullable String formatSql(Request request) {
     return switch (request.verb()) {
       case BEGIN -> formatBegin(request);
-      case GET, GETFORUPDATE, SCAN, PUT, APPEND, DELETE -> formatOperation(request);
+      case GET, GETFORUPDATE, SCAN, PUT, APPEND, DELETE, DELETERANGE, PUTIF ->
+          formatOperation(request);
+      case SAVEPOINT -> "SAVEPOINT " + formatSavepointName(request.first());
+      case ROLLBACKTO -> "ROLLBACK TO SAVEPOINT " + formatSavepointName(request.first());
       case COMMIT, ROLLBACK -> request.verb().name();
       case MAINTAIN -> formatTask(request.first());
       case YIELDS, RESUME -> null;
@@ -127,12 +133,28 @@ final class StatementFormatter {
           switch (part) {
             case "$key", "$start" -> dialect.formatLiteral(request.first());
             case "$value", "$end" -> dialect.formatLiteral(request.second());
+            case "$expected" -> dialect.formatLiteral(request.condition());
+            case "$order" -> formatOrder(request.getScanOptions());
             case "$successor" -> dialect.formatLiteral(request.first() + '\0');
             case "$hash" -> Long.toString(hashKey(request.first()));
             default -> part;
           });
     }
     return sql.toString();
+  }
+
+  private static String formatOrder(ScanOptions options) {
+    return (options.isReverse() ? " DESC" : "")
+        + (options.hasLimit() ? " LIMIT " + options.limit() : "");
+  }
+
+  /**
+   * Returns an identifier that differs from those of the templates, and for any other {@code name}.
+   */
+  private static String formatSavepointName(String name) {
+    return PLAIN_NAME.matcher(name).matches()
+        ? "user_" + name
+        : "hash_" + Long.toHexString(hashKey(name));
   }
 
   private String[] splitTemplate(Verb verb, int form) {

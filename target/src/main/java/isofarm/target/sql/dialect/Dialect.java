@@ -1,12 +1,14 @@
 package isofarm.target.sql.dialect;
 
 import isofarm.config.IsolationLevel;
+import isofarm.shim.Feature;
 import isofarm.target.Transport;
 import isofarm.target.sql.channel.SqlChannel;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** What differs between SQL databases once they run. Implementations are stateless. */
@@ -73,4 +75,9 @@ public interface Dialect {
 
   /** Returns whether {@code error} is a refusal caused by a concurrent transaction. */
   boolean isConflict(SQLException error);
+
+  /** Returns the features that have SQL statements, but do not work on this server. */
+  default Set<Feature> listUnsupportedFeatures() {
+    return Set.of();
+  }
 }

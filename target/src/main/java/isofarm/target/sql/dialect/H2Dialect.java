@@ -2,6 +2,7 @@ package isofarm.target.sql.dialect;
 
 import isofarm.config.IsolationLevel;
 import isofarm.history.step.Verb;
+import isofarm.shim.Feature;
 import isofarm.target.Transport;
 import isofarm.target.sql.channel.JdbcChannel;
 import isofarm.target.sql.channel.SqlChannel;
@@ -66,18 +67,36 @@ public final class H2Dialect implements Dialect {
             + "; BEGIN");
   }
 
-  /** It has no backward scan: after an own write, that of H2 2.5.252 hangs nearly every run. */
+  /**
+   * After an own write, a backward scan of H2 2.5.252 hangs nearly every run. After a rollback to a
+   * savepoint, its session table cannot tell a current blocker from a former one.
+   */
+  @Override
+  public Set<Feature> listUnsupportedFeatures() {
+    return Set.of(Feature.REVERSE_SCAN, Feature.SAVEPOINT);
+  }
+
   @Override
   public SqlCatalog createCatalog(int majorVersion) {
     return new SqlCatalog(
         Map.of(
             // Without the second condition, H2 scans the whole table if the first is a range.
-            Verb.GET, List.of(SqlText.GET, SqlText.JOINED_GET + " AND t.k = $key"),
-            Verb.GETFORUPDATE, List.of(SqlText.GET + " FOR UPDATE"),
-            Verb.SCAN, List.of(SqlText.SCAN, SqlText.SCAN + " FOR UPDATE"),
-            Verb.PUT, listWriteVariants("$value"),
-            Verb.APPEND, listWriteVariants("t.v || $value"),
-            Verb.DELETE, List.of(SqlText.DELETE, SqlText.SUBQUERY_DELETE)),
+            Verb.GET,
+            List.of(SqlText.GET, SqlText.JOINED_GET + " AND t.k = $key"),
+            Verb.GETFORUPDATE,
+            List.of(SqlText.GET + " FOR UPDATE"),
+            Verb.SCAN,
+            List.of(SqlText.SCAN, SqlText.SCAN + " FOR UPDATE"),
+            Verb.PUT,
+            listWriteVariants("$value"),
+            Verb.APPEND,
+            listWriteVariants("t.v || $value"),
+            Verb.DELETE,
+            List.of(SqlText.DELETE, SqlText.SUBQUERY_DELETE),
+            Verb.DELETERANGE,
+            List.of(SqlText.RANGE_DELETE),
+            Verb.PUTIF,
+            List.of(SqlText.formatConditionalUpdate("v = $value, write_id = DEFAULT"))),
         List.of(
             AccessPath.DEFAULT,
             AccessPath.RANGE,

@@ -11,13 +11,23 @@ final class InnodbCatalog {
   static final SqlCatalog CATALOG =
       new SqlCatalog(
           Map.of(
-              Verb.GET, List.of(SqlText.GET, SqlText.JOINED_GET),
-              Verb.GETFORUPDATE, List.of(SqlText.GET + " FOR UPDATE", SqlText.GET + SHARE_MODE),
-              Verb.SCAN, List.of(SqlText.SCAN, SqlText.BACKWARD_SCAN, SqlText.SCAN + SHARE_MODE),
-              Verb.PUT, listWriteVariants(Verb.PUT),
-              Verb.APPEND, listWriteVariants(Verb.APPEND),
+              Verb.GET,
+              List.of(SqlText.GET, SqlText.JOINED_GET),
+              Verb.GETFORUPDATE,
+              List.of(SqlText.GET + " FOR UPDATE", SqlText.GET + SHARE_MODE),
+              Verb.SCAN,
+              List.of(SqlText.SCAN, SqlText.BACKWARD_SCAN, SqlText.SCAN + SHARE_MODE),
+              Verb.PUT,
+              listWriteVariants(Verb.PUT),
+              Verb.APPEND,
+              listWriteVariants(Verb.APPEND),
               // Only the multiple-table syntax takes an index hint.
-              Verb.DELETE, List.of(SqlText.DELETE, "DELETE $table FROM $table$hint WHERE $match")),
+              Verb.DELETE,
+              List.of(SqlText.DELETE, "DELETE $table FROM $table$hint WHERE $match"),
+              Verb.DELETERANGE,
+              List.of(SqlText.RANGE_DELETE, "DELETE $table FROM $table$hint WHERE $range"),
+              Verb.PUTIF,
+              List.of(SqlText.formatConditionalUpdate("v = $value"))),
           List.of(
               AccessPath.DEFAULT,
               AccessPath.RANGE,

@@ -32,29 +32,35 @@ final class PostgresqlCatalog {
     return new SqlCatalog(
         Map.of(
             Verb.GET,
-                listReadVariants(
-                    SqlText.GET,
-                    SqlText.JOINED_GET,
-                    "SELECT v FROM $table WHERE ctid = ANY (ARRAY(SELECT ctid FROM $table WHERE $match))"),
+            listReadVariants(
+                SqlText.GET,
+                SqlText.JOINED_GET,
+                "SELECT v FROM $table WHERE ctid = ANY (ARRAY(SELECT ctid FROM $table WHERE $match))"),
             Verb.GETFORUPDATE,
-                Stream.of("UPDATE", "SHARE", "NO KEY UPDATE", "KEY SHARE")
-                    .map(mode -> SqlText.GET + " FOR " + mode)
-                    .toList(),
+            Stream.of("UPDATE", "SHARE", "NO KEY UPDATE", "KEY SHARE")
+                .map(mode -> SqlText.GET + " FOR " + mode)
+                .toList(),
             Verb.SCAN,
-                listReadVariants(
-                    SqlText.SCAN,
-                    SqlText.BACKWARD_SCAN,
-                    "SELECT k, v FROM (SELECT k FROM $table WHERE $range) AS s JOIN $table USING (k) ORDER BY k"),
-            Verb.PUT, listWriteVariants(Verb.PUT, hasMerge),
-            Verb.APPEND, listWriteVariants(Verb.APPEND, hasMerge),
+            listReadVariants(
+                SqlText.SCAN,
+                SqlText.BACKWARD_SCAN,
+                "SELECT k, v FROM (SELECT k FROM $table WHERE $range) AS s JOIN $table USING (k) ORDER BY k$order"),
+            Verb.PUT,
+            listWriteVariants(Verb.PUT, hasMerge),
+            Verb.APPEND,
+            listWriteVariants(Verb.APPEND, hasMerge),
             Verb.DELETE,
-                List.of(
-                    SqlText.DELETE,
-                    SqlText.SUBQUERY_DELETE,
-                    hasMerge
-                        ? "MERGE INTO $table USING (VALUES (1)) AS s (n) ON $match WHEN MATCHED THEN DELETE"
-                        : SqlText.DELETE,
-                    formatSubtransaction(SqlText.DELETE))),
+            List.of(
+                SqlText.DELETE,
+                SqlText.SUBQUERY_DELETE,
+                hasMerge
+                    ? "MERGE INTO $table USING (VALUES (1)) AS s (n) ON $match WHEN MATCHED THEN DELETE"
+                    : SqlText.DELETE,
+                formatSubtransaction(SqlText.DELETE)),
+            Verb.DELETERANGE,
+            List.of(SqlText.RANGE_DELETE, formatSubtransaction(SqlText.RANGE_DELETE)),
+            Verb.PUTIF,
+            List.of(SqlText.formatConditionalUpdate("v = $value"))),
         listPaths(majorVersion),
         // Truncation would retry a table lock for 5 seconds without being listed as a waiter.
         majorVersion >= FIRST_VERSION_WITH_VACUUM_OPTIONS

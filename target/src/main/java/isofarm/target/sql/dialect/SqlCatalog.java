@@ -9,8 +9,9 @@ import java.util.Map;
  * {@code paths}, so new entries go last.
  *
  * <p>Variables are {@code $table}, {@code $key}, {@code $value}, {@code $start}, {@code $end},
- * {@code $successor} (the next possible key), {@code $hash} (64 bits of the key), and the {@code
- * $match}, {@code $range} and {@code $hint} of an {@link AccessPath}.
+ * {@code $successor} (the next possible key), {@code $expected}, {@code $order} (the direction and
+ * limit of a scan), {@code $hash} (64 bits of the key), and the {@code $match}, {@code $range} and
+ * {@code $hint} of an {@link AccessPath}.
  *
  * @param variants the equivalent statements of each data verb. A write either gives the key the
  *     requested state or fails

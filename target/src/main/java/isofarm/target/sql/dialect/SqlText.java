@@ -8,17 +8,26 @@ final class SqlText {
   static final String GET = "SELECT v FROM $table$hint WHERE $match";
   static final String JOINED_GET =
       "SELECT t.v FROM (SELECT k FROM $table$hint WHERE $match) AS s JOIN $table AS t ON t.k = s.k";
-  static final String SCAN = "SELECT k, v FROM $table$hint WHERE $range ORDER BY k";
+  private static final String ORDERED_RANGE =
+      "SELECT k, v FROM $table$hint WHERE $range ORDER BY k";
+  static final String SCAN = ORDERED_RANGE + "$order";
 
   /** The limit keeps the planner from dropping the inner order. */
   static final String BACKWARD_SCAN =
-      "SELECT k, v FROM (" + SCAN + " DESC LIMIT 1000000000) AS s ORDER BY k";
+      "SELECT k, v FROM (" + ORDERED_RANGE + " DESC LIMIT 1000000000) AS s ORDER BY k$order";
 
   static final String DELETE = "DELETE FROM $table WHERE $match";
   static final String SUBQUERY_DELETE =
       "DELETE FROM $table WHERE k IN (SELECT k FROM $table WHERE $match)";
 
+  static final String RANGE_DELETE = "DELETE FROM $table WHERE $range";
+
   private SqlText() {}
+
+  /** Returns the update that applies {@code assignments} if the row has the expected value. */
+  static String formatConditionalUpdate(String assignments) {
+    return "UPDATE $table$hint SET " + assignments + " WHERE $match AND v = $expected";
+  }
 
   /** Returns statements that run {@code statement} and undo its writes. */
   static String formatRolledBack(String statement) {

@@ -1,0 +1,163 @@
+package isofarm.history.step;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lowers the statements of a history, whose replies are known, to their {@link Effect}s. A
+ * statement keeps only what every correct engine promises for it (journal/key-value-operations.md).
+ */
+public final class Effects {
+  private final List<Transaction> transactions;
+
+  /** The keys of all puts and appends. Only a range delete needs them. */
+  private @Nullable NavigableSet<String> valueKeys;
+
+  public Effects(List<Transaction> transactions) {
+    this.transactions = transactions;
+  }
+
+  /** Returns the effects of {@code transaction} in order, without those that it rolled back. */
+  public List<Effect> listEffects(Transaction transaction) {
+    List<Statement> operations = transaction.operations();
+    List<Effect> effects = new ArrayList<>(operations.size());
+    SavepointStack savepoints = null;
+    for (int index = 0; index < operations.size(); index++) {
+      Statement statement = operations.get(index);
+      Request request = statement.request();
+      if (!request.verb().namesSavepoint()) {
+        addEffects(index, statement, effects);
+        continue;
+      }
+      savepoints = savepoints == null ? new SavepointStack() : savepoints;
+      if (request.verb() == Verb.SAVEPOINT) {
+        savepoints.addSavepoint(request.first(), effects.size());
+      }
+      int keptCount = savepoints.rollBackTo(request.first());
+      if (keptCount == SavepointStack.NOT_FOUND || statement.reply() instanceof Reply.Failure) {
+        return listPossibleWrites(operations);
+      }
+      // The reads go too, because an engine may release their locks.
+      effects.subList(keptCount, effects.size()).clear();
+    }
+    return effects;
+  }
+
+  /** After a failed savepoint statement, any of the writes may have been undone. */
+  private List<Effect> listPossibleWrites(List<Statement> operations) {
+    List<Effect> effects = new ArrayList<>();
+    for (int index = 0; index < operations.size(); index++) {
+      Statement statement = operations.get(index);
+      if (statement.request().verb().isWrite()) {
+        addEffects(
+            index,
+            new Statement(
+                statement.stepIndex(),
+                statement.replyStepIndex(),
+                statement.request(),
+                Reply.CLOSED),
+            effects);
+      }
+    }
+    return effects;
+  }
+
+  private void addEffects(int index, Statement statement, List<Effect> effects) {
+    Request request = statement.request();
+    Reply reply = statement.reply();
+    String key = request.first();
+    if (statement.isUnchangedWrite()) {
+      // It created no version, and read the state that it requested; a DELETE through a predicate.
+      effects.add(
+          request.verb() == Verb.PUT
+              ? createRead(index, statement, request.second())
+              : new Effect(
+                  index,
+                  statement,
+                  new Request(Verb.SCAN, key, key + '\0'),
+                  new Reply.Rows(List.of())));
+    } else if (request.verb() == Verb.PUTIF) {
+      // A mismatch does not tell which version it saw, and an engine need not lock or track it.
+      if (reply.equals(Reply.MATCHED)) {
+        effects.add(createRead(index, statement, request.condition()));
+      }
+      if (!reply.equals(Reply.MISMATCHED)) {
+        effects.add(
+            new Effect(
+                index,
+                statement,
+                new Request(Verb.PUT, key, request.second()),
+                reply.equals(Reply.MATCHED) ? Reply.OK : Reply.CLOSED));
+      }
+    } else if (request.verb() == Verb.DELETERANGE) {
+      // Without a row count, each of these deletes may have found no row.
+      Reply deleteReply = reply instanceof Reply.Failure ? reply : Reply.OK;
+      for (String deletedKey : listDeletedKeys(request)) {
+        effects.add(
+            new Effect(index, statement, new Request(Verb.DELETE, deletedKey, ""), deleteReply));
+      }
+    } else {
+      effects.add(
+          new Effect(
+              index,
+              statement,
+              request.condition().isEmpty() ? request : findScannedRange(request, reply),
+              reply));
+    }
+  }
+
+  private static Effect createRead(int index, Statement statement, String value) {
+    return new Effect(
+        index,
+        statement,
+        new Request(Verb.GET, statement.request().first(), ""),
+        new Reply.Value(value));
+  }
+
+  /**
+   * Returns a plain scan of the range that {@code scan} read: up to its last row, if it reached its
+   * limit.
+   */
+  private static Request findScannedRange(Request scan, Reply reply) {
+    ScanOptions options = scan.getScanOptions();
+    String lastKey = findLimitKey(scan, reply);
+    if (lastKey == null) {
+      return scan.withScanOptions(ScanOptions.NONE);
+    }
+    return options.isReverse()
+        ? new Request(Verb.SCAN, lastKey, scan.second())
+        : new Request(Verb.SCAN, scan.first(), lastKey + '\0');
+  }
+
+  /** Returns the key at which the limit ended {@code scan}, or null if it read its whole range. */
+  public static @Nullable String findLimitKey(Request scan, Reply reply) {
+    ScanOptions options = scan.getScanOptions();
+    if (!options.hasLimit()
+        || !(reply instanceof Reply.Rows rows)
+        || rows.keysAndValues().size() / 2 < options.limit()) {
+      return null;
+    }
+    String lastKey = rows.keysAndValues().get(rows.keysAndValues().size() - 2);
+    return scan.coversKey(lastKey) ? lastKey : null;
+  }
+
+  /** Returns the keys in the range of {@code rangeDelete} that can have a row in this history. */
+  List<String> listDeletedKeys(Request rangeDelete) {
+    if (valueKeys == null) {
+      valueKeys =
+          transactions.stream()
+              .flatMap(transaction -> transaction.operations().stream())
+              .map(Statement::request)
+              .filter(request -> request.verb().carriesValue())
+              .map(Request::first)
+              .collect(Collectors.toCollection(TreeSet::new));
+    }
+    return rangeDelete.first().compareTo(rangeDelete.second()) < 0
+        ? new ArrayList<>(valueKeys.subSet(rangeDelete.first(), rangeDelete.second()))
+        : List.of();
+  }
+}

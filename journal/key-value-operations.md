@@ -1,0 +1,50 @@
+# Scan options, range deletes, savepoints and conditional puts
+
+## Problem
+
+Public bug reports of key-value stores often need a reverse scan, a scan with a limit, a range delete, a savepoint or a conditional write.
+The protocol had none of them. The checker's inference, its exact check and its verifier know only reads, scans, puts, appends and deletes,
+and each has rules for what correct engines may do with those.
+
+## Decision: lower each statement once its reply is known
+
+`Effects` turns a transaction's statements into those five kinds, and the inference is unchanged. The verifier derives the same facts for one key
+in `RecordedTransaction`. Before, the two shared `Statement.toEffect`.
+
+| statement | effect | why not more |
+| --- | --- | --- |
+| a scan that reaches its limit | a scan up to its last row | engines lock no further |
+| `DELETERANGE` | a `DELETE` without a row count of each key that the history writes in the range | such a delete may already find no row, which covers both SQL and range tombstones |
+| the same, for `OwnModels` | a delete that may have removed a row | SQL lets a later insert of that key commit beside its concurrent writers |
+| `PUTIF`, `:1` | a read of the expected value, then a put | |
+| `PUTIF`, `:0` | none | the reply does not name the version, and an engine need not lock a row that did not match |
+| statements undone by `ROLLBACKTO` | none, also for reads | PostgreSQL releases their row locks |
+| a failed savepoint statement | every write of the transaction may or may not have had an effect | |
+
+Rejected without building them:
+
+- **New access kinds in the checker.** A negative read ("any value but x") and a range write would each need a rule in the inference, the exact check,
+  the order search and the verifier.
+- **Numbering the effects in proofs.** The keys of a range delete depend on the history, so a prefix or a slice would renumber them. A proof keeps citing
+  the statement, and the verifier orders the read of a `PUTIF` before its write.
+- **An aborted pseudo-transaction for undone writes.** It would name their reads `aborted-read` instead of `garbage-read`, but every consumer of transaction
+  identifiers would have to know it.
+
+The price: a `PUTIF` that wrongly replies `:0` under concurrency, and a wrong read that `ROLLBACKTO` later undoes, are not detected.
+
+## Generator
+
+The five new parameters draw from a random source that is derived from the other settings. Schedules of a target without the features were byte-identical
+to those of the earlier version for three seeds of 20,000 operations on each of two engines. A round with range deletes or conditional puts has
+its own preloaded registers: a range delete turns a list into an ambiguous register, and a conditional put must know a value before the run.
+
+## What failed
+
+- `range-delete-skips-own-inserts` was missed at first, because every key of such a round was preloaded. Range deletes now sometimes follow an insert.
+- The classifier kept a needless `LIMIT`, and split one bug into two groups: removing an option did not make a schedule simpler in its order.
+- Savepoint statements counted as volume, so a case of six operations "needed many operations".
+- On H2, all four runs with savepoints ended in a hang. Its wait probe lists a blocker only while that has uncommitted changes, which a rollback to a
+  savepoint can remove. H2 therefore has no savepoints.
+- Found by reading, not by a run: the probe after a fault repeats each operation of a refused transaction alone, and a lone `ROLLBACKTO` is always refused.
+
+`protocol: jdbc` has the operations only if the campaign gives their statements, since a default that one engine rejects would be reported as its failure.
