@@ -163,7 +163,8 @@ class BuildComparisonTest {
             List.of(
                 new CampaignFacts(
                     0, tested, guarantee, 1, 1, true, Map.of(), Map.of(), true, null, Set.of())),
-            List.of(new FindingFacts("f", "s", 0, "a", "print", "cause", "", false, null, false)),
+            List.of(
+                new FindingFacts("f", "s", 0, "a", "print", "cause", null, "", false, null, false)),
             List.of(
                 new isofarm.verdict.Replay(
                     "s",

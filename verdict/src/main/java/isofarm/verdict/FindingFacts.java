@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param anomaly the type of failure
  * @param fingerprint the key under which fuzzing sights it
  * @param cause the key of its cause, or null until it is reduced
+ * @param raceKind null unless the cause is a thread race; equal for all races with one kind of
+ *     failure and the same faults, whatever their locations
  * @param variant distinguishes the forms of one cause, each of which is retested
  * @param dependsOnTiming whether the schedule has a race, a fault or a sleep
  * @param successorId the finding that holds a later campaign's reproduction of this unreduced one,
@@ -24,6 +26,7 @@ public record FindingFacts(
     String anomaly,
     String fingerprint,
     @Nullable String cause,
+    @Nullable String raceKind,
     String variant,
     boolean dependsOnTiming,
     @Nullable String successorId,

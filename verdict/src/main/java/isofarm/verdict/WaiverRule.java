@@ -34,6 +34,7 @@ final class WaiverRule {
   private final Set<String> listedKeys = new HashSet<>();
   private final Set<String> listedFingerprints = new HashSet<>();
   private final Set<String> listedAnomalies = new HashSet<>();
+  private final Set<String> listedRaceKinds = new HashSet<>();
   private final Map<List<String>, BitSet> passingPositionsByKey = new HashMap<>();
   private final Map<List<Object>, Boolean> hasUnreliableSighting = new HashMap<>();
 
@@ -56,6 +57,11 @@ final class WaiverRule {
       listedKeys.add(FindingIndex.formatKey(listed.finding));
       listedFingerprints.add(listed.finding.fingerprint());
       listedAnomalies.add(listed.finding.anomaly());
+      if (waiver.kind() == Waiver.Kind.MUTED
+          && listed.finding.raceKind() != null
+          && !hasKeyEnded(listed)) {
+        listedRaceKinds.add(listed.finding.raceKind());
+      }
     }
   }
 
@@ -80,9 +86,11 @@ final class WaiverRule {
     Optional<FindingHistory> successor = findings.findSuccessor(history);
     boolean isListed =
         listsKey(history.finding) || successor.filter(each -> listsKey(each.finding)).isPresent();
+    // One race has anomalies of many types.
     boolean mayGetListedKey =
         successor.orElse(history).finding.cause() == null
-            && listedAnomalies.contains(history.finding.anomaly());
+            && (listedAnomalies.contains(history.finding.anomaly())
+                || (history.finding.dependsOnTiming() && !listedRaceKinds.isEmpty()));
     if (!isListed && !mayGetListedKey) {
       return Coverage.NONE;
     }
@@ -167,7 +175,20 @@ final class WaiverRule {
         || (finding.cause() == null
             ? listedFingerprints.contains(finding.fingerprint())
             : listedKeys.contains(FindingIndex.formatKey(finding))
-                || listedKeys.contains(FindingIndex.formatFingerprintKey(finding)));
+                || listedKeys.contains(FindingIndex.formatFingerprintKey(finding))
+                || mayBeListedRace(finding));
+  }
+
+  /**
+   * The location of a race is no reliable key, so the replay on the waived build decides alone. A
+   * cause that the waived campaign has reported and the waiver omits was omitted on purpose.
+   */
+  private boolean mayBeListedRace(FindingFacts finding) {
+    int waivedPosition = campaigns.getPosition(waiver.campaignIndex());
+    return listedRaceKinds.contains(finding.raceKind())
+        && findings.listPeers(finding).stream()
+            .filter(peer -> peer.finding.cause() != null && peer.originPosition <= waivedPosition)
+            .noneMatch(peer -> peer.failingPositions.get(waivedPosition));
   }
 
   /** A bug that the stored build lacks can explain the sightings of an old bug's fingerprint. */

@@ -17,8 +17,10 @@
  *
  * <ol>
  *   <li>The waiver lists a finding with the same cause. Until a finding is reduced, its fingerprint
- *       stands for its cause. An accepted build covers every cause, except one that fuzzing now
- *       sights so often that the accepted campaign cannot have missed it.
+ *       stands for its cause. A muted race stands for each race with its kind of failure and its
+ *       faults, except those that the waived campaign has reported. An accepted build covers every
+ *       cause, except one that fuzzing now sights so often that the accepted campaign cannot have
+ *       missed it.
  *   <li>The failure's schedule also fails on the waived build, in the same way and not far less
  *       often. If the failure never replays, fuzzing must have sighted its fingerprint on the
  *       waived build instead. If another failure hides it there, another case of its cause must

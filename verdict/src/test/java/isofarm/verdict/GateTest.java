@@ -93,7 +93,17 @@ class GateTest {
   private static FindingFacts createFinding(
       String id, int campaignIndex, String cause, boolean dependsOnTiming) {
     return new FindingFacts(
-        id, id, campaignIndex, "anomaly", "fingerprint", cause, "", dependsOnTiming, null, false);
+        id,
+        id,
+        campaignIndex,
+        "anomaly",
+        "fingerprint",
+        cause,
+        null,
+        "",
+        dependsOnTiming,
+        null,
+        false);
   }
 
   private static Replay createReplay(String id, ReplayOutcome outcome, int runCount, int hitCount) {

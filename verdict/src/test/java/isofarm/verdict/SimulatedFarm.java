@@ -79,6 +79,7 @@ final class SimulatedFarm {
           "anomaly",
           bug.fingerprint(),
           isReduced ? bug.cause() : null,
+          isReduced && bug.cause().contains("/") ? bug.cause().split("/", 2)[0] : null,
           "",
           bug.dependsOnTiming(),
           successor == null || successor.isDeleted ? null : successor.id,

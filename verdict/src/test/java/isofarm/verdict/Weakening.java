@@ -169,6 +169,7 @@ enum Weakening {
         finding.anomaly(),
         finding.fingerprint(),
         cause,
+        finding.raceKind(),
         finding.variant(),
         finding.dependsOnTiming(),
         finding.successorId(),

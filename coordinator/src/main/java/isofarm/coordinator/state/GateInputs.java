@@ -101,6 +101,7 @@ final class GateInputs implements SearchComparison {
         deleted.anomaly(),
         deleted.fingerprint(),
         deleted.cause(),
+        deleted.raceKind(),
         deleted.variant(),
         deleted.dependsOnTiming(),
         series.findSuccessor(deleted.id()).map(successor -> successor.id).orElse(null),

@@ -122,14 +122,16 @@ record GroupMember(FindingRecord finding, boolean masked) {
   /** {@code isDeleted} also stands for a member that is not retested. */
   FindingFacts describeFacts(FarmState state, @Nullable String successorId, boolean isDeleted) {
     Optional<Cause> cause = findClassifiedCause();
-    String key = cause.map(Cause::getPlainKey).orElse("");
+    String keySuffix =
+        cause.isEmpty() ? "" : state.getGroup(GroupRules.getGroupId(state, this)).keySuffix;
     return new FindingFacts(
         getId(),
         computeScheduleId(),
         state.getCampaign(finding).header.index(),
         getAnomaly(),
         finding.getSightingKey(),
-        cause.isEmpty() ? null : key + state.getGroup(GroupRules.getGroupId(state, this)).keySuffix,
+        cause.map(each -> each.getPlainKey() + keySuffix).orElse(null),
+        cause.flatMap(Cause::findRaceKind).map(kind -> kind + keySuffix).orElse(null),
         cause.map(Cause::variant).orElse(""),
         dependsOnTiming(),
         successorId,

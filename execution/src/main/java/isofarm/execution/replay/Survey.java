@@ -82,7 +82,8 @@ record Survey(List<Point> points) {
 
   /**
    * Returns the nearest point of the thread, in {@code direction}, outside the call that names
-   * {@code preempt}. It is named by the innermost call that contains both.
+   * {@code preempt}. It is named by the innermost call that contains both. A positive rank counts
+   * the further points, except plain accesses.
    */
   private Optional<Preempt> findPointOutsideCall(Preempt preempt, int direction) {
     int startIndex = findIndex(preempt);
@@ -91,18 +92,22 @@ record Survey(List<Point> points) {
     }
     Point start = points.get(startIndex);
     int ownIndex = PreemptionSteps.findOwnFrameIndex(preempt);
+    int skippedCount = 0;
     for (int index = startIndex + direction;
         0 <= index && index < points.size();
         index += direction) {
       Point point = points.get(index);
-      if (point.hit.threadId() != start.hit.threadId()) {
+      if (point.hit.threadId() != start.hit.threadId()
+          || (skippedCount > 0 && point.hit.kind() == SiteKind.SHARED_ACCESS)) {
         continue;
       }
       CommonCall call = findCommonCall(start.stack, point.stack);
       if (call == null) {
         // The stacks do not reach their common call, so the earliest point is the name.
-        return direction > 0 ? Optional.empty() : Optional.of(point.toPreempt(preempt.id(), 0));
-      } else if (call.firstIndex > ownIndex) {
+        return direction > 0 || preempt.rank() > 0
+            ? Optional.empty()
+            : Optional.of(point.toPreempt(preempt.id(), 0));
+      } else if (call.firstIndex > ownIndex && skippedCount++ == preempt.rank()) {
         return Optional.of(point.toPreempt(preempt.id(), call.secondIndex));
       }
     }

@@ -58,6 +58,23 @@ class SurveyTest {
   }
 
   @Test
+  void rankOfAMoveOutOfACallSkipsPlainAccesses() {
+    Survey.Point start = createPoint(16, SiteKind.ATOMIC, true, "validate:1 commit:2 serve:9");
+    Survey survey =
+        new Survey(
+            List.of(
+                start,
+                createPoint(16, SiteKind.ATOMIC, true, "commit:3 serve:9"),
+                createPoint(16, SiteKind.SHARED_ACCESS, true, "commit:4 serve:9"),
+                createPoint(16, SiteKind.ATOMIC, true, "install:7 commit:5 serve:9")));
+
+    Preempt moved = survey.choosePoint(start.toPreempt(1, 0).withMove(Preempt.Move.AFTER_CALL, 1));
+
+    assertThat(moved.location()).isEqualTo("install:7 commit:5 serve:9");
+    assertThat(PreemptionSteps.nameFunction(moved)).isEqualTo("commit");
+  }
+
+  @Test
   void pointOfAWorkerThreadMovesToTheEarlierPointsOfItsClient() {
     Survey.Point worker = createPoint(16, SiteKind.ATOMIC, false, "write:9");
     Survey survey =

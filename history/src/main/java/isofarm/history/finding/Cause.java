@@ -5,6 +5,9 @@ import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import isofarm.config.ConsistencyModel;
 import java.util.List;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * What a failure needs, as experiments showed.
@@ -25,6 +28,12 @@ public record Cause(
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
         List<String> conditions) {
   private static final String INTRODUCED_PREFIX = "introduced/";
+
+  /** The groups are the type of a target's failure, unless it is an anomaly, and the faults. */
+  private static final Pattern RACE_KEY =
+      Pattern.compile(
+          "(?:((?:crash|hang|error-reply)[^+]*+)|[^+]*+)(.*?)\\+(?:preemption|race):.*"
+              + "|intermediate-state\\+(?:chance|background-work)");
 
   public Cause(String key, String variant, String title, String description) {
     this(key, variant, title, description, List.of());
@@ -51,6 +60,12 @@ public record Cause(
 
   public boolean isIntroduced() {
     return key.startsWith(INTRODUCED_PREFIX);
+  }
+
+  /** Returns the key without its location and its type of anomaly, if this is a thread race. */
+  public Optional<String> findRaceKind() {
+    Matcher matcher = RACE_KEY.matcher(getPlainKey());
+    return matcher.matches() ? Optional.of(matcher.replaceFirst("race:$1$2")) : Optional.empty();
   }
 
   /** Returns the key that the same schedule has in a campaign without a baseline. */

@@ -11,10 +11,8 @@ import isofarm.shrinker.schedule.FaultEdits;
 import isofarm.shrinker.schedule.Linearizations;
 import isofarm.shrinker.schedule.Recording;
 import isofarm.shrinker.schedule.Schedule;
-import isofarm.shrinker.schedule.ScheduleEditor;
 import isofarm.shrinker.schedule.SingleSuspension;
 import isofarm.shrinker.schedule.Unit;
-import isofarm.shrinker.schedule.UnitTree;
 import isofarm.shrinker.trial.FailureMatcher;
 import isofarm.shrinker.trial.FailureMatcher.Criterion;
 import isofarm.shrinker.trial.Neighborhood;
@@ -114,63 +112,6 @@ public final class PreemptionPasses {
     if (reduction.getSchedule().hasPreemption()) {
       new EditPass(WorkloadFeature.PREEMPTION::listRemovals, false).runPass(reduction);
     }
-  }
-
-  /**
-   * A suspended thread that holds a lock can stop another statement in that one's own window. The
-   * race lies there, so that statement is suspended instead.
-   */
-  static void transferPreemptions(Reduction reduction) throws InterruptedException {
-    Schedule schedule = reduction.getSchedule();
-    List<Suspension> suspensions =
-        schedule.isShort() && schedule.hasPreemption()
-            ? listSuspensions(reduction)
-            : List.<Suspension>of();
-    for (Suspension holder : suspensions.size() <= 2 ? suspensions : List.<Suspension>of()) {
-      for (int index = holder.index() + 1; index < holder.endIndex(); index++) {
-        Step step = schedule.getStep(index);
-        if (step.isBlocked()
-            && index + step.delay() >= holder.endIndex()
-            && reduction.markEdit(List.of(Preempt.Move.BLOCKING, schedule.getId(index)))
-            && transferPreemption(reduction, holder, index)) {
-          return;
-        }
-      }
-    }
-  }
-
-  private static boolean transferPreemption(Reduction reduction, Suspension holder, int waiterIndex)
-      throws InterruptedException {
-    Schedule schedule = reduction.getSchedule();
-    int id =
-        1
-            + listSuspensions(reduction).stream()
-                .mapToInt(each -> each.preempt().id())
-                .max()
-                .orElse(0);
-    Preempt added = new Preempt(id, "", 1, false, List.of()).withMove(Preempt.Move.BLOCKING, 0);
-    Optional<Recording> both =
-        reduction.findHit(
-            new ScheduleEditor(schedule)
-                .insertAfter(waiterIndex, ScheduleEditor.createStep(0, added))
-                .insertAfter(
-                    holder.endIndex(), ScheduleEditor.createStep(0, new Action.ResumeThread(id)))
-                .buildSchedule());
-    if (both.isEmpty() || holder.originIndex() < 0) {
-      return false;
-    }
-    Schedule recorded = both.get().schedule();
-    int preemptIndex = recorded.findIndex(schedule.getId(holder.index()));
-    int originIndex = recorded.findIndex(schedule.getId(holder.originIndex()));
-    return reduction.adoptCandidate(
-        recorded.removeUnits(
-            UnitTree.listRoots(both.get()).stream()
-                .filter(
-                    root ->
-                        !root.isCited()
-                            && (root.stepIndexes().contains(preemptIndex)
-                                || root.stepIndexes().contains(originIndex)))
-                .toList()));
   }
 
   /**

@@ -9,13 +9,13 @@ import isofarm.history.step.PreemptionSteps;
 import isofarm.history.step.Step;
 import isofarm.history.step.Suspension;
 import isofarm.history.step.Verb;
+import isofarm.history.step.VolumeFiller;
 import isofarm.shrinker.schedule.Recording;
 import isofarm.shrinker.schedule.Schedule;
 import isofarm.shrinker.schedule.ScheduleEditor;
+import isofarm.shrinker.schedule.Unit;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalInt;
-import java.util.stream.IntStream;
 
 /**
  * Names each preemption by the innermost call that contains the whole window in which it causes the
@@ -25,12 +25,24 @@ import java.util.stream.IntStream;
 public final class RaceNaming {
   private static final int MAX_MOVE_COUNT = 8;
   private static final int MAX_CLIENT_RANK = 12;
+  private static final int MAX_SIMILAR_RANK = 10;
+
+  /** A window has gaps where the thread holds a lock that the other thread needs. */
+  private static final int MAX_GAP_POINT_COUNT = 4;
 
   private RaceNaming() {}
 
   public static void nameRaces(Reduction reduction) throws InterruptedException {
     if (!reduction.getSchedule().isShort() || !reduction.getSchedule().hasPreemption()) {
       return;
+    }
+    if (SuspensionTransfer.transferSuspension(reduction)) {
+      reduction.forgetEdits();
+      Reducer.FINDINGS.runPasses(reduction);
+    }
+    if (removeBackgroundWork(reduction)) {
+      reduction.forgetEdits();
+      Reducer.FINDINGS.runPasses(reduction);
     }
     for (int position = 0; position < listSuspensions(reduction).size(); position++) {
       moveToClient(reduction, position);
@@ -40,14 +52,44 @@ public final class RaceNaming {
     }
   }
 
+  /** Background work can widen the window of two statements, which needs none at a nearby point. */
+  private static boolean removeBackgroundWork(Reduction reduction) throws InterruptedException {
+    List<Suspension> suspensions = listSuspensions(reduction);
+    if (suspensions.size() != 1 || suspensions.get(0).preempt().background()) {
+      return false;
+    }
+    Suspension suspension = suspensions.get(0);
+    Schedule schedule = reduction.getSchedule();
+    List<Unit> units =
+        reduction.listRoots().stream()
+            .filter(
+                root ->
+                    !root.isCited()
+                        && root.getFirstIndex() < suspension.endIndex()
+                        && root.getLastIndex() > suspension.index()
+                        && root.stepIndexes()
+                            .intStream()
+                            .mapToObj(schedule::getStep)
+                            .anyMatch(VolumeFiller::startsBackgroundWork))
+            .toList();
+    Schedule plain = schedule.removeUnits(units);
+    int index = plain.findIndex(schedule.getId(suspension.index()));
+    for (int rank = 1; !units.isEmpty() && rank <= MAX_SIMILAR_RANK; rank++) {
+      if (adoptPreemption(
+          reduction, plain, index, suspension.preempt().withMove(Move.SIMILAR, rank))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** The window of a statement can extend into the threads to which it has passed its work. */
   private static void moveToClient(Reduction reduction, int position) throws InterruptedException {
     Suspension suspension = listSuspensions(reduction).get(position);
     Schedule schedule = reduction.getSchedule();
-    if (!suspension.preempt().background() || suspension.anchorIndex() < 0) {
-      return;
-    } else if (!schedule.getStep(suspension.anchorIndex()).isBlocked()) {
-      moveToWaiter(reduction, suspension);
+    if (!suspension.preempt().background()
+        || suspension.anchorIndex() < 0
+        || !schedule.getStep(suspension.anchorIndex()).isBlocked()) {
       return;
     }
     for (int rank = 1; rank <= MAX_CLIENT_RANK; rank++) {
@@ -64,33 +106,6 @@ public final class RaceNaming {
       List<Step> steps =
           PreemptionSteps.replacePreemption(rereading.get().getSteps(), suspension.index(), moved);
       if (PreemptionPasses.adoptRace(reduction, rereading.get().withSteps(steps))) {
-        Reducer.FINDINGS.runPasses(reduction);
-        return;
-      }
-    }
-  }
-
-  /** A worker thread that is suspended while it is idle stops the next statement in its window. */
-  private static void moveToWaiter(Reduction reduction, Suspension suspension)
-      throws InterruptedException {
-    Schedule schedule = reduction.getSchedule();
-    OptionalInt waiterIndex =
-        IntStream.range(suspension.index(), suspension.endIndex())
-            .filter(index -> index + schedule.getStep(index).delay() >= suspension.endIndex())
-            .findFirst();
-    if (waiterIndex.isEmpty() || listSuspensions(reduction).size() > 1) {
-      return;
-    }
-    Schedule moved =
-        new ScheduleEditor(schedule)
-            .moveStep(suspension.index(), waiterIndex.getAsInt())
-            .buildSchedule();
-    for (int rank = 1; rank <= MAX_CLIENT_RANK; rank++) {
-      if (adoptPreemption(
-          reduction,
-          moved,
-          waiterIndex.getAsInt(),
-          suspension.preempt().withMove(Move.CLIENT, rank))) {
         Reducer.FINDINGS.runPasses(reduction);
         return;
       }
@@ -132,9 +147,7 @@ public final class RaceNaming {
       throws InterruptedException {
     Recording preferred = reduction.getCurrent();
     for (int moveCount = 0;
-        moveCount < MAX_MOVE_COUNT
-            && (movePreemption(reduction, position, Move.BEFORE_CALL, 0)
-                || movePreemption(reduction, position, Move.AFTER_CALL, 0));
+        moveCount < MAX_MOVE_COUNT && moveOutOfCall(reduction, position);
         moveCount++) {
       if (!listSuspensions(reduction).get(position).preempt().isAtPlainAccess()) {
         preferred = reduction.getCurrent();
@@ -152,6 +165,17 @@ public final class RaceNaming {
       adoptPreemption(
           reduction, preferred.schedule(), kept.index(), kept.preempt().withFrameIndex(frameIndex));
     }
+  }
+
+  private static boolean moveOutOfCall(Reduction reduction, int position)
+      throws InterruptedException {
+    for (int rank = 0; rank <= MAX_GAP_POINT_COUNT; rank++) {
+      if (movePreemption(reduction, position, Move.BEFORE_CALL, rank)
+          || movePreemption(reduction, position, Move.AFTER_CALL, rank)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static boolean movePreemption(Reduction reduction, int position, Move move, int rank)

@@ -31,8 +31,7 @@ public record Reducer(List<ReductionPass> passes) {
               Reducer::redirectReads,
               RacePasses::narrowRace,
               PreemptionPasses::serializeSteps,
-              PreemptionPasses::replacePreemptions,
-              PreemptionPasses::transferPreemptions));
+              PreemptionPasses::replacePreemptions));
 
   /** Also tries each unit of a long schedule, at a cost that is quadratic in its length. */
   public static final Reducer CASES =
