@@ -124,6 +124,10 @@ class RunFaultIT {
         .until(
             () -> listSpoolFiles(spool).stream().filter(not(earlierFiles::contains)).count() >= 2);
     Thread.sleep(10_000);
+    // The spooled findings can be those of a leased run, which a slot finishes before its own.
+    await()
+        .atMost(TIMEOUT)
+        .untilAsserted(() -> assertThat(spool.resolveSibling("spool-results")).isNotEmptyDirectory());
     for (String replica : List.of("r1", "r2", "r3")) {
       signalChild("CONT", replica);
     }
