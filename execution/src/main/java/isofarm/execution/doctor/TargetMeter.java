@@ -2,6 +2,7 @@ package isofarm.execution.doctor;
 
 import isofarm.base.TimeSource;
 import isofarm.config.Campaign;
+import isofarm.execution.AdaptiveTimeout;
 import isofarm.execution.ContentionGuard;
 import isofarm.execution.Executor;
 import isofarm.execution.Lookahead;
@@ -37,6 +38,10 @@ final class TargetMeter {
   private final Target target;
   private final Campaign campaign;
   private final List<Long> startNanosSamples = new ArrayList<>();
+
+  /** Shared by all runs, because a new one spends their first second on a few lock waits. */
+  private final AdaptiveTimeout timeout = AdaptiveTimeout.forSingleRun();
+
   private int replayCount;
   private int divergedReplayCount;
 
@@ -93,7 +98,7 @@ final class TargetMeter {
             0, campaign.isolation(), RATE_SESSION_COUNT, RATE_KEY_COUNT, Integer.MAX_VALUE));
   }
 
-  private static TimedRun timeRun(Instance instance, StatementSource source, Duration timeLimit)
+  private TimedRun timeRun(Instance instance, StatementSource source, Duration timeLimit)
       throws RuleViolation, InterruptedException {
     long startNanos = TimeSource.SYSTEM.getNanos();
     List<Step> steps = recordSchedule(instance, source, timeLimit);
@@ -132,10 +137,10 @@ final class TargetMeter {
     }
   }
 
-  private static List<Step> recordSchedule(
+  private List<Step> recordSchedule(
       Instance instance, StatementSource source, Duration timeLimit)
       throws RuleViolation, InterruptedException {
-    Executor executor = new Executor(instance, source);
+    Executor executor = new Executor(instance, source, timeout);
     executor.executeSteps(Integer.MAX_VALUE, timeLimit);
     TargetFailure failure = executor.getFailure();
     if (failure != null) {
