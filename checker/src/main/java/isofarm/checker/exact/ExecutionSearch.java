@@ -55,8 +55,8 @@ public final class ExecutionSearch {
   private final PrecedenceSolver solver;
   private final List<Constraint> constraints = new ArrayList<>();
   private final List<List<StaleRead>> staleReadGroups = new ArrayList<>();
-  private final Int2ObjectMap<KeyOrder> ordersByKey = new Int2ObjectOpenHashMap<>();
-  private final Int2ObjectMap<List<Version>> versionsByCommit = new Int2ObjectOpenHashMap<>();
+  private final @Nullable KeyOrder[] ordersByKey;
+  private final Int2ObjectMap<List<Version>> versionsByCommit;
 
   /** By transaction, its last version of each key. Only the atomic models fill it. */
   private final Int2ObjectMap<Map<KeyOrder, Version>> atomicWrites = new Int2ObjectOpenHashMap<>();
@@ -84,6 +84,8 @@ public final class ExecutionSearch {
     this.model = model;
     rules = ModelRules.forModel(model);
     events = order.getGraph();
+    ordersByKey = new KeyOrder[history.getSymbols().getKeyCount()];
+    versionsByCommit = new Int2ObjectOpenHashMap<>(history.getTransactionCount());
     contributors = new Contributors(history, inference.getKeyAccesses(), true);
     solver =
         new PrecedenceSolver(
@@ -186,7 +188,9 @@ public final class ExecutionSearch {
   }
 
   private void addTransaction(int transaction) {
-    Int2ObjectMap<IntList> accessesByKey = new Int2ObjectLinkedOpenHashMap<>();
+    Int2ObjectMap<IntList> accessesByKey =
+        new Int2ObjectLinkedOpenHashMap<>(
+            history.getAccessEnd(transaction) - history.getAccessStart(transaction));
     for (int access = history.getAccessStart(transaction);
         access < history.getAccessEnd(transaction);
         access++) {
@@ -194,7 +198,7 @@ public final class ExecutionSearch {
       // The graph has all constraints of a list, except those of the atomic models.
       if (history.getKeyType(key) != KeyType.INCONSISTENT
           && (!inference.isList(key) || model.promisesOnlyAtomicVisibility())) {
-        accessesByKey.computeIfAbsent(key, unused -> new IntArrayList()).add(access);
+        accessesByKey.computeIfAbsent(key, unused -> new IntArrayList(1)).add(access);
       }
     }
     List<StaleRead> staleReads = new ArrayList<>();
@@ -233,9 +237,7 @@ public final class ExecutionSearch {
   /** Adds the {@code accesses} of one transaction to one key. */
   private void addAccesses(IntList accesses, List<StaleRead> staleReads) {
     int transaction = history.getTransaction(accesses.getInt(0));
-    KeyOrder key =
-        ordersByKey.computeIfAbsent(
-            history.getKey(accesses.getInt(0)), unused -> new KeyOrder(solver));
+    KeyOrder key = getKeyOrder(history.getKey(accesses.getInt(0)));
     Version version = null;
     boolean checksReads = history.isCommitted(transaction);
     for (int index = 0; index < accesses.size(); index++) {
@@ -268,6 +270,15 @@ public final class ExecutionSearch {
     }
   }
 
+  private KeyOrder getKeyOrder(int key) {
+    KeyOrder order = ordersByKey[key];
+    if (order == null) {
+      order = new KeyOrder(solver);
+      ordersByKey[key] = order;
+    }
+    return order;
+  }
+
   /** Returns the state that {@code access} found before {@code ownWrites}, if it shows one. */
   private @Nullable State findReadState(int access, @Nullable Version ownWrites) {
     if (history.getVerb(access).isWrite()) {
@@ -287,8 +298,7 @@ public final class ExecutionSearch {
         || (level == ConsistencyModel.REPEATABLE_READ
             && (state.isAnyRow() || !rules.isPredicateRead(history, access)))) {
       int snapshot = events.getSnapshot(history.getTransaction(access));
-      addConstraint(
-          history.getTransaction(access), clause -> key.hasState(state, snapshot, clause));
+      addConstraint(history.getTransaction(access), key.createStateTest(state, snapshot));
       return;
     }
     int operation = history.getOperation(access);
@@ -316,7 +326,7 @@ public final class ExecutionSearch {
       version.lookup = snapshot;
     }
     version.key.addVersion(version);
-    versionsByCommit.computeIfAbsent(version.commit, unused -> new ArrayList<>()).add(version);
+    versionsByCommit.computeIfAbsent(version.commit, unused -> new ArrayList<>(2)).add(version);
     if (history.isPartial(version.transaction)) {
       return;
     }

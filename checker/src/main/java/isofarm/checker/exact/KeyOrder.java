@@ -12,6 +12,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -84,9 +85,53 @@ final class KeyOrder {
   /** {@code version} is the latest before {@code event}, at which {@code state} is required. */
   private record Link(State state, int event, @Nullable Version version) {}
 
+  /**
+   * Repeats {@link #hasState}. Few repairs concern one key, so the version that last gave the state
+   * mostly still does, which two comparisons of positions show.
+   */
+  private final class StateTest implements Predicate<LongCollection> {
+    private final State state;
+    private final int event;
+
+    /** A version that leaves {@link #state} in every order, if one is known. */
+    private @Nullable Version source;
+
+    StateTest(State state, int event) {
+      this.state = state;
+      this.event = event;
+      rememberSource(versions.isEmpty() ? null : versions.get(versions.size() - 1));
+    }
+
+    private void rememberSource(@Nullable Version version) {
+      if (version != null
+          && !version.isOptional
+          && !version.isAppend
+          && version.lookup == version.commit
+          && state.mayEndWith(version)) {
+        source = version;
+      }
+    }
+
+    @Override
+    public boolean test(LongCollection clause) {
+      if (source != null
+          && solver.precedes(source.commit, event)
+          && (source.index + 1 == versions.size()
+              || !solver.precedes(versions.get(source.index + 1).commit, event))) {
+        return true;
+      }
+      Version latest = findLatestVersion(event);
+      rememberSource(latest);
+      return traceState(createLink(state, event, latest), new ArrayList<>(), clause);
+    }
+  }
+
   private final PrecedenceSolver solver;
   private final List<Version> versions = new ArrayList<>();
-  private final Map<@Nullable String, List<Version>> versionsByText = new HashMap<>();
+
+  /** Null until a test of this key fails, which for most keys never happens. */
+  private @Nullable Map<@Nullable String, List<Version>> versionsByText;
+
   private final IntSet appendLengths = new IntOpenHashSet(0);
 
   KeyOrder(PrecedenceSolver solver) {
@@ -98,7 +143,7 @@ final class KeyOrder {
     version.index = versions.size();
     versions.add(version);
     version.effectArc = version.isOptional ? solver.createVariable() : 0;
-    versionsByText.computeIfAbsent(version.text, unused -> new ArrayList<>(1)).add(version);
+    versionsByText = null;
     if (version.isAppend && version.text != null) {
       appendLengths.add(version.text.length());
     }
@@ -137,11 +182,21 @@ final class KeyOrder {
     return version.index == 0 ? null : versions.get(version.index - 1);
   }
 
+  private List<Version> listVersionsWithText(@Nullable String text) {
+    if (versionsByText == null) {
+      versionsByText = new HashMap<>();
+      for (Version version : versions) {
+        versionsByText.computeIfAbsent(version.text, unused -> new ArrayList<>(1)).add(version);
+      }
+    }
+    return versionsByText.getOrDefault(text, List.of());
+  }
+
   /** Returns the versions that may be the last one of {@code state}. */
   List<Version> listSources(State state) {
     List<Version> sources = new ArrayList<>(state.isAnyRow() ? versions : List.of());
     if (state.mayBeAbsent()) {
-      sources.addAll(versionsByText.getOrDefault(null, List.of()));
+      sources.addAll(listVersionsWithText(null));
     }
     if (state.text != null) {
       IntSet lengths = new IntOpenHashSet(appendLengths);
@@ -149,13 +204,17 @@ final class KeyOrder {
       lengths.removeIf((int length) -> length > state.length);
       for (int length : lengths) {
         sources.addAll(
-            versionsByText.getOrDefault(
-                state.text.substring(state.length - length, state.length), List.of()));
+            listVersionsWithText(state.text.substring(state.length - length, state.length)));
       }
       sources.removeIf(source -> !state.mayEndWith(source));
     }
     solver.addSteps(1 + sources.size());
     return sources;
+  }
+
+  /** Returns {@link #hasState} as a test that is fast when it is repeated. */
+  Predicate<LongCollection> createStateTest(State state, int event) {
+    return new StateTest(state, event);
   }
 
   /** Tests that the key has {@code state} just before {@code event}. */
