@@ -8,3 +8,16 @@
   but cannot be reduced goes to its publication as it is.
 - **Test.** `DataDependenceTest`: `raceBlockGetsACaseAlthoughItsSerialFormFailedOnlyByChance`, `raceBlockThatFailsOnlyOnTheKeysOfSomeRepetitionsBecomesAPlainCase`.
 - **Cost.** The cause of such a case names a race, even if a timer is the trigger.
+
+## A sighting of an ordinary run
+
+The reproduction later found only long findings, and `shrink` of one had not ended after 200 s. That was no regression of the shrinker: five of six runs with `race_share: 1` had become
+sandboxed scenarios, so the script no longer got a block. In a default campaign of 30 s on 2 cores, neither 45ee47d3 nor the later build published a case. A slice of the bug fails in 0.5%
+of its replays, and the whole history in 2 to 10%, so no removal could be decided.
+
+- **Fix.** From the second attempt on, `RepeatedSlice` runs the narrow slice as a block without a race, twice, before any dense slice. It continues only if the two hit counts differ and
+  are below 5%, so that bugs with a threshold or particular keys keep their plain cases. The block is about twice as long as the history for each unit of effort.
+- **Gain.** A finding of 7,255 operations became a confirmed case of 4 in 28 s, and the default campaign published one (single runs). Three findings of that campaign stayed unreduced, and
+  its drain still reached the timeout.
+- **Failed.** The same block for a sandboxed finding had no hit in 2,000 repetitions, and two sandboxed replays could not differ anyway. Such findings remain open.
+- **Test.** `RareChanceTest`.

@@ -141,3 +141,20 @@ the first measurement of huge pages above, which was made on another machine. A 
 
 Wrong guess: that the search could come first under every model. Under `read-committed`, which needs no execution, a list of 100,000 appends with one repeated
 value took over 300 s instead of 2.
+
+## Repeated tests of a read
+
+JFR attributed 14% of `check` to `ExecutionSearch`, and a sampler of wall time 56%: JFR omits collections and loses many samples of first-tier code. Half was the tests of reads, each
+a binary search and a comparison of texts in every pass. The other half was the construction, most of it in collections that copied 100 MB of small objects.
+
+Seconds of cold processes on 500,000 register operations, three alternating runs each, at a load of 50 on 32 cores:
+
+| change | serializable | snapshot isolation |
+| --- | --- | --- |
+| before, 3 cores | 3.3 to 3.8 | 2.6 to 2.8 |
+| a read remembers its version, and a key indexes its texts only after a failed test | 2.8 to 2.9 | 2.2 to 2.3 |
+| tables of the right size, 4 cores | 2.3 to 2.9 | 1.9 to 2.5 |
+| the parallel collector | 2.0 to 2.3 | 1.9 to 2.1 |
+
+That collector changes nothing for lists, or on one core. The optimizing compiler, a larger initial heap and more inlining gained nothing. What remains is reading (0.5 s), the JVM's
+start (0.25 s), and an object for each version and read; only columns of integers would remove the last.

@@ -30,7 +30,8 @@ runnable. Detection is opt-in: a commit that waits for a background thread, as B
 A store with lock waits gets no `batch`. Java's library combines both, at a gain of 1.8 times for twice the code. A hook with which the store lists its own
 waiters was rejected: RocksDB removes a waiter in the woken thread, which breaks the protocol's rule.
 
-The rate of 9 is a weakness of the client for any target that has `batch`, blocks, and lacks `waits`. `doctor` names the cost; it was not fixed.
+The rate of 9 was first taken for a weakness of the client. It was an artifact of `doctor`, whose one second with batches went to the first waits of 128 ms of a new timeout.
+`fuzz` ran 1,250 statements a second with `batch` and 1,080 without. With one timeout for all of its runs, `doctor` measures 543.
 
 ## Exported tests
 

@@ -19,8 +19,8 @@ parameters. Those are simulated: 500,000 operations, 32 sessions, and 1,000 acti
 | list-append, snapshot isolation | 1.39 (1.38-1.59) | 19.6 (17.7-32.7) | 14 |
 | `huge-scc` | 0.62 (0.59-0.66) | 5.5 (5.1-5.9) | 9 |
 
-Such files of registers take 2.9 to 3.4 s under `serializable` and 2.0 to 2.8 s under `snapshot-isolation`, which misses the goal of 2 s. The release with format 4 took 13 to 19 s in the same
-three alternating runs on 4 cores. Elle took 18 s on the serializable file in its separate run.
+Such files of registers take 2.0 to 2.3 s under `serializable` and 1.9 to 2.1 s under `snapshot-isolation`, which just misses the goal of 2 s. The release with format 4 took 13 to 19 s in
+three earlier runs on 4 cores. Elle took 18 s on the serializable file in its separate run.
 
 Under `read-atomic` or `monotonic-atomic-view`, such files take 1.2 to 2.1 s (medians of three runs on 3 vCPUs). A history that is
 below snapshot isolation takes 0.2 to 0.35 s longer under any model, because `check` also decides those two.

@@ -127,7 +127,8 @@ class RunFaultIT {
     // The spooled findings can be those of a leased run, which a slot finishes before its own.
     await()
         .atMost(TIMEOUT)
-        .untilAsserted(() -> assertThat(spool.resolveSibling("spool-results")).isNotEmptyDirectory());
+        .untilAsserted(
+            () -> assertThat(spool.resolveSibling("spool-results")).isNotEmptyDirectory());
     for (String replica : List.of("r1", "r2", "r3")) {
       signalChild("CONT", replica);
     }

@@ -137,8 +137,7 @@ final class TargetMeter {
     }
   }
 
-  private List<Step> recordSchedule(
-      Instance instance, StatementSource source, Duration timeLimit)
+  private List<Step> recordSchedule(Instance instance, StatementSource source, Duration timeLimit)
       throws RuleViolation, InterruptedException {
     Executor executor = new Executor(instance, source, timeout);
     executor.executeSteps(Integer.MAX_VALUE, timeLimit);
