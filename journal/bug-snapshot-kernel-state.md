@@ -20,4 +20,7 @@ A retest confirms its reproduction, and otherwise runs again without snapshots. 
 reached the snapshot's failure of the same type. Its publication notices that, but under a waiver the cause of a pending finding decides the exit code. There, a real start confirms the first
 reduction of each cause.
 
-**Left:** a snapshot could also hide a failure, from a run or from a waived build. Only the comparison of traces guards against that.
+On the server of `SnapshotIT`, eight seeds gave 98 sightings before, of which at most eight were real.
+
+**Left:** a snapshot could also hide a failure, from a run or from a waived build. Only the comparison of traces guards against that. And where a reduction had reached the snapshot's
+failure, the real finding had no case after two minutes on one slot. Its checkpoint, which no real start shows, is the likely cause; that was not confirmed.

@@ -4,7 +4,7 @@ Arguments: port, then an option. With "timeouts", it refuses old transactions an
 connections, which is correct. With "purge", it forgets conflicts after half an hour, which is not.
 With "lease", it exits after a pause of half a minute, which is correct.
 With "socket-option", it exits if its listener has an option that only an earlier process has set.
-With "garbage", its third GET returns "real", and its first "restored" if the listener has that option.
+With "garbage", its first GET returns "real", and from the tenth on "restored" if the listener has that option.
 """
 import os
 import socket
@@ -20,6 +20,7 @@ versions: dict[str, list[tuple[int, float, str]]] = {}
 commit_count = 0
 has_keepalive = False
 get_count = 0
+is_restored = False
 
 
 class Handler(socketserver.StreamRequestHandler):
@@ -39,14 +40,15 @@ class Handler(socketserver.StreamRequestHandler):
         return self.rfile.read(int(self.rfile.readline()[1:]) + 2)[:-2].decode("latin-1")
 
     def execute_request(self, verb: str, key: str = "", value: str = "") -> str:
-        global get_count
+        global get_count, is_restored
         if verb == "PUT" and option == "socket-option" and not key.startswith("~") and not enable_keepalive():
             os._exit(9)
         if verb == "GET" and option == "garbage" and not key.startswith("~"):
             get_count += 1
-            if get_count == 3:
+            if get_count == 1:
                 return "$4\r\nreal"
-            if not enable_keepalive():
+            is_restored = is_restored or (get_count == 10 and not enable_keepalive())
+            if is_restored:
                 return "$8\r\nrestored"
         if verb == "BEGIN":
             self.snapshot, self.begin_time = commit_count, time.time()

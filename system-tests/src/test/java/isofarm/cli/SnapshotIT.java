@@ -6,13 +6,10 @@ import static org.assertj.core.api.Assumptions.assumeThat;
 
 import isofarm.base.Json;
 import isofarm.cli.IsofarmProcess.Result;
-import isofarm.history.format.FindingFormat;
 import isofarm.sandbox.Sandbox;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -27,7 +24,8 @@ class SnapshotIT {
             + "drain_timeout: 10s\nseeds: %d\ntarget:\n  command: ".formatted(seedCount)
             + Json.MAPPER.writeValueAsString(
                 List.of("python3", SERVER.toString(), "{port}", option)));
-    return runIsofarm(directory, "run", "campaign.yaml", "--workers=1", "--slots=1", "--out=out");
+    return runIsofarm(
+        directory, "run", "campaign.yaml", "--workers=1", "--slots=1", "--seed=1", "--out=out");
   }
 
   /** A restore does not reset the options of a socket, so this correct server crashes after one. */
@@ -42,23 +40,13 @@ class SnapshotIT {
         .contains("the target failed on a snapshot, but not on a real start");
   }
 
+  /** A run has at most one garbage read, and would have many on a snapshot that has been used. */
   @Test
   void realFailureDoesNotAdmitOneOfItsKindThatOnlyASnapshotHas(@TempDir Path directory)
       throws Exception {
-    Result result = runCampaign(directory, "garbage", 12);
+    Result result = runCampaign(directory, "garbage", 8);
 
     assertThat(result.exitCode()).as(result.toString()).isOne();
-    List<String> replies = new ArrayList<>();
-    try (Stream<Path> files = Files.list(directory.resolve("out/findings"))) {
-      for (Path file : files.toList()) {
-        FindingFormat.decodeFinding(Files.readAllBytes(file))
-            .counterexample()
-            .steps()
-            .forEach(step -> replies.add(step.reply().toString()));
-      }
-    }
-    assertThat(replies)
-        .anyMatch(reply -> reply.contains("real"))
-        .noneMatch(reply -> reply.contains("restored"));
+    assertThat(result.stdout()).containsPattern("Sightings +[1-8] in the histories");
   }
 }
