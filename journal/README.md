@@ -68,6 +68,7 @@ of its writing; [the manual](../README.md#manual) describes the product as it is
 - [race-groups](race-groups.md): One group for one race
 - [preemption-sites](preemption-sites.md): Where the sandbox can suspend a thread
 - [preemption-search](preemption-search.md): Searching for thread races with preemptions
+- [race-search](race-search.md): The held-out races, and what they showed about the search
 - [race-scenarios](race-scenarios.md): Race scenarios, and the time that they get
 - [quiescence](quiescence.md): Detecting quiescence
 - [races-offsets-and-load](races-offsets-and-load.md): Races: offsets, shapes, load and the share of a campaign

@@ -26,6 +26,9 @@ final class RacePolicy {
 
   private static final double PREEMPTION_SHARE_WITH_FAULTS = 0.15;
 
+  /** On one node without faults, either kind of run then has at least half of its best rate. */
+  private static final double SHARE_WITHOUT_KNOWN_BUG = 0.5;
+
   /** The same at the start on one node, and once a race is known, since races come in numbers. */
   private static final double RAISED_SHARE = 0.7;
 
@@ -98,7 +101,10 @@ final class RacePolicy {
     } else if (hasKnownRace || isInitialPhase()) {
       return hasFaults ? RAISED_SHARE_WITH_FAULTS : RAISED_SHARE;
     }
-    return hasFaults ? PREEMPTION_SHARE_WITH_FAULTS : PREEMPTION_SHARE;
+    if (hasFaults) {
+      return PREEMPTION_SHARE_WITH_FAULTS;
+    }
+    return hasOneNode && !hasKnownPlainBug ? SHARE_WITHOUT_KNOWN_BUG : PREEMPTION_SHARE;
   }
 
   /**

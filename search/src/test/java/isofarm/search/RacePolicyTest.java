@@ -52,7 +52,15 @@ class RacePolicyTest {
 
   @Test
   void preemptionsKeepTheirShareOfTheTimeBesideRunsWithLongTriage() {
-    assertThat(measurePreemptionShare(SearchGuide.forFarm(DEFAULTS))).isBetween(0.28, 0.33);
+    SearchGuide guide = SearchGuide.forFarm(DEFAULTS);
+    guide.recordKnownPlainBug();
+
+    assertThat(measurePreemptionShare(guide)).isBetween(0.28, 0.33);
+  }
+
+  @Test
+  void preemptionsGetHalfOfTheTimeWhileNoBugIsKnown() {
+    assertThat(measurePreemptionShare(SearchGuide.forFarm(DEFAULTS))).isBetween(0.48, 0.53);
   }
 
   @Test
@@ -84,7 +92,7 @@ class RacePolicyTest {
     SearchGuide guide = SearchGuide.forFarm(DEFAULTS);
     IntStream.range(0, 100).forEach(seed -> guide.chooseParameters(-seed, List.of(), true));
 
-    assertThat(measurePreemptionShare(guide)).isBetween(0.25, 0.35);
+    assertThat(measurePreemptionShare(guide)).isBetween(0.45, 0.55);
   }
 
   /** Four slots for an hour, on which a preemption run takes 3 s and any other 50 s. */

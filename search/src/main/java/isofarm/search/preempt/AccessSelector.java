@@ -27,7 +27,7 @@ final class AccessSelector {
     this.random = random;
   }
 
-  /** Returns whether the next attempt uses this selector. A JVM, for one, has no such sites. */
+  /** Returns whether the next attempt uses this selector. */
   boolean drawAttempt() {
     double factor = (1 + preemptionCount) / (MIN_PREEMPTION_RATE * (1 + attemptCount));
     boolean isDrawn = random.drawFraction() < MAX_ATTEMPT_SHARE * Math.min(1, factor);

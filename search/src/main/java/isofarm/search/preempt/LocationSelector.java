@@ -322,6 +322,7 @@ final class LocationSelector {
     return hasFillerWokenThread;
   }
 
+  /** False for a JVM without a native library, which has no accesses to draw. */
   boolean hasNativeHit() {
     return hasNativeHit;
   }

@@ -241,12 +241,15 @@ public final class ScenarioSource implements StatementSource {
     if (firstSelector.getNativeAccessCount() + nestedSelector.getNativeAccessCount()
         > MAX_NATIVE_ACCESS_COUNT) {
       kinds.remove(SiteKind.SHARED_ACCESS);
-    } else if (accessSelector.lacksSites() && firstSelector.hasNativeHit()) {
+    } else if (accessSelector.lacksSites()) {
       kinds.add(SiteKind.SHARED_ACCESS);
     }
     attemptSegment = current.getSegment();
     // Each change between the two ways of arming plain accesses would rewrite all of their sites.
-    boolean drawsAccesses = !kinds.contains(SiteKind.SHARED_ACCESS) && accessSelector.drawAttempt();
+    boolean drawsAccesses =
+        !kinds.contains(SiteKind.SHARED_ACCESS)
+            && firstSelector.hasNativeHit()
+            && accessSelector.drawAttempt();
     attemptSelector =
         drawsAccesses ? null : current.getPreemptionCount() == 0 ? firstSelector : nestedSelector;
   }

@@ -1,0 +1,66 @@
+# The held-out races, and what they showed about the search
+
+All figures are from four cores of a busy machine. A case counts for a bug of the [native engine](yardstick-native-engine.md) if it replays with only that bug on, or
+fails to replay without it. `background-2` duplicates a call in the commit path, so a case that needs it and one other bug counts for the other.
+
+## The untuned figure
+
+These two campaigns ran once, at 4ccea6d7 with default settings, before anyone who tuned the search had read the engine. **Every later figure on these bugs is tuned.**
+
+| campaign of 4 minutes | bugs with a case | held-out ones | misses |
+| --- | --- | --- | --- |
+| the 15 race and background bugs without faults | 12 of 15 | `race-2`, `background-2`, `background-5`: 3 of 5 | `race-3`, `race-9`, `race-5` |
+| the six disk bugs and `race-6`, with all four faults | 6 of 7 | `disk-3`, `disk-6`: 2 of 2 | `disk-4`, which the disk model hides |
+
+That is 5 of the 7 held-out bugs. No case replayed on the correct engine. The first campaign was still draining after 3.5 minutes, on three native findings
+of 1,300 to 80,000 operations that no replay reproduced, and was then stopped.
+
+## Where the misses were lost
+
+| miss | stage | evidence |
+| --- | --- | --- |
+| `race-3`, `race-9` | location never chosen | Both are data races. In 60 core-seconds, 120 of 2,750 preemptions were at a plain access, of over 1,100 such locations. 53 of them fell in two lines that parse requests. |
+| `race-9`, once sighted | controls | Its crash was reported after 10 to 60 s. |
+| eight short cases | job queue | Nothing was published for 150 s, then a case of 212 steps, and then these. Four slots run one first case at a time. |
+| `race-5` | never generated | It needs two preemptions, in windows of two or three points. That is still so. |
+
+A second engine, with two-phase locking and a write-back cache, was written to test the scenarios' shapes. Three of its six races were never sighted, because no scenario
+rolled back, suspended a woken waiter, or let a timer fire after the resumption. Those three remain in `locking_server.cc`.
+
+## Changes
+
+| change | own gain |
+| --- | --- |
+| 35% of the attempts arm a few drawn plain accesses, and nothing else. A run samples races only for its first 20,000 hits. | 25 to 40 preemptions a second at plain accesses, instead of 2. `race-3`: none in 90 s before, and first sighted after 8 and 13 s. `race-9`: 1 in 90 s before, and 9 in 45 s. |
+| A site at which another thread changed the operand during a suspension gets about ten times as many. | Not measured on an engine; it matters once each site has had several. |
+| Breakpoints are removed by page. | 76,000 stops for removals instead of 321,000, of about a million in 48 s. The time gained was within the noise. |
+| Rollbacks; the second transaction is armed if the first has blocked; a sleep before the final read | The three races of the locking engine: none in 10 s each before, and then one in 0.3, 6 and 2 s. Ten rarer bugs of the native engine, together with the first row: 64 failing scenarios in 160 core-seconds instead of 51. |
+| The controls of a crash replay the last steps first. | 1.5 s instead of 18 s for a run of 11,000 steps. |
+| A first case that is 15 s old lets another start beside it. | Shown only by its test. |
+| Preemption runs get 50% instead of 30% of the time while no bug is known, on one node without faults. | By construction 1.7 times as many scenarios, and 0.7 times as many other runs. |
+
+A lockset detector without knowledge of the allocator takes each reuse of a heap block for a race, so most of its sites are false. Drawing makes a false site cost one
+scenario, and no longer a stop in every statement.
+
+## What failed
+
+- Reading a held lock's word only after a gap in the observation saved 6% of the time, but gave a wrong lock count where a replay arms one site.
+- The first version of the shorter control still took 18 s, because it overlooked a crash that followed a long suspension.
+- Runs with the drawn accesses had none for eight runs in a row, when no run had sampled yet. A run now samples if six drawn attempts miss.
+
+## Where the time goes
+
+One campaign with all 15 bugs, after the first six changes, in core-seconds of 960. It had a case for 13 bugs, and missed `race-5` and `background-4`.
+
+| work | time | least possible |
+| --- | --- | --- |
+| scenario runs | 116 | the rest |
+| other runs | 93 | |
+| triage | 314 | about 50: a slice of each of 300 sightings, and one reduction for each bug. 137 of 157 reductions repeated a known cause. |
+| reduce and publish jobs | 233 | about 45, at 3 s for each bug |
+| labels of findings | 107 | 0 before the deadline; the drain would wait for them instead |
+| the coordinators, the client and idle slots | about 100 | |
+
+The repeated reductions are not all waste: `race-2` and `race-8` have windows in one function, and only a reduction tells them apart.
+
+A scenario takes 9 ms and about 220 stops. Its 33 steps alone need about 35 stops, its fillers' file calls 45, and the armed steps most of the rest.
