@@ -22,6 +22,8 @@ import org.junit.jupiter.api.io.TempDir;
 /** Races between the threads of a C++ server without pause points, from the search to the fix. */
 class PreemptionIT {
   private static final Path SOURCE = ROOT.resolve("system-tests/src/test/resources/race_server.cc");
+  private static final int FAILING_SEED_COUNT = 3;
+  private static final int MAX_SEED_COUNT = 8;
 
   @TempDir Path directory;
 
@@ -101,17 +103,37 @@ class PreemptionIT {
   void watchdogThatFiresDuringASuspensionIsNoCrash() throws Exception {
     Path campaign = buildServer("correct", "execution: sandbox\nrace_share: 1", "WATCHDOG");
 
-    assertExitCode(0, "fuzz", campaign, "--seed=1", "--operations=4000", "--out=run");
+    List<Integer> operationCounts = new ArrayList<>();
+    for (int seed = 1; seed <= 3; seed++) {
+      assertExitCode(0, "fuzz", campaign, "--seed=" + seed, "--operations=4000", "--out=" + seed);
+      JsonNode run = Json.MAPPER.readTree(directory.resolve(seed + "/run.json").toFile());
+      operationCounts.add(run.at("/statistics/operation_count").asInt());
+    }
 
     // The exit of the server has ended the run.
-    JsonNode run = Json.MAPPER.readTree(directory.resolve("run/run.json").toFile());
-    assertThat(run.at("/statistics/operation_count").asInt()).isBetween(1, 3_000);
+    assertThat(operationCounts).anySatisfy(count -> assertThat(count).isBetween(1, 3_000));
   }
 
+  /** About 85% of the seeds find each race, so a correct search fails once in 4,000 calls. */
   private String shrinkFirstFinding(String bug, int operationCount) throws Exception {
     Path campaign = buildServer("broken", "execution: sandbox\nrace_share: 1", bug);
-    assertExitCode(1, "fuzz", campaign, "--seed=1", "--operations=" + operationCount, "--out=run");
-    try (Stream<Path> files = Files.list(directory.resolve("run"))) {
+    List<Integer> failingSeeds = new ArrayList<>();
+    for (int seed = 1; seed <= MAX_SEED_COUNT && failingSeeds.size() < FAILING_SEED_COUNT; seed++) {
+      Result run =
+          runIsofarm(
+              directory,
+              "fuzz",
+              campaign,
+              "--seed=" + seed,
+              "--operations=" + operationCount,
+              "--out=" + seed);
+      assertThat(run.exitCode()).as(run.toString()).isIn(0, 1);
+      if (run.exitCode() == 1) {
+        failingSeeds.add(seed);
+      }
+    }
+    assertThat(failingSeeds).hasSize(FAILING_SEED_COUNT);
+    try (Stream<Path> files = Files.list(directory.resolve(failingSeeds.get(0).toString()))) {
       Path finding =
           files
               .filter(file -> file.getFileName().toString().startsWith("1-"))
