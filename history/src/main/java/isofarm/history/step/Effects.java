@@ -1,10 +1,8 @@
 package isofarm.history.step;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
-import java.util.NavigableSet;
-import java.util.TreeSet;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 public final class Effects {
   private final List<Transaction> transactions;
 
-  /** The keys of all puts and appends. Only a range delete needs them. */
-  private @Nullable NavigableSet<String> valueKeys;
+  /** The sorted keys of all puts and appends. Only a range delete needs them. */
+  private @Nullable List<String> valueKeys;
 
   public Effects(List<Transaction> transactions) {
     this.transactions = transactions;
@@ -154,10 +152,18 @@ public final class Effects {
               .map(Statement::request)
               .filter(request -> request.verb().carriesValue())
               .map(Request::first)
-              .collect(Collectors.toCollection(TreeSet::new));
+              .distinct()
+              .sorted()
+              .toList();
     }
     return rangeDelete.first().compareTo(rangeDelete.second()) < 0
-        ? new ArrayList<>(valueKeys.subSet(rangeDelete.first(), rangeDelete.second()))
+        ? valueKeys.subList(
+            findRank(valueKeys, rangeDelete.first()), findRank(valueKeys, rangeDelete.second()))
         : List.of();
+  }
+
+  private static int findRank(List<String> sortedKeys, String key) {
+    int index = Collections.binarySearch(sortedKeys, key);
+    return index >= 0 ? index : ~index;
   }
 }

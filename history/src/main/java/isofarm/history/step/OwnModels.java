@@ -33,9 +33,13 @@ public final class OwnModels {
   private final Set<String> reinsertedKeys = new HashSet<>();
 
   public OwnModels(List<Step> steps, List<Transaction> transactions) {
+    this(steps, transactions, new Effects(transactions));
+  }
+
+  /** Shares {@code effects}, which must be those of {@code transactions}, and its index of keys. */
+  public OwnModels(List<Step> steps, List<Transaction> transactions, Effects effects) {
     this.steps = steps;
     Map<String, Row> rows = new HashMap<>();
-    Effects effects = new Effects(transactions);
     for (Transaction transaction : transactions) {
       for (Statement operation : transaction.operations()) {
         if (operation.request().verb() == Verb.DELETE

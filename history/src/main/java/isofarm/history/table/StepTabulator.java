@@ -121,7 +121,7 @@ public final class StepTabulator {
     StepTabulator tabulator = new StepTabulator(steps.size(), transactions);
     tabulator.history.setFaults(split.getFaults());
     transactions.forEach(tabulator::classifyKeys);
-    OwnModels ownModels = new OwnModels(steps, transactions);
+    OwnModels ownModels = new OwnModels(steps, transactions, tabulator.effects);
     tabulator.history.setReinsertedKeys(ownModels.getReinsertedKeys());
     for (Transaction transaction : transactions) {
       ConsistencyModel ownModel = ownModels.findModel(transaction);
