@@ -43,8 +43,27 @@ its own preloaded registers: a range delete turns a list into an ambiguous regis
 - `range-delete-skips-own-inserts` was missed at first, because every key of such a round was preloaded. Range deletes now sometimes follow an insert.
 - The classifier kept a needless `LIMIT`, and split one bug into two groups: removing an option did not make a schedule simpler in its order.
 - Savepoint statements counted as volume, so a case of six operations "needed many operations".
-- On H2, all four runs with savepoints ended in a hang. Its wait probe lists a blocker only while that has uncommitted changes, which a rollback to a
-  savepoint can remove. H2 therefore has no savepoints.
+- On H2 at snapshot isolation, both runs with savepoints ended in a hang, and neither run without them did. The likely cause, which was not confirmed, is that
+  the wait probe lists a blocker only while that has uncommitted changes. H2 therefore has no savepoints. At read committed, two of four runs hung without any new operation.
 - Found by reading, not by a run: the probe after a fault repeats each operation of a refused transaction alone, and a lone `ROLLBACKTO` is always refused.
 
 `protocol: jdbc` has the operations only if the campaign gives their statements, since a default that one engine rejects would be reported as its failure.
+
+## Measurements
+
+`isofarm run` with defaults on 4 cores of a machine with a load of 47 on 32, one run for each bug, from the command's start to the first published case:
+
+| bug | seconds | bug | seconds |
+| --- | --- | --- | --- |
+| `reverse-scan-includes-end` | 14 | `reverse-range-unmarked` | 18 |
+| `limit-counts-tombstones` | 50 | `limit-unmarks-last-row` | 19 |
+| `range-delete-skips-own-inserts` | 35 | `range-delete-unvalidated` | 14 |
+| `savepoint-keeps-overwrites` | 15 | `savepoint-releases-read-locks` | 17 |
+| `conditional-put-unvalidated` | 17 | `compare-before-lock` | 27 |
+
+`compare-before-lock` had one or two sightings in 45,000 statements, so the share of rounds with conditional puts then rose from 4% to 9%.
+`limit-counts-tombstones` was sighted after 5 s, and its shrink took the rest. Counting the first 16 keys in the range of a limited scan as cited in the slices
+did not help: four findings took 22, 24, 30 and 46 s on one core without it, and 23, 26, 27 and 43 s with it.
+
+With each new parameter in 40 to 50% of the rounds, two seeds of 30,000 operations gave no sighting on seven configurations of the stand-in, on PostgreSQL at three levels, and on
+MariaDB in four configurations. Shorter runs gave none on MySQL, HSQLDB, the replicated engine with faults, and the durable engine and PostgreSQL with kills.

@@ -168,7 +168,7 @@ public enum Parameter {
    */
   SAVEPOINTS(Feature.SAVEPOINT, 0, 95, 30, 3, 70, 2),
   /** The percentage of register writes that are conditional. */
-  CONDITIONAL_PUTS(Feature.CONDITIONAL_PUT, 0, 96, 40, 2, 90, 2);
+  CONDITIONAL_PUTS(Feature.CONDITIONAL_PUT, 0, 91, 40, 4, 90, 5);
 
   public static final List<Parameter> ALL = List.of(values());
 

@@ -68,8 +68,8 @@ public final class H2Dialect implements Dialect {
   }
 
   /**
-   * After an own write, a backward scan of H2 2.5.252 hangs nearly every run. After a rollback to a
-   * savepoint, its session table cannot tell a current blocker from a former one.
+   * After an own write, a backward scan of H2 2.5.252 hangs nearly every run. So do savepoints,
+   * after which {@link #probeWaits} can also miss a blocker.
    */
   @Override
   public Set<Feature> listUnsupportedFeatures() {
