@@ -295,3 +295,8 @@ only four workers were publishing or reducing when the kill came, not 24. **The 
   label, and left the seed step out of the length at which a retried transaction makes a case flaky. The last gave one report against P3, for a case that is labeled `flaky` with 10 of 10.
 
 Next time: keep every worker's output and the kernel log, sample memory, and take a thread dump of any run that outlasts the fuzzing by 20 s.
+
+### Fourth run
+
+**Question.** With the exact check bounded, the workers' memory limited and needless preemptions kept out of causes, does the unchanged drill pass?
+Its failures needed one run in 16,000 or one case in 60, so only 1,000 workers can tell.
