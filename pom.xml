@@ -122,6 +122,11 @@
       </dependency>
       <dependency>
         <groupId>isofarm</groupId>
+        <artifactId>isofarm-migration</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>isofarm</groupId>
         <artifactId>isofarm-verdict</artifactId>
         <version>${project.version}</version>
       </dependency>
@@ -373,6 +378,7 @@
         <module>api</module>
         <module>replication</module>
         <module>transfer</module>
+        <module>migration</module>
         <module>report</module>
         <module>coordinator</module>
         <module>worker</module>

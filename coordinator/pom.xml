@@ -20,6 +20,10 @@
     </dependency>
     <dependency>
       <groupId>isofarm</groupId>
+      <artifactId>isofarm-migration</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>isofarm</groupId>
       <artifactId>isofarm-replication</artifactId>
     </dependency>
     <dependency>

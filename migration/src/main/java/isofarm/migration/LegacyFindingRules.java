@@ -1,11 +1,11 @@
-package isofarm.coordinator.migration;
+package isofarm.migration;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import isofarm.base.Json;
-import isofarm.coordinator.migration.LegacyFinding.Case;
-import isofarm.coordinator.migration.LegacyFinding.Schedule;
-import isofarm.coordinator.migration.LegacyState.Lease;
-import isofarm.coordinator.migration.LegacyState.Task;
+import isofarm.migration.LegacyFinding.Case;
+import isofarm.migration.LegacyFinding.Schedule;
+import isofarm.migration.LegacyState.Lease;
+import isofarm.migration.LegacyState.Task;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;

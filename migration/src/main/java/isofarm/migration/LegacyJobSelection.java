@@ -1,8 +1,8 @@
-package isofarm.coordinator.migration;
+package isofarm.migration;
 
 import isofarm.api.campaign.CampaignState;
-import isofarm.coordinator.migration.LegacyState.Job;
-import isofarm.coordinator.migration.LegacyState.Kind;
+import isofarm.migration.LegacyState.Job;
+import isofarm.migration.LegacyState.Kind;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;

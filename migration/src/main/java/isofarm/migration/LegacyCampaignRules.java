@@ -1,14 +1,14 @@
-package isofarm.coordinator.migration;
+package isofarm.migration;
 
-import static isofarm.coordinator.migration.LegacyState.requireCondition;
-import static isofarm.coordinator.migration.LegacyState.requireValue;
+import static isofarm.migration.LegacyState.requireCondition;
+import static isofarm.migration.LegacyState.requireValue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import isofarm.api.campaign.CampaignState;
 import isofarm.base.Json;
-import isofarm.coordinator.migration.LegacyCampaign.Failure;
-import isofarm.coordinator.migration.LegacyCampaign.SetupFailure;
-import isofarm.coordinator.migration.LegacyState.Lease;
+import isofarm.migration.LegacyCampaign.Failure;
+import isofarm.migration.LegacyCampaign.SetupFailure;
+import isofarm.migration.LegacyState.Lease;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Collections;

@@ -1,4 +1,4 @@
-package isofarm.coordinator.migration;
+package isofarm.coordinator.state;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -11,7 +11,7 @@ import isofarm.base.DurableFiles;
 import isofarm.base.Json;
 import isofarm.coordinator.command.Command;
 import isofarm.coordinator.command.LogEntry;
-import isofarm.coordinator.state.StateMachine;
+import isofarm.migration.LegacyStateMachine;
 import isofarm.replication.BlobHash;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;

@@ -1,4 +1,4 @@
-package isofarm.coordinator.migration;
+package isofarm.migration;
 
 import static java.util.Objects.requireNonNullElse;
 
@@ -6,10 +6,10 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import isofarm.api.campaign.CampaignState;
 import isofarm.base.Json;
-import isofarm.coordinator.migration.LegacyState.Job;
-import isofarm.coordinator.migration.LegacyState.Kind;
-import isofarm.coordinator.migration.LegacyState.Task;
-import isofarm.coordinator.migration.LegacyState.Worker;
+import isofarm.migration.LegacyState.Job;
+import isofarm.migration.LegacyState.Kind;
+import isofarm.migration.LegacyState.Task;
+import isofarm.migration.LegacyState.Worker;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;

@@ -1,14 +1,14 @@
-package isofarm.coordinator.migration;
+package isofarm.migration;
 
-import static isofarm.coordinator.migration.LegacyState.requireCondition;
-import static isofarm.coordinator.migration.LegacyState.requireValue;
+import static isofarm.migration.LegacyState.requireCondition;
+import static isofarm.migration.LegacyState.requireValue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import isofarm.base.Json;
-import isofarm.coordinator.migration.LegacyCampaign.Retest;
-import isofarm.coordinator.migration.LegacyState.Group;
-import isofarm.coordinator.migration.LegacyState.Task;
+import isofarm.migration.LegacyCampaign.Retest;
+import isofarm.migration.LegacyState.Group;
+import isofarm.migration.LegacyState.Task;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;

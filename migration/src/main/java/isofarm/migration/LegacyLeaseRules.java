@@ -1,20 +1,20 @@
-package isofarm.coordinator.migration;
+package isofarm.migration;
 
-import static isofarm.coordinator.migration.LegacyState.requireCondition;
-import static isofarm.coordinator.migration.LegacyState.requireValue;
+import static isofarm.migration.LegacyState.requireCondition;
+import static isofarm.migration.LegacyState.requireValue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import isofarm.api.campaign.CampaignState;
 import isofarm.base.Durations;
 import isofarm.base.Json;
-import isofarm.coordinator.migration.LegacyCampaign.Failure;
-import isofarm.coordinator.migration.LegacyCampaign.SetupFailure;
-import isofarm.coordinator.migration.LegacyState.Job;
-import isofarm.coordinator.migration.LegacyState.Kind;
-import isofarm.coordinator.migration.LegacyState.Lease;
-import isofarm.coordinator.migration.LegacyState.Task;
-import isofarm.coordinator.migration.LegacyState.Worker;
+import isofarm.migration.LegacyCampaign.Failure;
+import isofarm.migration.LegacyCampaign.SetupFailure;
+import isofarm.migration.LegacyState.Job;
+import isofarm.migration.LegacyState.Kind;
+import isofarm.migration.LegacyState.Lease;
+import isofarm.migration.LegacyState.Task;
+import isofarm.migration.LegacyState.Worker;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;

@@ -7,6 +7,6 @@
  * trees, so that the package depends on no type that can change.
  */
 @NullMarked
-package isofarm.coordinator.migration;
+package isofarm.migration;
 
 import org.jspecify.annotations.NullMarked;

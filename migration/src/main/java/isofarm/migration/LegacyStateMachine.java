@@ -1,6 +1,6 @@
-package isofarm.coordinator.migration;
+package isofarm.migration;
 
-import static isofarm.coordinator.migration.LegacyState.requireCondition;
+import static isofarm.migration.LegacyState.requireCondition;
 
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
 import com.fasterxml.jackson.annotation.PropertyAccessor;

@@ -1,4 +1,4 @@
-package isofarm.coordinator.migration;
+package isofarm.migration;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
