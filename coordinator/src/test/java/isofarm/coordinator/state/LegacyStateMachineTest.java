@@ -11,7 +11,6 @@ import isofarm.base.DurableFiles;
 import isofarm.base.Json;
 import isofarm.coordinator.command.Command;
 import isofarm.coordinator.command.LogEntry;
-import isofarm.migration.LegacyStateMachine;
 import isofarm.replication.BlobHash;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;

@@ -12,10 +12,13 @@ import isofarm.history.step.Step;
 import isofarm.standin.engine.Bug;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
-class TimerConversionTest {
+/** Native findings that only the sandbox can reduce. */
+class SandboxConversionTest {
   private static final int SLEEP_MILLIS = 11_000;
 
   private final InMemoryBuild build = InMemoryBuild.withBugs(Bug.LOST_UPDATE);
@@ -52,5 +55,23 @@ class TimerConversionTest {
     assertThat(SandboxSteps.findSeed(reduced.counterexample().steps()).isPresent())
         .isEqualTo(hasSandbox);
     assertThat(nativeSleepers.isEmpty()).isEqualTo(hasSandbox);
+  }
+
+  @Test
+  @ExpectedToFail("native-background-race")
+  void nativeFindingThatNeedsASuspendedBackgroundThreadIsReduced() throws Exception {
+    Finding finding = build.recordFinding(Scripts.LOST_UPDATE);
+    Replayer replayer =
+        build.failWhen(
+            (schedule, mode) ->
+                schedule.stream()
+                    .anyMatch(
+                        step ->
+                            step.action() instanceof Action.Preempt preempt
+                                && preempt.background()));
+    Shrinker shrinker = Shrunk.createShrinker(finding, replayer, ShrinkListener.NONE);
+    shrinker.setSandboxCheck(() -> true);
+
+    assertThat(shrinker.shrinkFinding(finding.counterexample(), null)).isPresent();
   }
 }
