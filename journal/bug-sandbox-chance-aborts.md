@@ -11,3 +11,12 @@
 - **Titles** (`fault-timing-steps`): the reduction now replaces an uncited transaction that commits no write by a sleep. On `replicated` with `--drift 30`, one of six titles named an
   aborted transaction that its case lacked, apparently the chance abort of the last reader. An abort after the whole symptom, in a transaction without a write, is now no condition, and that title is right.
 - **Cost:** nine findings of that campaign were shrunk once by each version, with all three changes: 671 replays before and 659 after, and cases of equal sizes.
+
+## The same abort under every seed of a start
+
+- **Found by:** the next drill. One of 190 cases had six removals that still fail.
+- **Cause:** the other seeds of a removal shared the stored seed's start, so that they could use its snapshot. A target that seeds its generator at its start then aborts the same
+  statement under all of them, and a repeated error counts as a consequence of the removal. With that case on 64 starts, four had an abort, each the same under three seeds, and on two of them it hid the failure only after a removal.
+  The drill's own replays were not kept.
+- **Fix:** disturbed misses on the stored start are one observation, and further replays of that removal use other starts. Removals without a new error cost what they did.
+- **Test:** `SeededShrinkTest.abortThatOnlyOneStartRepeatsDoesNotMakeARemovalNeeded` failed with and without a fault.

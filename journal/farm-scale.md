@@ -300,3 +300,19 @@ Next time: keep every worker's output and the kernel log, sample memory, and tak
 
 **Question.** With the exact check bounded, the workers' memory limited and needless preemptions kept out of causes, does the unchanged drill pass?
 Its failures needed one run in 16,000 or one case in 60, so only 1,000 workers can tell.
+
+The build was 7f1e0754. The faults were those of the second run, except that 17 workers were killed as they began a reduction or a publication. The last partition began 13 s into the drain, which ended 3 s later.
+
+| | correct engine, 45 s | four bugs, 30 s | four bugs, 2 minutes, with faults |
+| --- | ---: | ---: | ---: |
+| transactions | 174 million | 13 million | 87 million |
+| cases, groups | 0 | 120, 9 | 70, 13 |
+| drain | 7 s | 16 s | 14 s |
+| fuzzing: half of the machines, 90%, the last | 47.8, 49.4, 51.7 s | 30.4, 31.1, 32.0 s | 122.5, 124.1, 132.6 s |
+| drain: the same | | 33.5, 36.4, 46.1 s | 122.9, 131.4, 134.3 s |
+| cores while fuzzing: computing, sending, idle | 85, 2, 11% | 84, 2, 11% | 87, 2, 7% |
+| exchange: median, p99 | 32, 551 ms | 67, 684 ms | 51, 2,512 ms |
+
+No worker ran out of memory, no run stalled, and both drains finished with every finding published or a duplicate. No group named a race. **`check-record --replay` found one violation** in 332,705 calls,
+190 cases and 151 checkpoints: [a case that was not 1-minimal](bug-sandbox-chance-aborts.md#the-same-abort-under-every-seed-of-a-start). The tails were one reduction of 24 s, and labels of whole histories.
+Most surplus groups are lost updates that need some kind of key or value, probably collisions of `pair-rare`'s checksum.

@@ -162,6 +162,37 @@ class SeededShrinkTest {
     assertThat(countOperationsAfterChanceAborts(buildNumber, RESTART)).isEqualTo(4);
   }
 
+  /**
+   * A target that seeds its random aborts at its start repeats them under all seeds of that start.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void abortThatOnlyOneStartRepeatsDoesNotMakeARemovalNeeded(boolean hasFault) throws Exception {
+    SeededBuild build =
+        new SeededBuild(
+            buggy,
+            1,
+            steps -> {
+              boolean isWhole = steps.stream().filter(Step::isOperation).count() > 4;
+              int startSeed =
+                  SandboxSteps.getStartSeed(
+                      SandboxSteps.findSeedAction(steps).map(Action.Seed::seed).orElse(0));
+              return (isWhole || startSeed != 0) && (!hasFault || hasKill(steps)) ? 1 : 0;
+            });
+    Finding finding =
+        build.recordFinding(
+            hasFault ? RESTART : List.of(),
+            "3 BEGIN\n3 PUT needless 1\n3 COMMIT\n" + Scripts.LOST_UPDATE);
+
+    MinimalCase result =
+        buggy
+            .createShrinker(buggy.createClassifier(), build, ShrinkListener.NONE)
+            .shrinkFinding(finding.counterexample(), null)
+            .orElseThrow();
+
+    assertThat(result.schedule().counterexample().steps()).filteredOn(Step::isOperation).hasSize(4);
+  }
+
   /** The target aborts at random in every reused instance, and in a removal's first seeds. */
   private long countOperationsAfterChanceAborts(long buildNumber, List<Action> faults)
       throws Exception {

@@ -316,7 +316,7 @@ final class RemovalCheck {
     if (NeededUnits.isTracked(recording.schedule())) {
       unitsByTrial.put(trial, unit);
     }
-    return trial.ignoreErrors(harmlessErrors);
+    return trial.ignoreErrors(harmlessErrors).varyStartsIfDisturbed();
   }
 
   /** A fault is removed with the waits for its recovery, and also without them. */

@@ -3,12 +3,15 @@ package isofarm.shrinker.trial;
 import isofarm.execution.replay.Replay;
 import isofarm.history.finding.ReplayCounts;
 import isofarm.history.step.Reply;
+import isofarm.history.step.SandboxSteps;
+import isofarm.history.step.Step;
 import isofarm.shrinker.schedule.Recording;
 import isofarm.shrinker.schedule.Schedule;
 import isofarm.shrinker.statistics.SequentialTest;
 import isofarm.shrinker.statistics.SequentialTest.Decision;
 import isofarm.shrinker.trial.Neighborhood.Scope;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -40,6 +43,8 @@ public final class Trial {
   private @Nullable Recording bestHit;
   private Scope scope = Scope.ALL;
   private int disturbedRunsPerMiss = Integer.MAX_VALUE;
+  private boolean variesStarts;
+  private boolean isStoredStartDisturbed;
   private int requestCount;
   private int runCount;
   private int hitCount;
@@ -93,6 +98,16 @@ public final class Trial {
    */
   public Trial countDisturbedMisses(int runCount) {
     disturbedRunsPerMiss = runCount;
+    return this;
+  }
+
+  /**
+   * Replays on other starts of the sandbox once a miss is disturbed. A target that seeds its random
+   * numbers at its start repeats a chance abort under all seeds of that start, so these give only
+   * one observation.
+   */
+  public Trial varyStartsIfDisturbed() {
+    variesStarts = true;
     return this;
   }
 
@@ -155,7 +170,7 @@ public final class Trial {
     if ((replay.isComplete() && errors.isEmpty())
         || (usualErrors != null && usualErrors.contains(errors))) {
       undisturbedMissCount++;
-    } else {
+    } else if (!repeatsStoredStart(replay)) {
       exactDisturbedCount += replay.isComplete() && replay.traceHash() != null ? 1 : 0;
       if (disturbanceCounts.merge(errors, 1, Integer::sum) > 1 && usualErrors != null) {
         usualErrors.add(errors);
@@ -166,6 +181,22 @@ public final class Trial {
     int repeatedCount = IntStream.of(counts).filter(count -> count > chanceCount).sum();
     missCount =
         undisturbedMissCount + Math.max(repeatedCount, exactDisturbedCount / disturbedRunsPerMiss);
+  }
+
+  /** Records that {@code replay} was disturbed. */
+  private boolean repeatsStoredStart(Replay replay) {
+    if (!variesStarts || !Neighborhood.hasMembers(schedule)) {
+      return false;
+    }
+    scope = Scope.OTHERS;
+    boolean hasStoredStart = getStartSeed(replay.steps()) == getStartSeed(schedule.getSteps());
+    boolean isRepetition = hasStoredStart && isStoredStartDisturbed;
+    isStoredStartDisturbed |= hasStoredStart;
+    return isRepetition;
+  }
+
+  private static int getStartSeed(List<Step> steps) {
+    return SandboxSteps.getStartSeed(SandboxSteps.findSeed(steps).orElse(0));
   }
 
   /**
