@@ -131,6 +131,7 @@ of its writing; [the manual](../README.md#manual) describes the product as it is
 - [test-tiers](test-tiers.md): Test tiers and the parallel runner
 - [time-account](time-account.md): Where the time of a night goes
 - [triage-and-bisection](triage-and-bisection.md): From the morning's report to the commit
+- [triage-by-cost](triage-by-cost.md): Where a campaign with several bugs spends its triage
 - [truthful-titles](truthful-titles.md): A report says only what was shown
 - [verdict-check](verdict-check.md): Independent check of the verdicts
 - [verdict-matrix](verdict-matrix.md): Groups and status from a verdict matrix

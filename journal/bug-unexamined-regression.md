@@ -21,12 +21,14 @@
   the regression came after 28 to 59 screenings instead of 95 to 323 (six samples). Without replays of whole runs, it came after 61 to 217
   instead of 221 to 619 (four samples).
 - **Limit:** Only a replay tells apart sightings with equal features, and fuzzing can give more of them than triage has time to replay.
-  `SightingExaminerTest.rareRegressionIsOfferedInAFloodOfUnmatchedSightingsWithItsFeatures` is expected to fail.
+  Fuzzing [now waits](triage-by-cost.md) for those that are cheap to replay (`SightingExaminerTest.rareRegressionIsOfferedInAFloodOfUnmatchedSightingsWithItsFeatures`).
 - **Test:** `SightingExaminerTest.rareRegressionIsOfferedAlthoughAFloodExceedsTheTimeOfTriage`,
   `sightingsThatRecurOnTheBaselineAreScreenedAfterTheRegression`, `rareRegressionIsOfferedInTheFloodOfAnIntermittentBug`,
   `sightingsThatResembleThoseOfAnIntermittentOldBugAreScreenedLast`, `GracePeriodTest`
 
-## Why the rest is a limit
+## Why the rest was first taken for a limit
+
+The first idea below was built later, once the sightings of old bugs had less time.
 
 The test has 601 sightings with equal features, none of which a replay of its run can match, and time to screen 100. No order finds the one with a probability above a sixth.
 Only the rate of screening counts, and more sightings than that are the same as less fuzzing. Three further ideas therefore gain little:
