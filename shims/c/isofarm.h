@@ -40,7 +40,9 @@ typedef enum {
   /* A conflict, a deadlock or a lock timeout. The transaction must not commit afterwards. */
   ISOFARM_ABORTED,
   /* A failure of the target, or an unknown outcome if commit returns it. See isofarm_fail. */
-  ISOFARM_FAILED
+  ISOFARM_FAILED,
+  /* As ISOFARM_ABORTED, because only the primary serves the transaction. isofarm looks for it. */
+  ISOFARM_NOT_PRIMARY
 } isofarm_status;
 
 /* The arguments of a call. Its bytes are valid until the call returns. */
@@ -515,6 +517,8 @@ static inline bool isofarm_call_store(isofarm_session* session, isofarm_function
   isofarm_set_in_store(session, false);
   if (status == ISOFARM_ABORTED) {
     isofarm_append_text(&session->reply, "-ABORTED conflict\r\n");
+  } else if (status == ISOFARM_NOT_PRIMARY) {
+    isofarm_append_text(&session->reply, "-ABORTED NOTPRIMARY\r\n");
   } else if (status != ISOFARM_OK) {
     isofarm_append_text(&session->reply, error_class);
     isofarm_append(&session->reply, session->message.data, session->message.size);

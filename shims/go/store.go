@@ -15,6 +15,9 @@ import (
 // transaction. It must not commit afterwards.
 var ErrAborted = errors.New("conflict")
 
+// ErrNotPrimary aborts a transaction that only the primary serves. isofarm then looks for that node.
+var ErrNotPrimary = errors.New("NOTPRIMARY")
+
 // Options are the arguments of BEGIN.
 type Options struct {
 	Level    string
@@ -104,7 +107,7 @@ func (store *Store[T]) hasSavepoints() bool {
 
 // formatError returns the reply to a call that returned err. errorClass is ERR or UNKNOWN.
 func (store *Store[T]) formatError(err error, errorClass string) []byte {
-	for _, abortError := range append([]error{ErrAborted}, store.AbortErrors...) {
+	for _, abortError := range append([]error{ErrAborted, ErrNotPrimary}, store.AbortErrors...) {
 		if errors.Is(err, abortError) {
 			// The full message may have addresses and identifiers, which differ between replays.
 			errorClass, err = "ABORTED", abortError

@@ -24,6 +24,8 @@ use std::sync::Arc;
 pub enum Error {
     /// A conflict, a deadlock or a lock timeout. The transaction must not commit afterwards.
     Aborted,
+    /// As `Aborted`, because only the primary serves the transaction. isofarm looks for it.
+    NotPrimary,
     /// A failure of the target, or an unknown outcome if `commit` returns it.
     Failed(String),
 }

@@ -56,6 +56,7 @@ pub fn encode_array(elements: &[impl AsRef<[u8]>]) -> Vec<u8> {
 pub fn encode_error(error: Error, failure_class: &str) -> Vec<u8> {
     match error {
         Error::Aborted => b"-ABORTED conflict\r\n".to_vec(),
+        Error::NotPrimary => b"-ABORTED NOTPRIMARY\r\n".to_vec(),
         Error::Failed(message) => {
             format!("-{failure_class} {}\r\n", message.replace(['\r', '\n'], " ")).into_bytes()
         }

@@ -27,7 +27,7 @@ impl<'a, S: Store> Session<'a, S> {
     pub fn execute_request(&mut self, request: &Request) -> Vec<u8> {
         let words: Vec<&[u8]> = request.iter().map(Vec::as_slice).collect();
         self.dispatch_request(&words).unwrap_or_else(|error| {
-            if matches!(error, Error::Aborted) {
+            if matches!(error, Error::Aborted | Error::NotPrimary) {
                 self.roll_back();
             }
             resp::encode_error(error, if words[0] == b"COMMIT" { "UNKNOWN" } else { "ERR" })

@@ -30,7 +30,9 @@ final class PlaceholderRules {
     if (target.nodes() > MAX_NODE_COUNT) {
       throw section.describeKeyError(
           "nodes", "expected at most " + MAX_NODE_COUNT + ", got " + target.nodes());
-    } else if (target.nodes() > 1 && target.command().isEmpty()) {
+    } else if (target.nodes() > 1
+        && target.command().isEmpty()
+        && target.protocol() != Protocol.POSTGRESQL) {
       throw section.describeKeyError(
           "nodes", "protocol " + target.protocol() + " has one node, got " + target.nodes());
     }

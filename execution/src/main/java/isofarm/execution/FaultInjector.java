@@ -532,6 +532,16 @@ final class FaultInjector implements FaultState {
   }
 
   @Override
+  public int findServingNode(int node, boolean isReadOnly) {
+    return driver.findServingNode(node, isReadOnly);
+  }
+
+  @Override
+  public boolean isRedirected(int session) {
+    return driver.isRedirected(session);
+  }
+
+  @Override
   public boolean isSandboxed() {
     return deployment.getSeed().isPresent();
   }

@@ -16,7 +16,7 @@ public interface FaultState {
   long getMessageCount(int from, int to);
 
   /**
-   * Returns the leader, or 0 if the link traffic shows none within {@code timeoutMillis}. Commits
+   * Returns the leader, or 0 if none is recognized within {@code timeoutMillis}. Commits
    * transactions outside the history.
    */
   int findLeader(int timeoutMillis);
@@ -27,6 +27,19 @@ public interface FaultState {
    */
   default int reserveSleepMillis(int millis) {
     return 0;
+  }
+
+  /**
+   * Returns the node that is expected to serve a transaction that is sent to {@code node}. That is
+   * another one if {@code node} has refused such a transaction, and the target has recovered.
+   */
+  default int findServingNode(int node, boolean isReadOnly) {
+    return node;
+  }
+
+  /** Returns whether a refusal has moved {@code session} from the node to which it connected. */
+  default boolean isRedirected(int session) {
+    return false;
   }
 
   /** Reads the target time. */

@@ -2,6 +2,7 @@ package isofarm.search.fault;
 
 import static java.util.Objects.requireNonNull;
 
+import isofarm.execution.FaultState;
 import isofarm.execution.Release;
 import isofarm.history.step.Action;
 import isofarm.target.SessionState;
@@ -50,12 +51,17 @@ final class Connections {
   private final Deque<Connection> openConnections = new ArrayDeque<>();
 
   private final Consumer<Release> releases;
+  private @Nullable FaultState state;
   private int lastSession;
 
   /** {@code releases} receives the steps that open and close connections. */
   Connections(int limit, Consumer<Release> releases) {
     this.limit = limit;
     this.releases = releases;
+  }
+
+  void acceptFaultState(FaultState newState) {
+    state = newState;
   }
 
   int allocateSession() {
@@ -68,13 +74,16 @@ final class Connections {
   }
 
   /**
-   * Returns a connection to {@code node} that has no owner. Requires {@link #countAvailable} to be
-   * positive.
+   * Returns a connection that has no owner, to {@code preferredNode} unless that is known to refuse
+   * the transaction. Requires {@link #countAvailable} to be positive.
    */
-  Connection takeConnection(int node) {
+  Connection takeConnection(int preferredNode, boolean isReadOnly) {
+    int node = state == null ? preferredNode : state.findServingNode(preferredNode, isReadOnly);
     Connection leastRecent = null;
     for (Connection connection : openConnections) {
-      if (connection.owner == null && connection.node == node) {
+      if (connection.owner == null
+          && connection.node == node
+          && (state == null || !state.isRedirected(connection.session))) {
         return connection;
       }
       leastRecent = connection.owner == null ? connection : leastRecent;

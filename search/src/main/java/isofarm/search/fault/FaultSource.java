@@ -90,6 +90,7 @@ public final class FaultSource implements StatementSource {
         new FaultRun(
             campaign.target(), info.tasks(), state, load, parameters.timeouts(), seed, random);
     run = newRun;
+    load.connections.acceptFaultState(state);
     clock = state::getClockMillis;
     startMillis = clock.getAsLong();
     newRun.addLeader();

@@ -6,6 +6,7 @@ import isofarm.execution.Release;
 import isofarm.execution.StatementSource;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
+import isofarm.history.step.TransactionMode;
 import isofarm.history.step.Verb;
 import isofarm.search.fault.Connections.Connection;
 import isofarm.target.SessionState;
@@ -80,7 +81,10 @@ final class RoundStream {
       return release;
     }
     if (connection == null) {
-      connection = connections.takeConnection(placement.applyAsInt(release.session()));
+      boolean isReadOnly =
+          release.request().verb() == Verb.BEGIN
+              && TransactionMode.fromRequest(release.request()).isReadOnly();
+      connection = connections.takeConnection(placement.applyAsInt(release.session()), isReadOnly);
       connection.owner = this;
       connection.ownerSession = release.session();
       connectionsByOwnSession.put(release.session(), connection);

@@ -16,12 +16,13 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Recognizes the leader from link traffic (journal/node-roles.md). It commits a large transaction
- * through each node in turn. A follower forwards the data to the leader and receives it back by
- * replication, so the leader is the only node that sends the data in every commit, and does not
- * receive it in its own.
+ * Recognizes the leader from {@linkplain Redirects refusals}, or else from link traffic
+ * (journal/node-roles.md). It commits a large transaction through each node in turn. A follower
+ * forwards the data to the leader and receives it back by replication, so the leader is the only
+ * node that sends the data in every commit, and does not receive it in its own.
  *
  * <p>The data is spread over many keys, so that no node qualifies if each shard has its own leader.
  */
@@ -55,26 +56,50 @@ public final class LeaderProbe {
   }
 
   /**
-   * Returns {@link #NO_LEADER} if the traffic shows none, or if a node that can reach a majority
-   * commits nothing within {@code timeout}.
+   * Returns {@link #NO_LEADER} if there is none, or if a node that can reach a majority commits
+   * nothing within {@code timeout}.
    */
   public int findLeader(Duration timeout) throws InterruptedException {
+    long deadlineNanos = driver.getClock().getNanos() + timeout.toNanos();
+    int leader = driver.getRedirects().hasRefusal() ? NO_LEADER : findByTraffic(deadlineNanos);
+    // The probes of the traffic may have got the first refusal.
+    return leader == NO_LEADER && driver.getRedirects().hasRefusal()
+        ? findByRefusals(deadlineNanos)
+        : leader;
+  }
+
+  /** The leader is the node at which the probe of every node ends. */
+  private int findByRefusals(long deadlineNanos) throws InterruptedException {
+    Set<Integer> committingNodes = new HashSet<>();
+    for (int node : listMajorityNodes(deployment.getNetwork())) {
+      if (!commitProbe(node, List.of(), deadlineNanos)) {
+        return NO_LEADER;
+      }
+      committingNodes.add(driver.getLatestProbeNode());
+    }
+    return committingNodes.size() == 1 ? committingNodes.iterator().next() : NO_LEADER;
+  }
+
+  private boolean commitProbe(int node, List<Request> writes, long deadlineNanos)
+      throws InterruptedException {
+    return driver.awaitReadiness(
+            node, Duration.ofNanos(deadlineNanos - driver.getClock().getNanos()))
+        && driver.awaitService(
+            node, writes, Duration.ofNanos(deadlineNanos - driver.getClock().getNanos()));
+  }
+
+  private int findByTraffic(long deadlineNanos) throws InterruptedException {
     Links network = deployment.getNetwork();
     if (network == null || exceedsLimits(deployment.getSpec().limits())) {
       return NO_LEADER;
     }
-    long deadlineNanos = driver.getClock().getNanos() + timeout.toNanos();
     List<Integer> nodes = listMajorityNodes(network);
     for (int attempt = 0; attempt < ATTEMPT_COUNT && nodes.size() > 1; attempt++) {
       Set<Integer> candidates = new HashSet<>(nodes);
       for (int node : nodes) {
         Traffic traffic = new Traffic(network, nodes);
-        if (!driver.awaitReadiness(
-                node, Duration.ofNanos(deadlineNanos - driver.getClock().getNanos()))
-            || !driver.awaitService(
-                node,
-                createWrites(node),
-                Duration.ofNanos(deadlineNanos - driver.getClock().getNanos()))) {
+        if (!commitProbe(node, createWrites(node), deadlineNanos)
+            || driver.getRedirects().hasRefusal()) {
           return NO_LEADER;
         }
         for (int millis = 0;
@@ -114,7 +139,7 @@ public final class LeaderProbe {
   }
 
   /** Returns the running nodes that have working links to a majority, in both directions. */
-  private List<Integer> listMajorityNodes(Links network) {
+  private List<Integer> listMajorityNodes(@Nullable Links network) {
     List<Integer> running =
         IntStream.rangeClosed(1, deployment.getNodeCount())
             .filter(node -> deployment.getNodeState(node) == NodeState.RUNNING)
@@ -128,7 +153,9 @@ public final class LeaderProbe {
                         * running.stream()
                             .filter(
                                 peer ->
-                                    !network.hasStall(node, peer) && !network.hasStall(peer, node))
+                                    network == null
+                                        || !(network.hasStall(node, peer)
+                                            || network.hasStall(peer, node)))
                             .count()
                     > deployment.getNodeCount())
         .toList();

@@ -117,6 +117,14 @@ final class NodeClient {
     lostSessions.add(session);
   }
 
+  /** Closes {@code session}, after which its number stands for a new connection. */
+  void forgetSession(int session) throws InterruptedException {
+    closeSession(session);
+    localNumbers.remove(session);
+    lostSessions.remove(session);
+    failedSessions.remove(session);
+  }
+
   /** Closes every session, after which its number stands for a new connection. */
   void closeSessions() throws InterruptedException {
     for (int session : List.copyOf(localNumbers.keySet())) {
@@ -172,6 +180,10 @@ final class NodeClient {
       sessionsByLocalNumber.add(session);
     }
     return requireNonNull(localNumbers.get(session));
+  }
+
+  boolean isOutstanding(int session) {
+    return outstandingSessions.contains(session);
   }
 
   boolean hasOutstandingRequest() {

@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Repeats a transaction that is no part of the history until it commits. On a single node it only
  * reads, so that the schedule's own write is the first after a restart. In a cluster it writes,
- * since a node without a quorum may still serve reads.
+ * since a node without a quorum may still serve reads. It follows a node's {@linkplain Redirects
+ * refusal}, as a session does.
  */
 final class RecoveryProbe {
   static final String KEY_PREFIX = "~probe:";
@@ -43,6 +44,7 @@ final class RecoveryProbe {
   private int levelIndex;
   private boolean isLevelAccepted;
   private String latestError = "";
+  private int latestNode;
 
   boolean awaitCommit(
       RoutingDriver driver, int node, List<Request> operations, Request end, long deadlineNanos)
@@ -50,8 +52,10 @@ final class RecoveryProbe {
     long startNanos = driver.getClock().getNanos();
     long timeoutNanos = FIRST_STATEMENT_TIMEOUT_NANOS;
     int keyNumber = -session;
+    int nextNode = Redirects.NO_NODE;
+    latestError = "";
     while (true) {
-      driver.connectSession(--session, node);
+      driver.connectSession(--session, nextNode == Redirects.NO_NODE ? node : nextNode);
       Reply reply =
           runTransaction(
               driver,
@@ -59,8 +63,13 @@ final class RecoveryProbe {
               end,
               timeoutNanos,
               deadlineNanos);
+      latestNode = driver.getNode(session);
+      nextNode = driver.getNextNode(session);
       driver.closeSession(session);
       if (Reply.OK.equals(reply)) {
+        if (operations.isEmpty()) {
+          driver.getRedirects().recordCommittedWrite(latestNode);
+        }
         return true;
       }
       driver.getDeployment().checkProcesses();
@@ -131,7 +140,10 @@ final class RecoveryProbe {
               request,
               Math.min(timeoutNanos, deadlineNanos - driver.getClock().getNanos()));
       if (reply == null) {
-        latestError = request.verb() + " had no reply";
+        // The deadline leaves the last attempt too little time to outdate an earlier error.
+        if (latestError.isEmpty() || driver.getClock().getNanos() - deadlineNanos < 0) {
+          latestError = request.verb() + " had no reply";
+        }
         return null;
       } else if (reply instanceof Reply.Failure error) {
         latestError = request.verb() + " returned -" + error.text();
@@ -144,6 +156,10 @@ final class RecoveryProbe {
       isLevelAccepted = true;
     }
     return Reply.OK;
+  }
+
+  int getLatestNode() {
+    return latestNode;
   }
 
   String getLatestError() {

@@ -23,14 +23,17 @@ import isofarm.target.TargetFailureException;
 import isofarm.target.TargetInfo;
 import isofarm.target.WaitGraph;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -38,10 +41,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * Routes each session to the driver of its node. A session whose node is killed, or was not ready
  * when the session connected, answers {@link Reply#CLOSED}.
+ *
+ * <p>A session follows each {@linkplain Redirects refusal} to another node, and stays there. A
+ * refused request that was sent outside a transaction has had no effect, so it is repeated there.
  */
 public final class RoutingDriver implements Driver {
 
-  private record Route(NodeClient client, SessionState state) {}
+  /** A poll waits this long for a repeated request, so that its session does not seem blocked. */
+  private static final long REPETITION_TIMEOUT_NANOS = Duration.ofMillis(50).toNanos();
 
   private final Deployment deployment;
   private final TargetClock clock;
@@ -55,6 +62,11 @@ public final class RoutingDriver implements Driver {
   private final Map<Integer, Route> routes = new HashMap<>();
 
   private final Map<Integer, Reply> undeliveredReplies = new LinkedHashMap<>();
+  private final Redirects redirects;
+
+  /** The sessions whose request has yet to be repeated. */
+  private final Deque<Integer> redirectedSessions = new ArrayDeque<>();
+
   private final Set<NodeClient> busyClients = new LinkedHashSet<>();
 
   /** The nodes that have refused a session outside a disruption, and accepted none since. */
@@ -83,6 +95,7 @@ public final class RoutingDriver implements Driver {
     this.deployment = deployment;
     clock = deployment.getClock();
     this.connector = connector;
+    redirects = new Redirects(drivers.size());
     for (Driver driver : drivers) {
       NodeClient client = createClient(clients.size() + 1);
       client.setDriver(driver);
@@ -200,6 +213,9 @@ public final class RoutingDriver implements Driver {
       deployment.checkProcesses();
     }
     deployment.changeNodeState(node, state);
+    if (state == NodeState.KILLED) {
+      closeRefusedSessions(node);
+    }
     if (state == NodeState.PAUSED) {
       client.pollReplies(0, this::storeReply);
     }
@@ -210,8 +226,27 @@ public final class RoutingDriver implements Driver {
     }
   }
 
+  /** Closes the sessions that have left the killed {@code node}, or are about to. */
+  private void closeRefusedSessions(int node) throws InterruptedException {
+    for (Map.Entry<Integer, Route> entry : new TreeMap<>(routes).entrySet()) {
+      int session = entry.getKey();
+      Route route = entry.getValue();
+      if (route.firstNode == node
+          && (route.client.getNode() != node || route.nextNode != Redirects.NO_NODE)) {
+        boolean isOutstanding =
+            redirectedSessions.remove(session) || route.client.isOutstanding(session);
+        route.nextNode = Redirects.NO_NODE;
+        route.client.closeSession(session);
+        if (isOutstanding) {
+          storeReply(session, Reply.CLOSED);
+        }
+      }
+    }
+  }
+
   /** Makes the next {@link #resetData} recover the nodes first. */
   public void recordFault() {
+    redirects.forgetReadRefusals();
     hasHadFault = true;
     hasEverHadFault = true;
   }
@@ -282,13 +317,44 @@ public final class RoutingDriver implements Driver {
 
   /** Returns the node of {@code session}, which must be connected. */
   public int getNode(int session) {
-    return requireNonNull(routes.get(session)).client().getNode();
+    return requireNonNull(routes.get(session)).client.getNode();
+  }
+
+  /** Returns whether {@code session} has left the node to which it connected, or is about to. */
+  public boolean isRedirected(int session) {
+    Route route = routes.get(session);
+    return route != null
+        && (route.client.getNode() != route.firstNode || route.nextNode != Redirects.NO_NODE);
+  }
+
+  /** Returns the node that {@code session} would move to, or {@link Redirects#NO_NODE}. */
+  int getNextNode(int session) {
+    return requireNonNull(routes.get(session)).nextNode;
+  }
+
+  /**
+   * See {@link Redirects#findServingNode}. During a disruption this is {@code node}, because the
+   * roles can change, and two nodes may then accept writes.
+   */
+  public int findServingNode(int node, boolean isReadOnly) {
+    return !redirects.hasRefusal() || disruptionCheck.getAsBoolean()
+        ? node
+        : redirects.findServingNode(node, isReadOnly);
+  }
+
+  Redirects getRedirects() {
+    return redirects;
+  }
+
+  /** Returns the node on which the latest successful probe ran. */
+  int getLatestProbeNode() {
+    return probe.getLatestNode();
   }
 
   /** Returns whether {@code session} was connected, and neither closed nor killed since. */
   public boolean isConnected(int session) {
     Route route = routes.get(session);
-    return route != null && route.client().isConnected(session);
+    return route != null && route.client.isConnected(session);
   }
 
   /** Connects {@code session} to {@code node}, unless it is connected already. */
@@ -296,6 +362,12 @@ public final class RoutingDriver implements Driver {
     if (routes.containsKey(session)) {
       return;
     }
+    NodeClient client = awaitClient(node);
+    routes.put(session, new Route(client));
+    client.openSession(session);
+  }
+
+  private NodeClient awaitClient(int node) throws InterruptedException {
     NodeClient client = clients.get(node - 1);
     if (client.isStarting() && deployment.hasActiveFault()) {
       // Without a quorum the node may never become ready.
@@ -303,8 +375,7 @@ public final class RoutingDriver implements Driver {
     } else if (client.isStarting()) {
       requireReadiness(node);
     }
-    routes.put(session, new Route(client, new SessionState()));
-    client.openSession(session);
+    return client;
   }
 
   @Override
@@ -316,9 +387,32 @@ public final class RoutingDriver implements Driver {
   public void sendRequest(int session, Request request) throws InterruptedException {
     openSession(session);
     Route route = requireNonNull(routes.get(session));
-    route.state().acceptRequest(request);
-    busyClients.add(route.client());
-    route.client().sendRequest(session, keyPrefix.addToRequest(request));
+    route.acceptRequest(keyPrefix.addToRequest(request));
+    if (redirects.hasRefusal()
+        && request.verb() == Verb.BEGIN
+        && session > 0
+        && !route.state.isInTransaction()
+        && route.client.isConnected(session)) {
+      // A node that refuses only the first write would otherwise abort a transaction of each
+      // session.
+      int servingNode = findServingNode(route.client.getNode(), route.isReadOnly);
+      route.nextNode = servingNode == route.client.getNode() ? route.nextNode : servingNode;
+    }
+    forwardRequest(session, route);
+  }
+
+  private void forwardRequest(int session, Route route) throws InterruptedException {
+    int nextNode = route.nextNode;
+    route.nextNode = Redirects.NO_NODE;
+    if (nextNode != Redirects.NO_NODE) {
+      route.client.forgetSession(session);
+      route.client = awaitClient(nextNode);
+      route.client.openSession(session);
+      route.isRestoringYields = route.state.hasYieldsOn();
+      route.moveCount++;
+    }
+    busyClients.add(route.client);
+    route.client.sendRequest(session, route.isRestoringYields ? Request.YIELDS_ON : route.request);
   }
 
   @Override
@@ -347,6 +441,28 @@ public final class RoutingDriver implements Driver {
   }
 
   private void receiveReplies(long timeoutNanos) throws InterruptedException {
+    long startNanos = timeoutNanos == 0 ? 0 : clock.getNanos();
+    pollClients(redirectedSessions.isEmpty() ? timeoutNanos : 0);
+    while (!redirectedSessions.isEmpty()) {
+      repeatRequest(redirectedSessions.remove());
+      // Callers take a poll without a reply for the expiry of its timeout.
+      long remainingNanos = timeoutNanos == 0 ? 0 : timeoutNanos - (clock.getNanos() - startNanos);
+      if (redirectedSessions.isEmpty() && undeliveredReplies.isEmpty() && remainingNanos > 0) {
+        pollClients(remainingNanos);
+      }
+    }
+  }
+
+  private void repeatRequest(int session) throws InterruptedException {
+    Route route = requireNonNull(routes.get(session));
+    forwardRequest(session, route);
+    long deadlineNanos = clock.getNanos() + REPETITION_TIMEOUT_NANOS;
+    while (route.client.isOutstanding(session) && clock.getNanos() - deadlineNanos < 0) {
+      pollClients(Math.max(0, deadlineNanos - clock.getNanos()));
+    }
+  }
+
+  private void pollClients(long timeoutNanos) throws InterruptedException {
     busyClients.removeIf(client -> !client.hasOutstandingRequest());
     List<NodeClient> polled = busyClients.stream().filter(NodeClient::expectsReply).toList();
     if (polled.size() == 1) {
@@ -370,10 +486,28 @@ public final class RoutingDriver implements Driver {
   }
 
   private void storeReply(int session, Reply reply) {
-    SessionState state = requireNonNull(routes.get(session)).state();
-    state.acceptReply(reply);
-    undeliveredReplies.put(
-        session, RecoveryProbe.removeProbeRows(keyPrefix.removeFromReply(reply)));
+    Route route = requireNonNull(routes.get(session));
+    boolean isRepeated = route.isRestoringYields && reply.equals(Reply.OK);
+    route.isRestoringYields = false;
+    if (Redirects.isRefusal(reply)) {
+      route.nextNode =
+          redirects.recordRefusal(
+              route.client.getNode(),
+              route.isReadOnly,
+              reply,
+              node -> deployment.getNodeState(node) == NodeState.RUNNING);
+      isRepeated =
+          route.nextNode != Redirects.NO_NODE
+              && !route.state.isInTransaction()
+              && route.moveCount < clients.size();
+    }
+    if (isRepeated) {
+      redirectedSessions.add(session);
+    } else {
+      route.state.acceptReply(reply);
+      undeliveredReplies.put(
+          session, RecoveryProbe.removeProbeRows(keyPrefix.removeFromReply(reply)));
+    }
   }
 
   @Override
@@ -387,16 +521,18 @@ public final class RoutingDriver implements Driver {
 
   @Override
   public boolean resolveDeadlock(int victim) throws InterruptedException {
-    return requireNonNull(routes.get(victim)).client().resolveDeadlock(victim);
+    return requireNonNull(routes.get(victim)).client.resolveDeadlock(victim);
   }
 
   @Override
   public void closeSession(int session) throws InterruptedException {
     Route route = session < 0 ? routes.remove(session) : routes.get(session);
     undeliveredReplies.remove(session);
+    redirectedSessions.remove(session);
     if (route != null) {
-      route.state().acceptReply(Reply.CLOSED);
-      route.client().closeSession(session);
+      route.nextNode = Redirects.NO_NODE;
+      route.state.acceptReply(Reply.CLOSED);
+      route.client.closeSession(session);
     }
   }
 
@@ -437,13 +573,13 @@ public final class RoutingDriver implements Driver {
 
   @Override
   public boolean resetData() throws InterruptedException {
-    boolean hasReset = getInfo().features().contains(Feature.RESET);
+    // A replica that refuses writes cannot reset itself, and may lag behind the primary's RESET.
+    boolean hasReset = getInfo().features().contains(Feature.RESET) && !redirects.hasRefusal();
     if ((!hasReset && resetCount == KeyPrefix.MAX_RESET_COUNT)
         || !((hasHadFault || !hasReset) ? recoverNodes() : rollBackTransactions())) {
       return false;
     }
-    routes.clear();
-    undeliveredReplies.clear();
+    forgetRoutes();
     if (!hasReset) {
       keyPrefix = KeyPrefix.forReset(++resetCount);
       return true;
@@ -476,9 +612,14 @@ public final class RoutingDriver implements Driver {
     for (NodeClient client : clients) {
       client.closeSessions();
     }
+    forgetRoutes();
+    return true;
+  }
+
+  private void forgetRoutes() {
     routes.clear();
     undeliveredReplies.clear();
-    return true;
+    redirectedSessions.clear();
   }
 
   /** No node may get RESET while another has an open transaction. */
@@ -487,7 +628,7 @@ public final class RoutingDriver implements Driver {
       return false;
     }
     for (Map.Entry<Integer, Route> entry : routes.entrySet()) {
-      SessionState state = entry.getValue().state();
+      SessionState state = entry.getValue().state;
       if (state.isPaused()
           || (state.isInTransaction()
               && callStatement(entry.getKey(), Request.ROLLBACK, getStatementTimeout().toNanos())
@@ -509,6 +650,7 @@ public final class RoutingDriver implements Driver {
     clients.forEach(NodeClient::closeDriver);
     clients.replaceAll(client -> createClient(client.getNode()));
     busyClients.clear();
+    redirectedSessions.clear();
     deployment.endFaults();
     for (int node = 1; node <= clients.size(); node++) {
       if (!awaitReadiness(node, deployment.getSpec().startTimeout())

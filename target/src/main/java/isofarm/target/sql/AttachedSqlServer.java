@@ -65,7 +65,7 @@ public final class AttachedSqlServer implements InstanceFactory {
 
   private SqlDriver connectDriver() throws InterruptedException {
     try {
-      return SqlDriver.openDriver(database, endpoint, null, statementTimeout);
+      return SqlDriver.openDriver(database, endpoint, null, statementTimeout, false);
     } catch (SQLException e) {
       throw new InconclusiveException(
           "cannot attach to "

@@ -59,6 +59,20 @@ final class ControlConnection implements AutoCloseable {
         transport::createSocket, () -> dialect.openConnection(endpoint, timeout));
   }
 
+  /**
+   * Creates the table on PostgreSQL's primary, without waiting for a standby. On a standby, throws
+   * until the table has arrived.
+   */
+  ReplicationRole createReplicatedTable(String createTable)
+      throws SQLException, InterruptedException {
+    if (queryColumn("SELECT 1 WHERE pg_is_in_recovery()").isEmpty()) {
+      executeSql("CREATE TABLE", "SET synchronous_commit = local; " + createTable);
+      return ReplicationRole.PRIMARY;
+    }
+    executeOnce("SELECT '" + SqlSchema.TABLE + "'::regclass");
+    return ReplicationRole.STANDBY;
+  }
+
   boolean supportsWaitProbe() throws SQLException {
     return dialect.supportsWaitProbe(connection);
   }

@@ -56,6 +56,7 @@ final class SqlDriver implements Driver {
   private final Duration statementTimeout;
   private final StatementFormatter formatter;
   private final TargetInfo info;
+  private final ReplicationRole role;
 
   private final Map<Integer, SqlSession> sessions = new HashMap<>();
   private final List<SqlSession> outstandingSessions = new ArrayList<>();
@@ -73,15 +74,24 @@ final class SqlDriver implements Driver {
 
   /** Creates the table. {@code process} is null for an attached server. */
   static SqlDriver openDriver(
-      SqlDatabase database, Endpoint endpoint, @Nullable Server process, Duration statementTimeout)
+      SqlDatabase database,
+      Endpoint endpoint,
+      @Nullable Server process,
+      Duration statementTimeout,
+      boolean isReplicated)
       throws SQLException, InterruptedException {
     Transport transport = process == null ? new NativeTransport() : process.openTransport();
     ControlConnection control = null;
     try {
       control =
           new ControlConnection(database.dialect(), endpoint, transport, process, statementTimeout);
-      control.executeSql("CREATE TABLE", database.getSchema().createTable());
-      return new SqlDriver(database, endpoint, transport, control, process, statementTimeout);
+      ReplicationRole role = ReplicationRole.NONE;
+      if (isReplicated) {
+        role = control.createReplicatedTable(database.getSchema().createTable());
+      } else {
+        control.executeSql("CREATE TABLE", database.getSchema().createTable());
+      }
+      return new SqlDriver(database, endpoint, transport, control, process, statementTimeout, role);
     } catch (SQLException | InterruptedException | RuntimeException e) {
       if (control != null) {
         control.close();
@@ -97,8 +107,10 @@ final class SqlDriver implements Driver {
       Transport transport,
       ControlConnection control,
       @Nullable Server process,
-      Duration statementTimeout)
+      Duration statementTimeout,
+      ReplicationRole role)
       throws SQLException, InterruptedException {
+    this.role = role;
     this.database = database;
     this.endpoint = endpoint;
     this.control = control;
@@ -133,6 +145,10 @@ final class SqlDriver implements Driver {
     }
     if (!formatter.listTaskNames().isEmpty()) {
       features.add(Feature.MAINTAIN);
+    }
+    if (role != ReplicationRole.NONE) {
+      // A standby would show the old rows until it has applied the TRUNCATE.
+      features.remove(Feature.RESET);
     }
     if (control.supportsWaitProbe()) {
       features.add(Feature.WAITS);
@@ -190,6 +206,7 @@ final class SqlDriver implements Driver {
                 database,
                 formatter,
                 info.features().contains(Feature.YIELD),
+                role,
                 transport,
                 ReplyMask.forProcess(process)));
   }

@@ -32,6 +32,7 @@ public final class SqlInstanceFactory implements InstanceFactory {
   private final SqlDatabase database;
   private final SqlServers servers;
   private final Duration statementTimeout;
+  private final boolean isReplicated;
 
   /**
    * PostgreSQL's BEGIN takes no snapshot and no lock, so its own JDBC driver defers it too. With
@@ -58,6 +59,7 @@ public final class SqlInstanceFactory implements InstanceFactory {
     database = SqlDatabase.forProtocol(spec.protocol());
     servers = serverFactory.apply(database.commands());
     statementTimeout = spec.statementTimeout();
+    isReplicated = spec.nodes() > 1 && spec.protocol() == Protocol.POSTGRESQL;
     defersBegin =
         spec.protocol() == Protocol.POSTGRESQL
             && spec.command().isEmpty()
@@ -77,7 +79,8 @@ public final class SqlInstanceFactory implements InstanceFactory {
 
   private Driver openDriver(Server process) throws SQLException, InterruptedException {
     SqlDriver driver =
-        SqlDriver.openDriver(database, servers.getEndpoint(process), process, statementTimeout);
+        SqlDriver.openDriver(
+            database, servers.getEndpoint(process), process, statementTimeout, isReplicated);
     if (defersBegin) {
       driver.deferBeginStatements();
     }

@@ -2,13 +2,16 @@ package isofarm.target.sql;
 
 import static java.util.Objects.requireNonNull;
 
+import isofarm.config.IsolationLevel;
 import isofarm.config.sql.SqlSchema;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
+import isofarm.history.step.TransactionMode;
 import isofarm.history.step.Verb;
 import isofarm.target.ReplyMask;
 import isofarm.target.SessionState;
 import isofarm.target.Transport;
+import isofarm.target.routing.Redirects;
 import isofarm.target.sql.channel.SqlChannel;
 import isofarm.target.sql.channel.SqlResult;
 import isofarm.target.sql.dialect.Dialect;
@@ -54,6 +57,7 @@ final class SqlSession {
   private final ReplyMask mask;
   private final StatementFormatter formatter;
   private final boolean supportsPrepare;
+  private final ReplicationRole role;
   private boolean isAwaitingResult;
   private boolean hasRolledBack;
 
@@ -72,11 +76,13 @@ final class SqlSession {
       SqlDatabase database,
       StatementFormatter formatter,
       boolean supportsPrepare,
+      ReplicationRole role,
       Transport transport,
       ReplyMask mask)
       throws SQLException {
     this.number = number;
     this.mask = mask;
+    this.role = role;
     this.formatter = formatter;
     this.supportsPrepare = supportsPrepare;
     dialect = database.dialect();
@@ -103,6 +109,9 @@ final class SqlSession {
   /** A request that {@code isDeferred} succeeds at once, and is sent with the next one. */
   void sendRequest(Request request, boolean isDeferred) {
     reply = findRefusal(request.verb());
+    if (reply == null && role == ReplicationRole.STANDBY && needsPrimary(request)) {
+      reply = Redirects.createRefusal(1);
+    }
     state.acceptRequest(request);
     String sql = reply == null ? formatSql(request) : null;
     if (sql != null && isDeferred) {
@@ -116,6 +125,14 @@ final class SqlSession {
               ? Reply.OK
               : new Reply.Failure("ERR unsupported " + request.verb() + " request");
     }
+  }
+
+  /** A hot standby runs only read-only transactions, and none of them at serializable. */
+  private static boolean needsPrimary(Request request) {
+    return request.verb() == Verb.MAINTAIN
+        || (request.verb() == Verb.BEGIN
+            && (!TransactionMode.fromRequest(request).isReadOnly()
+                || request.first().equalsIgnoreCase(IsolationLevel.SERIALIZABLE.toString())));
   }
 
   /** Turns pause points off. Requires an idle session. */

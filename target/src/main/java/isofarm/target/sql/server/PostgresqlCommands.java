@@ -1,14 +1,20 @@
 package isofarm.target.sql.server;
 
+import isofarm.config.TargetSpec;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 
-/** Initializes and starts PostgreSQL. */
+/**
+ * Initializes and starts PostgreSQL. Of several nodes, node 1 is the primary and the others are
+ * synchronous standbys. Each starts on a copy of one template, which serves as the base backup.
+ */
 public final class PostgresqlCommands implements ServerCommands {
   private static final String LOCK_FILE_NAME = "postmaster.pid";
 
@@ -43,6 +49,43 @@ public final class PostgresqlCommands implements ServerCommands {
           "track_counts=off",
           "restart_after_crash=off",
           "log_min_error_statement=fatal");
+
+  private static final String PRIMARY_SETTING = "primary_conninfo";
+
+  private static final Map<String, String> REPLICATION_SETTINGS =
+      Map.of(
+          // Other users can read the command line, so the password is in a file.
+          PRIMARY_SETTING,
+          "host=127.0.0.1 port={client_port:1} user="
+              + USER
+              + " passfile=pgpass sslmode=disable gssencmode=disable",
+          "synchronous_standby_names",
+          "*",
+          // The primary keeps the sender of a lost connection until wal_sender_timeout.
+          "max_wal_senders",
+          "32",
+          "wal_keep_size",
+          "1GB",
+          "wal_retrieve_retry_interval",
+          "100ms",
+          // A standby would otherwise close the sessions that delay its recovery.
+          "max_standby_streaming_delay",
+          "-1",
+          "hot_standby_feedback",
+          "on",
+          // The rollback of an orphaned prepared transaction would wait for a standby.
+          "max_prepared_transactions",
+          "0");
+
+  @Override
+  public Map<String, String> selectSettings(TargetSpec spec) {
+    Map<String, String> settings = new LinkedHashMap<>();
+    if (spec.nodes() > 1) {
+      settings.putAll(new TreeMap<>(REPLICATION_SETTINGS));
+    }
+    settings.putAll(ServerCommands.super.selectSettings(spec));
+    return settings;
+  }
 
   @Override
   public String getDatabaseName() {
@@ -98,6 +141,18 @@ public final class PostgresqlCommands implements ServerCommands {
   @Override
   public List<List<String>> listInitCommands(
       ProgramFinder programs, Path template, Path accountFile, Map<String, String> settings) {
+    List<List<String>> commands =
+        new ArrayList<>(listDatabaseCommands(programs, template, accountFile));
+    if (settings.containsKey(PRIMARY_SETTING)) {
+      String script =
+          "umask 077; read -r password < \"$0\"; echo \"*:*:*:*:$password\" > \"$1/pgpass\"";
+      commands.add(List.of("sh", "-c", script, accountFile.toString(), template.toString()));
+    }
+    return commands;
+  }
+
+  private List<List<String>> listDatabaseCommands(
+      ProgramFinder programs, Path template, Path accountFile) {
     return List.of(
         List.of(
             programs.findProgram("initdb"),
@@ -130,10 +185,12 @@ public final class PostgresqlCommands implements ServerCommands {
   @Override
   public List<String> buildServerCommand(
       ProgramFinder programs, Path accountFile, Map<String, String> settings) {
-    List<String> command =
-        new ArrayList<>(
-            List.of(programs.findProgram("postgres"), "-D", "{data_dir}", "-p", "{port}"));
-
+    List<String> command = new ArrayList<>();
+    if (settings.containsKey(PRIMARY_SETTING)) {
+      command.addAll(
+          List.of("sh", "-c", "[ \"$0\" = 1 ] || : >> standby.signal; exec \"$@\"", "{node}"));
+    }
+    command.addAll(List.of(programs.findProgram("postgres"), "-D", "{data_dir}", "-p", "{port}"));
     SETTINGS.forEach(setting -> command.add("--" + setting));
     settings.forEach((name, value) -> command.add("--" + name + "=" + value));
     return command;
