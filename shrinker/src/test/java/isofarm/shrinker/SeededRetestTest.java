@@ -34,6 +34,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -273,20 +274,26 @@ class SeededRetestTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"commit, true", "begin, false"})
-  void raceIsComparedAtTheOlderBuildsLocationInItsFunction(String function, boolean isSameRace)
-      throws Exception {
+  @CsvSource({
+    "commit serve, 2, 8 of 8 replays gave the same failure",
+    "commit serve, 90, 8 of 8 replays gave the same failure",
+    "validate commit serve, 2, 8 of 8 replays gave the same failure",
+    "begin serve, 2, on the tested build",
+    "begin serve, 90, none of"
+  })
+  void raceIsComparedAtTheOlderBuildsLocationInItsFunction(
+      String olderStack, int failingRank, String expectedReason) throws Exception {
     Case race =
         createCase(
             new ReplayCounts(10, 10, new ReplayCounts(4, 4)),
-            createPreemption("atomic:new", "commit"),
+            createPreemption("atomic:new", "commit serve"),
             new Action.ResumeThread(1));
-    Action.Preempt olderPoint = createPreemption("atomic:old", function);
+    Action.Preempt olderPoint = createPreemption("atomic:old", olderStack);
     Replayer tested = new SynchronousReplayer((steps, mode) -> replayWithPreemptions(buggy, steps));
     Replayer older =
         new SynchronousReplayer(
             (steps, mode) ->
-                findRank(steps) == 2
+                findRank(steps) == failingRank
                         || steps.stream()
                             .anyMatch(
                                 step ->
@@ -294,18 +301,24 @@ class SeededRetestTest {
                                         && each.location().equals(olderPoint.location()))
                     ? replayWithPreemptions(
                         buggy, PreemptionSteps.mapPreemptions(steps, unused -> olderPoint))
-                    : replayWithPreemptions(fixed, steps));
+                    : replayWithPreemptions(
+                        fixed,
+                        findRank(steps) <= 100
+                            ? steps
+                            : PreemptionSteps.mapPreemptions(steps, Action.Preempt::asMissed)));
 
-    assertThat(
-            BuildComparator.compareBuilds(race, tested, older)
-                .reason()
-                .contains("on the tested build"))
-        .isEqualTo(!isSameRace);
+    assertThat(BuildComparator.compareBuilds(race, tested, older).reason())
+        .contains(expectedReason);
   }
 
-  private static Action.Preempt createPreemption(String location, String function) {
+  /** {@code stack} lists functions, the innermost first. */
+  private static Action.Preempt createPreemption(String location, String stack) {
     return new Action.Preempt(
-        1, location, 1, true, List.of(new SourceFrame(function, "", 1, false)));
+        1,
+        location,
+        1,
+        true,
+        Stream.of(stack.split(" ")).map(name -> new SourceFrame(name, "", 1, false)).toList());
   }
 
   @Test

@@ -8,14 +8,11 @@ import isofarm.history.finding.Case;
 import isofarm.history.finding.Counterexample;
 import isofarm.history.finding.Label;
 import isofarm.history.finding.ReplayCounts;
-import isofarm.history.step.Action.Preempt;
-import isofarm.history.step.PreemptionSteps;
-import isofarm.history.step.Suspension;
 import isofarm.shrinker.retest.ReplayReport.Outcome;
 import isofarm.verdict.ReplayOutcome;
 import java.time.Duration;
-import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 
 /**
  * Replays a schedule that failed on the tested build on an older one. It uses the stored schedule
@@ -80,6 +77,13 @@ public final class BuildComparator {
       older.setMeasuredCounts(tested.getCounts());
       report = older.replayUntilDecided();
     }
+    Optional<Counterexample> relocated =
+        new RaceRelocation(stored, olderBuild).findFailure(older.getOwnFailure());
+    if (relocated.isPresent()) {
+      // The rate of the stored schedule there would measure how well its location was guessed.
+      older = createSeries(stored.withCounterexample(stored.origin(), relocated.get()), olderBuild);
+      report = older.replayUntilDecided();
+    }
     if (report.doubt() != null) {
       tested.extendRuns(MINIMUM_RUN_COUNT);
       boolean isTooRare =
@@ -100,32 +104,7 @@ public final class BuildComparator {
         return compareBuilds(extended, testedBuild, olderBuild);
       }
     }
-    Counterexample olderFailure = older.getOwnFailure();
-    if (olderFailure != null && hasMovedRace(olderFailure)) {
-      // The rate of the stored schedule there would measure how well its location was guessed.
-      older = createSeries(stored.withCounterexample(stored.origin(), olderFailure), olderBuild);
-    }
     return compareRates();
-  }
-
-  /**
-   * Whether {@code failure} has the stored preemptions, in their functions but at other locations.
-   */
-  private boolean hasMovedRace(Counterexample failure) {
-    List<Preempt> own = listPreemptions(stored.counterexample());
-    List<Preempt> moved = listPreemptions(failure);
-    return !own.equals(moved)
-        && moved.stream().noneMatch(Preempt::isMissed)
-        && own.stream()
-            .map(PreemptionSteps::nameFunction)
-            .toList()
-            .equals(moved.stream().map(PreemptionSteps::nameFunction).toList());
-  }
-
-  private static List<Preempt> listPreemptions(Counterexample counterexample) {
-    return Suspension.listSuspensions(counterexample.steps()).stream()
-        .map(Suspension::preempt)
-        .toList();
   }
 
   private boolean isReliable() throws InterruptedException {
