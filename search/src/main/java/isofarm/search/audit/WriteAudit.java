@@ -43,6 +43,9 @@ public final class WriteAudit {
   /** A recovery most often loses the latest writes. Older ones get one transaction's keys. */
   private static final int RECENT_KEYS_PER_VERB = 2 * KEYS_PER_TRANSACTION;
 
+  /** In a brief audit, the keys that all nodes read. */
+  private static final int BRIEF_KEY_COUNT = 2;
+
   /** Bounds the reads at the end of a run on a target with many stale reads. */
   private static final int FINAL_SAMPLE_SIZE = 8 * KEYS_PER_TRANSACTION;
 
@@ -86,20 +89,21 @@ public final class WriteAudit {
    * until it is finished, and other statements should be released only while it is blocked.
    *
    * @param endangeredKeys the keys that were written around the faults, most endangered first
+   * @param isBrief whether it reads no other keys, since that would cost more than the outage
    * @param newSessions supplies session numbers that the run has not used
    */
   public AuditScript auditRecovery(
-      int nodeCount, List<String> endangeredKeys, IntSupplier newSessions) {
+      int nodeCount, List<String> endangeredKeys, boolean isBrief, IntSupplier newSessions) {
     List<Step> steps = history.get();
     AuditScript script = createScript(steps, newSessions);
     List<String> keys =
-        Stream.concat(endangeredKeys.stream().limit(FINAL_SAMPLE_SIZE), selectKeys(steps).stream())
+        Stream.concat(endangeredKeys.stream().limit(FINAL_SAMPLE_SIZE), isBrief ? Stream.empty() : selectKeys(steps).stream())
             .distinct()
             .toList();
     // One node reads all keys, and the others the most recent ones.
     int fullNode = 1 + recoveryCount++ % nodeCount;
     for (int node = 1; node <= nodeCount; node++) {
-      int keyCount = node == fullNode ? keys.size() : Math.min(keys.size(), RECENT_KEYS_PER_VERB);
+      int keyCount = node == fullNode ? keys.size() : Math.min(keys.size(), isBrief ? BRIEF_KEY_COUNT : RECENT_KEYS_PER_VERB);
       for (List<String> batch : limits.partitionKeys(keys.subList(0, keyCount))) {
         addRetriedReads(script, node, batch, RETRY_COUNT);
       }

@@ -33,7 +33,7 @@ final class FaultRun {
   private static final int DENSE_RUN_PERCENT = 80;
 
   /** The other outages have the features of the workload, such as deletes and pause points. */
-  private static final int SEQUENCE_PERCENT = 65;
+  private static final int SEQUENCE_PERCENT = 80;
 
   /** A forwarded two-phase commit crosses a link three times in each direction. */
   private static final int TYPICAL_MESSAGE_COUNT = 3;

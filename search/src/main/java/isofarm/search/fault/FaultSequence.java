@@ -30,6 +30,15 @@ final class FaultSequence {
   private static final int RESTART_PERCENT = 40;
 
   private static final int LEADER_PERCENT = 35;
+  /** The probability that a fault moves to the leader, instead of any other change. */
+  private static final int MOVE_PERCENT = 35;
+
+  /** The probability of writes through an isolated node at the start of its isolation. */
+  private static final int ISOLATED_WRITE_PERCENT = 50;
+
+  /** Exceeds the commits of the majority during a failover, including the probes. */
+  private static final int MAX_ISOLATED_WRITE_COUNT = 12;
+
   private static final int ACKNOWLEDGED_COMMIT_PERCENT = 60;
   private static final int INTERRUPTED_COMMIT_PERCENT = 50;
   private static final int MAX_INTERRUPTED_COUNT = 4;
@@ -47,6 +56,7 @@ final class FaultSequence {
   }
 
   private static final int[] WAIT_WEIGHTS_AFTER_START = {35, 10, 40, 15};
+  private static final int[] WAIT_WEIGHTS_AFTER_MOVE = {0, 0, 1, 0};
   private static final int[] WAIT_WEIGHTS_AFTER_END = {45, 25, 30, 0};
 
   private final FaultRun run;
@@ -85,17 +95,36 @@ final class FaultSequence {
 
   /** Starts or ends a fault, and returns false instead if the outage has ended. */
   private boolean addChange() {
+    if (drawMove()) {
+      List<Fault> movedFaults = List.copyOf(load.activeFaults);
+      addStart(run.getLeaderOr(0), movedFaults);
+      return true;
+    }
     int activeCount = Math.min(load.activeFaults.size(), START_PERCENTS.length - 1);
     Optional<Integer> node =
         remainingFaultCount > 0 && random.drawChance(START_PERCENTS[activeCount])
             ? drawNode()
             : Optional.empty();
     if (node.isPresent()) {
-      addStart(node.get());
+      addStart(node.get(), List.of());
     } else if (activeCount > 0) {
       addEnd(random.drawElement(load.activeFaults));
     }
     return node.isPresent() || activeCount > 0;
+  }
+
+  /**
+   * A node that returns just as the new leader fails takes part in an election before it has caught
+   * up. Most rules of consensus concern that election, as in figures 7 and 8 of Ongaro and
+   * Ousterhout, "In Search of an Understandable Consensus Algorithm" (2014).
+   */
+  private boolean drawMove() {
+    int leader = run.getLeaderOr(0);
+    return remainingFaultCount > 0
+        && !load.activeFaults.isEmpty()
+        && load.listNodesBelow(Fault.Effect.DEGRADED).contains(leader)
+        && (faultyNodes.contains(leader) || faultyNodes.size() < run.maxFaultyNodeCount)
+        && random.drawChance(MOVE_PERCENT);
   }
 
   private Optional<Integer> drawNode() {
@@ -112,7 +141,8 @@ final class FaultSequence {
     return candidates.isEmpty() ? Optional.empty() : Optional.of(random.drawElement(candidates));
   }
 
-  private void addStart(int node) {
+  /** The {@code replacedFaults} end as soon as the new ones have started. */
+  private void addStart(int node, List<Fault> replacedFaults) {
     boolean interruptsCommit = random.drawChance(INTERRUPTED_COMMIT_PERCENT);
     List<Fault> faults =
         run.drawFaults(
@@ -123,7 +153,9 @@ final class FaultSequence {
             run.estimateMessageCounts(),
             random);
     remainingFaultCount--;
-    if (!Collections.disjoint(Fault.listSubjects(load.activeFaults), Fault.listSubjects(faults))) {
+    boolean sharesSubject =
+        !Collections.disjoint(Fault.listSubjects(load.activeFaults), Fault.listSubjects(faults));
+    if (sharesSubject && replacedFaults.isEmpty()) {
       return;
     }
     latestNode = node;
@@ -135,6 +167,9 @@ final class FaultSequence {
     transactions.addTask(node);
     if (random.drawChance(ACKNOWLEDGED_COMMIT_PERCENT)) {
       transactions.addWrite(load.drawHealthyNode());
+    }
+    if (sharesSubject) {
+      replacedFaults.forEach(this::addEndSteps);
     }
     List<Action> starts = new ArrayList<>();
     faults.forEach(fault -> starts.addAll(fault.starts()));
@@ -153,16 +188,31 @@ final class FaultSequence {
     script.addInstruction(timer::recordFaultStart);
     commits.forEach(Runnable::run);
     faults.forEach(fault -> fault.changes().forEach(script::addAction));
-    script.addInstruction(() -> addInterval(WAIT_WEIGHTS_AFTER_START));
+    if (!sharesSubject) {
+      replacedFaults.forEach(this::addEndSteps);
+    }
+    if (faults.get(0).effect() == Fault.Effect.ISOLATED
+        && random.drawChance(ISOLATED_WRITE_PERCENT)) {
+      // A leader that has not yet noticed its isolation gets a log that diverges from the others.
+      script.addLoop(random.drawLogUniform(1, MAX_ISOLATED_WRITE_COUNT), () -> { transactions.addWrite(node); return true; });
+    }
+    script.addInstruction(
+        () ->
+            addInterval(
+                replacedFaults.isEmpty() ? WAIT_WEIGHTS_AFTER_START : WAIT_WEIGHTS_AFTER_MOVE));
   }
 
   private void addEnd(Fault fault) {
     latestNode = fault.node();
     load.nodes.forEach(transactions::addTask);
-    script.addInstruction(() -> load.activeFaults.remove(fault));
-    fault.ends().forEach(script::addAction);
+    addEndSteps(fault);
     script.addInstruction(timer::recordFaultStart);
     script.addInstruction(() -> addInterval(WAIT_WEIGHTS_AFTER_END));
+  }
+
+  private void addEndSteps(Fault fault) {
+    script.addInstruction(() -> load.activeFaults.remove(fault));
+    fault.ends().forEach(script::addAction);
   }
 
   private void addInterval(int[] waitWeights) {

@@ -148,7 +148,7 @@ public final class FaultSource implements StatementSource {
     load.nodes.forEach(node -> script.addAction(new Action.AwaitRecovery(node, timeoutMillis)));
     faultRun.addLeader();
     load.addCompletion();
-    script.addInstruction(() -> addAudit(writtenKeys.get()));
+    script.addInstruction(() -> addAudit(writtenKeys.get(), /* isBrief= */ isSequence));
     if (isSequence) {
       return true;
     } else if (faultRun.isDense) {
@@ -165,9 +165,9 @@ public final class FaultSource implements StatementSource {
     return true;
   }
 
-  private void addAudit(List<String> keys) {
+  private void addAudit(List<String> keys, boolean isBrief) {
     AuditScript reads =
-        audit.auditRecovery(load.nodes.size(), keys, load.connections::allocateSession);
+        audit.auditRecovery(load.nodes.size(), keys, isBrief, load.connections::allocateSession);
     auditScript = reads;
     script.addLoop(
         () -> {
