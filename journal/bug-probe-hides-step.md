@@ -21,4 +21,7 @@ remains, so 8 unlucky seeds cost time but change nothing.
 One case of `last-id-reused` gained one transaction of one write on the killed node, lost its sleep, and failed under 4 of 4 other seeds. That took about 60 further
 replays, each of them a start, after the 116 of its shrink, of which 23 were starts.
 
+The seeds of one start all have the same first leader, so both searches missed in most cases with a role. Such a case now gets two seeds for each rotation of its nodes
+([fault-latency.md](fault-latency.md)).
+
 A cluster that needs over 3 s for an election can miss in both searches, and then keeps its case with probes. So does a hang or an error reply, which counts only after a probe has shown the recovery.

@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -51,6 +52,7 @@ class FaultSourceTest {
     private final StatementSource source;
     private final int nodeCount;
     private final boolean isSandboxed;
+    private final boolean hasLeader;
     private final SplittableRandom random;
     private final Map<Integer, Integer> nodesBySession = new HashMap<>();
     private final Map<Integer, SessionState> openSessions = new TreeMap<>();
@@ -89,6 +91,7 @@ class FaultSourceTest {
         FaultTolerance tolerance,
         String... disabledFeatures) {
       this.isSandboxed = isSandboxed;
+      hasLeader = isSandboxed && faults.equals(List.of(FaultType.PAUSE));
       this.random = random;
       this.nodeCount = nodeCount;
       Campaign campaign = SearchFixtures.createCampaign("portfolio", 0, 8_000, disabledFeatures);
@@ -222,7 +225,12 @@ class FaultSourceTest {
 
     @Override
     public int findLeader(int timeoutMillis) {
-      return 0;
+      return hasLeader
+          ? IntStream.rangeClosed(1, nodeCount)
+              .filter(node -> !activeFaults.contains(new Action.Pause(node).formatSubject()))
+              .findFirst()
+              .orElse(0)
+          : 0;
     }
 
     @Override
@@ -403,6 +411,26 @@ class FaultSourceTest {
     }
     // An outage over ordinary rounds has at most three faults.
     assertThat(peakFaultCount).isGreaterThan(3);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, false", "2, true"})
+  void pauseMovesToTheNewLeaderUnlessThatExceedsTheLimit(int limit, boolean expectsMove) {
+    ProtocolMonitor run =
+        new ProtocolMonitor(
+            /* isSandboxed= */ true,
+            new SplittableRandom(1),
+            3,
+            List.of(FaultType.PAUSE),
+            1,
+            new FaultTolerance(limit, false),
+            "batch");
+    List<Action> move = List.of(new Action.Pause(2), new Action.Resume(1));
+
+    assertThat(Collections.indexOfSubList(run.releases.stream().map(Release::action).toList(), move))
+        .matches(index -> (index >= 0) == expectsMove);
+    assertThat(run.peakFaultyNodeCount).isEqualTo(limit);
+    assertThat(run.activeFaults).isEmpty();
   }
 
   @Test

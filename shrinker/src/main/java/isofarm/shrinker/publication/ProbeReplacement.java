@@ -19,6 +19,9 @@ import isofarm.shrinker.statistics.SequentialTest;
 import isofarm.shrinker.trial.FailureMatcher;
 import isofarm.shrinker.trial.FailureMatcher.Criterion;
 import isofarm.shrinker.trial.Trial;
+import isofarm.config.TargetSpec;
+import isofarm.history.step.Transactions;
+import isofarm.history.step.NodePermutation;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -30,8 +33,8 @@ import java.util.stream.Stream;
  * probes by sleeps and transactions (journal/bug-probe-hides-step.md).
  */
 final class ProbeReplacement {
-  /** Without a probe for the leader, a case that needs a role fails under a third of the seeds. */
-  private static final SequentialTest ROLE_SEARCH = SequentialTest.forAbsence(1.0 / 3, 0.05);
+  /** Two seeds for each rotation of a case with a role, since a failover has two winners. */
+  private static final SequentialTest ROTATION_SEARCH = SequentialTest.forAbsence(0.8, 0.05);
 
   /** Three seeds for a case without a role. */
   private static final SequentialTest SEED_SEARCH = SequentialTest.forAbsence(0.65, 0.05);
@@ -62,8 +65,6 @@ final class ProbeReplacement {
    */
   Optional<Recording> findExplicitForm() throws InterruptedException {
     Schedule schedule = minimal.schedule();
-    SequentialTest search =
-        schedule.hasAction(Action.AwaitLeader.class::isInstance) ? ROLE_SEARCH : SEED_SEARCH;
     // A hang or an error counts only once a probe has shown the recovery.
     if (!(minimal.failure() instanceof Anomaly)
         || !schedule.hasSeveralNodes()
@@ -72,10 +73,10 @@ final class ProbeReplacement {
         || SandboxSteps.findSeedAction(schedule.getSteps())
             .filter(seed -> !seed.skipsProbes())
             .isEmpty()
-        || findHit(replaceProbes(/* addsCommits= */ false), search).isPresent()) {
+        || searchSeeds(replaceProbes(/* addsCommits= */ false)).isPresent()) {
       return Optional.empty();
     }
-    Optional<Recording> explicit = findHit(replaceProbes(/* addsCommits= */ true), search);
+    Optional<Recording> explicit = searchSeeds(replaceProbes(/* addsCommits= */ true));
     if (explicit.isEmpty()) {
       return explicit;
     }
@@ -84,6 +85,29 @@ final class ProbeReplacement {
     current = removeUnits(current, each -> listAddedUnits(each, Unit.Kind.TRANSACTION));
     current = removeUnits(current, each -> listAddedUnits(each, Unit.Kind.OPERATION));
     return Optional.of(current).filter(this::replacesCase);
+  }
+
+  /**
+   * Without a probe, no replay maps the case's leader to the actual one. That is the same node under
+   * all seeds of one start, so each node takes the role in turn.
+   */
+  private Optional<Recording> searchSeeds(Schedule schedule) throws InterruptedException {
+    if (!minimal.schedule().hasAction(Action.AwaitLeader.class::isInstance)) {
+      return findHit(schedule, SEED_SEARCH);
+    }
+    TargetSpec target = context.evaluator().getTargetSpec();
+    int nodeCount =
+        target != null
+            ? target.nodes()
+            : Transactions.splitSteps(minimal.schedule().getSteps()).getFaults().getHighestNode();
+    Optional<Recording> hit = Optional.empty();
+    for (int offset = 0; offset < nodeCount && hit.isEmpty(); offset++) {
+      List<Step> rotated =
+          NodePermutation.renumberNodes(
+              schedule.getSteps(), NodePermutation.createRotation(offset, nodeCount));
+      hit = findHit(schedule.withSteps(rotated), ROTATION_SEARCH);
+    }
+    return hit;
   }
 
   /** Tries to remove all of the selected units but the first, and then each one. */
