@@ -19,10 +19,10 @@ import isofarm.history.step.Verb;
 import isofarm.target.SessionState;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -427,7 +427,8 @@ class FaultSourceTest {
             "batch");
     List<Action> move = List.of(new Action.Pause(2), new Action.Resume(1));
 
-    assertThat(Collections.indexOfSubList(run.releases.stream().map(Release::action).toList(), move))
+    assertThat(
+            Collections.indexOfSubList(run.releases.stream().map(Release::action).toList(), move))
         .matches(index -> (index >= 0) == expectsMove);
     assertThat(run.peakFaultyNodeCount).isEqualTo(limit);
     assertThat(run.activeFaults).isEmpty();

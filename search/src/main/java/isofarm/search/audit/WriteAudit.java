@@ -97,13 +97,18 @@ public final class WriteAudit {
     List<Step> steps = history.get();
     AuditScript script = createScript(steps, newSessions);
     List<String> keys =
-        Stream.concat(endangeredKeys.stream().limit(FINAL_SAMPLE_SIZE), isBrief ? Stream.empty() : selectKeys(steps).stream())
+        Stream.concat(
+                endangeredKeys.stream().limit(FINAL_SAMPLE_SIZE),
+                isBrief ? Stream.empty() : selectKeys(steps).stream())
             .distinct()
             .toList();
     // One node reads all keys, and the others the most recent ones.
     int fullNode = 1 + recoveryCount++ % nodeCount;
     for (int node = 1; node <= nodeCount; node++) {
-      int keyCount = node == fullNode ? keys.size() : Math.min(keys.size(), isBrief ? BRIEF_KEY_COUNT : RECENT_KEYS_PER_VERB);
+      int keyCount =
+          node == fullNode
+              ? keys.size()
+              : Math.min(keys.size(), isBrief ? BRIEF_KEY_COUNT : RECENT_KEYS_PER_VERB);
       for (List<String> batch : limits.partitionKeys(keys.subList(0, keyCount))) {
         addRetriedReads(script, node, batch, RETRY_COUNT);
       }

@@ -30,6 +30,7 @@ final class FaultSequence {
   private static final int RESTART_PERCENT = 40;
 
   private static final int LEADER_PERCENT = 35;
+
   /** The probability that a fault moves to the leader, instead of any other change. */
   private static final int MOVE_PERCENT = 35;
 
@@ -194,7 +195,12 @@ final class FaultSequence {
     if (faults.get(0).effect() == Fault.Effect.ISOLATED
         && random.drawChance(ISOLATED_WRITE_PERCENT)) {
       // A leader that has not yet noticed its isolation gets a log that diverges from the others.
-      script.addLoop(random.drawLogUniform(1, MAX_ISOLATED_WRITE_COUNT), () -> { transactions.addWrite(node); return true; });
+      script.addLoop(
+          random.drawLogUniform(1, MAX_ISOLATED_WRITE_COUNT),
+          () -> {
+            transactions.addWrite(node);
+            return true;
+          });
     }
     script.addInstruction(
         () ->

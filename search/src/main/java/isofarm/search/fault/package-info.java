@@ -22,8 +22,8 @@
  * <p>A new kind of fault is one {@link isofarm.search.fault.FaultKind}.
  *
  * <p>A partition cuts one or both directions, to one peer or to all. In the sandbox, a killed or
- * paused node can also return behind a partition, and about half of a cluster's outages are
- * sequences of up to six faults with only a few short transactions between them.
+ * paused node can also return behind a partition, and most of a cluster's outages are sequences of
+ * up to six faults with only a few short transactions between them.
  *
  * <p>Some outages end at once, some after a failover, and some after the longest timeout. The first
  * runs of a campaign measure those two times. In a native run, steps depend on traffic and time, so

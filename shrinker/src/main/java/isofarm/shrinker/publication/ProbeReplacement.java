@@ -2,12 +2,15 @@ package isofarm.shrinker.publication;
 
 import static isofarm.shrinker.schedule.ScheduleEditor.createStep;
 
+import isofarm.config.TargetSpec;
 import isofarm.history.proof.Anomaly;
 import isofarm.history.run.ReplayMode;
 import isofarm.history.step.Action;
+import isofarm.history.step.NodePermutation;
 import isofarm.history.step.Request;
 import isofarm.history.step.SandboxSteps;
 import isofarm.history.step.Step;
+import isofarm.history.step.Transactions;
 import isofarm.history.step.Verb;
 import isofarm.shrinker.reduction.SearchContext;
 import isofarm.shrinker.schedule.Recording;
@@ -19,9 +22,6 @@ import isofarm.shrinker.statistics.SequentialTest;
 import isofarm.shrinker.trial.FailureMatcher;
 import isofarm.shrinker.trial.FailureMatcher.Criterion;
 import isofarm.shrinker.trial.Trial;
-import isofarm.config.TargetSpec;
-import isofarm.history.step.Transactions;
-import isofarm.history.step.NodePermutation;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -88,8 +88,8 @@ final class ProbeReplacement {
   }
 
   /**
-   * Without a probe, no replay maps the case's leader to the actual one. That is the same node under
-   * all seeds of one start, so each node takes the role in turn.
+   * Without a probe, no replay maps the case's leader to the actual one. That is the same node
+   * under all seeds of one start, so each node takes the role in turn.
    */
   private Optional<Recording> searchSeeds(Schedule schedule) throws InterruptedException {
     if (!minimal.schedule().hasAction(Action.AwaitLeader.class::isInstance)) {
