@@ -24,8 +24,12 @@ of 1,300 to 80,000 operations that no replay reproduced, and was then stopped.
 | eight short cases | job queue | Nothing was published for 150 s, then a case of 212 steps, and then these. Four slots run one first case at a time. |
 | `race-5` | never generated | It needs two preemptions, in windows of two or three points. That is still so. |
 
-A second engine, with two-phase locking and a write-back cache, was written to test the scenarios' shapes. Three of its six races were never sighted, because no scenario
-rolled back, suspended a woken waiter, or let a timer fire after the resumption. Those three remain in `locking_server.cc`.
+A second engine, with two-phase locking and a write-back cache, was written to test the scenarios' shapes. Three of its six races were not sighted in 10 s, because no scenario
+rolled back, and few suspended a woken waiter or let a timer fire after the resumption. Those three remain in `locking_server.cc`. The waiter's race seldom gives an
+anomaly, so it now fails an assertion.
+
+The JVM engine's `threaded-unregistered-snapshot` was **not observable**. Its reader finds that the old versions of both keys are gone. Without real-time order, which the
+native engine's campaigns have and a default campaign lacks, that reader can precede the preload.
 
 ## Changes
 
@@ -34,7 +38,8 @@ rolled back, suspended a woken waiter, or let a timer fire after the resumption.
 | 35% of the attempts arm a few drawn plain accesses, and nothing else. A run samples races only for its first 20,000 hits. | 25 to 40 preemptions a second at plain accesses, instead of 2. `race-3`: none in 90 s before, and first sighted after 8 and 13 s. `race-9`: 1 in 90 s before, and 9 in 45 s. |
 | A site at which another thread changed the operand during a suspension gets about ten times as many. | Not measured on an engine; it matters once each site has had several. |
 | Breakpoints are removed by page. | 76,000 stops for removals instead of 321,000, of about a million in 48 s. The time gained was within the noise. |
-| Rollbacks; the second transaction is armed if the first has blocked; a sleep before the final read | The three races of the locking engine: none in 10 s each before, and then one in 0.3, 6 and 2 s. Ten rarer bugs of the native engine, together with the first row: 64 failing scenarios in 160 core-seconds instead of 51. |
+| Rollbacks; the second transaction is armed if the first has blocked; a sleep before the final read | The locking engine's rollback and timer races: none in 10 s before, and then one in 0.3 and in 2 s. Its waiter's race: 8 in 48 s instead of 2. Ten rarer bugs of the native engine, together with the first row: 64 failing scenarios in 160 core-seconds instead of 51. |
+| Without real-time order: a witness key that only the preload writes, and a preload and a final transaction that both read and write. A suspension runs tasks more often. | `threaded-unregistered-snapshot`: 10 sightings in 5,800 preemptions, instead of 1 in 18,000. Three background bugs of the native engine under `serializable`: 7 instead of 2 in 2,200, in two runs each. |
 | The controls of a crash replay the last steps first. | 1.5 s instead of 18 s for a run of 11,000 steps. |
 | A first case that is 15 s old lets another start beside it. | Shown only by its test. |
 | Preemption runs get 50% instead of 30% of the time while no bug is known, on one node without faults. | By construction 1.7 times as many scenarios, and 0.7 times as many other runs. |
@@ -45,12 +50,13 @@ scenario, and no longer a stop in every statement.
 ## What failed
 
 - Reading a held lock's word only after a gap in the observation saved 6% of the time, but gave a wrong lock count where a replay arms one site.
+- A writer that left one of the two keys unchanged, instead of a witness key, gave 3 sightings in 12,600 preemptions. Other writers overwrote that key.
 - The first version of the shorter control still took 18 s, because it overlooked a crash that followed a long suspension.
 - Runs with the drawn accesses had none for eight runs in a row, when no run had sampled yet. A run now samples if six drawn attempts miss.
 
 ## Where the time goes
 
-One campaign with all 15 bugs, after the first six changes, in core-seconds of 960. It had a case for 13 bugs, and missed `race-5` and `background-4`.
+One campaign with all 15 bugs, without the witness key and the higher share, in core-seconds of 960. It had a case for 13 bugs, and missed `race-5` and `background-4`.
 
 | work | time | least possible |
 | --- | --- | --- |

@@ -122,8 +122,11 @@ final class Scenario {
     if (random.drawChance(suspendsBackground ? 40 : 8)) {
       addSerially(stimuli.drawFinalSleep());
     }
-    segments.addAll(stimuli.drawRestart(suspendsBackground || hasBackgroundWork));
-    addSerially(createProgram(programs.createFinalRead()));
+    List<Segment> restart = stimuli.drawRestart(suspendsBackground || hasBackgroundWork);
+    segments.addAll(restart);
+    boolean canLoseAllCommits =
+        suspendsBackground || hasBackgroundWork || hasCheapStimulus || !restart.isEmpty();
+    addSerially(createProgram(programs.createFinalRead(canLoseAllCommits)));
   }
 
   private void addSerially(Segment segment) {

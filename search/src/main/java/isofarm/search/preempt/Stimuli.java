@@ -77,9 +77,11 @@ final class Stimuli {
 
   /** The same without fillers. */
   Segment drawCheapStimulus(ScenarioPrograms programs) {
-    return programs.hasTasks() && random.drawChance(50)
-        ? createTasks(programs)
-        : createBriefSleep();
+    if (!programs.hasTasks() || random.drawChance(20)) {
+      return createBriefSleep();
+    }
+    Segment tasks = createTasks(programs);
+    return random.drawChance(50) ? tasks : tasks.appendSegment(createBriefSleep());
   }
 
   private static Segment createBriefSleep() {

@@ -1,5 +1,6 @@
 package isofarm.search.workload;
 
+import isofarm.config.ConsistencyModel;
 import isofarm.history.step.Request;
 import isofarm.history.step.Verb;
 import isofarm.history.step.VolumeFiller;
@@ -9,6 +10,7 @@ import isofarm.search.swarm.Settings;
 import isofarm.shim.Feature;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The programs of one race scenario, on two keys that no other scenario writes. */
 public final class ScenarioPrograms {
@@ -44,6 +46,9 @@ public final class ScenarioPrograms {
   private final Key first;
   private final Key second;
 
+  /** Only the preload writes it, so a reader that finds it must find the other preloaded keys. */
+  private @Nullable Key witness;
+
   public ScenarioPrograms(Workload workload, Settings settings) {
     round =
         new RoundContext(
@@ -57,13 +62,28 @@ public final class ScenarioPrograms {
     second = round.keys.get(1);
   }
 
+  /**
+   * Without real-time order, a reader that misses a commit can precede it. It has no valid position
+   * if both have read one version and replaced it, so such a model needs more reads and writes.
+   */
+  private boolean permitsStaleReads() {
+    return !round.getModel().implies(ConsistencyModel.STRONG_SNAPSHOT_ISOLATION);
+  }
+
   /** Returns a transaction that writes the first version of most keys. */
   public Program createPreload() {
     TransactionBuilder transaction = new TransactionBuilder(round);
     for (Key key : round.keys) {
       if (random.drawChance(PRELOAD_PERCENT)) {
+        if (permitsStaleReads()) {
+          transaction.addRequest(new Request(Verb.GET, key.name, ""));
+        }
         transaction.addRequest(round.createValueWrite(key, true));
       }
+    }
+    if (permitsStaleReads()) {
+      witness = round.group.createFillerKey();
+      transaction.addRequest(round.createValueWrite(witness, false));
     }
     return transaction.buildAuxiliaryProgram();
   }
@@ -152,6 +172,9 @@ public final class ScenarioPrograms {
     if (random.drawChance(30)) {
       transaction.addRead(keys.get(0));
     }
+    if (witness != null) {
+      transaction.addRequest(new Request(Verb.GET, witness.name, ""));
+    }
   }
 
   /** Returns a transaction that reads both keys. */
@@ -211,12 +234,19 @@ public final class ScenarioPrograms {
     return new Program(statements, false);
   }
 
-  /** Reads by key and by range, because a cache or an index can be wrong for only one of them. */
-  public Program createFinalRead() {
+  /**
+   * Reads by key and by range, because a cache or an index can be wrong for only one of them.
+   *
+   * @param canLoseAllCommits whether background work or a recovery precedes the transaction
+   */
+  public Program createFinalRead(boolean canLoseAllCommits) {
     TransactionBuilder transaction = new TransactionBuilder(round);
     round.keys.forEach(key -> transaction.addRequest(new Request(Verb.GET, key.name, "")));
     if (round.workload.hasFeature(Feature.SCAN) && random.drawChance(60)) {
       transaction.addRequest(KeySpace.createPrefixScan(first.rangePrefix));
+    }
+    if (canLoseAllCommits && permitsStaleReads()) {
+      round.keys.forEach(key -> transaction.addRequest(round.createValueWrite(key, false)));
     }
     return transaction.buildAuxiliaryProgram();
   }
