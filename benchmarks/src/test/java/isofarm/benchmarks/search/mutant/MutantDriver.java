@@ -25,7 +25,17 @@ import java.util.stream.IntStream;
 public final class MutantDriver implements Driver {
   private static final TargetInfo INFO =
       new TargetInfo(
-          "mutant", EnumSet.complementOf(EnumSet.of(Feature.YIELD, Feature.BATCH)), List.of("gc"));
+          "mutant",
+          EnumSet.of(
+              Feature.APPEND,
+              Feature.DELETE,
+              Feature.SCAN,
+              Feature.LOCK,
+              Feature.WAITS,
+              Feature.RESET,
+              Feature.MAINTAIN,
+              Feature.READ_ONLY),
+          List.of("gc"));
 
   private final Fault fault;
   private final Trigger trigger;
