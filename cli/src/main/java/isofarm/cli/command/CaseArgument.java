@@ -3,14 +3,13 @@ package isofarm.cli.command;
 import isofarm.api.CoordinatorClient;
 import isofarm.api.campaign.CampaignDefinition;
 import isofarm.api.report.CaseSummary;
-import isofarm.base.InputFiles;
 import isofarm.base.InvalidInputException;
+import isofarm.cli.replay.CaseFiles;
 import isofarm.cli.replay.ReportCases;
 import isofarm.config.TargetSpec;
 import isofarm.coordinator.setup.Role;
 import isofarm.history.finding.Case;
 import isofarm.history.finding.Counterexample;
-import isofarm.history.format.CaseFormat;
 import isofarm.history.format.FindingFormat;
 import isofarm.target.bundle.BundleUnpacker;
 import java.io.IOException;
@@ -42,8 +41,7 @@ final class CaseArgument {
     if (isId()) {
       return cluster.openClient(Role.READ).getRetestCase(text, /* retained= */ false);
     }
-    Path file = Path.of(text);
-    return InputFiles.readFile(file, () -> decodeFile(Files.readAllBytes(file)));
+    return CaseFiles.readCase(Path.of(text));
   }
 
   /** Returns the finding that the case was reduced from, if the cluster or its report has it. */
@@ -83,11 +81,5 @@ final class CaseArgument {
           "downloading the build needs the triage or admin token; to use your own, pass --campaign",
           e);
     }
-  }
-
-  private static Case decodeFile(byte[] content) {
-    return FindingFormat.hasFindingMagic(content)
-        ? Case.forPendingFinding("", "", FindingFormat.decodeFinding(content), "")
-        : CaseFormat.decodeCase(content);
   }
 }

@@ -1,6 +1,10 @@
 package isofarm.cli.command;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import isofarm.base.DurableFiles;
 import isofarm.base.InconclusiveException;
+import isofarm.base.TimeSource;
 import isofarm.cli.campaign.StatusLine;
 import isofarm.cli.replay.LocalTarget;
 import isofarm.cli.replay.ReportCases;
@@ -12,11 +16,13 @@ import isofarm.config.Secrets;
 import isofarm.config.TargetSpec;
 import isofarm.execution.ActionSupport;
 import isofarm.history.finding.Case;
+import isofarm.history.finding.Counterexample;
 import isofarm.shrinker.retest.RetestResult;
 import isofarm.target.Instance;
 import isofarm.target.Target;
 import isofarm.target.Targets;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,12 +37,12 @@ import picocli.CommandLine.Parameters;
 /** {@code isofarm retest}. */
 @Command(
     description =
-        "Replay a report's cases and pending findings, and their variants, on another build.",
+        "Replay the cases of a report or of a regression suite, and their variants, on another build.",
     footer =
         "%nExit codes: 1 a case still fails or shows another failure, 3 a case is inconclusive, otherwise 0.")
 @SuppressWarnings("NullAway.Init")
 public final class RetestCommand implements Callable<Integer> {
-  @Parameters(paramLabel = "DIR", description = "A directory with report.json.")
+  @Parameters(paramLabel = "DIR", description = "A directory with report.json, or with case and finding files.")
   private Path reportDirectory;
 
   @Option(
@@ -56,10 +62,22 @@ public final class RetestCommand implements Callable<Integer> {
   @Option(names = "--json", description = "Print the result as JSON.")
   private boolean isJson;
 
+  @Option(
+      names = "--junit",
+      paramLabel = "FILE",
+      converter = OutputFile.class,
+      description = "Also write JUnit XML with a test for each case.")
+  private @Nullable Path junitFile;
+
   @Mixin private final SlotsOption slots = new SlotsOption();
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    long startNanos = TimeSource.SYSTEM.getNanos();
+    if (junitFile != null) {
+      // After an early exit, a CI server must not read the results of an earlier build.
+      Files.deleteIfExists(junitFile);
+    }
     Campaign campaign = CampaignFile.readCampaign(campaignFile);
     TargetSpec spec = campaign.target();
     TargetSpec controlSpec = controlOption.readTarget();
@@ -82,19 +100,26 @@ public final class RetestCommand implements Callable<Integer> {
       for (Case each : report.cases()) {
         statusLine.showStatus(
             "retesting case " + (entries.size() + 1) + " of " + report.cases().size());
+        String path = report.paths().isEmpty() ? null : report.paths().get(entries.size());
+        Counterexample original = path == null ? ReportCases.findOriginal(reportDirectory, each.id()) : null;
         entries.add(
-            new RetestOutput.Entry(each, retestCase(each, campaign, newBuild, controlSpec)));
+            new RetestOutput.Entry(each, path, retestCase(each, original, campaign, newBuild, controlSpec)));
       }
       output = new RetestOutput(build, entries, report.pendingCount(), report.skippedCount());
     } finally {
       statusLine.eraseStatus();
     }
     System.out.print(isJson ? output.renderJson() : output.renderText());
+    if (junitFile != null) {
+      double elapsedSeconds = (TimeSource.SYSTEM.getNanos() - startNanos) / 1e9;
+      DurableFiles.writeAtomically(
+          junitFile, output.renderJunit(campaign.name(), elapsedSeconds).getBytes(UTF_8));
+    }
     return output.getExitCode();
   }
 
   private RetestResult retestCase(
-      Case retested, Campaign campaign, Target newBuild, @Nullable TargetSpec controlSpec)
+      Case retested, @Nullable Counterexample original, Campaign campaign, Target newBuild, @Nullable TargetSpec controlSpec)
       throws InterruptedException {
     TargetSpec stored = retested.origin().target();
     // After a rebuild in place, the stored command starts the new build, which is no control.
@@ -120,7 +145,7 @@ public final class RetestCommand implements Callable<Integer> {
       return target.retestCase(
           retested,
           campaign,
-          ReportCases.findOriginal(reportDirectory, retested.id()),
+          original,
           control,
           /* includesOtherAnomalies= */ true);
     }

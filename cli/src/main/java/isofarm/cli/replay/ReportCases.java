@@ -17,10 +17,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Reads the failing cases of a report directory. */
+/** Reads the failing cases of a report directory, or all of a directory without a report. */
 public final class ReportCases {
   static final int FORMAT = 1;
   private static final Set<String> PASSING_VERDICTS =
@@ -33,11 +34,16 @@ public final class ReportCases {
    *
    * @param pendingCount the findings that were still being shrunk
    * @param skippedCount those of them without a file, as in the report of a running campaign
+   * @param paths for a directory of cases without a report, the path of each; otherwise empty
    */
-  public record Content(List<Case> cases, int pendingCount, int skippedCount) {}
+  public record Content(List<Case> cases, List<String> paths, int pendingCount, int skippedCount) {}
 
   public static Content readDirectory(Path directory) {
     Path reportFile = directory.resolve(ReportPaths.JSON);
+    if (Files.isDirectory(directory) && Files.notExists(reportFile)) {
+      Map<String, Case> suite = CaseFiles.readSuite(directory);
+      return new Content(List.copyOf(suite.values()), List.copyOf(suite.keySet()), 0, 0);
+    }
     ObjectNode report = readReport(reportFile);
     List<Case> cases = new ArrayList<>();
     for (JsonNode file : listCaseFiles(report)) {
@@ -54,7 +60,7 @@ public final class ReportCases {
         skippedCount++;
       }
     }
-    return new Content(cases, report.path("pending").size(), skippedCount);
+    return new Content(cases, List.of(), report.path("pending").size(), skippedCount);
   }
 
   /** Returns the history that the report in {@code directory} has for {@code id}, or null. */

@@ -107,6 +107,40 @@ class ReplayEvidenceIT {
     assertThat(result.stderr()).contains("model read-committed of --campaign");
   }
 
+  @ParameterizedTest
+  @CsvSource({"MANY_WRITERS_ABORT, 0, system-out", "INTERMITTENT_VALIDATION, 1, failure", "ALL_WRITERS_ABORT, 3, error"})
+  void directoryOfCasesRunsAsASuite(Behavior behavior, int expectedExitCode, String element)
+      throws Exception {
+    Files.createDirectories(directory.resolve("suite/old"));
+    for (String path : List.of("suite/first.json", "suite/old/second.json")) {
+      Files.copy(reports.resolve("lost-update/case.json"), directory.resolve(path));
+    }
+    Files.writeString(directory.resolve("suite/README.md"), "Not a case.");
+    String campaign = "--campaign=" + writeCampaign(directory, behavior);
+
+    Result retest = runIsofarm(directory, "retest", "suite", campaign, "--slots=2", "--junit=junit.xml");
+
+    assertThat(retest.exitCode()).as(retest.toString()).isEqualTo(expectedExitCode);
+    assertThat(directory.resolve("junit.xml"))
+        .content()
+        .contains("tests=\"2\"", "name=\"first.json\"><" + element, "name=\"old/second.json\"><" + element);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"notes.txt, expected report.json", "broken.json, broken.json"})
+  void suiteWithoutACaseOrWithAnInvalidOneIsRefused(String fileName, String expectedMessage)
+      throws Exception {
+    Files.writeString(Files.createDirectory(directory.resolve("suite")).resolve(fileName), "{}");
+    Path earlierResults = Files.writeString(directory.resolve("junit.xml"), "<testsuite/>");
+    String campaign = "--campaign=" + writeCampaign(directory, Behavior.PLAIN);
+
+    Result retest = runIsofarm(directory, "retest", "suite", campaign, "--junit=junit.xml");
+
+    assertThat(retest.exitCode()).isEqualTo(2);
+    assertThat(retest.stderr()).contains(expectedMessage);
+    assertThat(earlierResults).doesNotExist();
+  }
+
   @Test
   void storedCommandIsNoControlAfterARebuildInPlace() throws Exception {
     Path campaign = writeCampaign(directory, Behavior.PLAIN);
