@@ -60,6 +60,7 @@ of its writing; [the manual](../README.md#manual) describes the product as it is
 - [mariadb-read-before-durability](mariadb-read-before-durability.md): Is MariaDB's failure under `slow-disk` and `kill` a false alarm?
 - [new-user-trial](new-user-trial.md): A first use from the manual alone
 - [node-roles](node-roles.md): Naming nodes by role
+- [python-export](python-export.md): What the exported script runs by itself
 - [primary-only](primary-only.md): Following a refusal to the primary
 - [nodes-and-links](nodes-and-links.md): Nodes, link proxies and what a fault explains
 - [one-core](one-core.md): A worker on one core

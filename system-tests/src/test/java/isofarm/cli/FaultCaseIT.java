@@ -86,6 +86,21 @@ class FaultCaseIT {
   }
 
   @Test
+  void exportOfARunThatCrashedAfterAKillReplaysTheKill() throws Exception {
+    Files.writeString(
+        directory.resolve("failure.json"),
+        """
+        [{"action": "kill", "node": 1}, {"action": "start", "node": 1},
+         {"session": 1, "request": ["BEGIN", "serializable"], "reply": "-CLOSED"}]
+        """);
+    Result export = runIsofarm(directory, "export", "failure.json", "--out", "case.py");
+
+    assertThat(export.exitCode()).as(export.toString()).isZero();
+    assertThat(runScript("--engine durable --crashes 100")).isEqualTo(1);
+    assertThat(runScript("--engine durable")).isIn(0, 3);
+  }
+
+  @Test
   @ExpectedToFail(value = "known-22", withExceptions = AssertionError.class)
   void seedFixesTheScheduleOfARunWithKills() throws Exception {
     Path campaign = writeKillCampaign("native");
@@ -145,7 +160,7 @@ class FaultCaseIT {
   }
 
   private int runScript(String standinArguments) throws Exception {
-    List<String> command = new ArrayList<>(List.of("python3", "case.py", "--runs", "2", "--"));
+    List<String> command = new ArrayList<>(List.of("python3", "case.py", "--"));
     command.addAll(StandinCommand.build(standinArguments.split(" ")));
     return new ProcessBuilder(command)
         .directory(directory.toFile())

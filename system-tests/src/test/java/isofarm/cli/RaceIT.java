@@ -47,9 +47,8 @@ class RaceIT {
     assertExitCode(1, "replay", caseFile, "--campaign", broken);
     assertExitCode(0, "replay", caseFile, "--campaign", fixed);
     assertExitCode(0, "export", caseFile, "--out=case.py");
-    assertThat(runExport(broken, 20)).isEqualTo(1);
-    // Only isofarm has measured how often it hits the race, so the script never passes a build.
-    assertThat(runExport(fixed, 1)).isEqualTo(3);
+    assertThat(runExport(broken)).isEqualTo(1);
+    assertThat(runExport(fixed)).isZero();
   }
 
   @Test
@@ -142,10 +141,9 @@ class RaceIT {
     }
   }
 
-  private int runExport(Path campaign, int runCount) throws Exception {
+  private int runExport(Path campaign) throws Exception {
     return runScript(
         campaign,
-        "--runs=" + runCount,
         "--",
         "python3",
         "-S",

@@ -4,7 +4,6 @@ import isofarm.base.EnumNames;
 import isofarm.base.InvalidInputException;
 import isofarm.config.Protocol;
 import isofarm.history.finding.Case;
-import isofarm.history.step.PreemptionSteps;
 import java.util.List;
 
 /** The forms in which a case runs without isofarm. */
@@ -49,10 +48,7 @@ public enum ExportFormat {
               + formats);
     }
     return switch (this) {
-      case PYTHON ->
-          PreemptionSteps.hasPreemption(exportedCase.counterexample().steps())
-              ? ReplayScript.renderScript(exportedCase)
-              : PythonScript.renderScript(exportedCase);
+      case PYTHON -> PythonScript.renderScript(exportedCase);
       case JAVA -> JdbcProgram.renderProgram(exportedCase);
       case SQL -> SqlScript.renderScript(exportedCase);
       case GO, RUST, CPP -> RegressionTest.renderTest(exportedCase, extension);

@@ -9,42 +9,40 @@ import isofarm.history.finding.Counterexample;
 import isofarm.history.finding.ReplayCounts;
 import isofarm.history.proof.TargetFailure;
 import isofarm.history.step.Action;
-import isofarm.history.step.RaceBlock;
 import isofarm.history.step.Reply;
-import isofarm.history.step.SandboxSteps;
+import isofarm.history.step.Request;
 import isofarm.history.step.Step;
 import isofarm.history.step.Transactions;
 import isofarm.report.table.Resources;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
-import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 
-/** Renders a RESP schedule as a Python script: the resource replay.py with its data inserted. */
+/**
+ * Renders a plain RESP schedule as a Python script: the resource replay.py with its data inserted.
+ * Any other schedule becomes a {@link ReplayScript}.
+ */
 public final class PythonScript {
   private static final String TEMPLATE =
       Resources.readText(PythonScript.class, "replay.py")
-          .replace("from deployment import Deployment\n", readModule("deployment.py"))
           .replace(
-              "from outcome_rates import OutcomeRates\n", "\n\n" + readModule("outcome_rates.py"))
-          .replace("from race import RaceTimer\n", "\n\n" + readModule("race.py"));
+              "from server import Server\n",
+              Resources.readText(PythonScript.class, "server.py")
+                  .replaceFirst("(?s).*import annotations\n+", ""));
   private static final Pattern DATA_BLOCK = Pattern.compile("(?s)# BEGIN CASE.*# END CASE\n");
 
   private PythonScript() {}
 
-  private static String readModule(String fileName) {
-    return Resources.readText(PythonScript.class, fileName)
-        .replaceFirst("(?s).*import annotations\n+", "");
-  }
-
   static String renderScript(Case exportedCase) {
     TargetSpec target = exportedCase.origin().target();
     Counterexample counterexample = exportedCase.counterexample();
+    if (target.nodes() > 1 || !isPlain(counterexample.steps(), failsUnderAnySeed(exportedCase.replays()))) {
+      return ReplayScript.renderScript(exportedCase);
+    }
     String header =
         Comments.describeCase(exportedCase, "#")
             + "#\n# Recorded with: "
@@ -58,15 +56,25 @@ public final class PythonScript {
                 !target.limits().isEmpty(),
                 ReproductionCriteria.needsCommitOrder(counterexample),
                 ReproductionCriteria.findErrorIndex(counterexample))
-            + formatRejoin(target.faultTolerance().restartsSplitNodes())
             + formatSettings(
                 counterexample.failure().anomaly(),
                 target.statementTimeout(),
                 target.startTimeout()),
-        target.nodes(),
         counterexample.steps(),
-        ReproductionCriteria.findDecisiveSteps(counterexample),
-        failsUnderAnySeed(exportedCase.replays()));
+        ReproductionCriteria.findDecisiveSteps(counterexample));
+  }
+
+  /** Returns whether one client program can run {@code steps} on one server. */
+  private static boolean isPlain(List<Step> steps, boolean ignoresSeed) {
+    return steps.stream()
+        .map(Step::action)
+        .allMatch(
+            action ->
+                action instanceof Request
+                    || action instanceof Action.Delay
+                    || action instanceof Action.Disconnect
+                    || action.equals(new Action.Connect(1))
+                    || (action instanceof Action.Seed && ignoresSeed));
   }
 
   /** The script has no sandbox, so it is one more execution under another seed. */
@@ -77,18 +85,18 @@ public final class PythonScript {
 
   /** Renders a run that ended in a target failure, as a script that detects a crash or a hang. */
   public static String renderFailureScript(List<Step> steps) {
+    if (!isPlain(steps, /* ignoresSeed= */ false)) {
+      return ReplayScript.renderFailureScript(steps);
+    }
     return fillTemplate(
         formatAbsenceRule(AbsenceRule.MINIMUM_RUN_COUNT, "")
             + formatCriteria(false, false, false, -1)
-            + formatRejoin(false)
             + formatSettings(
                 "crash or hang",
                 TargetSpec.DEFAULT_STATEMENT_TIMEOUT,
                 TargetSpec.DEFAULT_START_TIMEOUT),
-        Transactions.splitSteps(steps).getFaults().getHighestNode(),
         steps,
-        Set.of(),
-        /* ignoresSeed= */ false);
+        Set.of());
   }
 
   /** The script has no checker, so it cannot judge a schedule with larger counts. */
@@ -134,10 +142,6 @@ public final class PythonScript {
     return "RUN_COUNT = " + runCount + "\nABSENCE_OBSTACLE = " + quoteString(obstacle) + "\n";
   }
 
-  private static String formatRejoin(boolean restartsSplitNodes) {
-    return "RESTARTS_SPLIT_NODES = " + (restartsSplitNodes ? "True" : "False") + "\n";
-  }
-
   private static String formatCriteria(
       boolean isFlaky, boolean hasLimits, boolean needsCommitOrder, int errorIndex) {
     return "IS_FLAKY = %s\nHAS_LIMITS = %s\nNEEDS_COMMIT_ORDER = %s\nERROR_INDEX = %s\n"
@@ -170,61 +174,19 @@ public final class PythonScript {
 
   private static String fillTemplate(
       String header,
-      int nodeCount,
       List<Step> steps,
-      Set<Integer> decisiveSteps,
-      boolean ignoresSeed) {
+      Set<Integer> decisiveSteps) {
     Transactions transactions = Transactions.splitSteps(steps);
     Reply[] finalReplies = steps.stream().map(Step::reply).toArray(Reply[]::new);
     for (int index = 0; index < steps.size(); index++) {
       finalReplies[transactions.getStatementStart(index)] = steps.get(index).reply();
     }
-    boolean emptiesStore = steps.stream().anyMatch(step -> step.action() instanceof Action.Clear);
-    // The script has no sandbox, sends no batches, renumbers no nodes, and its wait for recovery
-    // does not probe
-    // refused keys.
-    boolean hasUnsupportedStep =
-        steps.stream()
-                .anyMatch(
-                    step ->
-                        step.action() instanceof Action.Batch
-                            || SandboxSteps.needsSandbox(step.action())
-                            || (step.action() instanceof Action.Seed && !ignoresSeed)
-                            || step.action() instanceof Action.AwaitReplies
-                            || step.action() instanceof Action.ProbeLeader
-                            || step.action() instanceof Action.AwaitLeader
-                            || step.action() instanceof Action.Rotate)
-            || (steps.size() > 1
-                && steps.get(steps.size() - 1).action() instanceof Action.AwaitRecovery
-                && steps.get(steps.size() - 2).reply() instanceof Reply.Failure);
-    Optional<RaceBlock> block = RaceBlock.fromSchedule(steps);
-    StringBuilder data =
-        new StringBuilder(header)
-            .append(
-                "NODE_TOTAL = "
-                    + nodeCount
-                    + "\nREPEAT_COUNT = "
-                    + block.map(RaceBlock::count).orElse(0)
-                    + "\nCORE_COUNT = "
-                    + block.map(RaceBlock::coreCount).orElse(1)
-                    + "\nHAS_UNSUPPORTED_STEP = "
-                    + (hasUnsupportedStep || (emptiesStore && block.isEmpty()) ? "True" : "False")
-                    + "\nEMPTIES_STORE = "
-                    + (emptiesStore ? "True" : "False")
-                    + "\nSTEPS = [\n");
+    StringBuilder data = new StringBuilder(header).append("STEPS = [\n");
     for (int index = 0; index < steps.size(); index++) {
       Step step = steps.get(index);
-      if (step.action() instanceof Action.AwaitLeader leader) {
-        boolean awaitsElection = transactions.getFaults().hasFaultDuring(index, index);
-        data.append(
-            "    Step(0, [], \"+OK\", action=\"await-leader\", arguments=(%s,), sleep=%s),\n"
-                .formatted(leader.node(), awaitsElection ? leader.timeoutMillis() / 1000.0 : 0.0));
-        continue;
-      }
       data.append(
           formatStep(
               step,
-              transactions.getFaults().getNode(step.session()),
               finalReplies[index],
               decisiveSteps.contains(index),
               staysPaused(steps, index)));
@@ -233,24 +195,9 @@ public final class PythonScript {
   }
 
   private static String formatStep(
-      Step step, int node, Reply finalReply, boolean isDecisive, boolean staysPaused) {
+      Step step, Reply finalReply, boolean isDecisive, boolean staysPaused) {
     if (step.action() instanceof Action.Delay sleep) {
       return "    Step(0, [], \"+OK\", sleep=" + sleep.millis() / 1000.0 + "),\n";
-    } else if (!step.action().listNodes().isEmpty()) {
-      Stream<Integer> counts =
-          step.action() instanceof Action.Stall stall
-              ? Stream.of(stall.afterMessageCount())
-              : Stream.empty();
-      return "    Step(0, [], \"+OK\", action="
-          + quoteString(step.action().getName())
-          + ", arguments="
-          + Stream.concat(step.action().listNodes().stream(), counts)
-              .map(Object::toString)
-              .collect(joining(", ", "(", ",)"))
-          + (step.action() instanceof Action.AwaitRecovery await
-              ? ", timeout=" + await.timeoutMillis() / 1000.0
-              : "")
-          + "),\n";
     } else if (!step.isRequest()) {
       return "    Step("
           + step.session()
@@ -264,7 +211,6 @@ public final class PythonScript {
         + formatList(step.request().listWords(), "")
         + ", "
         + formatReply(finalReply)
-        + (node > 1 ? ", node=" + node : "")
         + (step.delay() > 0 ? ", delay=" + step.delay() : "")
         + (step.raced() ? ", raced=True" : "")
         + (step.reply().equals(Reply.CLOSED) ? ", closes=True" : "")

@@ -5,14 +5,12 @@
   python3 SCRIPT --port 6380 --reset         also removes all of its keys before each run
   python3 SCRIPT -- ./server --port {port} --data-dir {data_dir}     starts a fresh server
 
-A case with faults, a race or several nodes needs the last form, which takes the placeholders of a
-campaign. With --port alone, only the first run has the recorded keys, which cannot show absence.
+With --port alone, only the first run has the recorded keys, which cannot show absence.
 
 Exit status: 1 if the recorded anomaly recurs, or the server crashes, hangs, answers a valid
 statement with an error or returns a value that no live transaction wrote; 0 if none of that
 happens in any run, and the same transactions commit and read correctly when they run one at a
-time; 2 for invalid usage; 3 otherwise. Other anomalies, and the absence of a race, need
-`isofarm replay`.
+time; 2 for invalid usage; 3 otherwise. Other anomalies need `isofarm replay`.
 """
 
 from __future__ import annotations
@@ -25,12 +23,10 @@ import socket
 import sys
 import time
 import traceback
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from typing import List, Union
 
-from deployment import Deployment
-from outcome_rates import OutcomeRates
-from race import RaceTimer
+from server import Server
 
 # A reply is None (nil), bytes (bulk string), int, a list, or a str that starts with + or -.
 Reply = Union[None, bytes, int, str, List["Reply"]]
@@ -43,16 +39,14 @@ RANGE_VERBS = ("SCAN", "DELETERANGE")
 DATA_VERBS = (*READ_VERBS, *WRITE_VERBS, "SAVEPOINT", "ROLLBACKTO")
 # A server that aborts half of all transactions by chance fails every attempt once in 1,000.
 SERIAL_ATTEMPT_COUNT = 10
-# In a race, a statement counts as blocked after this many seconds.
-RACE_BLOCK_TIMEOUT = 0.01
-# Without WAITS, the same applies after this many seconds once a replay has diverged.
+# The seconds for which a statement that is already blocked is polled again.
+BLOCKED_POLL_TIMEOUT = 0.01
+# Without WAITS, a statement counts as blocked after this many seconds once a replay has diverged.
 DIVERGED_BLOCK_TIMEOUT = 1.0
 # A lock timeout shortens --block-timeout until it is below this many seconds.
 MIN_BLOCK_TIMEOUT = 0.01
 # The seconds that a commit or rollback may take for each statement of its transaction.
 TIMEOUT_PER_STATEMENT = 0.01
-# After this many seconds without a request, an idle timeout may have closed a connection.
-MIN_IDLE_TIMEOUT = 0.1
 FEATURES_BY_VERB = {
     "APPEND": b"append",
     "DELETE": b"delete",
@@ -70,10 +64,6 @@ LIMIT_ERROR = re.compile(
 )
 # The key and the value by which the script recognizes a server that it has used before.
 USE_MARKER = "!used"
-# A probe is a transaction that isofarm repeats until it commits. A failure can need that commit.
-PROBE_PREFIX = "~probe:"
-RECOVERY_WRITES = ["1"] * 8
-LEADER_WRITES = ["x" * 1024] * 16
 
 
 @dataclass
@@ -87,10 +77,6 @@ class Step:
     decisive: bool = False  # the anomaly recurs if every decisive step gets its recorded result
     pause: str = ""  # the +YIELD reply at which the statement stays while other sessions run
     sleep: float = 0.0
-    node: int = 1  # the node of the session
-    action: str = ""  # a fault, its end, await-recovery or await-leader
-    timeout: float = 0.0  # of await-recovery during a fault
-    arguments: tuple[int, ...] = ()  # the node; or the link's source, destination and message count
 
 
 # BEGIN CASE: the export replaces this block.
@@ -99,23 +85,14 @@ TIMEOUT = 0.0
 START_TIMEOUT = 0.0
 RUN_COUNT = 1
 ABSENCE_OBSTACLE = ""
-NODE_TOTAL = 1
-REPEAT_COUNT = 0
-CORE_COUNT = 1
-HAS_UNSUPPORTED_STEP = False
-EMPTIES_STORE = False
-RESTARTS_SPLIT_NODES = False  # the campaign has `rejoin: restart`
 HAS_LIMITS = False  # the campaign declares limits, beyond which any error is valid
 NEEDS_COMMIT_ORDER = False  # the proof does not hold if a commit completes later than recorded
 IS_FLAKY = False  # some replays on fresh servers missed the failure
 ERROR_INDEX = -1  # the step whose error reply is the failure
 STEPS: list[Step] = []
 # END CASE
-HAS_FAULTS = any(step.action for step in STEPS)
 # Whether the failure is a commit with an unknown outcome, or a connection that the server closes.
 IS_UNKNOWN_OUTCOME = ANOMALY == "error-reply" and ERROR_INDEX < 0
-# Whether a correct server may refuse statements, because of a fault or because it is no leader.
-MAY_BE_UNAVAILABLE = HAS_FAULTS or (NODE_TOTAL > 1 and HAS_UNSUPPORTED_STEP)
 
 
 class ScheduleBlocked(Exception):
@@ -135,11 +112,8 @@ class Connection:
         self.socket = socket.create_connection(("127.0.0.1", port), timeout)
         self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         self.stream = self.socket.makefile("rb")
-        self.reply_time = time.monotonic()
-        self.idle_time = 0.0  # the seconds between the latest request and the reply before it
 
     def send_request(self, words: list[str]) -> None:
-        self.idle_time = time.monotonic() - self.reply_time
         arguments = (f"${len(word)}\r\n{word}\r\n" for word in words)
         self.socket.sendall(f"*{len(words)}\r\n{''.join(arguments)}".encode("latin-1"))
 
@@ -148,7 +122,6 @@ class Connection:
 
     def read_reply(self) -> Reply:
         line = self.stream.readline()
-        self.reply_time = time.monotonic()
         if not line.endswith(b"\n"):
             raise ConnectionError("the server closed a connection")
         kind, text = line[:1], line[1:-2]
@@ -177,7 +150,6 @@ class Connection:
 @dataclass
 class Session:
     connection: Connection
-    node: int
     identifier: Reply  # the reply to SESSION, or None without the waits feature
     statement_index: int = -1  # the step that the next reply answers
     outstanding_index: int | None = None  # the step that was sent and has no reply yet
@@ -190,7 +162,7 @@ class Session:
 
 
 class Replay:
-    def __init__(self, deployment: Deployment, options: argparse.Namespace, prefix: str) -> None:
+    def __init__(self, port: int, options: argparse.Namespace, prefix: str) -> None:
         """Every key is sent with prefix, so that a server can be reused."""
         self.prefix = prefix
         # A listed waiter may still be woken by deadlock resolution, so the full timeout applies.
@@ -203,8 +175,7 @@ class Replay:
         self.late_indexes: set[int] = set()  # the statements that completed later than recorded
         self.early_indexes: set[int] = set()  # those whose recorded lock wait ended early
         self.lines: list[str] = []
-        self.deployment = deployment
-        self.port = deployment.get_port(1)
+        self.port = port
         statement_count = max(map(len, list_transactions()), default=0)
         self.timeout: float = options.timeout + TIMEOUT_PER_STATEMENT * statement_count
         self.block_timeout: float = options.block_timeout
@@ -212,16 +183,14 @@ class Replay:
         self.control = Connection(self.port, self.timeout)
         features = self.control.call_command("FEATURES")
         self.check_features(features if isinstance(features, list) else [])
-        # WAITS shows neither a wait behind a fault nor one on another node.
-        self.has_waits = NODE_TOTAL == 1 and not HAS_FAULTS
-        self.has_waits &= isinstance(features, list) and b"waits" in features
+        self.has_waits = isinstance(features, list) and b"waits" in features
         self.sessions: dict[int, Session] = {}
         self.results: dict[int, Reply] = {}
         # Sessions that follow a closed one connect later, because connections may be limited.
         for step in STEPS:
             if step.request and step.session not in self.sessions:
                 self.open_session(step)
-            if step.action or (step.closes and not REPEAT_COUNT):
+            if step.closes:
                 break
 
     def check_features(self, features: list[Reply]) -> None:
@@ -239,55 +208,9 @@ class Replay:
                     raise ValueError(f"the server lacks the task {abbreviate_value(request[1])}")
 
     def open_session(self, step: Step) -> None:
-        connection = Connection(self.deployment.get_port(step.node), self.timeout)
+        connection = Connection(self.port, self.timeout)
         identifier = connection.call_command("SESSION") if self.has_waits else None
-        self.sessions[step.session] = Session(connection, step.node, identifier)
-
-    def apply_action(self, step: Step) -> None:
-        node = step.arguments[0]
-        if step.action == "await-recovery":
-            self.restart_split_nodes()
-            try:
-                wait_until_ready(self.deployment, node, self.start_timeout)
-            except TimeoutError:
-                if not self.deployment.has_fault():
-                    raise
-            timeout = step.timeout if self.deployment.has_fault() else self.timeout
-            commit_probe(self.deployment, node, RECOVERY_WRITES * (NODE_TOTAL > 1), timeout)
-            return
-        if step.action == "await-leader":
-            time.sleep(step.sleep)
-            split_nodes = self.deployment.list_split_nodes() if self.deployment.has_fault() else []
-            for each in self.deployment.nodes:
-                if each not in split_nodes:
-                    commit_probe(self.deployment, each, LEADER_WRITES, self.timeout)
-            return
-        self.deployment.apply_action(step.action, *step.arguments)
-        if step.action in ("kill", "pause"):
-            self.check_node_stopped(node, step.action)
-        if step.action == "start":
-            wait_until_ready(self.deployment, node, self.start_timeout, needs_pong=False)
-        for session in self.sessions.values():
-            if step.action == "kill" and session.node == node:
-                with contextlib.suppress(ScheduleBlocked):
-                    self.receive_reply(session)
-                self.close_session(session)
-
-    def restart_split_nodes(self) -> None:
-        """With `rejoin: restart`, a node that was paused or cut off serves only after a restart."""
-        if RESTARTS_SPLIT_NODES and not self.deployment.has_fault():
-            for node in self.deployment.list_split_nodes():
-                for action in "kill", "start":
-                    self.apply_action(Step(0, [], "+OK", action=action, arguments=(node,)))
-            self.deployment.forget_faults()
-
-    def check_node_stopped(self, node: int, action: str) -> None:
-        """Raises ValueError if the signal of action has missed the server, as in a container."""
-        deadline = time.monotonic() + self.timeout
-        while is_ready(self.deployment.get_port(node), action == "pause", self.block_timeout):
-            if time.monotonic() > deadline:
-                raise ValueError(f"node {node} still runs after {action}; use `isofarm replay`")
-            time.sleep(0.01)
+        self.sessions[step.session] = Session(connection, identifier)
 
     def run_steps(self) -> None:
         for index in range(len(STEPS)):
@@ -335,24 +258,15 @@ class Replay:
         """Ends what the blocked sessions may wait for. Raises TimeoutError if nothing is left."""
         waiters = sorted(filter(is_busy, self.sessions.values()), key=lambda each: each.statement_index)
         holders = [each for each in self.sessions.values() if each.is_in_transaction and not is_busy(each)]
-        if self.deployment.has_fault():
-            if ANOMALY == "hang":
-                self.unjudged_error = "a statement got no reply while a fault was active"
-            cancelled = waiters
-        elif holders:
+        if holders:
             for holder in holders:
                 self.send_rollback(holder)
-            return
-        else:
-            timeout = self.timeout + self.start_timeout * MAY_BE_UNAVAILABLE
-            if select.select([each.connection.socket for each in waiters], [], [], timeout)[0]:
-                return
+        elif not select.select([each.connection.socket for each in waiters], [], [], self.timeout)[0]:
             if len(waiters) == 1:
                 step_number = waiters[0].statement_index + 1
-                raise TimeoutError(f"step {step_number} got no reply in {timeout:g} s")
-            cancelled = waiters[1:]  # A server may leave a deadlock to its clients.
-        for session in cancelled:
-            self.close_session(session)
+                raise TimeoutError(f"step {step_number} got no reply in {self.timeout:g} s")
+            for session in waiters[1:]:  # A server may leave a deadlock to its clients.
+                self.close_session(session)
 
     def send_request(self, session: Session, index: int, words: list[str]) -> None:
         # receive_reply handles a connection that the server has closed.
@@ -365,18 +279,12 @@ class Replay:
         session.aborted = session.is_rolling_back = True
 
     def release_step(self, index: int, step: Step) -> None:
-        if step.action:
-            self.lines.append(f"{index + 1:4}  {step.action} {' '.join(map(str, step.arguments))}")
-            self.apply_action(step)
-            return
         if not step.request:
             time.sleep(step.sleep)
             if step.closes and step.session in self.sessions:
                 self.close_session(self.sessions[step.session])
             return
         if step.session not in self.sessions:
-            if HAS_FAULTS and step.node not in self.deployment.processes:
-                return
             self.open_session(step)
         session = self.sessions[step.session]
         if step.request == ["RESUME"]:
@@ -447,7 +355,7 @@ class Replay:
     def receive_reply(self, session: Session) -> None:
         if session.outstanding_index is None:
             return
-        if session.is_blocked and not session.connection.poll_reply(RACE_BLOCK_TIMEOUT):
+        if session.is_blocked and not session.connection.poll_reply(BLOCKED_POLL_TIMEOUT):
             raise ScheduleBlocked(f"step {session.outstanding_index + 1} is still blocked")
         start_time = time.monotonic()
         has_diverged = bool(self.late_indexes)
@@ -458,8 +366,7 @@ class Replay:
             if self.has_waits and not self.is_waiting(session):
                 if time.monotonic() - start_time >= timeout:
                     raise TimeoutError(f"step {step_number} got no reply in {timeout:g} s")
-            if not HAS_FAULTS:
-                self.control.call_command("PING")
+            self.control.call_command("PING")
             session.is_blocked = True
             self.late_indexes.add(session.statement_index)
             self.lines.append(f"step {step_number} is blocked, unlike in the recording")
@@ -467,7 +374,7 @@ class Replay:
         try:
             reply = session.connection.read_reply()
         except ConnectionError:
-            if not self.tolerates_close(session.outstanding_index):
+            if not is_unknown_outcome(session.outstanding_index):
                 raise
             self.close_session(session)
             return
@@ -480,10 +387,6 @@ class Replay:
         session.paused = isinstance(reply, str) and reply.startswith("+YIELD")
         if not session.paused:
             self.complete_statement(session, remove_prefix(reply, self.prefix))
-
-    def tolerates_close(self, index: int) -> bool:
-        """Returns whether the run continues if the server closes the connection of step index."""
-        return HAS_FAULTS or is_unknown_outcome(index)
 
     def complete_statement(self, session: Session, reply: Reply) -> None:
         step = STEPS[session.statement_index]
@@ -518,29 +421,23 @@ class Replay:
         """Raises ServerFailure unless a correct server could answer step index with text."""
         step = STEPS[index]
         is_recorded = mask_numbers(text.replace(self.prefix, "")) == mask_numbers(str(step.reply))
-        has_other_keys = bool(self.prefix) and not REPEAT_COUNT
         may_be_valid = (
-            MAY_BE_UNAVAILABLE
-            or HAS_LIMITS
+            HAS_LIMITS
             or LIMIT_ERROR.search(text)
             or (step.request[0] == "BEGIN" and step.request[1] not in self.accepted_levels)
         )
-        if not has_other_keys and (not may_be_valid or (is_recorded and index == ERROR_INDEX)):
+        if not self.prefix and (not may_be_valid or (is_recorded and index == ERROR_INDEX)):
             raise ServerFailure(description)
-        if index == ERROR_INDEX or not (is_recorded or MAY_BE_UNAVAILABLE):
+        if index == ERROR_INDEX or not is_recorded:
             self.unjudged_error = description + ", which only `isofarm replay` can judge"
 
-    def has_failed_node(self) -> bool:
-        """Returns whether a node that should be running closes connections or does not answer."""
-        for node in filter(self.deployment.is_running, self.deployment.nodes):
-            try:
-                with contextlib.closing(Connection(self.deployment.get_port(node), self.timeout)) as probe:
-                    probe.call_command("PING")
-            except ConnectionError:
-                return True
-            except socket.timeout:
-                if not self.deployment.has_fault():
-                    return True
+    def has_failed_server(self) -> bool:
+        """Returns whether the server closes connections or does not answer."""
+        try:
+            with contextlib.closing(Connection(self.port, self.timeout)) as probe:
+                probe.call_command("PING")
+        except (ConnectionError, socket.timeout):
+            return True
         return False
 
     def check_reads(self) -> None:
@@ -579,7 +476,7 @@ class Replay:
 
     def find_unknown_outcome(self) -> str | None:
         for index, reply in self.results.items():
-            if are_equivalent(reply, "-UNKNOWN") and not HAS_FAULTS:
+            if are_equivalent(reply, "-UNKNOWN"):
                 return f"the outcome of step {index + 1} is unknown"
         return None
 
@@ -600,124 +497,6 @@ class Replay:
                 or (NEEDS_COMMIT_ORDER and step.request == ["COMMIT"] and index in self.late_indexes)
             )
         ]
-
-
-class RaceReplay(Replay):
-    """Repeats the steps on new keys. Which of them block differs between repetitions."""
-
-    def __init__(
-        self, deployment: Deployment, options: argparse.Namespace, prefix: str, rates: OutcomeRates
-    ) -> None:
-        super().__init__(deployment, options, prefix)
-        self.rates = rates
-        self.recorded_outcomes = {
-            (step.request[0], CLOSED if step.closes else "-UNKNOWN")
-            for index, step in enumerate(STEPS)
-            if step.request and is_unknown_outcome(index)
-        }
-        self.repetition_count = 0
-        self.hit_count = 0  # the repetitions that had a recorded unknown outcome
-
-    def run_steps(self) -> None:
-        session_ids = [process.pid for process in self.deployment.processes.values()]
-        with contextlib.closing(RaceTimer(session_ids, CORE_COUNT)) as timer:
-            while self.repetition_count < REPEAT_COUNT or any(
-                self.rates.needs_samples(*each) for each in self.recorded_outcomes
-            ):
-                self.prefix = f"_{self.repetition_count}_"
-                self.repetition_count += 1
-                self.lines, self.results = [f"repetition {self.repetition_count}"], {}
-                self.late_indexes.clear()
-                if EMPTIES_STORE:
-                    self.control.call_command("RESET")
-                self.run_repetition(timer)
-                self.check_reads()
-                differences = self.list_differences()
-                if any(step.decisive for step in STEPS) and not differences:
-                    return
-                timer.end_repetition(str(differences))
-                self.reset_sessions()
-                self.check_outcome_rates()
-
-    def reset_sessions(self) -> None:
-        """Ends each session's transaction, and replaces the connections that are closed."""
-        for number, session in list(self.sessions.items()):
-            session.is_in_transaction = False
-            if not session.connection.stream.closed:
-                try:
-                    session.connection.call_command("ROLLBACK")
-                    continue
-                except ConnectionError:
-                    session.connection.close()
-            self.open_session(Step(number, [], None, node=session.node))
-
-    def tolerates_close(self, index: int) -> bool:
-        return bool(self.recorded_outcomes) or super().tolerates_close(index)
-
-    def record_result(self, index: int, reply: Reply) -> None:
-        super().record_result(index, reply)
-        step = STEPS[index]
-        outcome = next((each for each in (CLOSED, "-UNKNOWN") if are_equivalent(reply, each)), None)
-        idle_time = self.sessions[step.session].connection.idle_time
-        self.rates.count_statement(step.request[0], outcome, idle_time >= MIN_IDLE_TIMEOUT)
-
-    def check_outcome_rates(self) -> None:
-        """Raises ServerFailure if a recorded unknown outcome has recurred and is too frequent."""
-        if super().repeats_unknown_outcome():
-            self.hit_count += 1
-            for verb, outcome in self.recorded_outcomes:
-                if self.rates.is_excessive(verb, outcome):
-                    raise ServerFailure(f"an unknown outcome, {outcome} at {verb}, is too frequent")
-
-    def repeats_unknown_outcome(self) -> bool:
-        return 2 * self.hit_count > self.repetition_count
-
-    def run_repetition(self, timer: RaceTimer) -> None:
-        remaining = [(index, step) for index, step in enumerate(STEPS) if step.request]
-        while remaining or any(map(is_busy, self.sessions.values())):
-            ready = [each for each in remaining if not is_busy(self.sessions[each[1].session])]
-            if ready:
-                # A commit that a later BEGIN overtakes is late.
-                if ready[0][1].request[0] == "BEGIN":
-                    self.late_indexes.update(self.list_overdue_indexes(remaining, ready[0][0]))
-                remaining.remove(ready[0])
-                self.release_racing_step(timer, *ready[0])
-            if not ready or not ready[0][1].raced:
-                timer.resume_thread()
-                if not self.collect_replies(RACE_BLOCK_TIMEOUT if ready else self.timeout):
-                    if not ready:
-                        self.resolve_stall()
-
-    def resolve_stall(self) -> None:
-        if sum(map(is_busy, self.sessions.values())) > 1:
-            raise ScheduleBlocked("several statements got no reply, as in a deadlock")
-        super().resolve_stall()
-
-    def list_overdue_indexes(self, remaining: list[tuple[int, Step]], index: int) -> list[int]:
-        """Returns the incomplete steps that the recording completes before step index."""
-        indexes = [each.statement_index for each in self.sessions.values() if is_busy(each)]
-        indexes += [each for each, _ in remaining]
-        return [each for each in indexes if each + STEPS[each].delay < index]
-
-    def release_racing_step(self, timer: RaceTimer, index: int, step: Step) -> None:
-        session = self.sessions[step.session]
-
-        def poll_reply(waits: bool) -> bool:
-            return is_busy(session) and session.connection.poll_reply(RACE_BLOCK_TIMEOUT * waits)
-
-        if step.raced and not any(earlier.raced for earlier in STEPS[:index]):
-            timer.start_race(lambda: self.release_step(index, step), poll_reply)
-        else:
-            self.release_step(index, replace(step, delay=0))
-            if poll_reply(True):
-                self.receive_reply(session)
-
-    def collect_replies(self, timeout: float) -> bool:
-        busy = {each.connection.socket: each for each in self.sessions.values() if is_busy(each)}
-        readable = select.select(list(busy), [], [], timeout)[0] if busy else []
-        for each in readable:
-            self.receive_reply(busy[each])
-        return bool(readable)
 
 
 def is_busy(session: Session) -> bool:
@@ -762,7 +541,7 @@ def is_unknown_outcome(index: int) -> bool:
     """Returns whether the recorded reply of step index is the case's failure."""
     step = STEPS[index]
     is_unknown = are_equivalent(step.reply, "-UNKNOWN") or (step.closes and step.delay == 0)
-    return IS_UNKNOWN_OUTCOME and is_unknown and not HAS_FAULTS
+    return IS_UNKNOWN_OUTCOME and is_unknown
 
 
 def is_cancelled(index: int) -> bool:
@@ -776,14 +555,11 @@ def add_prefix(request: list[str], prefix: str) -> list[str]:
 
 
 def remove_prefix(reply: Reply, prefix: str) -> Reply:
-    """Also removes the rows of probes, which no step has written."""
     if not isinstance(reply, list):
         return reply
-    is_probe = [isinstance(key, bytes) and key.startswith(PROBE_PREFIX.encode()) for key in reply]
     return [
         item[len(prefix) :] if index % 2 == 0 and isinstance(item, bytes) else item
         for index, item in enumerate(reply)
-        if not is_probe[index - index % 2]
     ]
 
 
@@ -860,17 +636,13 @@ def list_serial_transactions() -> list[list[list[str]]]:
     return transactions + [[transactions[0][0], ["GET", key]] for key in sorted(keys)]
 
 
-def find_serial_difference(
-    connection: Connection,
-    prefix: str,
-    transactions: list[list[list[str]]],
-    committed_rows: dict[bytes, bytes],
-) -> str | None:
-    """Commits transactions one at a time, updates committed_rows, and describes the first error reply.
+def find_serial_difference(connection: Connection, prefix: str) -> str | None:
+    """Commits the transactions one at a time, and describes the first error reply.
 
     Raises SerialReadMismatch if a read returns an unexpected value.
     """
-    for requests in transactions:
+    committed_rows: Rows = {}
+    for requests in list_serial_transactions():
         for attempt in range(1, SERIAL_ATTEMPT_COUNT + 1):
             rows = dict(committed_rows)
             savepoints: dict[bytes, Rows] = {}
@@ -886,8 +658,7 @@ def find_serial_difference(
                         return difference
                     raise SerialReadMismatch(difference)
             else:
-                committed_rows.clear()
-                committed_rows.update(rows)
+                committed_rows = rows
                 break
     return None
 
@@ -907,54 +678,24 @@ def abbreviate_value(value: Reply) -> str:
     return text if len(text) <= 72 else f"{text[:32]}...{text[-32:]}"
 
 
-def is_ready(port: int, needs_pong: bool = True, timeout: float = 1) -> bool:
-    with contextlib.suppress(OSError), contextlib.closing(Connection(port, timeout)) as connection:
-        return not needs_pong or connection.call_command("PING") == "+PONG"
+def is_ready(port: int) -> bool:
+    with contextlib.suppress(OSError), contextlib.closing(Connection(port, 1)) as connection:
+        return connection.call_command("PING") == "+PONG"
     return False
 
 
-def wait_until_ready(
-    deployment: Deployment, node: int, timeout: float, needs_pong: bool = True
-) -> None:
-    """Waits until node answers PING; without needs_pong, only until it accepts connections."""
+def wait_until_ready(port: int, timeout: float, server: Server | None = None) -> None:
     deadline = time.monotonic() + timeout
-    while not is_ready(deployment.get_port(node), needs_pong):
-        deployment.check_processes()
+    while not is_ready(port):
+        if server:
+            server.check_process()
         if time.monotonic() > deadline:
-            raise TimeoutError(f"node {node} did not answer PING in {timeout} s")
+            raise TimeoutError(f"the server did not answer PING in {timeout} s")
         time.sleep(0.01)
-
-
-def commit_probe(deployment: Deployment, node: int, values: list[str], timeout: float) -> None:
-    """Repeats a transaction that writes values to new keys, until it commits or timeout passes."""
-    begins = (step.request[:2] for step in STEPS if step.request[:1] == ["BEGIN"])
-    begin = next(begins, ["BEGIN", "serializable"])
-    deadline = time.monotonic() + timeout
-    attempt_timeout = 0.25
-    while deployment.is_running(node) and time.monotonic() < deadline:
-        prefix = f"{PROBE_PREFIX}{time.monotonic_ns() // 1000 % 10**8}:"
-        writes = [["PUT", f"{prefix}{index}", value] for index, value in enumerate(values)]
-        requests = [begin, ["GET", prefix + "0"], *writes[: 1 if HAS_LIMITS else None], ["COMMIT"]]
-        try:
-            port = deployment.get_port(node)
-            with contextlib.closing(Connection(port, attempt_timeout)) as connection:
-                if not any(is_error(connection.call_command(*each)) for each in requests):
-                    return
-        except socket.timeout:
-            attempt_timeout *= 2
-        except OSError:
-            deployment.check_processes()
-        time.sleep(0.01)
-
-
-def start_all_nodes(deployment: Deployment, timeout: float) -> None:
-    deployment.end_faults()
-    for node in deployment.processes:
-        wait_until_ready(deployment, node, timeout)
 
 
 class Launcher:
-    """Starts deployments, and learns from failed starts how the server treats its ports."""
+    """Starts servers, and learns from failed starts how they treat their ports."""
 
     def __init__(self, arguments: argparse.Namespace) -> None:
         self.arguments = arguments
@@ -962,43 +703,27 @@ class Launcher:
         # Whether another program listens for the server, as for one in a container.
         self.has_forwarder = False
 
-    def start_deployment(self, resources: contextlib.ExitStack) -> Deployment:
+    def start_server(self, resources: contextlib.ExitStack) -> Server:
         """Starts again on other ports after an exit, or if another program has taken one."""
         has_exited = had_foreign_listener = False
         while True:
-            deployment = Deployment(self.arguments.command, NODE_TOTAL, self.arguments.port)
-            resources.callback(deployment.close)
-            if not self.reserves_ports:
-                deployment.release_ports()
-            try:
-                start_all_nodes(deployment, self.arguments.start_timeout)
-            except ConnectionError as error:
-                if has_exited:
-                    raise
-                print(f"{error}; starting again without reserved ports", file=sys.stderr)
-                has_exited, self.reserves_ports = True, False
-            else:
-                if not self.has_lost_port(deployment):
-                    return self.probe_nodes(deployment)
-                if had_foreign_listener:
-                    self.has_forwarder = True
-                    return self.probe_nodes(deployment)
+            with contextlib.ExitStack() as attempt:
+                server = Server(self.arguments.command, self.reserves_ports)
+                attempt.callback(server.close)
+                try:
+                    wait_until_ready(server.port, self.arguments.start_timeout, server)
+                except ConnectionError as error:
+                    if has_exited:
+                        raise
+                    print(f"{error}; starting again without reserved ports", file=sys.stderr)
+                    has_exited, self.reserves_ports = True, False
+                    continue
+                is_foreign = not self.has_forwarder and server.has_foreign_listener()
+                if had_foreign_listener or not is_foreign:
+                    self.has_forwarder |= is_foreign
+                    resources.push(attempt.pop_all())
+                    return server
                 had_foreign_listener = True
-            deployment.close()
-
-    def probe_nodes(self, deployment: Deployment) -> Deployment:
-        """The steps of a cluster start once each node has committed a probe."""
-        for node in deployment.nodes if NODE_TOTAL > 1 else []:
-            commit_probe(deployment, node, RECOVERY_WRITES, self.arguments.start_timeout)
-        return deployment
-
-    def has_lost_port(self, deployment: Deployment) -> bool:
-        # Without SO_REUSEADDR, the connections of a killed server make its restart fail.
-        if not self.reserves_ports and deployment.has_occupied_port():
-            return True
-        return not self.has_forwarder and (
-            deployment.has_foreign_listener() or deployment.had_foreign_listener
-        )
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -1016,16 +741,14 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument(
         "--block-timeout",
         type=float,
-        default=0.05 if HAS_FAULTS else 0.5,
-        help="seconds for a statement to reach a fault, or its lock on a server without WAITS",
+        default=0.5,
+        help="seconds for a statement to reach its lock on a server without WAITS",
     )
     parser.add_argument("--runs", type=int, default=RUN_COUNT, help="replays before exit 0")
     parser.add_argument("command", nargs="*", help="the server's command line, after --")
     arguments = parser.parse_args()
     if (arguments.port is None) == (not arguments.command):
         parser.error("expected either --port or a server command after --")
-    if arguments.port and (HAS_FAULTS or REPEAT_COUNT or NODE_TOTAL > 1):
-        parser.error("a case with faults, a race or several nodes needs a server command after --")
     if arguments.reset and not arguments.port:
         parser.error("--reset needs --port")
     if arguments.runs < 1:
@@ -1033,47 +756,23 @@ def parse_arguments() -> argparse.Namespace:
     return arguments
 
 
-def rotate_nodes() -> None:
-    """Moves every session and fault to the next node, because another node may be the primary."""
-    for step in STEPS:
-        node_count = 2 if step.action in ("stall", "heal", "reset") else 1
-        nodes = [node % NODE_TOTAL + 1 for node in step.arguments[:node_count]]
-        step.arguments = (*nodes, *step.arguments[node_count:])
-        step.node = step.node % NODE_TOTAL + 1
-
-
-def judge_replay(replay: Replay, serial_prefix: str, writes_marker: bool) -> str | None:
-    """Raises ServerFailure, or returns why the run is inconclusive, or None if it passed.
-
-    A marker that is written before the steps must survive them: a server that loses everything
-    would otherwise pass a case whose keys are all deleted.
-    """
-    transactions = list_serial_transactions()
-    rows: dict[bytes, bytes] = {}
+def judge_replay(replay: Replay, serial_prefix: str, server: Server | None) -> str | None:
+    """Raises ServerFailure, or returns why the run is inconclusive, or None if it passed."""
     try:
-        scans = (step.request[:3] for step in STEPS if step.request and step.request[0] in RANGE_VERBS)
-        is_scanned = any(start <= serial_prefix + "marker" < end for _, start, end in scans)
-        if writes_marker and transactions and not is_scanned:
-            begin = transactions[0][0]
-            write = [[begin, ["PUT", "marker", "1"]]]
-            if find_serial_difference(replay.control, serial_prefix, write, rows) is None:
-                transactions.append([begin, ["GET", "marker"]])
         replay.run_steps()
         if any(step.decisive for step in STEPS) and not replay.list_differences():
             raise ServerFailure(ANOMALY)
         replay.check_reads()
         replay.close()
-        replay.deployment.end_faults()
-        replay.restart_split_nodes()
-        start_all_nodes(replay.deployment, replay.start_timeout)
+        wait_until_ready(replay.port, replay.start_timeout, server)
         with contextlib.closing(Connection(replay.port, replay.timeout)) as connection:
-            difference = find_serial_difference(connection, serial_prefix, transactions, rows)
+            difference = find_serial_difference(connection, serial_prefix)
         problem = replay.missed_pause or replay.unjudged_error or replay.find_unknown_outcome()
         return problem or difference
     except ScheduleBlocked as blocked:
         return str(blocked)
     except (ConnectionError, TimeoutError, socket.timeout) as error:
-        if isinstance(error, ConnectionError) and not replay.has_failed_node():
+        if isinstance(error, ConnectionError) and not replay.has_failed_server():
             return str(error)
         raise ServerFailure(f"a crash or a hang: {error}") from error
 
@@ -1108,37 +807,31 @@ def replay_case(arguments: argparse.Namespace) -> int:
     was_blocked = False
     launcher = Launcher(arguments)
     unknown_run_count = 0
-    rates = OutcomeRates()
     reuses_data = bool(arguments.port) and not arguments.reset
     run_index = 0
     # A run with a problem is no evidence of absence, so another one replaces it.
     while run_index < arguments.runs + len(problems) * (2 * len(problems) < arguments.runs):
         with contextlib.ExitStack() as resources:
-            deployment = launcher.start_deployment(resources)
+            server = None if arguments.port else launcher.start_server(resources)
+            port = server.port if server else arguments.port
+            if not server:
+                wait_until_ready(port, arguments.start_timeout)
             if arguments.reset:
                 reset_server(arguments.port, arguments.timeout)
             if arguments.reset or (reuses_data and run_index == 0):
                 resources.callback(mark_server_used, arguments.port, arguments.timeout)
             prefix = f"!{run_index}:" if reuses_data and run_index else ""
-            replay = (
-                RaceReplay(deployment, arguments, prefix, rates)
-                if REPEAT_COUNT
-                else Replay(deployment, arguments, prefix)
-            )
+            replay = Replay(port, arguments, prefix)
             resources.callback(replay.close)
             replay.trust_waits = was_blocked
-            failure: Exception | None = None
             try:
-                problem = judge_replay(replay, f"!{run_index};", HAS_FAULTS and run_index % 2 == 1)
-            except (ServerFailure, SerialReadMismatch) as error:
-                failure, problem = error, str(error)
-            if HAS_FAULTS and launcher.has_lost_port(deployment):
-                problem = "a restart could not bind its port: it was taken, or SO_REUSEADDR is missing"
-            elif isinstance(failure, ServerFailure):
+                problem = judge_replay(replay, f"!{run_index};", server)
+            except ServerFailure as failure:
                 print(*replay.lines, f"reproduced: {failure}", sep="\n")
                 return 1
-            elif failure:
-                mismatches.append(str(failure))
+            except SerialReadMismatch as mismatch:
+                problem = str(mismatch)
+                mismatches.append(problem)
             if replay.may_have_exceeded_lock_timeout() and arguments.block_timeout > MIN_BLOCK_TIMEOUT:
                 arguments.block_timeout /= 4
                 arguments.runs += 1
@@ -1148,7 +841,6 @@ def replay_case(arguments: argparse.Namespace) -> int:
                 print(*replay.lines, sep="\n")
             if problem:
                 problems.append(problem)
-        rotate_nodes()
         run_index += 1
     # A correct server may abort or time out now and then.
     if 2 * unknown_run_count > run_index:
@@ -1158,13 +850,6 @@ def replay_case(arguments: argparse.Namespace) -> int:
         mismatches.append(f"an unknown outcome in {unknown_run_count} of {run_index} runs")
     if mismatches or 2 * len(problems) >= arguments.runs:
         print(f"inconclusive: {(mismatches or problems)[0]}", file=sys.stderr)
-        return 3
-    if REPEAT_COUNT:
-        # The repeat count was sized for the timing of isofarm, which this script only approximates.
-        print("inconclusive: only `isofarm replay` can show that a race is absent", file=sys.stderr)
-        return 3
-    if HAS_UNSUPPORTED_STEP:
-        print("inconclusive: only `isofarm replay` can run every step of this case", file=sys.stderr)
         return 3
     if ABSENCE_OBSTACLE:
         print(f"inconclusive: {ABSENCE_OBSTACLE}", file=sys.stderr)

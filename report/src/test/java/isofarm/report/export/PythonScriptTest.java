@@ -145,8 +145,8 @@ class PythonScriptTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"4, 0", "3, 3", "0, 3"})
-  void sandboxedCasePassesOnlyIfItFailedUnderAllOtherSeeds(int hitCount, int expectedExitCode)
+  @CsvSource({"4, true", "3, false", "0, false"})
+  void sandboxedCaseRunsAloneOnlyIfItFailedUnderAllOtherSeeds(int hitCount, boolean runsAlone)
       throws Exception {
     List<Step> steps =
         new ArrayList<>(Cases.parseSteps("1 BEGIN serializable\n1 PUT x 1 -> -CLOSED"));
@@ -165,9 +165,12 @@ class PythonScriptTest {
     Path script =
         Files.writeString(directory.resolve("crash.py"), ExportFormat.PYTHON.exportCase(crash));
 
-    assertThat(runScript(script, buildCommand("--crashes 100")).exitCode()).isEqualTo(1);
-    Result result = runScript(script, buildCommand("--crashes 0"));
-    assertThat(result.exitCode()).as(result.output()).isEqualTo(expectedExitCode);
+    Result broken = runScript(script, buildCommand("--crashes 100"));
+    Result fixed = runScript(script, buildCommand("--crashes 0"));
+
+    assertThat(broken.exitCode()).as(broken.output()).isEqualTo(runsAlone ? 1 : 3);
+    assertThat(fixed.exitCode()).as(fixed.output()).isEqualTo(runsAlone ? 0 : 3);
+    assertThat(fixed.output()).contains(runsAlone ? "not reproduced" : "needs `isofarm replay`");
   }
 
   @Test
@@ -245,74 +248,6 @@ class PythonScriptTest {
   }
 
   @Test
-  void scriptStartsNodesAndStallsALink() throws Exception {
-    String engine =
-        "--engine replicated --node {node} --peer-port {port:peer} --peers {proxies:peer}";
-    List<String> faultyCommand = buildCommand(engine + " --bug partial-scan");
-    List<Step> steps =
-        new ArrayList<>(
-            Cases.parseSteps(
-                "1 BEGIN serializable\n1 PUT y 1\n1 COMMIT\n1 BEGIN serializable\n1 COMMIT"));
-    steps.add(4, new Step(1, new Request(Verb.SCAN, "a", "z"), new Reply.Rows(List.of()), 0));
-    steps.add(3, new Step(0, new Action.Stall(1, 2, 0), Reply.OK, 0));
-    Path script = exportClusterScript(steps, faultyCommand, FaultType.PARTITION);
-
-    assertThat(script).content().contains("stall link 1->2", "Session 1, node 1");
-    Result faulty = runScript(script, faultyCommand);
-    assertThat(faulty.output()).contains("reproduced: stale-read");
-  }
-
-  /** The restarted node reuses the identifier of its last commit, which only a probe has made. */
-  @Test
-  void scriptCommitsTheProbesThatAReplaySends() throws Exception {
-    List<String> command =
-        buildCommand(
-            "--engine replicated --node {node} --peer-port {port:peer} --peers {proxies:peer}"
-                + " --election single --bug last-id-reused");
-    List<Step> steps = new ArrayList<>();
-    Stream.of(new Action.Kill(2), new Action.AwaitRecovery(1, 10_000), new Action.Start(2))
-        .forEach(action -> steps.add(new Step(0, action, Reply.OK, 0)));
-    steps.add(new Step(1, new Action.Connect(2), Reply.OK, 0));
-    steps.addAll(
-        Cases.parseSteps(
-            "1 BEGIN serializable\n1 PUT x 1\n1 COMMIT\n1 BEGIN serializable\n1 GET x -> nil\n1 COMMIT"));
-    Path script = exportClusterScript(steps, command, FaultType.KILL);
-
-    assertThat(runScript(script, command).output()).contains("reproduced: stale-read");
-    assertThat(script).content().contains("Before step 1, each node commits a probe");
-  }
-
-  private Path exportClusterScript(List<Step> steps, List<String> command, FaultType fault)
-      throws Exception {
-    Case template = Cases.createCase("a", LOST_UPDATE);
-    TargetSpec target = TargetSpec.forCommand(command).withNodesAndFaults(3, List.of(fault));
-    Counterexample counterexample =
-        new Counterexample(
-            steps,
-            Checker.checkSteps(steps, ConsistencyModel.STRICT_SERIALIZABLE).anomalies().get(0));
-    return Files.writeString(
-        directory.resolve("cluster.py"),
-        ExportFormat.PYTHON.exportCase(
-            new Case(
-                "a",
-                "g1",
-                template.origin().withTarget(target, "test"),
-                counterexample,
-                Label.WITNESSED,
-                template.replays(),
-                null,
-                0,
-                "")));
-  }
-
-  @Test
-  void deploymentAppliesEachFaultBehindAnAdvertisedProxy() throws Exception {
-    Result result = runPython(List.of("-B", "src/test/python/deployment_test.py"));
-
-    assertThat(result.exitCode()).as(result.output()).isZero();
-  }
-
-  @Test
   void serverThatDoesNotStartIsInconclusive() throws Exception {
     Result result =
         runScript(exportScript(Cases.parseSteps(LOST_UPDATE)), buildCommand("--engine unknown"));
@@ -354,11 +289,9 @@ class PythonScriptTest {
     List<String> command = new ArrayList<>(arguments);
     command.add(0, Programs.requireProgram("python3").toString());
     Path output = directory.resolve("output.txt");
-    Process process =
-        new ProcessBuilder(command)
-            .redirectErrorStream(true)
-            .redirectOutput(output.toFile())
-            .start();
-    return new Result(process.waitFor(), Files.readString(output));
+    ProcessBuilder builder =
+        new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(output.toFile());
+    builder.environment().put("ISOFARM", directory.resolve("missing").toString());
+    return new Result(builder.start().waitFor(), Files.readString(output));
   }
 }

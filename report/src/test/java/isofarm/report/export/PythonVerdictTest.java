@@ -210,40 +210,6 @@ class PythonVerdictTest {
   }
 
   @Test
-  void deadlockInRaceIsNoHang() throws Exception {
-    List<Step> steps = new ArrayList<>(Cases.parseSteps(Cases.WRITE_SKEW));
-    steps.add(new Step(0, new Action.Repeat(10, 1, 0), Reply.OK, 0));
-
-    assertExit(3, Cases.createCase("a", steps, Protocol.RESP, "1"), "locking=1");
-  }
-
-  @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      textBlock =
-          """
-          DELETE x -> -CLOSED | close-at-delete | 1
-          DELETE x -> -CLOSED | close-every-20 | 1
-          DELETE x -> -CLOSED | close-every-200 | 1
-          DELETE x -> -CLOSED | close BEGIN,DELETE,ROLLBACK 0.1 | 1
-          DELETE x -> -CLOSED | close BEGIN,DELETE 0.008 | 3
-          DELETE x -> -CLOSED | correct | 3
-          COMMIT -> -UNKNOWN | unknown COMMIT 0.25 | 1
-          COMMIT -> -UNKNOWN | unknown COMMIT 0.08 | 3
-          """)
-  void repeatedUnknownOutcomeIsJudgedByItsRate(String statement, String mode, int expectedCode)
-      throws Exception {
-    List<Step> steps = new ArrayList<>(Cases.parseSteps("1 BEGIN serializable\n1 " + statement));
-    steps.add(new Step(0, new Action.Repeat(100, 1, 0), Reply.OK, 0));
-    Case exported = createFailureCase(steps, new TargetFailure.ErrorReply("an unknown outcome"));
-    String server = "../execution/src/test/resources/error_server.py";
-
-    assertThat(runScript(expectedCode, exported, List.of("--", "python3", server, "{port}", mode)))
-        .contains(expectedCode == 1 ? "reproduced: an unknown outcome" : "inconclusive: ")
-        .doesNotContain("Bad file descriptor", "case.py");
-  }
-
-  @Test
   void listenerOfAnotherProgramIsNotTheServer() throws Exception {
     Case skew = Cases.createCase("a", Cases.WRITE_SKEW);
 
@@ -251,86 +217,25 @@ class PythonVerdictTest {
   }
 
   @Test
-  void portThatIsTakenDuringARestartIsNoReproduction() throws Exception {
-    // The fourth start is the restart of the second and last run.
-    assertThat(runWithTakenPort(3, createRestartCase(), 4)).contains("could not bind its port");
-  }
-
-  @Test
-  void restartOfAServerWithoutAddressReuseIsNoCrash() throws Exception {
+  void serverWithoutAddressReuseIsStartedAgain() throws Exception {
     String server =
         """
         import asyncio, functools, runpy, sys
         asyncio.start_server = functools.partial(asyncio.start_server, reuse_address=False)
         runpy.run_path(sys.argv.pop(1))
         """;
-    List<String> arguments = List.of("--runs=1", "--", "python3", "-c", server, SERVER, "{port}");
+    List<String> arguments = List.of("--", "python3", "-c", server, SERVER, "{port}");
 
-    assertThat(runScript(3, createRestartCase(), arguments)).contains("SO_REUSEADDR");
-  }
-
-  @ParameterizedTest
-  @CsvSource({
-    "python3 $0 $1 & exit 0, 0",
-    "[ ! -e $2/started ] || exit 0; touch $2/started; python3 $0 $1 & exit 0, 1",
-    "[ ! -e $2/started ] || exit 1; touch $2/started; exec python3 $0 $1, 1"
-  })
-  void exitOfTheCommandIsACrashUnlessItLeavesTheServerInTheBackground(
-      String wrapper, int expectedCode) throws Exception {
-    List<String> arguments =
-        List.of("--runs=1", "--", "sh", "-c", wrapper, SERVER, "{port}", "{data_dir}");
-
-    assertThat(runScript(expectedCode, createRestartCase(), arguments)).contains("reproduced: ");
+    assertThat(runScript(0, Cases.createCase("a", Cases.WRITE_SKEW), arguments))
+        .contains("without reserved ports");
   }
 
   @Test
-  void pausedNodeThatRejoinsOnlyByARestartIsRestarted() throws Exception {
-    List<Step> steps = new ArrayList<>();
-    for (Action action :
-        List.of(new Action.Pause(1), new Action.Resume(1), new Action.AwaitRecovery(1, 1000))) {
-      steps.add(new Step(0, action, Reply.OK, 0));
-    }
-    steps.addAll(Cases.parseSteps(OVERLAP + "-CLOSED"));
-    Case template = createFailureCase(steps, new TargetFailure.Crash("exit status 1"));
-    ObjectNode origin = Json.MAPPER.valueToTree(template.origin());
-    origin.putPOJO(
-        "target",
-        template
-            .origin()
-            .target()
-            .withNodesAndFaults(1, List.of(FaultType.PAUSE), new FaultTolerance(null, true)));
-    Case exported =
-        new Case(
-            "a",
-            "g1",
-            Json.MAPPER.convertValue(origin, RunOrigin.class),
-            template.counterexample(),
-            Label.WITNESSED,
-            template.replays(),
-            null,
-            0,
-            "");
-    // Until its restart, a resumed server is out of service.
-    String server =
-        """
-        import runpy, signal, sys
-        signal.signal(signal.SIGCONT, lambda *_: signal.pause())
-        runpy.run_path(sys.argv.pop(1))
-        """;
-    List<String> arguments =
-        List.of("--runs=1", "--start-timeout=20", "--", "python3", "-c", server, SERVER, "{port}");
+  void commandMayLeaveTheServerInTheBackground() throws Exception {
+    List<String> arguments = List.of("--", "sh", "-c", "python3 $0 $1 & exit 0", SERVER, "{port}");
 
-    assertThat(runScript(0, exported, arguments)).contains("not reproduced");
-  }
-
-  private static Case createRestartCase() {
-    List<Step> steps = new ArrayList<>();
-    steps.add(new Step(0, new Action.Pause(1), Reply.OK, 0));
-    steps.add(new Step(0, new Action.Resume(1), Reply.OK, 0));
-    steps.add(new Step(0, new Action.Kill(1, false), Reply.OK, 0));
-    steps.add(new Step(0, new Action.Start(1), Reply.OK, 0));
-    steps.addAll(Cases.parseSteps(OVERLAP + "-CLOSED"));
-    return createFailureCase(steps, new TargetFailure.Crash("exit status 1"));
+    assertThat(runScript(0, Cases.createCase("a", Cases.WRITE_SKEW), arguments))
+        .contains("not reproduced");
   }
 
   @Test
