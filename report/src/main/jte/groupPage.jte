@@ -23,7 +23,7 @@
     <ul class="members">
       @for(CaseSummary summary : row.cases())
         !{Link link = Link.forCase(summary);}
-        <li>
+        <li id="member-${summary.id()}">
           @if(isSplittable)
             <input type="checkbox" name="case" value="${summary.id()}" aria-label="Select ${summary.id()}">
           @endif

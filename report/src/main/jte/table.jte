@@ -15,16 +15,17 @@
   <tbody>
   @for(List<Cell> row : table.rows())
     <tr>
-    @for(Cell cell : row)
+    @for(int index = 0; index < row.size(); index++)
+      !{Cell cell = row.get(index);}
       !{String text = ControlCharacters.escapeLine(cell.text());}
       @if(cell.link() != null)
-        <td><a href="${cell.link()}">${text}</a></td>
+        <td data-label="${table.headers().get(index)}"><a href="${cell.link()}">${text}</a></td>
       @elseif(cell.style() == Cell.Style.BADGE)
         <td><span class="badge ${text}">${text}</span></td>
       @elseif(cell.style() == Cell.Style.NUMBER)
-        <td class="number">${text}</td>
+        <td class="number" data-label="${table.headers().get(index)}">${text}</td>
       @elseif(cell.style() == Cell.Style.TEXT)
-        <td class="${text.length() > 32 ? "long" : null}">${text}</td>
+        <td class="${text.length() > 32 ? "long" : null}" data-label="${table.headers().get(index)}">${text}</td>
       @endif
     @endfor
     </tr>

@@ -19,6 +19,17 @@ public final class Installation {
     return requireNonNullElse(System.getenv("ISOFARM_PROGRAM"), "isofarm");
   }
 
+  /** A JVM silently ignores an archive that was created in another directory or by another JDK. */
+  public static void warnOfUnusableClassArchives() {
+    Path home = Path.of(System.getProperty("isofarm.home"));
+    if (Files.exists(home.resolve("lib/cli.jsa"))
+        && !System.getProperty("java.vm.info", "").contains("sharing")) {
+      System.err.println(
+          "note: the class archives do not fit this directory or JDK, so each process starts more slowly; run "
+              + home.resolve("bin/isofarm-create-class-archives"));
+    }
+  }
+
   /** Keeps JNA and zstd-jni from unpacking their libraries in a directory that may be noexec. */
   static void selectNativeLibrary() {
     System.setProperty(

@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.awaitility.core.ThrowingRunnable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -152,6 +153,73 @@ class DashboardBrowserTest {
 
     cluster.stopReplica(followerId);
     waitUntil(() -> assertThat(getTexts(".stale #age").get(0)).contains("does not answer"));
+  }
+
+  @Test
+  void logoutWithoutALeaderRemovesTheCookieAndSaysWhatRemains() throws Exception {
+    logIn(Role.READ, "");
+    List<String> otherIds =
+        Stream.of("r1", "r2", "r3").filter(id -> !id.equals(followerId)).toList();
+    for (String id : otherIds) {
+      cluster.stopReplica(id);
+    }
+    try {
+      clickAndAwaitPage("button[value=logout]");
+
+      assertThat(getTexts("[role=alert]").get(0)).contains("logged out", "no leader");
+      assertThat(browser.manage().getCookies()).isEmpty();
+    } finally {
+      for (String id : otherIds) {
+        cluster.startReplica(id);
+      }
+      cluster.awaitOpenReplicas();
+    }
+  }
+
+  @Test
+  void endedSessionIsNamedAndKeepsTheUnsavedNote() throws Exception {
+    cluster.publishCase(campaignId);
+    logIn(Role.TRIAGE, getGroupPage(0));
+    browser.findElement(By.id("note")).sendKeys("draft");
+
+    browser.manage().deleteAllCookies();
+
+    waitUntil(() -> assertThat(getTexts(".stale #age").get(0)).contains("session has ended"));
+    assertThat(browser.findElement(By.id("note")).getDomProperty("value")).isEqualTo("draft");
+  }
+
+  @Test
+  void secondClickOfADoubleClickDoesNotUnmute() throws Exception {
+    cluster.publishCase(campaignId);
+    logIn(Role.TRIAGE, getGroupPage(0));
+    submitForm("mute");
+
+    Object isSubmitted =
+        browser.executeScript(
+            """
+            return document.querySelector("button[value=unmute]").dispatchEvent(
+              new MouseEvent("click", { detail: 2, bubbles: true, cancelable: true }));
+            """);
+
+    assertThat(isSubmitted).isEqualTo(false);
+    assertThat(listGroups()).singleElement().matches(GroupSummary::muted);
+  }
+
+  @Test
+  void caseListIsUpdatedAfterASelection() throws Exception {
+    cluster.publishCase(campaignId);
+    String secondCase = uploadVariant();
+    publishVariant();
+    logIn(Role.TRIAGE, getGroupPage(0));
+    browser.findElement(cssSelector("input[value=" + secondCase + "]")).click();
+
+    cluster.admin.editGroup(
+        listGroups().get(0).id(),
+        new GroupEdit.Split(
+            listGroups().get(0).caseIds().stream().filter(id -> !id.equals(secondCase)).toList()));
+
+    waitUntil(
+        () -> assertThat(getTexts(".members li")).singleElement().asString().contains(secondCase));
   }
 
   @Test

@@ -9,6 +9,7 @@ import isofarm.api.ErrorCode;
 import isofarm.api.campaign.CampaignState;
 import isofarm.api.report.GroupStatus;
 import isofarm.api.report.TargetFailureSummary;
+import isofarm.report.html.NoteSegment;
 import isofarm.report.html.PageMode;
 import isofarm.report.html.Pages;
 import isofarm.verdict.FailOn;
@@ -21,6 +22,7 @@ import java.util.Set;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class DashboardTest {
@@ -63,6 +65,39 @@ class DashboardTest {
 
     assertThat(renderCampaignFile("index.html"))
         .contains("waiting for labels, further cases or uploads");
+  }
+
+  @Test
+  void campaignWithSeedsNamesThemInsteadOfItsDuration() throws Exception {
+    source.state = CampaignState.FUZZING;
+    assertThat(renderCampaignFile("index.html")).contains("Fuzzing (duration 1m).");
+
+    source.seedLimit = 200;
+
+    assertThat(renderCampaignFile("index.html")).contains("Fuzzing (until 200 seeds).");
+  }
+
+  @Test
+  void mutedGroupIsShownAsFixed() throws Exception {
+    source.publishCase(Cases.createCase("a", Cases.LOST_UPDATE), GroupStatus.FIXED, true);
+
+    assertThat(renderCampaignFile("index.html")).contains(">muted, fixed<");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "see https://wiki.example/Raft_(algorithm)., https://wiki.example/Raft_(algorithm)",
+    "(see https://wiki.example/Raft_(algorithm)), https://wiki.example/Raft_(algorithm)",
+    "(see https://wiki.example/Raft), https://wiki.example/Raft"
+  })
+  void linkInANoteKeepsOnlyItsOwnParentheses(String note, String expectedUrl) {
+    List<NoteSegment> segments = NoteSegment.splitNote(note);
+
+    assertThat(segments)
+        .filteredOn(NoteSegment::isUrl)
+        .map(NoteSegment::text)
+        .containsExactly(expectedUrl);
+    assertThat(String.join("", segments.stream().map(NoteSegment::text).toList())).isEqualTo(note);
   }
 
   @Test

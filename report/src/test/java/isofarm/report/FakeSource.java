@@ -62,6 +62,7 @@ public final class FakeSource implements ReportSource {
   public CampaignState state = CampaignState.FINISHED;
   public String build = "build-1";
   public SeedCounts seeds = new SeedCounts(100, 0, 0, 100, 0, 0, 2);
+  public Integer seedLimit;
   public long committedCount = 8000;
   public List<FaultType> faults = List.of(FaultType.KILL);
   public Map<String, Long> faultCounts = Map.of("kill", 12L);
@@ -266,6 +267,7 @@ public final class FakeSource implements ReportSource {
             start,
             null,
             Duration.ofMinutes(1),
+            seedLimit,
             null,
             62,
             totals,

@@ -34,6 +34,9 @@ class InstallationIT {
     }
 
     assertThat(result.exitCode()).as(result.stderr()).isEqualTo(1);
+    assertThat(result.stderr().contains("isofarm-create-class-archives"))
+        .as(result.stderr())
+        .isEqualTo(Files.exists(home.resolve("lib/cli.jsa")));
     assertThat(directory.resolve("out/campaign.yaml")).content().contains(home.toString());
     JsonNode report = Json.MAPPER.readTree(directory.resolve("out/report.json").toFile());
     Map<String, String> titlesByGroup =

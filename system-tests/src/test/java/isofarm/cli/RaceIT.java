@@ -142,14 +142,7 @@ class RaceIT {
   }
 
   private int runExport(Path campaign) throws Exception {
-    return runScript(
-        campaign,
-        "--",
-        "python3",
-        "-S",
-        SERVER.toString(),
-        "{port}",
-        "starts.log");
+    return runScript(campaign, "--", "python3", "-S", SERVER.toString(), "{port}", "starts.log");
   }
 
   private int runScript(Path campaign, String... arguments) throws Exception {

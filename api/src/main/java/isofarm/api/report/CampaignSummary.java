@@ -1,5 +1,6 @@
 package isofarm.api.report;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import isofarm.api.campaign.CampaignState;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param build the target's reply to BUILD; empty until a seed has a result
  * @param buildId see {@link BuildSummary#id}
+ * @param seedLimit the campaign's {@code seeds}, with which {@code duration} limits only each run
  * @param elapsedSeconds the time since the first lease, draining included
  * @param fuzzingSlotCount the slots that hold a fuzz task
  * @param runningTransactionCount the transactions of the leased seeds, which {@code totals} lacks
@@ -42,6 +44,7 @@ public record CampaignSummary(
     @Nullable Instant startedAt,
     @Nullable Instant endedAt,
     Duration duration,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer seedLimit,
     @Nullable Instant deadline,
     double elapsedSeconds,
     CampaignTotals totals,
@@ -70,6 +73,7 @@ public record CampaignSummary(
         startedAt,
         endedAt,
         duration,
+        seedLimit,
         deadline,
         elapsedSeconds,
         totals,

@@ -4,7 +4,6 @@ import isofarm.api.campaign.CampaignState;
 import isofarm.api.report.CampaignReport;
 import isofarm.api.report.CampaignSummary;
 import isofarm.api.report.CaseSummary;
-import isofarm.base.Durations;
 import isofarm.report.table.CampaignTables;
 import isofarm.report.table.Formats;
 import java.util.HashSet;
@@ -41,8 +40,8 @@ final class ProgressDisplay {
         summary.state()
             + " "
             + Formats.formatSeconds(summary.elapsedSeconds())
-            + " (duration "
-            + Durations.formatDuration(summary.duration())
+            + " ("
+            + CampaignTables.describeLimit(summary)
             + "): "
             + String.join(
                 ", ",

@@ -42,7 +42,9 @@ import picocli.CommandLine.Parameters;
         "%nExit codes: 1 a case still fails or shows another failure, 3 a case is inconclusive, otherwise 0.")
 @SuppressWarnings("NullAway.Init")
 public final class RetestCommand implements Callable<Integer> {
-  @Parameters(paramLabel = "DIR", description = "A directory with report.json, or with case and finding files.")
+  @Parameters(
+      paramLabel = "DIR",
+      description = "A directory with report.json, or with case and finding files.")
   private Path reportDirectory;
 
   @Option(
@@ -101,9 +103,11 @@ public final class RetestCommand implements Callable<Integer> {
         statusLine.showStatus(
             "retesting case " + (entries.size() + 1) + " of " + report.cases().size());
         String path = report.paths().isEmpty() ? null : report.paths().get(entries.size());
-        Counterexample original = path == null ? ReportCases.findOriginal(reportDirectory, each.id()) : null;
+        Counterexample original =
+            path == null ? ReportCases.findOriginal(reportDirectory, each.id()) : null;
         entries.add(
-            new RetestOutput.Entry(each, path, retestCase(each, original, campaign, newBuild, controlSpec)));
+            new RetestOutput.Entry(
+                each, path, retestCase(each, original, campaign, newBuild, controlSpec)));
       }
       output = new RetestOutput(build, entries, report.pendingCount(), report.skippedCount());
     } finally {
@@ -119,7 +123,11 @@ public final class RetestCommand implements Callable<Integer> {
   }
 
   private RetestResult retestCase(
-      Case retested, @Nullable Counterexample original, Campaign campaign, Target newBuild, @Nullable TargetSpec controlSpec)
+      Case retested,
+      @Nullable Counterexample original,
+      Campaign campaign,
+      Target newBuild,
+      @Nullable TargetSpec controlSpec)
       throws InterruptedException {
     TargetSpec stored = retested.origin().target();
     // After a rebuild in place, the stored command starts the new build, which is no control.
@@ -143,11 +151,7 @@ public final class RetestCommand implements Callable<Integer> {
     try (LocalTarget target = new LocalTarget(configured, slots.count, 0);
         LocalTarget control = ControlOption.openTarget(spec, retested)) {
       return target.retestCase(
-          retested,
-          campaign,
-          original,
-          control,
-          /* includesOtherAnomalies= */ true);
+          retested, campaign, original, control, /* includesOtherAnomalies= */ true);
     }
   }
 

@@ -7,6 +7,7 @@ import isofarm.api.campaign.Submission;
 import isofarm.api.report.CampaignSummary;
 import isofarm.api.status.WorkerSummary;
 import isofarm.base.DurableFiles;
+import isofarm.cli.Installation;
 import isofarm.cli.campaign.BundleUpload;
 import isofarm.cli.campaign.CampaignFollower;
 import isofarm.cli.campaign.Demonstration;
@@ -81,6 +82,7 @@ public final class RunCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     ReportWriter.checkDirectory(outputDirectory);
+    Installation.warnOfUnusableClassArchives();
     Path file = campaignFile != null ? campaignFile : Demonstration.writeCampaign(outputDirectory);
     Map<String, String> secrets = new HashMap<>();
     Campaign original = campaignOptions.readCampaign(file);

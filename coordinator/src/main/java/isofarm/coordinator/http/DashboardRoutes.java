@@ -143,13 +143,26 @@ final class DashboardRoutes {
       throw new ApiException(ErrorCode.FORBIDDEN, "the form was not sent by a dashboard page");
     }
     if (form.getField("command").equals("logout")) {
-      Optional<DashboardSession> session = parseSession(context);
+      logOut(context);
+    } else {
+      editGroup(context, form);
+    }
+  }
+
+  private void logOut(Context context) throws InterruptedException {
+    Optional<DashboardSession> session = parseSession(context);
+    setCookie(context, "", Duration.ZERO);
+    try {
       if (session.isPresent()) {
         client.endSession(session.get().id());
       }
-      setCookie(context, "", Duration.ZERO);
-    } else {
-      editGroup(context, form);
+      reloadPage(context);
+    } catch (CoordinatorUnavailableException e) {
+      context.status(HttpStatus.SERVICE_UNAVAILABLE);
+      context.html(
+          Pages.renderLogin(
+              "This browser is logged out. The cluster has no leader to record that, so a copy of"
+                  + " the session's cookie would stay valid until it expires."));
     }
   }
 
@@ -161,6 +174,7 @@ final class DashboardRoutes {
           context,
           DashboardSession.createCookie(authenticator, role.get()),
           DashboardSession.LIFETIME);
+      reloadPage(context);
     } else {
       context.status(HttpStatus.UNAUTHORIZED);
       context.html(Pages.renderLogin("That is not this cluster's read or triage token."));
@@ -193,7 +207,6 @@ final class DashboardRoutes {
         authenticator, requireNonNullElse(context.cookie(COOKIE_NAME), ""));
   }
 
-  /** Sets the session cookie, and has the browser request the same page again. */
   private static void setCookie(Context context, String value, Duration lifetime) {
     context.header(
         "Set-Cookie",
@@ -204,6 +217,9 @@ final class DashboardRoutes {
                 Dashboard.MOUNT,
                 lifetime.toSeconds(),
                 context.req().isSecure() ? "; Secure" : ""));
+  }
+
+  private static void reloadPage(Context context) {
     context.redirect(context.path(), HttpStatus.SEE_OTHER);
   }
 }

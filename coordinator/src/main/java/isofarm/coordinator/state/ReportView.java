@@ -118,6 +118,7 @@ public final class ReportView {
         campaign.startedAt,
         campaign.endedAt,
         settings.duration(),
+        settings.seedCount(),
         settings.deadline(),
         campaign.getElapsedSeconds(state.getNow()),
         summarizeTotals(campaign),

@@ -45,7 +45,8 @@ public final class JunitReport {
               finding.state() + ": " + Formats.formatSize(finding.bestSize()),
               ""));
     }
-    return new JunitSuite(report.summary().name(), report.summary().elapsedSeconds(), tests).renderXml();
+    return new JunitSuite(report.summary().name(), report.summary().elapsedSeconds(), tests)
+        .renderXml();
   }
 
   private static TestCase judgeCampaign(CampaignReport report, ReportVerdict verdict) {

@@ -33,8 +33,7 @@ public record JunitSuite(String name, double elapsedSeconds, List<TestCase> test
     return text + "\n";
   }
 
-  private void writeSuite(XMLStreamWriter xml)
-      throws XMLStreamException {
+  private void writeSuite(XMLStreamWriter xml) throws XMLStreamException {
     String suiteName = "isofarm." + escapeLine(name);
     xml.writeStartDocument("UTF-8", "1.0");
     xml.writeCharacters("\n");
@@ -44,8 +43,7 @@ public record JunitSuite(String name, double elapsedSeconds, List<TestCase> test
     xml.writeAttribute("failures", countResults(tests, Result.FAILURE));
     xml.writeAttribute("errors", countResults(tests, Result.ERROR));
     xml.writeAttribute("skipped", countResults(tests, Result.SKIPPED));
-    xml.writeAttribute(
-        "time", String.format(Locale.ROOT, "%.3f", elapsedSeconds));
+    xml.writeAttribute("time", String.format(Locale.ROOT, "%.3f", elapsedSeconds));
     for (TestCase test : tests) {
       xml.writeCharacters("\n");
       writeTest(xml, suiteName, test);

@@ -32,6 +32,10 @@ final class Comments {
             .anyMatch(step -> step.action().startsFault())) {
       text.append("SQL cannot perform the faults of this case; use isofarm replay.\n");
     }
+    if (exportedCase.origin().target().protocol().isSql()
+        && exportedCase.origin().target().nodes() > 1) {
+      text.append("The sessions of this case run on the nodes that its timeline names.\n");
+    }
     if (PreemptionSteps.hasPreemption(exportedCase.counterexample().steps())) {
       text.append(
           "The failure needs a suspended thread, which no client can cause; use isofarm replay.\n");

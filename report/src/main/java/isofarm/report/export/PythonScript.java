@@ -40,7 +40,8 @@ public final class PythonScript {
   static String renderScript(Case exportedCase) {
     TargetSpec target = exportedCase.origin().target();
     Counterexample counterexample = exportedCase.counterexample();
-    if (target.nodes() > 1 || !isPlain(counterexample.steps(), failsUnderAnySeed(exportedCase.replays()))) {
+    if (target.nodes() > 1
+        || !isPlain(counterexample.steps(), failsUnderAnySeed(exportedCase.replays()))) {
       return ReplayScript.renderScript(exportedCase);
     }
     String header =
@@ -172,10 +173,7 @@ public final class PythonScript {
         + "\n";
   }
 
-  private static String fillTemplate(
-      String header,
-      List<Step> steps,
-      Set<Integer> decisiveSteps) {
+  private static String fillTemplate(String header, List<Step> steps, Set<Integer> decisiveSteps) {
     Transactions transactions = Transactions.splitSteps(steps);
     Reply[] finalReplies = steps.stream().map(Step::reply).toArray(Reply[]::new);
     for (int index = 0; index < steps.size(); index++) {
@@ -186,10 +184,7 @@ public final class PythonScript {
       Step step = steps.get(index);
       data.append(
           formatStep(
-              step,
-              finalReplies[index],
-              decisiveSteps.contains(index),
-              staysPaused(steps, index)));
+              step, finalReplies[index], decisiveSteps.contains(index), staysPaused(steps, index)));
     }
     return DATA_BLOCK.matcher(TEMPLATE).replaceFirst(Matcher.quoteReplacement(data + "]\n"));
   }

@@ -50,14 +50,17 @@ final class ReplayScript {
             TargetSpec.forCommand(List.of("false")).withNodesAndFaults(nodeCount, faults),
             IsolationLevel.READ_COMMITTED,
             ConsistencyModel.READ_COMMITTED);
-    Counterexample failure = new Counterexample(steps, new TargetFailure.Crash("a crash or a hang"));
-    return fillTemplate("", Case.forPendingFinding("failure", "", new Finding(origin, failure), ""));
+    Counterexample failure =
+        new Counterexample(steps, new TargetFailure.Crash("a crash or a hang"));
+    return fillTemplate(
+        "", Case.forPendingFinding("failure", "", new Finding(origin, failure), ""));
   }
 
   private static String fillTemplate(String comment, Case exportedCase) {
     String launcher = System.getProperty("isofarm.home", "") + "/bin/isofarm";
     return TEMPLATE
-        .replace("LAUNCHER_BASE64 = \"\"", "LAUNCHER_BASE64 = " + encodeBytes(launcher.getBytes(UTF_8)))
+        .replace(
+            "LAUNCHER_BASE64 = \"\"", "LAUNCHER_BASE64 = " + encodeBytes(launcher.getBytes(UTF_8)))
         .replace(
             "CASE_FILE_BASE64 = \"\"",
             comment + "CASE_FILE_BASE64 = " + encodeBytes(CaseFormat.encodeCase(exportedCase)));

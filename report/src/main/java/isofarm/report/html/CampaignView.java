@@ -5,7 +5,6 @@ import static isofarm.report.table.Formats.formatCount;
 import isofarm.api.report.CampaignReport;
 import isofarm.api.report.CampaignSummary;
 import isofarm.api.report.CampaignTotals;
-import isofarm.base.Durations;
 import isofarm.report.ci.ReportVerdict;
 import isofarm.report.table.CampaignTables;
 import isofarm.report.table.Fact;
@@ -30,8 +29,7 @@ public record CampaignView(
     CampaignSummary summary = report.summary();
     return switch (summary.state()) {
       case QUEUED -> "Waiting for a worker slot or for an earlier campaign.";
-      case FUZZING ->
-          "Fuzzing; the duration is " + Durations.formatDuration(summary.duration()) + ".";
+      case FUZZING -> "Fuzzing (" + CampaignTables.describeLimit(summary) + ").";
       default -> "Fuzzing has ended; waiting for " + CampaignTables.describeDrain(summary) + ".";
     };
   }

@@ -16,6 +16,7 @@ import isofarm.api.report.GroupSummary;
 import isofarm.api.report.ProgressSample;
 import isofarm.api.report.SeedCounts;
 import isofarm.api.report.TargetFailureSummary;
+import isofarm.base.Durations;
 import isofarm.config.ConsistencyModel;
 import isofarm.config.ExecutionRules;
 import isofarm.history.run.RunStatistics;
@@ -195,6 +196,13 @@ public final class CampaignTables {
       return formatCount(summary.unfinishedTaskCount(), "shrink, confirmation or retest task");
     }
     return seedCount > 0 ? formatCount(seedCount, "seed") : "labels, further cases or uploads";
+  }
+
+  /** Describes the amount of fuzzing that the campaign has requested. */
+  public static String describeLimit(CampaignSummary summary) {
+    return summary.seedLimit() == null
+        ? "duration " + Durations.formatDuration(summary.duration())
+        : "until " + formatCount(summary.seedLimit(), "seed");
   }
 
   private static String describeTime(CampaignSummary summary) {

@@ -70,7 +70,8 @@ public record GroupRow(GroupSummary group, List<CaseSummary> cases) {
   }
 
   public String describeStatus() {
-    return (isIntroduced() ? INTRODUCED + ", " : "") + (group.muted() ? "muted" : group.status());
+    String muted = group.status().isFailing() ? "muted" : "muted, " + group.status();
+    return (isIntroduced() ? INTRODUCED + ", " : "") + (group.muted() ? muted : group.status());
   }
 
   /** Says why the title does not name the anomaly of {@code summary}; empty if it does. */

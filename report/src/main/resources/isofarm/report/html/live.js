@@ -7,8 +7,11 @@ const editedForms = new Set();
 // The page as the server last sent it, before the reader opened, highlighted or typed anything.
 let sentMain = main.cloneNode(true);
 let updateTime = Date.now();
-let isStale = false;
+// Why the page is out of date; empty if it is current.
+let staleCause = "";
 let submissionCount = 0;
+
+class ExpiredSessionError extends Error {}
 
 function isSameNode(first, second) {
   return first.nodeName === second.nodeName && first.id === second.id;
@@ -65,6 +68,7 @@ function showPage({ response, page }) {
     return;
   }
   // An error page would replace the reader's unsaved input.
+  if (response.status === 401) throw new ExpiredSessionError();
   if (response.status === 429 || (!response.ok && editedForms.size > 0)) {
     throw new Error(`the replica answered with status ${response.status}`);
   }
@@ -111,19 +115,32 @@ async function handleSubmit(event) {
   errorLabel.role = errorLabel.hidden ? null : "alert";
 }
 
+function describeStaleness(error) {
+  return error instanceof ExpiredSessionError
+    ? "Your session has ended. To keep your input, log in again in another tab. "
+    : "This replica does not answer. ";
+}
+
 async function pollServer() {
-  if (!document.hidden) isStale = await updatePage().then(() => false, () => true);
+  if (!document.hidden) staleCause = await updatePage().then(() => "", describeStaleness);
   setTimeout(pollServer, POLL_INTERVAL_MILLIS);
 }
 
 function showAge() {
   const seconds = Math.round((Date.now() - updateTime) / 1000);
-  ageLabel.textContent = `${isStale ? "This replica does not answer. " : ""}Updated ${seconds} s ago`;
-  document.body.classList.toggle("stale", isStale);
+  ageLabel.textContent = `${staleCause}Updated ${seconds} s ago`;
+  document.body.classList.toggle("stale", staleCause !== "");
 }
 
 if (ageLabel) {
-  main.addEventListener("input", (event) => editedForms.add(event.target.form));
+  // A checkbox keeps its state when its list is patched.
+  main.addEventListener("input", (event) => {
+    if (event.target.type !== "checkbox") editedForms.add(event.target.form);
+  });
+  // The second click of a double click would hit the button that has replaced the first one's.
+  main.addEventListener("click", (event) => {
+    if (event.detail > 1 && event.target.matches("form button")) event.preventDefault();
+  });
   main.addEventListener("submit", handleSubmit);
   showAge();
   setInterval(showAge, 1000);

@@ -2,9 +2,6 @@ package isofarm.report.export;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import isofarm.checker.Checker;
-import isofarm.config.ConsistencyModel;
-import isofarm.config.FaultType;
 import isofarm.config.Protocol;
 import isofarm.config.TargetSpec;
 import isofarm.execution.replay.LocalReplayer;
@@ -16,9 +13,7 @@ import isofarm.history.proof.TargetFailure;
 import isofarm.history.run.ReplayMode;
 import isofarm.history.step.Action;
 import isofarm.history.step.Reply;
-import isofarm.history.step.Request;
 import isofarm.history.step.Step;
-import isofarm.history.step.Verb;
 import isofarm.report.Cases;
 import isofarm.report.Programs;
 import isofarm.standin.StandinCommand;

@@ -2,20 +2,13 @@ package isofarm.report.export;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import isofarm.base.Json;
 import isofarm.config.ConsistencyModel;
-import isofarm.config.FaultTolerance;
-import isofarm.config.FaultType;
 import isofarm.config.Protocol;
 import isofarm.history.finding.Case;
 import isofarm.history.finding.Counterexample;
 import isofarm.history.finding.Label;
 import isofarm.history.finding.ReplayCounts;
-import isofarm.history.finding.RunOrigin;
 import isofarm.history.proof.TargetFailure;
-import isofarm.history.step.Action;
-import isofarm.history.step.Reply;
 import isofarm.history.step.Step;
 import isofarm.report.Cases;
 import java.net.ConnectException;

@@ -83,6 +83,43 @@ class BrowserTest {
   }
 
   @Test
+  void groupsTableFitsANarrowScreen() throws Exception {
+    source.publishCase(Cases.createCase("a", Cases.LOST_UPDATE), GroupStatus.NEW, false);
+    openReport();
+    ChromiumDriver chromium = (ChromiumDriver) browser;
+    chromium.executeCdpCommand(
+        "Emulation.setDeviceMetricsOverride",
+        Map.of("width", 390, "height", 800, "deviceScaleFactor", 1, "mobile", false));
+    try {
+      assertThat(browser.findElements(cssSelector("table[aria-label=Groups] :is(td, a)")))
+          .isNotEmpty()
+          .allSatisfy(cell -> assertThat(cell.getRect().x + cell.getRect().width).isLessThan(390));
+    } finally {
+      chromium.executeCdpCommand("Emulation.clearDeviceMetricsOverride", Map.of());
+    }
+  }
+
+  /** The ratio and its minimum are those of WCAG 2.1, success criterion 1.4.3. */
+  @Test
+  void greyBadgeHasSufficientContrast() throws Exception {
+    source.publishCase(Cases.createCase("a", Cases.LOST_UPDATE), GroupStatus.NEW, true);
+    openReport();
+
+    Object ratio =
+        browser.executeScript(
+            """
+            const style = getComputedStyle(document.querySelector(".badge.muted"));
+            const [text, fill] = [style.color, style.backgroundColor].map((color) => {
+              const [r, g, b] = color.match(/[0-9]+/g).map((value) => ((value / 255 + 0.055) / 1.055) ** 2.4);
+              return 0.2126 * r + 0.7152 * g + 0.0722 * b + 0.05;
+            });
+            return Math.max(text / fill, fill / text);
+            """);
+
+    assertThat((Double) ratio).isGreaterThanOrEqualTo(4.5);
+  }
+
+  @Test
   void newGroupIsFirstAndLinksToItsCase() throws Exception {
     source.publishCase(Cases.createCase("a", Cases.LOST_UPDATE), GroupStatus.STILL_FAILING, false);
     source.publishCase(Cases.createCase("b", Cases.WRITE_SKEW), GroupStatus.NEW, false);

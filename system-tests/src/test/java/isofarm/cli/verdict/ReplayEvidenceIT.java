@@ -108,7 +108,11 @@ class ReplayEvidenceIT {
   }
 
   @ParameterizedTest
-  @CsvSource({"MANY_WRITERS_ABORT, 0, system-out", "INTERMITTENT_VALIDATION, 1, failure", "ALL_WRITERS_ABORT, 3, error"})
+  @CsvSource({
+    "MANY_WRITERS_ABORT, 0, system-out",
+    "INTERMITTENT_VALIDATION, 1, failure",
+    "ALL_WRITERS_ABORT, 3, error"
+  })
   void directoryOfCasesRunsAsASuite(Behavior behavior, int expectedExitCode, String element)
       throws Exception {
     Files.createDirectories(directory.resolve("suite/old"));
@@ -118,12 +122,16 @@ class ReplayEvidenceIT {
     Files.writeString(directory.resolve("suite/README.md"), "Not a case.");
     String campaign = "--campaign=" + writeCampaign(directory, behavior);
 
-    Result retest = runIsofarm(directory, "retest", "suite", campaign, "--slots=2", "--junit=junit.xml");
+    Result retest =
+        runIsofarm(directory, "retest", "suite", campaign, "--slots=2", "--junit=junit.xml");
 
     assertThat(retest.exitCode()).as(retest.toString()).isEqualTo(expectedExitCode);
     assertThat(directory.resolve("junit.xml"))
         .content()
-        .contains("tests=\"2\"", "name=\"first.json\"><" + element, "name=\"old/second.json\"><" + element);
+        .contains(
+            "tests=\"2\"",
+            "name=\"first.json\"><" + element,
+            "name=\"old/second.json\"><" + element);
   }
 
   @ParameterizedTest
