@@ -42,6 +42,9 @@ its own preloaded registers: a range delete turns a list into an ambiguous regis
 
 - `range-delete-skips-own-inserts` was missed at first, because every key of such a round was preloaded. Range deletes now sometimes follow an insert.
 - The classifier kept a needless `LIMIT`, and split one bug into two groups: removing an option did not make a schedule simpler in its order.
+- A statement that wrote nothing still made its transaction a writer in the classifier's phenomena, and a range delete wrote keys that had no row. A correct
+  optimistic engine shows both, so findings were simplified to them. Four findings of one bug in scan limits got three causes, of which two named
+  the wrong operation. `Trace` now ignores such writes, and the four have one cause.
 - Savepoint statements counted as volume, so a case of six operations "needed many operations".
 - On H2 at snapshot isolation, both runs with savepoints ended in a hang, and neither run without them did. The likely cause, which was not confirmed, is that
   the wait probe lists a blocker only while that has uncommitted changes. H2 therefore has no savepoints. At read committed, two of four runs hung without any new operation.

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param firstReplyIndex the {@code replyIndex} of the transaction's first operation
  * @param commitIndex the index of the step that sent the transaction's COMMIT or ROLLBACK, or that
  *     the target aborted; the step count if the transaction stayed open
+ * @param isReadOnly whether no write statement of the transaction has an effect
  */
 public record Access(
     Transaction transaction,
@@ -22,7 +23,8 @@ public record Access(
     int stepIndex,
     int replyIndex,
     int firstReplyIndex,
-    int commitIndex) {
+    int commitIndex,
+    boolean isReadOnly) {
 
   Observation toObservation() {
     int operation =
@@ -39,10 +41,6 @@ public record Access(
 
   public boolean hasWaited() {
     return replyIndex > stepIndex;
-  }
-
-  public boolean isReadOnly() {
-    return transaction.operations().stream().allMatch(each -> each.request().verb().isRead());
   }
 
   public boolean sharesTransaction(Access other) {

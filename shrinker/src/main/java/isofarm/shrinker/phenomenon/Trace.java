@@ -16,6 +16,7 @@ import isofarm.shrinker.schedule.Schedule;
 import isofarm.shrinker.schedule.ScheduleEditor;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -37,6 +38,9 @@ public final class Trace {
 
   private @Nullable String unusedName;
 
+  /** Only a range delete needs it. */
+  private @Nullable Map<String, Integer> firstCommitIndexesByKey;
+
   public Trace(Schedule schedule) {
     this.schedule = schedule;
     steps = schedule.getSteps();
@@ -49,12 +53,53 @@ public final class Trace {
     Effects effects = new Effects(listTransactions());
     for (Transaction transaction : listTransactions()) {
       firstIdsBySession.putIfAbsent(transaction.session(), transaction.id());
-      for (Effect operation : effects.listEffects(transaction)) {
+      List<Effect> operations = removeEmptyDeletes(transaction, effects.listEffects(transaction));
+      boolean isReadOnly =
+          operations.stream().noneMatch(effect -> effect.source().request().verb().isWrite());
+      for (Effect operation : operations) {
         if (!(operation.reply() instanceof Reply.Failure)) {
-          addOperation(transaction, operation);
+          addOperation(transaction, operation, isReadOnly);
         }
       }
     }
+  }
+
+  /**
+   * Returns {@code effects} without those of a range delete on keys that cannot have had a row. An
+   * engine that deletes row by row writes nothing there, and so detects no conflict.
+   */
+  private List<Effect> removeEmptyDeletes(Transaction transaction, List<Effect> effects) {
+    List<Effect> kept = new ArrayList<>(effects.size());
+    for (Effect effect : effects) {
+      String key = effect.request().first();
+      if (effect.source().request().verb() != Verb.DELETERANGE
+          || !transaction.isCommitted()
+          || findFirstCommitIndex(key) < transaction.endIndex()
+          || kept.stream().anyMatch(earlier -> writesValue(earlier.request(), key))) {
+        kept.add(effect);
+      }
+    }
+    return kept;
+  }
+
+  private static boolean writesValue(Request request, String key) {
+    return request.verb().carriesValue() && request.first().equals(key);
+  }
+
+  /** Returns the least {@link Access#commitIndex} of the puts and appends of {@code key}. */
+  private int findFirstCommitIndex(String key) {
+    if (firstCommitIndexesByKey == null) {
+      firstCommitIndexesByKey = new HashMap<>();
+      for (Transaction transaction : listTransactions()) {
+        int commitIndex = findCommitIndex(transaction);
+        for (Statement operation : transaction.operations()) {
+          if (operation.request().verb().carriesValue()) {
+            firstCommitIndexesByKey.merge(operation.request().first(), commitIndex, Math::min);
+          }
+        }
+      }
+    }
+    return firstCommitIndexesByKey.getOrDefault(key, countSteps());
   }
 
   public Schedule getSchedule() {
@@ -219,7 +264,7 @@ public final class Trace {
     return histories.computeIfAbsent(key, unusedKey -> new KeyHistory());
   }
 
-  private void addOperation(Transaction transaction, Effect operation) {
+  private void addOperation(Transaction transaction, Effect operation, boolean isReadOnly) {
     Request request = operation.request();
     Map<String, @Nullable String> values = new HashMap<>();
     if (operation.reply() instanceof Reply.Rows rows) {
@@ -249,7 +294,8 @@ public final class Trace {
                         operation.getStepIndex(),
                         getReplyIndex(operation.source()),
                         firstReplyIndex,
-                        commitIndex)));
+                        commitIndex,
+                        isReadOnly)));
   }
 
   private int getReplyIndex(Statement statement) {
