@@ -55,6 +55,9 @@ final class RacePolicy {
   /** Makes the fourth run the first that races, so that four slots start one at once. */
   private static final double PHASE = 0.45;
 
+  /** The operations of audited runs after which a block run may supply the evidence for a pass. */
+  private static final int MIN_AUDITED_OPERATION_COUNT = 2_500;
+
   private final @Nullable Double requestedShare;
   private final boolean hasDefaultShare;
   private final boolean isFarm;
@@ -63,6 +66,8 @@ final class RacePolicy {
   private final boolean hasFaults;
   private long runCount;
   private long preemptionRunCount;
+  private boolean hasAuditedRun;
+  private long auditedOperationCount;
   private boolean hasKnownRace;
   private boolean hasKnownPlainBug;
 
@@ -117,6 +122,21 @@ final class RacePolicy {
         && (hasFaults || !hasKnownPlainBug);
   }
 
+  /**
+   * A block run has no write audit, so it shows no lost write under a model without real-time order.
+   * If a late start has cut the other runs, it must not be the only run of the campaign's extension.
+   */
+  private boolean lacksAuditedOperations() {
+    return requestedShare == null
+        && hasAuditedRun
+        && auditedOperationCount < MIN_AUDITED_OPERATION_COUNT;
+  }
+
+  void recordAuditedRun(int operationCount) {
+    hasAuditedRun = true;
+    auditedOperationCount += operationCount;
+  }
+
   void recordKnownPlainBug() {
     hasKnownPlainBug = true;
   }
@@ -142,7 +162,7 @@ final class RacePolicy {
       return hasOneNode && (isFarm ? ++preemptionRunCount : loneIndex) % ROUNDS_PERIOD != 0
           ? RaceMode.SCENARIOS
           : RaceMode.PREEMPTIONS;
-    } else if (continuesTurn) {
+    } else if (continuesTurn || lacksAuditedOperations()) {
       return RaceMode.NONE;
     }
     long index = isFarm ? runCount++ : loneIndex;

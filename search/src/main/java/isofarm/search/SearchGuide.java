@@ -193,7 +193,9 @@ public final class SearchGuide {
     if (parameters.races().racesStatements()) {
       racePolicy.acceptFeedback(parameters.races(), feedback);
       return;
-    } else if (parameters.races() == RaceMode.STRESS) {
+    }
+    racePolicy.recordAuditedRun(feedback.operationCount());
+    if (parameters.races() == RaceMode.STRESS) {
       return; // Its speed says nothing about other runs.
     }
     getLengthPolicy(parameters.races(), parameters.mode()).acceptFeedback(feedback);

@@ -34,6 +34,27 @@ class RacePolicyTest {
         .hasSize(150);
   }
 
+  /** A late start cuts the first runs, and the next run then supplies the evidence for a pass. */
+  @ParameterizedTest
+  @CsvSource({"0, NONE", "833, NONE", "834, STATEMENTS"})
+  void blockRunIsDeferredWhileFinishedRunsHaveFewOperations(int operationCount, RaceMode expected) {
+    SearchGuide guide = SearchGuide.forFarm(DEFAULTS);
+    RunFeedback feedback =
+        new RunFeedback(Duration.ZERO, Duration.ofSeconds(1), operationCount, 0, new byte[0]);
+    List<RunParameters> firstRuns =
+        LongStream.range(0, 3).mapToObj(guide::chooseParameters).toList();
+    firstRuns.forEach(run -> guide.acceptFeedback(run, feedback));
+
+    RunParameters fourthRun = guide.chooseParameters(3);
+
+    assertThat(fourthRun.races()).isEqualTo(expected);
+    if (expected == RaceMode.NONE) {
+      guide.acceptFeedback(
+          fourthRun, new RunFeedback(Duration.ZERO, Duration.ofSeconds(1), 2_500, 0, new byte[0]));
+      assertThat(guide.chooseParameters(4).races()).isEqualTo(RaceMode.STATEMENTS);
+    }
+  }
+
   @Test
   void sandboxReplacesTimedSuspensionsFromTheSecondRunOn() {
     SearchGuide guide = SearchGuide.forFarm(DEFAULTS);
