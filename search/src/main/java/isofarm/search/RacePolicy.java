@@ -123,8 +123,9 @@ final class RacePolicy {
   }
 
   /**
-   * A block run has no write audit, so it shows no lost write under a model without real-time order.
-   * If a late start has cut the other runs, it must not be the only run of the campaign's extension.
+   * A block run has no write audit, so it shows no lost write under a model without real-time
+   * order. If a late start has cut the other runs, it must not be the only run of the campaign's
+   * extension.
    */
   private boolean lacksAuditedOperations() {
     return requestedShare == null

@@ -2,6 +2,7 @@ package isofarm.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import isofarm.api.CoordinatorUnavailableException;
 import isofarm.api.ReplicaAccess;
 import isofarm.api.TrafficLog;
@@ -22,6 +23,7 @@ import isofarm.api.work.TaskReport;
 import isofarm.api.work.TaskResult;
 import isofarm.api.work.WorkerIdentity;
 import isofarm.base.InconclusiveException;
+import isofarm.base.Json;
 import isofarm.base.TimeSource;
 import isofarm.config.Campaign;
 import isofarm.config.CampaignFile;
@@ -94,6 +96,7 @@ final class SimulatedFarm implements TimeSource, AutoCloseable {
   private final Thread driver = Thread.currentThread();
   private final Set<String> storedKeys = new HashSet<>();
   private final Map<Long, Task> tasks = new TreeMap<>();
+  private final Map<Long, OfflineResult> offlineResults = new HashMap<>();
   private String campaignId;
   private long outageEndNanos;
 
@@ -107,8 +110,7 @@ final class SimulatedFarm implements TimeSource, AutoCloseable {
   SimulatedFarm(Path directory, long seed, Set<Bug> bugs, Duration duration, int workerCount)
       throws IOException {
     this.directory = directory;
-    addProgram(
-        "in-memory", () -> startInstance(bugs, EnumSet.range(Feature.APPEND, Feature.BATCH)));
+    addProgram("in-memory", () -> startInstance(bugs, EnumSet.allOf(Feature.class)));
     random = new Random(seed);
     coordinator = new InMemoryCoordinator(Files.createDirectory(directory.resolve("blobs")));
     Path file =
@@ -332,7 +334,13 @@ final class SimulatedFarm implements TimeSource, AutoCloseable {
       storedKeys.add(upload.fingerprint().key());
       storedFindingIds.add((String) reply);
     } else if (request instanceof OfflineResult offline) {
-      checkResult(offline.seed(), offline.result());
+      // A restarted worker sends an equal copy from its spool, with the same worker id and number.
+      OfflineResult first = offlineResults.computeIfAbsent(offline.seed(), unused -> offline);
+      JsonNode content = Json.MAPPER.valueToTree(offline);
+      assertThat(content)
+          .as("offline result of seed %d", offline.seed())
+          .isEqualTo(Json.MAPPER.valueToTree(first));
+      checkResult(first.seed(), first.result());
     } else if (request instanceof TaskReport report) {
       assertThat(report.result()).isNotInstanceOf(TaskResult.Failed.class);
       if (reply == ResultStatus.RECORDED && report.result() instanceof TaskResult.Fuzzed run) {

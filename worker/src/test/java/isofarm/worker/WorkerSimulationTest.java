@@ -112,6 +112,8 @@ class WorkerSimulationTest {
       farm.beginOutage(Duration.ZERO);
       worker.context().sendHeartbeat();
       worker.context().outbox().flushOutbox();
+      // A result follows its sightings, of which each flush sends one for each new key.
+      worker.context().outbox().flushOutbox();
       assertThat(farm.getReport().summary().totals().offlineSeedCount()).isOne();
       assertThat(farm.listFindings())
           .extracting(FindingSummary::state)
