@@ -17,6 +17,9 @@ Every node had to accept writes. A database with one primary needed a relay in i
 The first version did not use earlier refusals in the driver. With a replica that refuses only the first write, every new session lost a transaction, and `doctor`
 failed. During a disruption the earlier refusals are still ignored, so that a second node that accepts writes gets some.
 
+The first version also let any session try the other nodes in turn. One that had written on a deposed primary could then read on a lagging replica, which is a false alarm under
+a model with session order. A session that has committed now moves only to the node of the latest committed write, and never during a disruption.
+
 A kill of a session's first node closes it even after a move, because the history says that it ended. It would otherwise keep its locks on the primary.
 
 ## PostgreSQL

@@ -24,6 +24,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Clusters in which only the primary writes. {@code primary_server.py} explains the modes. */
@@ -112,6 +113,25 @@ class PrimaryOnlyIT {
           .filteredOn(step -> step.session() == 2)
           .extracting(Step::reply)
           .containsExactly(Reply.OK, Reply.OK, Reply.NIL, Reply.OK, Reply.OK);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 3", "true, 1"})
+  void sessionThatHasCommittedMovesOnlyToAKnownPrimary(boolean killsPrimary, int expectedNode)
+      throws Exception {
+    Path campaign = writeCampaign("3", "write", true, "[kill]", "60s");
+    addRequests(1, "BEGIN serializable read-only", "GET k", "COMMIT");
+    if (killsPrimary) {
+      addStep(0, new Action.Kill(3));
+    }
+    addRequests(
+        1, "BEGIN serializable", "PUT k 1", "ROLLBACK", "BEGIN serializable", "GET k", "COMMIT");
+    try (Target target = Targets.openTemporaryTarget(CampaignFile.readCampaign(campaign).target());
+        Instance instance = target.startInstance()) {
+      ScheduleReplay.replaySchedule(instance, schedule, ReplayObserver.NONE);
+
+      assertThat(((RoutingDriver) instance.getDriver()).getNode(1)).isEqualTo(expectedNode);
     }
   }
 

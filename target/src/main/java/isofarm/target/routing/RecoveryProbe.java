@@ -67,9 +67,6 @@ final class RecoveryProbe {
       nextNode = driver.getNextNode(session);
       driver.closeSession(session);
       if (Reply.OK.equals(reply)) {
-        if (operations.isEmpty()) {
-          driver.getRedirects().recordCommittedWrite(latestNode);
-        }
         return true;
       }
       driver.getDeployment().checkProcesses();

@@ -22,6 +22,7 @@ public final class Redirects {
   private final int[] readSuccessors;
 
   private boolean hasRefusal;
+  private int primary = NO_NODE;
 
   Redirects(int nodeCount) {
     this.nodeCount = nodeCount;
@@ -29,8 +30,8 @@ public final class Redirects {
     readSuccessors = new int[nodeCount + 1];
   }
 
-  public static Reply createRefusal(int primary) {
-    return new Reply.Failure("ABORTED NOTPRIMARY " + primary);
+  public static Reply createRefusal(int primaryNode) {
+    return new Reply.Failure("ABORTED NOTPRIMARY " + primaryNode);
   }
 
   static boolean isRefusal(Reply reply) {
@@ -63,7 +64,13 @@ public final class Redirects {
     return successor;
   }
 
+  /** Returns the node of the latest committed write, or {@link #NO_NODE}. */
+  int getPrimary() {
+    return primary;
+  }
+
   void recordCommittedWrite(int node) {
+    primary = node;
     writeSuccessors[node] = NO_NODE;
     readSuccessors[node] = NO_NODE;
   }

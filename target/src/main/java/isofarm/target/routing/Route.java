@@ -1,5 +1,6 @@
 package isofarm.target.routing;
 
+import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
 import isofarm.history.step.TransactionMode;
 import isofarm.history.step.Verb;
@@ -19,6 +20,12 @@ final class Route {
   /** Whether the latest transaction was declared read-only. */
   boolean isReadOnly;
 
+  /** Whether the latest transaction has sent a write that no state turns into a read. */
+  boolean hasWritten;
+
+  /** Whether a transaction may have committed, so that session order constrains the later ones. */
+  boolean hasCommitted;
+
   /** The node to move to before the next request is sent. */
   int nextNode = Redirects.NO_NODE;
 
@@ -37,9 +44,19 @@ final class Route {
     request = newRequest;
     moveCount = 0;
     if (!state.isInTransaction()) {
+      hasWritten = false;
       isReadOnly =
           request.verb() == Verb.BEGIN && TransactionMode.fromRequest(request).isReadOnly();
     }
+    hasWritten |= request.verb() == Verb.PUT || request.verb() == Verb.APPEND;
     state.acceptRequest(request);
+  }
+
+  /** Returns whether {@code reply} acknowledges the commit of a write. */
+  boolean acceptReply(Reply reply) {
+    boolean isCommit = state.getStatementVerb() == Verb.COMMIT;
+    hasCommitted |= isCommit && !Reply.isAborted(reply);
+    state.acceptReply(reply);
+    return isCommit && hasWritten && reply.equals(Reply.OK);
   }
 }

@@ -396,9 +396,25 @@ public final class RoutingDriver implements Driver {
       // A node that refuses only the first write would otherwise abort a transaction of each
       // session.
       int servingNode = findServingNode(route.client.getNode(), route.isReadOnly);
-      route.nextNode = servingNode == route.client.getNode() ? route.nextNode : servingNode;
+      route.nextNode =
+          servingNode == route.client.getNode() ? route.nextNode : restrictMove(route, servingNode);
     }
     forwardRequest(session, route);
+  }
+
+  /**
+   * Returns where {@code route} may move instead of to {@code node}. After a commit that is only
+   * the known primary, because a lagging replica would violate session order through no fault of
+   * its own.
+   */
+  private int restrictMove(Route route, int node) {
+    if (!route.hasCommitted) {
+      return node;
+    }
+    int primary = redirects.getPrimary();
+    return primary == route.client.getNode() || disruptionCheck.getAsBoolean()
+        ? Redirects.NO_NODE
+        : primary;
   }
 
   private void forwardRequest(int session, Route route) throws InterruptedException {
@@ -490,12 +506,13 @@ public final class RoutingDriver implements Driver {
     boolean isRepeated = route.isRestoringYields && reply.equals(Reply.OK);
     route.isRestoringYields = false;
     if (Redirects.isRefusal(reply)) {
-      route.nextNode =
+      int successor =
           redirects.recordRefusal(
               route.client.getNode(),
               route.isReadOnly,
               reply,
               node -> deployment.getNodeState(node) == NodeState.RUNNING);
+      route.nextNode = restrictMove(route, successor);
       isRepeated =
           route.nextNode != Redirects.NO_NODE
               && !route.state.isInTransaction()
@@ -504,7 +521,9 @@ public final class RoutingDriver implements Driver {
     if (isRepeated) {
       redirectedSessions.add(session);
     } else {
-      route.state.acceptReply(reply);
+      if (route.acceptReply(reply)) {
+        redirects.recordCommittedWrite(route.client.getNode());
+      }
       undeliveredReplies.put(
           session, RecoveryProbe.removeProbeRows(keyPrefix.removeFromReply(reply)));
     }
