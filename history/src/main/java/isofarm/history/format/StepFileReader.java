@@ -19,7 +19,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
-import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ForkJoinTask;
 
 /** Reads a history file, an array of steps or a case file, and parses its chunks in parallel. */
 final class StepFileReader {
@@ -45,10 +45,11 @@ final class StepFileReader {
   static List<Step> readSteps(InputStream input) throws IOException {
     StepFileReader reader = new StepFileReader();
     JsonChunks chunks = new JsonChunks(input, CHUNK_BYTES);
-    Queue<CompletableFuture<Chunk>> pending = new ArrayDeque<>();
+    // On one or two cores, a CompletableFuture would start a thread for each chunk.
+    Queue<ForkJoinTask<Chunk>> pending = new ArrayDeque<>();
     for (byte[] next = chunks.readChunk(); next != null; next = chunks.readChunk()) {
       InputStream content = new ByteArrayInputStream(next);
-      pending.add(CompletableFuture.supplyAsync(() -> reader.parseChunk(content)));
+      pending.add(ForkJoinTask.adapt(() -> reader.parseChunk(content)).fork());
       if (pending.size() == MAXIMUM_PENDING_CHUNKS) {
         reader.appendChunk(pending.remove().join());
       }
