@@ -159,3 +159,40 @@ The goals are 70,000 statements a second, and 300,000 with `batch`. Nine campaig
 
 Nothing was changed, and both goals are missed. The 37,000 and 130,000 that were reported for 45ee47d3 did not recur with this method. Of the worker's Java samples, prefix checks took
 70 to 75%, half of that in `StepTabulator`; interning replies took 7%, and `ReplySizeCheck` 6 to 9%. Tabulating incrementally is the largest gain left to try.
+
+### What stands in the way
+
+`benchmarks/run one-core` gives the worker and the target a core without the coordinators. One run of 120 s each, at a load of 65 on 32 cores, sustained 28,000 statements a second, and 94,000
+with `batch`. That core made 60,000 loopback round trips a second, so the goal of 70,000 is above its limit. Both goals remain missed, and nothing on this path was changed.
+
+| share of the worker's samples with `batch`, first tier only | |
+| --- | ---: |
+| tabulation | 28% |
+| the checks themselves | 21% |
+| generation and prediction | 21% |
+| recording replies | 12% |
+| sending batches and decoding their replies | 7% |
+
+No method has over 4% by itself. A long run is tabulated about 1.4 times, so incremental tabulation could save 8% at most, and a key's type depends on later steps. It was not built.
+Three times the rate needs columns of integers from the generator to the checker, instead of a `Step` with strings.
+
+In a campaign on four bugs, `HistorySlices` was not among the 90 costliest methods, and the threads that start and stop instances, which include `ProcessTree`, had 3.5% of the cores. Neither was changed.
+
+On the correct stand-in, three alternating campaigns of 30 s on 4 loaded cores ran 1.01, 0.92 and 0.78 times the statements of 45ee47d3. Four of their 31 to 33 runs were sandboxed, which that
+release lacks. The replicas and `run` take about 10 core-seconds to start, and then 0.3 cores.
+
+## Commands on ten times the input
+
+Single runs on one core at a load above 100, so only the ratios mean anything. The histories are those of `fuzz` on the stand-in, with 20,000 and 200,000 operations (6 and 130 MB).
+
+| command | small, s | large, s |
+| --- | ---: | ---: |
+| `fuzz`, correct and with four bugs | 5.7, 6.7 | 15, 26 |
+| `check`, correct and with four bugs | 3.1, 2.7 | 35, 18 |
+| `export --format edn` | 4.5 | 30 |
+| `replay` of a late finding | 19 | 34 |
+| `shrink` of it | 21 | 19 |
+
+None grows faster than its input. The worst is `check` of the correct history, whose scans make 800,000 accesses: 11 s and 1.4 GB on 4 less loaded cores. It infers the edges again for each model that
+the survey tests, and tries up to seven guesses of an execution. On such a history, 45ee47d3 needs as much CPU time. On two cores its reading took 3.7 to 4.5 s, because `CompletableFuture`
+started a thread for each chunk, and takes 3.1 s in the common pool (six alternating runs). Trying snapshots since the start first under snapshot isolation gained nothing measurable, and was removed.

@@ -25,8 +25,8 @@ three earlier runs on 4 cores. Elle took 18 s on the serializable file in its se
 Under `read-atomic` or `monotonic-atomic-view`, such files take 1.2 to 2.1 s (medians of three runs on 3 vCPUs). A history that is
 below snapshot isolation takes 0.2 to 0.35 s longer under any model, because `check` also decides those two.
 
-A 128 MB heap suffices for both serializable files. The 139 MB history of `fuzz --seed 1 --operations 500000` on the
-stand-in takes 3.4 s (2.9-3.7) in a 256 MB heap. In a warm JVM, `benchmarks/run checker` measures 0.1 to 1.1 µs per step
+A 128 MB heap suffices for the serializable file of lists, and 256 MB for that of registers. The 139 MB history of `fuzz --seed 77 --operations 200000` on the
+stand-in takes 11 s and 1.4 GB with the default heap (one run). In a warm JVM, `benchmarks/run checker` measures 0.1 to 1.1 µs per step
 in its best round.
 
 ## False alarms and misses
