@@ -58,9 +58,9 @@ The machines mostly waited for a tail, so the changes spread its work.
 | change | own gain |
 | --- | --- |
 | A native finding that needs a long sleep continues in the sandbox | the timer bug's reduction: over 305 s, then 13 s on a loaded core |
-| Once a first attempt has missed, a drain runs the other three side by side | the longest attempt in place of the sum of three; computed from the table's attempts, 0.4 times |
+| Once a first attempt has missed, a drain runs the other three side by side | computed from the first night's attempts, 0.4 times their sum; the second night's drain still timed out |
 | A block without a hit is measured on all idle slots | not measured alone |
-| The slot that replayed last gets the next replay | With the oldest first, every slot that had once helped got a replay within its 500 ms of standing by, and never fuzzed again. |
+| The slot that replayed last gets the next replay | Surplus slots now reach the end of their 500 ms of standing by, and fuzz again. Idle cores fell from 18 to 17%, which is within the noise. |
 
 Rejected:
 
@@ -69,3 +69,24 @@ Rejected:
 - **Keeping fast replays on their own slot.** Nine in ten took over 40 ms, about the cost of a lease.
 
 The record checker's rule that a job has one live holder now applies to each attempt at a reduction, since a drain runs those side by side.
+
+## Second table, at 3d166ca1
+
+The same night on the same size of farm, after those changes and others to the search and to triage. It took **360 s again, 2.8 times the limit**. This is one run on other machines.
+
+| phase | half of the machines | 90% | last | computing | on disk | sending | waiting, and for what |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | --- |
+| first result | 5.2 s | 7.7 s | 11.5 s | 74% | 0.3% | 0.8% | 21%, for leases and the first starts |
+| fuzzing | 121.4 s | 125.3 s | 129.8 s | 74% | 1.7% | 2.9% | 17%: slots that stand by for other slots' replays |
+| drain | 301 s | 360 s | 360 s | 3.5% | 0.7% | 0.5% | **95%, without a job** |
+
+An exchange took 55 ms at the median and 609 ms at p99, an upload 122 and 906 ms, and a publication 2.4 and 18 s. Every finding that replays had its case 47 s into the drain.
+The timer, the blocks and the `ENOSPC` were no longer among the last, and the 14 bugs gave 70 groups. Thirteen native findings remained. Nine had had their four attempts 95 s into the drain, and the others after 126 s, 225 s, 228 s and never.
+
+**What stands in the way.** The slowest attempts are those with a chance hit. They then try to reduce a history of 60,000 to 90,000 operations that fails in a few of 100 replays, at 2 to 5 s for each, on one slot.
+More slots cannot make that reliable; the failure has to move into the sandbox. That needs a search for the background thread's suspension inside a given history, which does not exist (`native-background-race`).
+
+A night without the background bugs had a tail of the other kind: one sandboxed finding with 68 kills and 2.8 hours of sleeps, of which only the whole history fails. Each replay takes 20 s, and a
+reduction tries one candidate at a time, so it had not ended after 150 s. Trying the candidates of slow replays side by side is the next step. It was not built.
+
+While fuzzing, the cores compute, and more than half of that time is in the kernel. Fewer stops of the sandbox for each statement are the way to more runs.
