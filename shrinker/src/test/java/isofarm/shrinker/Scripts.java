@@ -34,7 +34,9 @@ public final class Scripts {
         openSessions.remove(session);
       }
       if (verb != Verb.BEGIN) {
-        steps.add(new Step(session, new Request(verb, words[2], words[3]), Reply.OK, 0));
+        String condition = String.join(" ", List.of(words).subList(4, words.length)).strip();
+        steps.add(
+            new Step(session, new Request(verb, words[2], words[3], condition, 0), Reply.OK, 0));
       }
     }
     return steps;

@@ -40,8 +40,52 @@ final class CompositeEdits {
     return edits;
   }
 
+  /** Scans forwards. With a limit, that returns the same rows only if the key order is reversed. */
   static List<Edit> removeReversal(Site site) {
-    return List.of(mapOptions(site, old -> new ScanOptions(false, old.limit())));
+    Edit forwardScan = mapOptions(site, old -> new ScanOptions(false, old.limit()));
+    return site.getStep().request().getScanOptions().hasLimit()
+        ? List.of(forwardScan, reverseKeyOrder(site))
+        : List.of(forwardScan);
+  }
+
+  private static Edit reverseKeyOrder(Site site) {
+    List<Step> steps = site.getTrace().getSteps();
+    List<String> keys =
+        steps.stream()
+            .filter(Step::isOperation)
+            .flatMap(step -> step.request().listKeys().stream())
+            .distinct()
+            .sorted()
+            .toList();
+    return editor -> {
+      for (int index = 0; index < steps.size(); index++) {
+        if (steps.get(index).isOperation()) {
+          editor.setRequest(index, reverseKeys(steps.get(index).request(), keys));
+        }
+      }
+    };
+  }
+
+  /** Replaces each key by the one with the same index from the end of {@code sortedKeys}. */
+  private static Request reverseKeys(Request request, List<String> sortedKeys) {
+    int keyCount = sortedKeys.size();
+    if (!request.verb().hasRange()) {
+      return request.mapKeys(key -> sortedKeys.get(keyCount - 1 - sortedKeys.indexOf(key)));
+    }
+    // The end of a range is exclusive, so each bound becomes the successor of its counterpart.
+    UnaryOperator<String> mapBound =
+        key ->
+            key.equals(sortedKeys.get(0))
+                ? sortedKeys.get(keyCount - 1) + "!"
+                : sortedKeys.get(keyCount - sortedKeys.indexOf(key));
+    ScanOptions options = request.getScanOptions();
+    return new Request(
+            request.verb(),
+            mapBound.apply(request.second()),
+            mapBound.apply(request.first()),
+            request.form())
+        .withScanOptions(
+            new ScanOptions(options.hasLimit() && !options.isReverse(), options.limit()));
   }
 
   private static Edit mapOptions(Site site, UnaryOperator<ScanOptions> mapping) {

@@ -93,6 +93,7 @@ final class VersionStore {
 
   void removeAllKeys() {
     newestVersions.clear();
+    sortedKeys.clear();
     uncollected.clear();
   }
 }
