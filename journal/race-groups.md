@@ -24,19 +24,11 @@ Nights alternated between builds with `-O1` and `-O2`. Two of five failed for th
 there was not the most similar one, so 1 of 16 replays used it. The comparison now measures the waived build at the location where it has failed. That needs the same
 function, since an older race elsewhere in the statement must not cover an added one.
 
-## Open
-
-- A window's width depends on the statements and the compiler. On a build with `-O1`, one finding of the native engine's `race-8` was named `release_intent`, a callee
-  of the muted `store_writes`, and failed that night and all later ones. Its comparison still had 1 hit in 16, so only a unit test shows the gain of the change above.
-  Left to try: name a finding after a known cause's function if that is in its stack and its schedule also fails at a location of that call.
-- With a drain of 40 s on two overloaded cores, three of six nights of a JVM race did not pass, because findings of the muted race stayed unreduced.
-- A masked case of one race had a group of its own, "and background work", because filler commits that it did not need had stayed.
-
 ## Rejected
 
-- **Muting every race that fails on the muted build.** It needs no names, but a second, older race that a later night finds would pass.
 - **Trying the other statement's locations, and taking the least name.** Two races between the same two statements, such as two commits, would share a group.
-
+- **A key without the location,** such as the verbs of the two statements. Two of the native engine's races are between commits, and a second variant does not hold the drain, so it could lack a case.
+- **Merging causes whose windows intersect.** It needs a replay for every point of every step, in each reduction, and `store_writes` is in the windows of two bugs.
 
 ## Preemptions that are not the cause
 
@@ -52,3 +44,32 @@ A night on 400 cores, with 14 bugs of the native engine, gave 50 groups that nam
 under at most 3 of 32 other seeds, and any edit lost it. In three more, the preemption only made each step wait for background work. Two experiments now precede the name, for
 about seven replays: whether other seeds fail, and whether the failure stays if that one thread is not suspended. Background work is a condition only if it starts during the suspension.
 Reduced again, nine such cases had one cause instead of nine, and four crashes one instead of four.
+
+## Fewer names for one window
+
+The first cases of that night's other groups were reduced again, on the same binary.
+
+| change | replays for a race that it does not concern | causes that it removed |
+| --- | --- | --- |
+| A statement that waits for the suspended thread is suspended instead, before the holder's step, at the 8 points most similar to where it waited. This replaces two rules that each tried one order. | 9 for each of up to two waiters | 3 (`get_view` twice, `acquire_intent`) |
+| A window may have a gap of 4 points, in which the thread holds a lock. | 8 | 1 (`assign_sequence` with a kill); `find_row` went to one of these two changes |
+| The first needed suspension names a case that has two. | 0 | 1 (`commit_writes`) |
+| The background work inside a suspension is removed, at 10 similar points. | 10, if it has such work | 1, on a build with `-Os` |
+
+The race of a commit with the rotation of the memtable kept four names. Its window really differs between schedules: with an empty memtable, only the points after the first insertion fail.
+
+## The gate does not rely on the name
+
+Names therefore do not converge, and a changed build whose only bug was a muted race passed in 31 of 44 nights. A muted race now covers every race with the same kind of failure and the same
+faults whose schedule fails on the muted build. That had been rejected, because a second race of the muted build passes if a later night is the first to find it. It is now a stated limit: such a
+race is no regression, it still gets a group and a case, and a race that the muted campaign reported and the user did not mute keeps failing.
+
+With that rule alone, 2 of 24 nights still failed, both of one series, and an added race's night also blamed the muted one. The comparison had guessed the location on the muted build:
+
+- It failed there at a location with another name, so the stored schedule's rate of 1 in 16 counted. A location now counts if either name is in the other's stack, or is an offset in a stripped binary.
+- It failed at none of the 15 most similar locations, and was called absent. The comparison now tries all locations, as a retest does. That took an added race's comparison from 2 to 4 s.
+
+Both stored cases then failed in 8 of 8 replays on the muted build.
+
+On a stripped build with other compiler options, two retests did not end within a drain of 90 s: the amplified variants came first, each with surveys of its own. The search of the locations
+now precedes them, and one such retest takes 9 s. A stripped race still gets a new name on each build.

@@ -278,6 +278,7 @@ class SeededRetestTest {
     "commit serve, 2, 8 of 8 replays gave the same failure",
     "commit serve, 90, 8 of 8 replays gave the same failure",
     "validate commit serve, 2, 8 of 8 replays gave the same failure",
+    "server+0x1f server+0x80, 2, 8 of 8 replays gave the same failure",
     "begin serve, 2, on the tested build",
     "begin serve, 90, none of"
   })

@@ -100,6 +100,7 @@ class SurveyTest {
     "db.Store.lambda$commit$2, db.Store.commit",
     "github.com/db/store.(*DB).commit.func1.2, store.(*DB).commit",
     "store::commit::{{closure}}, store::commit",
+    "db-1.2-321697d9-0a1b-4c2d-8e3f-0123456789ab-libdb.so+0x57, db-1.2-libdb.so+0x57",
     "store.function1, store.function1"
   })
   void closureHasTheNameOfItsFunction(String function, String expectedName) {

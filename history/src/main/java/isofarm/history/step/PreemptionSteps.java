@@ -23,7 +23,9 @@ public final class PreemptionSteps {
   private static final Pattern CLOSURE =
       Pattern.compile("lambda\\$(\\w+)\\$\\d+$|(?:\\.func\\d+(?:\\.\\d+)*|::\\{+closure[^}]*}+)+$");
 
-  private static final Pattern PACKAGE_PATH = Pattern.compile("^[\\w.~/-]+/");
+  /** The directories of a Go package, and the UUID of a library that each start unpacks. */
+  private static final Pattern VARYING_PART =
+      Pattern.compile("^[\\w.~/-]+/|\\p{XDigit}{8}(?:-\\p{XDigit}{4}){3}-\\p{XDigit}{12}-?");
 
   /**
    * A sleep that precedes a preemption lasts until its hit, and at most this much longer than
@@ -60,9 +62,9 @@ public final class PreemptionSteps {
     return findOwnFrame(preempt).map(PreemptionSteps::nameFrame).orElse(preempt.location());
   }
 
-  /** Omits the directories of a Go package, and names a closure after the function that has it. */
+  /** Omits {@link #VARYING_PART}, and names a closure after the function that has it. */
   public static String nameFrame(SourceFrame frame) {
-    String name = PACKAGE_PATH.matcher(frame.function()).replaceFirst("");
+    String name = VARYING_PART.matcher(frame.function()).replaceFirst("");
     return CLOSURE.matcher(name).replaceFirst("$1");
   }
 

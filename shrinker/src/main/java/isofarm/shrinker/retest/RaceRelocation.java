@@ -67,10 +67,14 @@ record RaceRelocation(Case stored, Replayer build) {
                         || isInCall(own.get(index), moved.get(index)));
   }
 
-  /** Returns whether {@code inner} lies in the function that names {@code outer}. */
+  /**
+   * Returns whether {@code inner} lies in the function that names {@code outer}. An offset in a
+   * stripped binary says nothing about another build, so it excludes no location.
+   */
   private static boolean isInCall(Preempt inner, Preempt outer) {
     String name = PreemptionSteps.nameFunction(outer);
-    return name.equals(PreemptionSteps.nameFunction(inner))
+    return name.contains("+0x")
+        || name.equals(PreemptionSteps.nameFunction(inner))
         || inner.stack().stream().map(PreemptionSteps::nameFrame).anyMatch(name::equals);
   }
 

@@ -266,6 +266,20 @@ public final class Retest {
   private Optional<Variant> findFailingVariant(VariantSearch search, boolean mayBeAbsent)
       throws InterruptedException {
     try {
+      // This comes first, since the other variants would all use the location that has passed.
+      Recording stored = Recording.fromCounterexample(storedCase.counterexample());
+      Optional<Variant> relocated =
+          stored.schedule().isShort() && mayBeAbsent
+              ? new LocationSearch()
+                  .findFailingVariant(
+                      stored.schedule(),
+                      search,
+                      build,
+                      variant -> showsOwnBug(search, variant, /* isRelated= */ true))
+              : Optional.empty();
+      if (relocated.isPresent()) {
+        return relocated;
+      }
       for (Variant variant : search.replayInAdvance(search.listEquivalentVariants())) {
         if (showsOwnBug(search, variant, /* isRelated= */ false)) {
           return Optional.of(variant);
@@ -279,19 +293,6 @@ public final class Retest {
       }
       if (includesOtherAnomalies && original != null && reproduction == null) {
         reproduction = search.findAnyFailure(original).orElse(null);
-      }
-      Recording stored = Recording.fromCounterexample(storedCase.counterexample());
-      Optional<Variant> relocated =
-          stored.schedule().isShort() && mayBeAbsent
-              ? new LocationSearch()
-                  .findFailingVariant(
-                      stored.schedule(),
-                      search,
-                      build,
-                      variant -> showsOwnBug(search, variant, /* isRelated= */ true))
-              : Optional.empty();
-      if (relocated.isPresent()) {
-        return relocated;
       }
       // Only a published case needs all of its units.
       if (mayBeAbsent && storedCase.replays().runs() > 0 && !stored.isRepeated()) {
