@@ -48,6 +48,12 @@ its own preloaded registers: a range delete turns a list into an ambiguous regis
 - Savepoint statements counted as volume, so a case of six operations "needed many operations".
 - On H2 at snapshot isolation, both runs with savepoints ended in a hang, and neither run without them did. The likely cause, which was not confirmed, is that
   the wait probe lists a blocker only while that has uncommitted changes. H2 therefore has no savepoints. At read committed, two of four runs hung without any new operation.
+  Those hangs are H2's. Two such findings each hung again in replays, one replay also gave error 90143, and the one thread dump that was taken showed H2's thread after 8.6 s of CPU time
+  in `MVTable.getRow`, called by a secondary index. That is the busy loop of hunt.md.
+- `limit-counts-tombstones` had a second group that "needed reverse order": a forward scan with the same limit returns other rows. The classifier now also tries it on reversed keys.
+  The stand-in's `RESET` also kept its sorted keys, which that bug took for tombstones in later replays.
+- In a cluster, the hidden `~probe:` rows counted against a scan's limit, so a short reply denied rows that existed. No generated scan covers those keys, but a written one can.
+  The driver now repeats such a scan with twice the limit.
 - Found by reading, not by a run: the probe after a fault repeats each operation of a refused transaction alone, and a lone `ROLLBACKTO` is always refused.
 
 `protocol: jdbc` has the operations only if the campaign gives their statements, since a default that one engine rejects would be reported as its failure.

@@ -10,6 +10,7 @@ import isofarm.history.step.Action;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
 import isofarm.history.step.Rotation;
+import isofarm.history.step.ScanOptions;
 import isofarm.history.step.Step;
 import isofarm.history.step.Verb;
 import isofarm.sandbox.Sandbox;
@@ -98,6 +99,28 @@ class RoleReplayTest {
           .filteredOn(Step::isOperation)
           .extracting(Step::reply)
           .containsExactly(Reply.NIL);
+    }
+  }
+
+  /** The probe's keys lie between {@code b} and {@code ~z}. */
+  @ParameterizedTest
+  @CsvSource({"false, 3, a 1 b 2 ~y 3", "false, 9, a 1 b 2 ~y 3", "true, 2, ~y 3 b 2"})
+  void rowsOfProbesDoNotCountAgainstTheLimitOfAScan(boolean isReverse, int limit, String expected)
+      throws Exception {
+    try (Target target = openCluster("single");
+        Instance instance = target.startInstance()) {
+      List<Step> steps =
+          new ArrayList<>(List.of(createStep(new Action.AwaitLeader(1, TIMEOUT_MILLIS))));
+      steps.addAll(parseSteps("1 BEGIN serializable;1 PUT a 1;1 PUT b 2"));
+      steps.add(new Step(1, new Request(Verb.PUT, "~y", "3"), Reply.OK, 0));
+      Request scan =
+          new Request(Verb.SCAN, "a", "~z").withScanOptions(new ScanOptions(isReverse, limit));
+      steps.add(new Step(1, scan, Reply.OK, 0));
+
+      assertThat(ScheduleReplay.replaySchedule(instance, steps, ReplayObserver.NONE).steps())
+          .filteredOn(step -> step.hasVerb(Verb.SCAN))
+          .extracting(Step::reply)
+          .containsExactly(new Reply.Rows(List.of(expected.split(" ", -1))));
     }
   }
 

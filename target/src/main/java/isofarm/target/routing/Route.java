@@ -5,6 +5,7 @@ import isofarm.history.step.Request;
 import isofarm.history.step.TransactionMode;
 import isofarm.history.step.Verb;
 import isofarm.target.SessionState;
+import org.jspecify.annotations.Nullable;
 
 /** The connection of one session, which a {@linkplain Redirects refusal} moves to another node. */
 final class Route {
@@ -35,6 +36,9 @@ final class Route {
   /** Set while the new connection's YIELDS ON, which precedes {@link #request}, is unanswered. */
   boolean isRestoringYields;
 
+  /** The latest statement if it is such a scan. It outlasts the RESUMEs of that statement. */
+  @Nullable LimitedScan limitedScan;
+
   Route(NodeClient client) {
     this.client = client;
     firstNode = client.getNode();
@@ -43,6 +47,9 @@ final class Route {
   void acceptRequest(Request newRequest) {
     request = newRequest;
     moveCount = 0;
+    if (request.verb() != Verb.RESUME) {
+      limitedScan = request.getScanOptions().hasLimit() ? new LimitedScan(request) : null;
+    }
     if (!state.isInTransaction()) {
       hasWritten = false;
       isReadOnly =

@@ -518,6 +518,13 @@ public final class RoutingDriver implements Driver {
               && !route.state.isInTransaction()
               && route.moveCount < clients.size();
     }
+    Reply visibleReply = RecoveryProbe.removeProbeRows(keyPrefix.removeFromReply(reply));
+    LimitedScan scan = route.limitedScan;
+    Request repetition = scan == null ? null : scan.createRepetition(reply, visibleReply);
+    if (repetition != null) {
+      route.request = repetition;
+      isRepeated = true;
+    }
     if (isRepeated) {
       redirectedSessions.add(session);
     } else {
@@ -525,7 +532,7 @@ public final class RoutingDriver implements Driver {
         redirects.recordCommittedWrite(route.client.getNode());
       }
       undeliveredReplies.put(
-          session, RecoveryProbe.removeProbeRows(keyPrefix.removeFromReply(reply)));
+          session, scan == null ? visibleReply : scan.truncateRows(visibleReply));
     }
   }
 
