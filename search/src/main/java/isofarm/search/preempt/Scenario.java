@@ -76,6 +76,10 @@ final class Scenario {
       if (random.drawChance(40)) {
         segments.add(random.drawChance(70) ? createRest(second) : drawPrefix(second));
       }
+      if (hasBackgroundWork && programs.hasTasks() && random.drawChance(35)) {
+        // Otherwise no task is ever suspended while it finds nothing to do.
+        segments.add(stimuli.createTasks(programs));
+      }
       segments.add(
           (hasBackgroundWork ? stimuli.drawStimulus(programs) : stimuli.drawSleep()).asArmed());
     } else {

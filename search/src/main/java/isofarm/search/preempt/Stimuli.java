@@ -120,7 +120,7 @@ final class Stimuli {
     return Math.min(MAX_FILLER_COUNT, fillerFactor * random.drawElement(FILLER_COUNTS));
   }
 
-  private Segment createTasks(ScenarioPrograms programs) {
+  Segment createTasks(ScenarioPrograms programs) {
     return new Segment(
         Kind.STATEMENTS, runner.createCursor(programs.createTasks())::releaseStatement);
   }
