@@ -27,6 +27,11 @@ final class SleepBudget {
   private int longMillis = 2 * MAX_SHORT_MILLIS;
   private int nextStepIndex;
 
+  /** The sums over the armed sleeps that no preemption has ended. */
+  private long sleptMillis;
+
+  private long sleptHitCount;
+
   SleepBudget(SeededRandom random) {
     this.random = random;
   }
@@ -57,8 +62,10 @@ final class SleepBudget {
 
   /** Returns the length of a sleep without preemptions, which costs a tenth of an armed one. */
   int drawLongMillis() {
+    long affordableMillis = MAX_HIT_COUNT * sleptMillis / (1 + sleptHitCount);
     return random.drawLogUniform(
-        MAX_SHORT_MILLIS, Math.min(MAX_MILLIS, GROWTH_FACTOR * longMillis));
+        MAX_SHORT_MILLIS,
+        (int) Math.min(MAX_MILLIS, GROWTH_FACTOR * Math.max(longMillis, affordableMillis)));
   }
 
   /** Records the hits of an armed step. {@code isPreempted} if one of them has ended it. */
@@ -68,6 +75,10 @@ final class SleepBudget {
       return;
     }
     remainingHitCount -= hitCount;
+    if (!isPreempted) {
+      sleptMillis += sleep.millis();
+      sleptHitCount += hitCount;
+    }
     if (!isPreempted && isLong(sleep.millis())) {
       double factor = Math.min(GROWTH_FACTOR, MAX_HIT_COUNT / (1.0 + hitCount));
       longMillis =
