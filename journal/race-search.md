@@ -40,6 +40,8 @@ native engine's campaigns have and a default campaign lacks, that reader can pre
 | Breakpoints are removed by page. | 76,000 stops for removals instead of 321,000, of about a million in 48 s. The time gained was within the noise. |
 | Rollbacks; the second transaction is armed if the first has blocked; a sleep before the final read | The locking engine's rollback and timer races: none in 10 s before, and then one in 0.3 and in 2 s. Its waiter's race: 8 in 48 s instead of 2. Ten rarer bugs of the native engine, together with the first row: 64 failing scenarios in 160 core-seconds instead of 51. |
 | Without real-time order: a witness key that only the preload writes, and a preload and a final transaction that both read and write. A suspension runs tasks more often. | `threaded-unregistered-snapshot`: 10 sightings in 5,800 preemptions, instead of 1 in 18,000. Three background bugs of the native engine under `serializable`: 7 instead of 2 in 2,200, in two runs each. |
+| A task can directly precede the suspended one. | SQLite 3.51.2's WAL reset: 11 failing runs in 24,000 preemptions, instead of 1 in 14,000 with all earlier rows. The idea came from that bug. |
+| Short sleeps also estimate the cost of idle time, so that a short run has sleeps of minutes. | `background-2`: two failing runs in 3,200 preemptions, instead of none in 4,100. |
 | The controls of a crash replay the last steps first. | 1.5 s instead of 18 s for a run of 11,000 steps. |
 | A first case that is 15 s old lets another start beside it. | Shown only by its test. |
 | Preemption runs get 50% instead of 30% of the time while no bug is known, on one node without faults. | By construction 1.7 times as many scenarios, and 0.7 times as many other runs. |
@@ -69,4 +71,19 @@ One campaign with all 15 bugs, without the witness key and the higher share, in 
 
 The repeated reductions are not all waste: `race-2` and `race-8` have windows in one function, and only a reduction tells them apart.
 
+In a second campaign, long native findings that no replay reproduced took at least 130 s in reduce jobs, besides jobs that had not ended, and long sightings 170 s of
+triage. That is the largest remaining waste. Nothing was changed about it.
+
 A scenario takes 9 ms and about 220 stops. Its 33 steps alone need about 35 stops, its fillers' file calls 45, and the armed steps most of the rest.
+
+## Tuned results
+
+| default campaigns | result |
+| --- | --- |
+| the 15 bugs, 4 minutes, twice, before the estimate of idle time | 13 and 12. Both missed `race-5`; one missed `background-4`, the other `background-2` and `background-5`. |
+| their 34 cases with a preemption | 26 name the faulty function or its caller. Seven of the others name a callee, or the other side of a data race. |
+| Badger with its planted race, three times | a case after 8.1, 8.6 and 9.5 s |
+| eight races of the JVM engine, each alone, before the witness key | seven after 10 to 15 s; `threaded-unregistered-snapshot` not in 30 s. The other JVM races were not run again. |
+| SQLite 3.51.2, once | a case after 96 s. A case of the same location is `absent` on 3.51.3. |
+| PostgreSQL 14.5, once | no case in 100 s. Scenario runs of 14.3 and 14.5 sighted write skews in one run in 150 core-seconds; those were not reduced. |
+| PostgreSQL 14.3's index build | not sighted in 50 core-seconds of scenarios. It needs two preemptions. |

@@ -27,7 +27,7 @@ or 4 operations. `free` omits PostgreSQL.
 
 ## Races
 
-Default campaigns at 14f2b579 or shortly before. A group counts for the bug whose function it names. The [journal](../race-scenarios.md#results) has the misses.
+[Later figures](../race-search.md) cover the held-out bugs and SQLite. Default campaigns at 14f2b579 or shortly before. A group counts for the bug whose function it names. The [journal](../race-scenarios.md#results) has the misses.
 
 | races | cores | machine | cases |
 | --- | --- | --- | --- |

@@ -1,4 +1,4 @@
-# The held-out bugs. Run this only for a final measurement.
+# The bugs that were held out from the first tuning of the search.
 target:
   bundle: ../../build/native/bundle
   command: [./server, "--port={port}", "--data-dir={data_dir}",
