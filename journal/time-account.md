@@ -80,8 +80,8 @@ The same night on the same size of farm, after those changes and others to the s
 | fuzzing | 121.4 s | 125.3 s | 129.8 s | 74% | 1.7% | 2.9% | 17%: slots that stand by for other slots' replays |
 | drain | 301 s | 360 s | 360 s | 3.5% | 0.7% | 0.5% | **95%, without a job** |
 
-An exchange took 55 ms at the median and 609 ms at p99, an upload 122 and 906 ms, and a publication 2.4 and 18 s. Every finding that replays had its case 47 s into the drain.
-The timer, the blocks and the `ENOSPC` were no longer among the last, and the 14 bugs gave 70 groups. Thirteen native findings remained. Nine had had their four attempts 95 s into the drain, and the others after 126 s, 225 s, 228 s and never.
+An exchange took 55 ms at the median and 609 ms at p99, an upload 122 and 906 ms, and a publication 2.4 and 18 s. Every finding that replays had its cause 47 s into the drain.
+The timer, the blocks and the `ENOSPC` were no longer among the last, and the 14 bugs gave 70 groups. Thirteen native findings remained. Eight had had their four attempts 95 s into the drain, four more after 114 to 227 s, and one never.
 
 **What stands in the way.** The slowest attempts are those with a chance hit. They then try to reduce a history of 60,000 to 90,000 operations that fails in a few of 100 replays, at 2 to 5 s for each, on one slot.
 More slots cannot make that reliable; the failure has to move into the sandbox. That needs a search for the background thread's suspension inside a given history, which does not exist (`native-background-race`).
