@@ -45,6 +45,11 @@ its own preloaded registers: a range delete turns a list into an ambiguous regis
 - A statement that wrote nothing still made its transaction a writer in the classifier's phenomena, and a range delete wrote keys that had no row. A correct
   optimistic engine shows both, so findings were simplified to them. Four findings of one bug in scan limits got three causes, of which two named
   the wrong operation. `Trace` now ignores such writes, and the four have one cause.
+- A build that gained the operations failed `--fail-on introduced` for a write skew that its baseline had too, in 2 of 2 campaigns. Some findings
+  used a new operation by chance, and the gate took "the baseline cannot run it" for "the baseline lacks it". Such a finding now needs a reduction, and is then
+  covered by a case of its cause that needs at least its conditions. Requiring an equal variant still failed 3 of 3 campaigns, since a variant's
+  only case can keep a `PUTIF` that a read and a put would replace with one more operation. With this rule 1 of 2 campaigns passed. The other had two findings whose
+  variants named a volume that no experiment had tested (gained-feature in the known issues).
 - Savepoint statements counted as volume, so a case of six operations "needed many operations".
 - On H2 at snapshot isolation, both runs with savepoints ended in a hang, and neither run without them did. The likely cause, which was not confirmed, is that
   the wait probe lists a blocker only while that has uncommitted changes. H2 therefore has no savepoints. At read committed, two of four runs hung without any new operation.

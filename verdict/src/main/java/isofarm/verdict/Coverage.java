@@ -12,7 +12,7 @@ public record Coverage(Reason reason, @Nullable Waiver waiver) {
   public enum Reason {
     SAME_FAILURE("the waived build fails in the same way"),
     SAME_FINGERPRINT("it does not replay, and the waived build has its fingerprint"),
-    SAME_CAUSE("another failure hides it on the waived build, which has its cause"),
+    SAME_CAUSE("the waived build has its cause, although this schedule cannot show that"),
     NEEDS_REPLAY("its replay on the waived build is missing"),
     NEEDS_RETEST_SINCE(
         "its retest on a build since the waiver, which may have fixed it, is missing"),

@@ -1,5 +1,7 @@
 package isofarm.verdict;
 
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,4 +32,10 @@ public record FindingFacts(
     String variant,
     boolean dependsOnTiming,
     @Nullable String successorId,
-    boolean isDeleted) {}
+    boolean isDeleted) {
+
+  /** Returns what the failure needs, which {@code variant} lists with a plus sign before each. */
+  List<String> listConditions() {
+    return Stream.of(variant.split("\\+", -1)).skip(1).toList();
+  }
+}

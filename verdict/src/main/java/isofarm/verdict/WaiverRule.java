@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Decides whether one waiver covers a finding. */
@@ -204,10 +205,19 @@ final class WaiverRule {
   private Reason compareBuilds(FindingHistory history) {
     return switch (history.getEvidence(waiver.build()).outcome()) {
       case REPRODUCED -> compareRates(history);
-      case ABSENT, ALLOWED, UNSUPPORTED -> Reason.NOT_ON_BUILD;
+      case ABSENT, ALLOWED -> Reason.NOT_ON_BUILD;
+      // A schedule can use a feature that its failure does not need.
+      case UNSUPPORTED ->
+          history.finding.cause() == null
+              ? Reason.NEEDS_REDUCTION
+              : compareCauses(
+                  history,
+                  peer -> peer.listConditions().containsAll(history.finding.listConditions()));
       // A schedule that is not reduced also meets the other bugs of the waived build.
       case OTHER_FAILURE ->
-          history.finding.cause() == null ? Reason.NEEDS_REDUCTION : compareCauses(history);
+          history.finding.cause() == null
+              ? Reason.NEEDS_REDUCTION
+              : compareCauses(history, peer -> true);
       case UNDECIDABLE -> wasSighted(history) ? Reason.SAME_FINGERPRINT : Reason.NOT_SIGHTED;
       // No user renews a reported waiver, so one whose build does not start must give way.
       case UNUSABLE ->
@@ -218,9 +228,9 @@ final class WaiverRule {
   }
 
   /** A build that crashes in a case, for example, has not shown that it lacks the case's bug. */
-  private Reason compareCauses(FindingHistory history) {
+  private Reason compareCauses(FindingHistory history, Predicate<FindingFacts> isComparable) {
     return findings.listPeers(history.finding).stream()
-            .filter(peer -> peer.finding.cause() != null)
+            .filter(peer -> peer.finding.cause() != null && isComparable.test(peer.finding))
             .anyMatch(
                 peer -> peer.getEvidence(waiver.build()).outcome() == ReplayOutcome.REPRODUCED)
         ? Reason.SAME_CAUSE

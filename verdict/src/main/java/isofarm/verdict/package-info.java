@@ -24,7 +24,8 @@
  *   <li>The failure's schedule also fails on the waived build, in the same way and not far less
  *       often. If the failure never replays, fuzzing must have sighted its fingerprint on the
  *       waived build instead. If another failure hides it there, another case of its cause must
- *       fail there.
+ *       fail there. If that build cannot run it, so must a case of its cause that needs everything
+ *       that it needs.
  *   <li>No build since the waiver has fixed the bug. A build has fixed it if it passed all retested
  *       schedules with that cause, or this schedule if that always failed before.
  * </ol>

@@ -14,6 +14,7 @@ import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class GateTest {
   private static final int BUG_COUNT = 10;
@@ -90,8 +91,62 @@ class GateTest {
     assertThat(gate.decideExit(List.of(FailOn.INTRODUCED))).isEqualTo(expected);
   }
 
+  /**
+   * The tested build has gained a feature, which a second finding of an old bug uses by chance. The
+   * accepted build cannot run that finding, which does not show that it lacks the bug.
+   */
+  @ParameterizedTest
+  @CsvSource({
+    ",'',INCONCLUSIVE",
+    "cause,'',PASSED",
+    "cause,write-skew/scan,PASSED",
+    "cause,write-skew+savepoint,FAILED",
+    "cause+savepoint,'',FAILED"
+  })
+  void findingThatTheAcceptedBuildCannotRunIsJudgedByItsCause(
+      String cause, String variant, ExitStatus expected) {
+    assertThat(decideExitForUnsupportedFinding(cause, variant)).isEqualTo(expected);
+  }
+
+  /** On a build that does not protect reads, no experiment tests the volume of a variant. */
+  @Test
+  @ExpectedToFail(value = "gained-feature", withExceptions = AssertionError.class)
+  void untestedVolumeDoesNotMakeAnUnsupportedFindingIntroduced() {
+    assertThat(decideExitForUnsupportedFinding("cause", "write-skew+large-transaction"))
+        .isEqualTo(ExitStatus.PASSED);
+  }
+
+  private static ExitStatus decideExitForUnsupportedFinding(String cause, String variant) {
+    SimulatedFarm farm = new SimulatedFarm(new Random(1), UnaryOperator.identity());
+    Campaign accepted = farm.startCampaign(new Build("accepted", Map.of()));
+    farm.acceptBuild(accepted.build, accepted);
+    farm.startCampaign(new Build("changed", Map.of())).openRetestIds = Set.of();
+    GateInput input = farm.createInput();
+
+    Gate gate =
+        Gate.evaluateCampaign(
+            new GateInput(
+                input.campaigns(),
+                List.of(
+                    createFinding("case", 0, "cause", false),
+                    createFinding("unsupported", 1, cause, variant, false)),
+                List.of(
+                    createReplay("case", ReplayOutcome.REPRODUCED, 20, 20),
+                    createReplay("unsupported", ReplayOutcome.UNSUPPORTED, 0, 0)),
+                input.waivers(),
+                input.searchComparison()),
+            1);
+
+    return gate.decideExit(List.of(FailOn.INTRODUCED));
+  }
+
   private static FindingFacts createFinding(
       String id, int campaignIndex, String cause, boolean dependsOnTiming) {
+    return createFinding(id, campaignIndex, cause, "", dependsOnTiming);
+  }
+
+  private static FindingFacts createFinding(
+      String id, int campaignIndex, String cause, String variant, boolean dependsOnTiming) {
     return new FindingFacts(
         id,
         id,
@@ -100,7 +155,7 @@ class GateTest {
         "fingerprint",
         cause,
         null,
-        "",
+        variant,
         dependsOnTiming,
         null,
         false);

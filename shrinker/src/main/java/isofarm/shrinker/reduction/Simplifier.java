@@ -39,6 +39,10 @@ public final class Simplifier {
               new EditPass(WorkloadFeature.STATEMENT_FORM),
               new EditPass(WorkloadFeature.WEAKER_LEVEL),
               new EditPass(WorkloadFeature.READ_ONLY),
+              new EditPass(WorkloadFeature.CONDITIONAL_PUT),
+              new EditPass(WorkloadFeature.RANGE_DELETE),
+              new EditPass(WorkloadFeature.SCAN_LIMIT),
+              new EditPass(WorkloadFeature.REVERSE_SCAN),
               forRewrite(Reordering::releaseAtReplies),
               Simplifier::removeYields,
               reduction ->
