@@ -73,3 +73,8 @@ Both stored cases then failed in 8 of 8 replays on the muted build.
 
 On a stripped build with other compiler options, two retests did not end within a drain of 90 s: the amplified variants came first, each with surveys of its own. The search of the locations
 now precedes them, and one such retest takes 9 s. A stripped race still gets a new name on each build.
+
+## Races beside a fault
+
+The same night on 400 cores then gave 70 groups instead of 83, with the changes of the whole project. In another, 13 groups were lost commits that need a fault and "a race of A and B". They had
+five sets of faults, and otherwise differed only in the verbs. Beside a fault, the verbs now separate only variants. That night was not repeated with this change.

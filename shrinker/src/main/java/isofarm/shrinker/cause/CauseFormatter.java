@@ -341,14 +341,19 @@ public final class CauseFormatter {
    * Returns the faults and the conditions of the highest other rank. Chance separates only bugs
    * that have nothing more specific, since timers and restarts make many triggers intermittent.
    */
-  private static List<TriggerCondition> selectKeyConditions(List<TriggerCondition> conditions) {
+  static List<TriggerCondition> selectKeyConditions(List<TriggerCondition> conditions) {
     Map<Rank, List<TriggerCondition>> byRank =
         conditions.stream()
             .sorted(SIGNIFICANCE)
             .collect(Collectors.groupingBy(each -> each.feature().rank));
     List<TriggerCondition> selected = new ArrayList<>(byRank.getOrDefault(Rank.FAULT, List.of()));
     if (byRank.containsKey(Rank.STATE)) {
-      selected.add(byRank.get(Rank.STATE).get(0));
+      TriggerCondition state = byRank.get(Rank.STATE).get(0);
+      // Before a fault, one race is named by whichever statement follows its first.
+      selected.add(
+          state.feature() == WorkloadFeature.RACE && !selected.isEmpty()
+              ? new TriggerCondition(WorkloadFeature.RACE, "overlapping steps")
+              : state);
       conditions.stream()
           .filter(each -> each.feature() == WorkloadFeature.BACKGROUND_WORK)
           .forEach(selected::add);

@@ -1,0 +1,26 @@
+package isofarm.shrinker.cause;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import isofarm.shrinker.feature.TriggerCondition;
+import isofarm.shrinker.feature.WorkloadFeature;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class CauseFormatterTest {
+  private static final TriggerCondition KILL = new TriggerCondition(WorkloadFeature.FAULT, "kill");
+  private static final TriggerCondition COMMIT_RACE =
+      new TriggerCondition(WorkloadFeature.RACE, "commit and commit");
+  private static final TriggerCondition WRITE_RACE =
+      new TriggerCondition(WorkloadFeature.RACE, "commit and write");
+
+  @Test
+  void statementsOfARaceSeparateKeysOnlyWithoutAFault() {
+    assertThat(CauseFormatter.selectKeyConditions(List.of(KILL, COMMIT_RACE)))
+        .isEqualTo(CauseFormatter.selectKeyConditions(List.of(KILL, WRITE_RACE)))
+        .extracting(TriggerCondition::formatName)
+        .containsExactly("fault:kill", "race:overlapping-steps");
+    assertThat(CauseFormatter.selectKeyConditions(List.of(COMMIT_RACE)))
+        .containsExactly(COMMIT_RACE);
+  }
+}
