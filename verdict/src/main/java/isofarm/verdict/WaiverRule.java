@@ -87,11 +87,10 @@ final class WaiverRule {
     Optional<FindingHistory> successor = findings.findSuccessor(history);
     boolean isListed =
         listsKey(history.finding) || successor.filter(each -> listsKey(each.finding)).isPresent();
-    // One race has anomalies of many types.
+    // One race has anomalies of many types, also in runs that schedule no race.
     boolean mayGetListedKey =
         successor.orElse(history).finding.cause() == null
-            && (listedAnomalies.contains(history.finding.anomaly())
-                || (history.finding.dependsOnTiming() && !listedRaceKinds.isEmpty()));
+            && (listedAnomalies.contains(history.finding.anomaly()) || !listedRaceKinds.isEmpty());
     if (!isListed && !mayGetListedKey) {
       return Coverage.NONE;
     }

@@ -140,6 +140,32 @@ class GateTest {
     return gate.decideExit(List.of(FailOn.INTRODUCED));
   }
 
+  @ParameterizedTest
+  @CsvSource({"race,INCONCLUSIVE", ",FAILED"})
+  void unreducedFindingOfAnotherTypeAwaitsItsReplayOnlyIfARaceIsMuted(
+      String raceKind, ExitStatus expected) {
+    SimulatedFarm farm = new SimulatedFarm(new Random(1), UnaryOperator.identity());
+    Campaign muted = farm.startCampaign(new Build("accepted", Map.of()));
+    farm.startCampaign(new Build("changed", Map.of())).openRetestIds = Set.of();
+    GateInput input = farm.createInput();
+
+    Gate gate =
+        Gate.evaluateCampaign(
+            new GateInput(
+                input.campaigns(),
+                List.of(
+                    new FindingFacts(
+                        "case", "case", 0, "other", "other", "cause", raceKind, "", true, null,
+                        false),
+                    createFinding("unreduced", 1, null, false)),
+                List.of(createReplay("case", ReplayOutcome.REPRODUCED, 20, 20)),
+                List.of(new Waiver(Waiver.Kind.MUTED, muted.build.getId(), 0, List.of("case"))),
+                input.searchComparison()),
+            1);
+
+    assertThat(gate.decideExit(List.of(FailOn.ANY))).isEqualTo(expected);
+  }
+
   private static FindingFacts createFinding(
       String id, int campaignIndex, String cause, boolean dependsOnTiming) {
     return createFinding(id, campaignIndex, cause, "", dependsOnTiming);
