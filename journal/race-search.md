@@ -87,3 +87,17 @@ A scenario takes 9 ms and about 220 stops. Its 33 steps alone need about 35 stop
 | SQLite 3.51.2, once | a case after 96 s. A case of the same location is `absent` on 3.51.3. |
 | PostgreSQL 14.5, once | no case in 100 s. Scenario runs of 14.3 and 14.5 sighted write skews in one run in 150 core-seconds; those were not reduced. |
 | PostgreSQL 14.3's index build | not sighted in 50 core-seconds of scenarios. It needs two preemptions. |
+
+## False alarms
+
+Eight default campaigns ran for 200 s on two cores each, before the estimate of idle time. Tests shared those cores for about half of that time, so the 53 core-minutes are an
+upper bound. The goal was 2 core-hours on each engine. None had a sighting.
+
+| target | transactions |
+| --- | --- |
+| the native engine under `serializable`, and under `strict-serializable` with all four faults | 301,116 and 299,672 |
+| SQLite 3.51.3 by JDBC | 760,752 |
+| PostgreSQL 18.6 | 103,979 |
+| MariaDB 10.11, at `serializable` | 45,479 |
+| RocksDB through its shim | 147,506 |
+| Badger without scans, twice | 187,588 in the first. Both exited with 2, because their campaign files did not declare Badger's limit on a transaction's size. |
