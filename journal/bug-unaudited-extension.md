@@ -12,3 +12,6 @@ and as stress runs. An ordinary run of 300 operations sighted it.
 The first runs of a campaign are unchanged, since no run has finished then. `RacePolicyTest` covers the rule.
 
 Rejected: leaving block runs out of the evidence counts, because a campaign with `race_share: 1` could then never pass.
+
+**Not fixed.** With starts delayed by 5 to 15 s on purpose, the same campaign passed that build on 384 statements before the fix and on 512 after it, all from ordinary runs.
+The evidence floor is 25 committed writes and 25 reads, and only `core_time` or `seeds` requires more.
