@@ -76,6 +76,26 @@ final class LeaseCheck {
       }
     }
     byJob.values().forEach(lease -> checkExpiry(lease, RecordedCall.NEVER));
+    leases.stream()
+        .filter(lease -> lease.getType().equals("reduce"))
+        .collect(Collectors.groupingBy(RecordedLease::getFindingId))
+        .values()
+        .forEach(this::checkAttempts);
+  }
+
+  /** Only a drain runs several attempts at one reduction, and only after the first has missed. */
+  private void checkAttempts(List<RecordedLease> attempts) {
+    for (int index = 1; index < attempts.size(); index++) {
+      RecordedLease next = attempts.get(index);
+      boolean isDraining =
+          hasDrained(attempts.get(0), 0, next.grant().repliedMicros() + BACKUP_MICROS);
+      for (RecordedLease earlier : attempts.subList(0, index)) {
+        if (!earlier.getJobName().equals(next.getJobName())
+            && !(isDraining && earlier.getTask().path("miss_count").asInt() > 0)) {
+          checkReassignment(earlier, next.grant());
+        }
+      }
+    }
   }
 
   private void checkReports(RecordedLease lease) {
@@ -119,7 +139,7 @@ final class LeaseCheck {
     if (isSeed
         && !hasExpired
         && !isRestarted(lease, nextGrant)
-        && hasDrained(lease, heardMicros, nextGrant)) {
+        && hasDrained(lease, heardMicros, nextGrant.repliedMicros())) {
       verdict.checkRule(
           "P4 a drain reassigns a seed only after 10 s of silence",
           longestSilence >= DRAIN_SILENCE_MICROS - EARLY_MICROS,
@@ -205,15 +225,15 @@ final class LeaseCheck {
   }
 
   /**
-   * Returns whether a heartbeat's reply between {@code heardMicros} and {@code nextGrant} showed
+   * Returns whether a heartbeat's reply between {@code heardMicros} and {@code endMicros} showed
    * that the campaign of {@code lease} had stopped fuzzing.
    */
-  private boolean hasDrained(RecordedLease lease, long heardMicros, RecordedCall nextGrant) {
+  private boolean hasDrained(RecordedLease lease, long heardMicros, long endMicros) {
     return heartbeats.values().stream()
         .flatMap(List::stream)
         .filter(heartbeat -> record.isBefore(heardMicros, heartbeat.sentMicros()))
         .filter(heartbeat -> record.isBefore(lease.grant().repliedMicros(), heartbeat.sentMicros()))
-        .filter(heartbeat -> !record.isBefore(nextGrant.repliedMicros(), heartbeat.repliedMicros()))
+        .filter(heartbeat -> !record.isBefore(endMicros, heartbeat.repliedMicros()))
         .map(heartbeat -> heartbeat.reply().path("fuzzing_campaign_ids"))
         .anyMatch(
             ids ->

@@ -143,6 +143,23 @@ class RecordCheckerTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"1,'',0", "1,'c1',1", "0,'',1"})
+  void attemptsAtAReductionOverlapOnlyInADrainAndAfterAMiss(
+      int firstMissCount, String fuzzingId, int expectedCount) throws IOException {
+    String calls =
+        CALLS
+                .replace(
+                    "task_id:5,campaign", "task_id:5,miss_count:" + firstMissCount + ",campaign")
+                .replace("type:'replay',", "type:'reduce',finding_id:'d',miss_count:2,")
+            + "s | 12 | POST /v1/heartbeats | {} | {fuzzing_campaign_ids:['%s']}\n"
+                .formatted(fuzzingId);
+
+    assertThat(findViolations(calls))
+        .filteredOn(violation -> violation.startsWith("P5 a job gets a second holder only if"))
+        .hasSize(expectedCount);
+  }
+
+  @ParameterizedTest
   @ValueSource(ints = {5, 6})
   void rejectsPublicationWithoutCheckpointEvenAfterSmallerReduction(int operationCount)
       throws IOException {
