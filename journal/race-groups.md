@@ -78,3 +78,23 @@ now precedes them, and one such retest takes 9 s. A stripped race still gets a n
 
 The same night on 400 cores then gave 70 groups instead of 83, with the changes of the whole project. In another, 13 groups were lost commits that need a fault and "a race of A and B". They had
 five sets of faults, and otherwise differed only in the verbs. Beside a fault, the verbs now separate only variants. That night was not repeated with this change.
+
+## Nights after these changes
+
+Each series muted the groups of its first night, and then tested changed builds with `--fail-on any`, on two cores with a drain of 90 s. The native engine rotated between `-O2`, `-O1` and `-Os`,
+Badger between builds with and without inlining, and the JVM builds differed only in a file. The old code was not measured again; its 31 of 44 had other conditions.
+
+| race | fuzzing | nights that passed |
+| --- | --- | --- |
+| `race-4`, `race-7`, `race-8` | 15 s | 15 of 15 |
+| `race-8`, stripped | 15 s | 4 of 4 |
+| Badger | 15 s | 4 of 4 |
+| `background-1` | 15 s | 1 of 3; twice exit code 3, with three unreduced findings of 1,300 operations |
+| `threaded-early-timestamp` | 30 s | 4 of 4 |
+| `threaded-unlocked-validation` | 30 s | 0 of 1; exit code 1 for unreduced findings with anomalies of other types |
+
+The goal of 19 in 20 is missed, and all three failures were timeouts of the drain. Since the last of them, any unreduced finding awaits its replay on a build with a muted race, which
+gives exit code 3 in such a night. That has only a unit test. Short nights also sight few races, so they test the names less than a long night would.
+
+A second, added race of the native engine failed its night in 3 of 7 nights of 15 s, in 2 of 3 of 50 s, and in the one of 100 s. No night that passed had a case of the added race;
+in the four of 15 s, triage saw at most one sighting, of the muted race. An added JVM race gave exit code 3 at the drain's limit.
