@@ -2,7 +2,7 @@
 
 ## Campaigns
 
-Measured at c16b150c on an idle AMD EPYC virtual machine, with default settings and a `drain_timeout` of 60 s. The rows of `replicated` are [yardstick](../../yardstick/README.md) jobs
+[fault-latency.md](../fault-latency.md#results) has later figures. Measured at c16b150c on an idle AMD EPYC virtual machine, with default settings and a `drain_timeout` of 60 s. The rows of `replicated` are [yardstick](../../yardstick/README.md) jobs
 on 8 cores, in which a bug counts if it alone reproduces a case. The search and the grouping were developed on these bugs. The [journal](../fault-reduction.md) has the costs.
 
 | measure | runs | result | goal |
