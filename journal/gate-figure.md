@@ -33,6 +33,6 @@ The second runs are of a slightly later commit, and only of misses, so 37 of 40 
 Six builds with 3 to 7 bugs, of seed 7401, ran a night of 20 s with a drain of 1 s, were accepted, and ran again. Five gave 0. One gave 3, because that drain ended before a worker had
 uploaded a sighting. None gave 1. That sample is far too small to show the rate of the [test of sightings](bug-unrecorded-input.md).
 
-## Next
+## Later
 
-Repeat both on idle cores. A slice that the baseline fails through an older bug is dropped, although a neighbor of it might pass there. Searching such neighbors could find the rare long cycles sooner.
+[triage-by-cost.md](triage-by-cost.md) has the cause of these misses, and the next measurement.

@@ -30,6 +30,24 @@ Each figure is from one campaign before and one after, so differences below a fa
 
 Afterwards, seven builds whose added bugs had been misses of earlier measurements all failed the gate, after 56 to 186 s.
 
+## Result on unseen seeds
+
+All campaigns ran on four cores of a machine with a load average of 40 to 175 on 32, with the stand-in's savepoints, range deletes and their bugs. The earlier figures had idle cores,
+and the old code did not run on these seeds, so **no gain in either rate is established**.
+
+**The gate.** `yardstick draw nights --first-seed 20001 --seeds 2` on eight engines; 2 minutes, a drain of 60 s, and each campaign stopped at its first introduced group. 14 of 16 builds failed, after a median of 74 s.
+
+| added bug | exit code | cause |
+| --- | --- | --- |
+| `h2-mvstore.tx.TxDecisionMaker_PutIfAbsentDecisionMaker-308-always-0` | 0, in two campaigns | Seven slices that show it alone had equal replies on the two builds. An old dirty read probably keeps a second insert from the mutated code. |
+| `je-dbi.CursorImpl_LockStanding-3366-drop-0` | 3 | Triage had the regression, but its reduction and two comparisons outlasted the drain. Other replays shared the cores. |
+
+**Unchanged builds.** The baseline had the same bugs, and a launcher that differed by a comment, so every comparison ran. Of the three stand-in builds of seed 20003, with 20 s and a drain of 90 s, two gave 0.
+The third gave 3 with one comparison of a coin toss left. Two development builds with a crash gave 3 after 30 s and a drain of 3 minutes: one for a comparison of that crash, and one because it ended 5 of 8 runs. None gave 1.
+
+**Recall.** The `lsm`, `sharded` and `locking` builds of seed 20003, with 2 minutes and a drain of 30 s: 8 of 10 bugs had a case, in 10 groups. `upgrade-ignores-readers` and `absent-key-unlocked` had one case, for which either suffices.
+On development builds, `lsm` and `sharded` each gave 8 of 8, and `h2` 5 of 7.
+
 ## Rejected
 
 - **Waiting for every unmatched sighting.** A comparison with a fault takes seconds, and a slow baseline leaves all sightings unmatched. Fuzzing would then stop. The rule therefore follows the measured cost.
