@@ -59,6 +59,7 @@ its own preloaded registers: a range delete turns a list into an ambiguous regis
   The stand-in's `RESET` also kept its sorted keys, which that bug took for tombstones in later replays.
   Afterwards, in one 20 s campaign each, three bugs still had two groups, whose cases have different triggers: a delete or a concurrent insert uses the limit,
   a rolled back range delete hides an earlier put from validation, and the row at the end of a reverse scan uses its limit.
+  A fourth bug "needed a savepoint" that only took the snapshot. Such a savepoint is now replaced by a read of an unused key.
 - In a cluster, the hidden `~probe:` rows counted against a scan's limit, so a short reply denied rows that existed. No generated scan covers those keys, but a written one can.
   The driver now repeats such a scan with twice the limit.
 - Found by reading, not by a run: the probe after a fault repeats each operation of a refused transaction alone, and a lone `ROLLBACKTO` is always refused.

@@ -155,7 +155,19 @@ final class CompositeEdits {
                     namingIndexes.get(0) <= index
                         && index <= namingIndexes.get(namingIndexes.size() - 1))
             .toList();
-    return List.of(removeStatements(site, undoneIndexes), removeStatements(site, namingIndexes));
+    List<Edit> edits =
+        new ArrayList<>(
+            List.of(removeStatements(site, undoneIndexes), removeStatements(site, namingIndexes)));
+    if (site.isFirstOperation()) {
+      // The first statement can take the snapshot, which a read of an unused key does too.
+      edits.add(
+          editor -> {
+            removeStatements(site, namingIndexes.subList(1, namingIndexes.size()))
+                .applyEdit(editor);
+            editor.setRequest(site.index(), site.createPrivateRead());
+          });
+    }
+    return edits;
   }
 
   private static Edit removeStatements(Site site, List<Integer> startIndexes) {

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import isofarm.standin.engine.Bug;
 import org.junit.jupiter.api.Test;
 
-/** The direction of a scan separates groups only if the failure depends on it. */
-class ScanDirectionTest {
+/** The direction of a scan, or a savepoint, separates groups only if the failure depends on it. */
+class OperationCauseTest {
   private static String computeCauseKey(Bug bug, String script) throws InterruptedException {
     InMemoryBuild build = InMemoryBuild.withBugs(bug);
     return build
@@ -29,6 +29,17 @@ class ScanDirectionTest {
                 Bug.LIMIT_COUNTS_TOMBSTONES, writes.formatted("b") + "LIMIT 1; 1 COMMIT"))
         .contains("scan-limit")
         .doesNotContain("reverse-scan");
+  }
+
+  @Test
+  void savepointThatOnlyTakesTheSnapshotIsNoCondition() throws Exception {
+    assertThat(
+            computeCauseKey(
+                Bug.LIMIT_UNMARKS_LAST_ROW,
+                "1 PUT b 1; 1 PUT c 2; 1 COMMIT; 1 DELETE b; 2 SAVEPOINT s1; 1 COMMIT; 3 SCAN b z LIMIT 1;"
+                    + "2 SCAN a d LIMIT 1; 2 DELETE c; 3 COMMIT; 2 COMMIT"))
+        .contains("scan-limit")
+        .doesNotContain("savepoint");
   }
 
   @Test
