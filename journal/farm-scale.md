@@ -316,3 +316,8 @@ The build was 7f1e0754. The faults were those of the second run, except that 17 
 No worker ran out of memory, no run stalled, and both drains finished with every finding published or a duplicate. No group named a race. **`check-record --replay` found one violation** in 332,705 calls,
 190 cases and 151 checkpoints: [a case that was not 1-minimal](bug-sandbox-chance-aborts.md#the-same-abort-under-every-seed-of-a-start). The tails were one reduction of 24 s, and labels of whole histories.
 Most surplus groups are lost updates that need some kind of key or value, probably collisions of `pair-rare`'s checksum.
+
+### Fifth run, and the night with races and faults
+
+**Questions.** Does the unchanged drill pass with that fix, and with the five new operations in the stand-in's workload? And does a night with race and fault bugs drain on 400 cores,
+with workers of eight slots, ten pull requests, a 2 GiB bundle and five replicas, while machines and the leader fail?
