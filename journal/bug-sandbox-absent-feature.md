@@ -81,3 +81,8 @@ Each ran natively and three times in the sandbox, and the last two trace hashes 
 | Node.js `cluster`; a named pipe | unsupported, with the cause |
 
 `splice` stays refused. Go falls back only if its first call fails, so serving socket to pipe without pipe to file would break a copy in the middle.
+
+## Controls that slept for minutes
+
+Each sleep of a native control was cut to a second, but a run of race scenarios has hundreds, and a control has its steps twice. One `fuzz` of `ScenarioIT` had not ended after 8 minutes.
+The last sleeps now share 10 s, and the earlier ones take a millisecond each.

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvFileSource;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ExampleTest {
   @ParameterizedTest(name = "{0}")
@@ -42,6 +43,19 @@ class ExampleTest {
     }
     if (!result.anomalies().isEmpty()) {
       assertThat(result.anomalies().get(0).weakestViolatedModel()).hasToString(weakestModel);
+    }
+  }
+
+  @Test
+  @ExpectedToFail("delete-beside-weaker-insert")
+  void deleteOfNoRowMayMissAWeakerInsert() {
+    for (String delete : List.of("1:dr:b:e", "1:d:d")) {
+      List<Step> steps =
+          Notation.parseSteps(
+              delete
+                  + " 2:b:read-committed 2:w:d:1 2:c 3:s:a:f:d:1 3:c 1:w:c:2 1:c 4:r:d:1 4:r:c:2 4:c");
+
+      assertThat(Checker.checkSteps(steps, ConsistencyModel.SERIALIZABLE).anomalies()).isEmpty();
     }
   }
 

@@ -97,6 +97,27 @@ class RoundShapeTest {
     return listSpans(generateRun(weights)).stream().filter(filter).count();
   }
 
+  @Test
+  void roundWithWeakerLevelsHasNoRangeDelete() {
+    Map<String, List<Integer>> weights = new HashMap<>();
+    weights.put(Parameter.RANGE_DELETES.toString(), List.of(0, 0, 1));
+    weights.put(Parameter.WEAKER_LEVELS.toString(), List.of(1, 0));
+    assertThat(generateRun(weights)).anyMatch(RoundShapeTest::isRangeDelete);
+
+    weights.put(Parameter.WEAKER_LEVELS.toString(), List.of(0, 1));
+    List<Release> releases = generateRun(weights);
+
+    assertThat(releases).noneMatch(RoundShapeTest::isRangeDelete);
+    assertThat(releases)
+        .anyMatch(
+            release ->
+                release.request().verb() == Verb.BEGIN && !release.request().second().isEmpty());
+  }
+
+  private static boolean isRangeDelete(Release release) {
+    return release.request().verb() == Verb.DELETERANGE;
+  }
+
   private static int countHotKeys(Map<String, List<Integer>> weights) {
     Map<String, Integer> counts = new HashMap<>();
     generateRun(weights).stream()

@@ -16,6 +16,9 @@ final class ControlSchedules {
   /** A native replay really waits, so longer sleeps are the sandbox's alone. */
   private static final int MAX_SLEEP_MILLIS = 1_000;
 
+  /** A run of race scenarios has hundreds of sleeps. */
+  private static final int MAX_TOTAL_SLEEP_MILLIS = 10_000;
+
   private ControlSchedules() {}
 
   /**
@@ -71,13 +74,21 @@ final class ControlSchedules {
     return isDropped ? null : action;
   }
 
+  /** The last sleeps are the nearest to the failure, so they get the total time. */
   static List<Step> shortenSleeps(List<Step> steps) {
-    return steps.stream()
-        .map(
-            step ->
-                step.action() instanceof Action.Delay delay && delay.millis() > MAX_SLEEP_MILLIS
-                    ? new Step(step.session(), new Action.Sleep(MAX_SLEEP_MILLIS), Reply.OK, 0)
-                    : step)
-        .toList();
+    List<Step> shortened = new ArrayList<>(steps);
+    int remainingMillis = MAX_TOTAL_SLEEP_MILLIS;
+    for (int index = steps.size() - 1; index >= 0; index--) {
+      Step step = steps.get(index);
+      if (step.action() instanceof Action.Delay delay) {
+        int limitMillis = Math.max(1, Math.min(MAX_SLEEP_MILLIS, remainingMillis));
+        if (delay.millis() > limitMillis) {
+          shortened.set(
+              index, new Step(step.session(), new Action.Sleep(limitMillis), Reply.OK, 0));
+        }
+        remainingMillis -= Math.min(delay.millis(), limitMillis);
+      }
+    }
+    return shortened;
   }
 }
