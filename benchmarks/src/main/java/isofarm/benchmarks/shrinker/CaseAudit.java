@@ -21,7 +21,18 @@ import java.util.stream.Stream;
 /** Tests the claims of a case file with {@link PlainReplay}; only the checker is shared. */
 public final class CaseAudit {
   private static final Set<String> SINGLE_STEP_COMMANDS =
-      Set.of("GET", "GETFORUPDATE", "PUT", "APPEND", "DELETE", "SCAN", "MAINTAIN");
+      Set.of(
+          "GET",
+          "GETFORUPDATE",
+          "PUT",
+          "APPEND",
+          "DELETE",
+          "SCAN",
+          "MAINTAIN",
+          "DELETERANGE",
+          "PUTIF",
+          "SAVEPOINT",
+          "ROLLBACKTO");
   private static final Set<String> TRANSACTION_BOUNDARIES = Set.of("BEGIN", "MAINTAIN", "YIELDS");
   private static final Map<String, Set<String>> RECOVERIES_BY_FAULT =
       Map.of(

@@ -208,7 +208,10 @@ final class PlainReplay {
       for (Connection connection : connections.values()) {
         ObjectNode step = connection.outstanding;
         if (step != null && connection.client.hasReply()) {
-          step.set("reply", connection.client.readReply());
+          JsonNode reply = connection.client.readReply();
+          // A step stores the integer reply to PUTIF as text.
+          step.set(
+              "reply", reply.isInt() ? JsonNodeFactory.instance.textNode(reply.asText()) : reply);
           connection.isPaused = step.path("reply").asText().startsWith("+YIELD");
           connection.outstanding = null;
           isQuiescent = false;
