@@ -321,3 +321,38 @@ Most surplus groups are lost updates that need some kind of key or value, probab
 
 **Questions.** Does the unchanged drill pass with that fix, and with the five new operations in the stand-in's workload? And does a night with race and fault bugs drain on 400 cores,
 with workers of eight slots, ten pull requests, a 2 GiB bundle and five replicas, while machines and the leader fail?
+
+**At d66bf65e the correct engine gave a confirmed false alarm**, [a range delete beside a weaker insert](bug-delete-beside-weaker-insert.md), once in 148 million transactions. The 30 s flood drained in 5 s, but left three causes
+without a case. They were all of sandboxed findings, and probably causes that a chance abort had produced and whose cases slipped to others. The record was not kept, so that is unconfirmed. The third campaign was not run.
+
+**The night, at d66bf65e.** It had the C++ engine's six tuning races and three disk bugs, four kinds of fault, priority 10 and 3 minutes. Thirteen of the 50 machines lost power after 69 s and returned after 159 s. The leader lost power after 84 s and another
+replica 5 s later, each for 15 s. Two replicas and three machines were partitioned from 129 to 154 s.
+
+| measure | result |
+| --- | --- |
+| packing and upload of the 2 GiB bundle | 53 s |
+| its download by 50 workers | median 22 s, last 28 s; the replicas sent 13.6 copies. A single download was not timed |
+| the ten pull requests | six correct ones exited 0, and four with a bug exited 1 |
+| the night | 10 million transactions, 192 cases, 37 groups; the drain ended by itself after 85 s |
+| `check-record`, 110,626 calls, without `--replay` | P1 to P4 held. **P5 was violated by two findings of 9,000 and 21,000 operations that no attempt reproduced** |
+
+An earlier run of that night, at 4ccea6d7 and with the timer bugs too, also kept P1 to P4. The same cluster then ran three correct engines with every fault for 100 s: 165,000 fault steps on the C++ engine, 44,000 on
+`durable` and 28,000 on `replicated` gave no sighting. In another night, the checker reported a case against P3 that is labeled `flaky` with 10 of 10 hits. It has 140 steps, of which the checker's estimate omits the connections.
+
+### Sixth run, 3fe4688d
+
+Twenty-three workers were killed as they began a reduction or a publication. The other faults were those of the second run.
+
+| | correct engine, 45 s | four bugs, 30 s | four bugs, 2 minutes, with faults |
+| --- | ---: | ---: | ---: |
+| transactions | 154 million | 15 million | 77 million |
+| groups | 0 | 9 | 13 |
+| fuzzing: half of the machines, 90%, the last | 47.8, 49.1, 52.7 s | 30.5, 31.5, 32.3 s | 122.7, 124.7, 133.2 s |
+| drain: the same | | 31.7, 34.9, 49.4 s | 123.6, 128.3, 175.9 s |
+| cores while fuzzing: computing, sending, idle | 85, 2, 11% | 86, 2, 8% | 87, 2, 9% |
+| exchange: median, p99 | 33, 689 ms | 70, 420 ms | 81, 3,550 ms |
+
+The long campaign's last case came 12 s into the drain. The other 44 s waited for the label of one whole history, which took 90 s.
+
+**The drill passed.** Both drains finished, and `check-record --replay` found no violation in 325,127 calls, 104 cases, 5 masked cases and 87 checkpoints. Before that, the audit had to learn the integer reply of `PUTIF`,
+and the removal of the new operations. One clean run of 154 million transactions is weak evidence against a false alarm that had occurred once in 148 million.
