@@ -65,6 +65,7 @@ final class ReportJson {
     CampaignTotals totals = report.summary().totals();
     ObjectNode node = convertRecord(totals).without("statistics");
     node.setAll(convertRecord(totals.statistics()));
+    node.putPOJO("excuse_counts", totals.statistics().excuseCounts());
     node.putPOJO("strongest_models", report.findStrongestModels().orElse(null));
     return node.put("commit_rate", totals.statistics().computeCommitRate());
   }

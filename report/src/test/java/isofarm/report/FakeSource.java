@@ -35,6 +35,7 @@ import isofarm.history.finding.Counterexample;
 import isofarm.history.finding.Finding;
 import isofarm.history.format.FindingFormat;
 import isofarm.history.format.StepCodec;
+import isofarm.history.run.Excuse;
 import isofarm.history.run.RunEvidence;
 import isofarm.history.run.RunStatistics;
 import isofarm.history.step.Verb;
@@ -66,6 +67,7 @@ public final class FakeSource implements ReportSource {
   public long committedCount = 8000;
   public List<FaultType> faults = List.of(FaultType.KILL);
   public Map<String, Long> faultCounts = Map.of("kill", 12L);
+  private final Map<Excuse, Long> excuseCounts = new HashMap<>();
   public long targetFailureCount;
   public long sightingCount;
   public long lostSightingCount;
@@ -216,24 +218,37 @@ public final class FakeSource implements ReportSource {
         baseline);
   }
 
+  public void addExcuse(Excuse excuse, long count) {
+    excuseCounts.put(excuse, count);
+  }
+
   public CampaignReport createReport() {
     RunStatistics statistics =
         new RunStatistics(
-            60_000,
-            40_000,
-            10_000,
-            committedCount,
-            10_000 - committedCount,
-            0,
-            0,
-            500,
-            Map.of(Verb.BEGIN, 10_000L, Verb.GET, 20_000L, Verb.PUT, 20_000L, Verb.COMMIT, 10_000L),
-            new RunEvidence(
-                Map.of(Verb.GET, 5_000L, Verb.PUT, 15_000L),
-                List.of(
-                    ConsistencyModel.STRONG_SNAPSHOT_ISOLATION,
-                    ConsistencyModel.STRICT_SERIALIZABLE),
-                faultCounts));
+                60_000,
+                40_000,
+                10_000,
+                committedCount,
+                10_000 - committedCount,
+                0,
+                0,
+                500,
+                Map.of(
+                    Verb.BEGIN,
+                    10_000L,
+                    Verb.GET,
+                    20_000L,
+                    Verb.PUT,
+                    20_000L,
+                    Verb.COMMIT,
+                    10_000L),
+                new RunEvidence(
+                    Map.of(Verb.GET, 5_000L, Verb.PUT, 15_000L),
+                    List.of(
+                        ConsistencyModel.STRONG_SNAPSHOT_ISOLATION,
+                        ConsistencyModel.STRICT_SERIALIZABLE),
+                    faultCounts))
+            .addExcuses(excuseCounts);
     CampaignTotals totals =
         new CampaignTotals(
             seeds.completed(),

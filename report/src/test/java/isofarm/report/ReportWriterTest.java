@@ -14,6 +14,7 @@ import isofarm.config.Protocol;
 import isofarm.history.finding.Case;
 import isofarm.history.format.CaseFormat;
 import isofarm.history.format.FindingFormat;
+import isofarm.history.run.Excuse;
 import isofarm.report.table.ReplayCommand;
 import isofarm.verdict.FailOn;
 import java.nio.file.Files;
@@ -58,6 +59,16 @@ class ReportWriterTest {
     assertThat(directory.resolve("summary.md"))
         .content()
         .contains("strongest that held: strong-session-serializable");
+  }
+
+  @Test
+  void countsExcusesByReason() throws Exception {
+    source.addExcuse(Excuse.FAILED_START, 3);
+
+    assertContainsFields(updateReport().get("totals"), "{'excuse_counts':{'failed-start':3}}");
+    for (String name : List.of("summary.md", "index.html")) {
+      assertThat(directory.resolve(name)).content().contains("3 x start repeated after a failure");
+    }
   }
 
   @Test

@@ -272,7 +272,8 @@ final class RaceRunner {
             .summarizeCounts(new RunEvidence(Map.of(), List.copyOf(violatedModels), Map.of()))
             .withErrors(
                 blocks.getExecutor().getErrorCounts(), blocks.getExecutor().getUndeclaredLimit())
-            .withRefusedSuspensionCount(races.showsRefusal() ? races.refusalCount() : 0),
+            .withRefusedSuspensionCount(races.showsRefusal() ? races.refusalCount() : 0)
+            .addExcuses(instance.getExcuses().takeCounts()),
         RunFeedback.forRaceRun(races.showsSerialTarget()),
         blocks.getExecutor().getFailure(),
         instance.readLog());

@@ -219,7 +219,8 @@ public final class SeedRunner {
         reportedSightings.size(),
         generator
             .summarizeCounts(HistorySurvey.surveySteps(steps, violatedModels))
-            .withErrors(executor.getErrorCounts(), executor.getUndeclaredLimit()),
+            .withErrors(executor.getErrorCounts(), executor.getUndeclaredLimit())
+            .addExcuses(instance.getExcuses().takeCounts()),
         generator.createFeedback(
             startTime,
             runTime != null

@@ -26,6 +26,8 @@ public interface Deployment extends FaultController, AutoCloseable {
 
   TargetClock getClock();
 
+  ExcuseCounter getExcuses();
+
   /**
    * Returns the seed that, with the clients' requests, fixes the execution; none if it is native.
    */

@@ -34,6 +34,7 @@ public final class Instance implements AutoCloseable {
 
   private final Driver driver;
   private final @Nullable Deployment deployment;
+  private final ExcuseCounter excuses;
   private @Nullable Target target;
   private boolean isResetForbidden;
   private UnknownOutcomeRates unknownOutcomeRates = new UnknownOutcomeRates();
@@ -49,6 +50,7 @@ public final class Instance implements AutoCloseable {
   private Instance(Driver driver, @Nullable Deployment deployment) {
     this.driver = driver;
     this.deployment = deployment;
+    excuses = deployment == null ? new ExcuseCounter() : deployment.getExcuses();
     harmlessLogLines = findDiskFullLines(readLog());
   }
 
@@ -148,6 +150,11 @@ public final class Instance implements AutoCloseable {
   /** Returns the rates of all instances of this build. */
   public UnknownOutcomeRates getUnknownOutcomeRates() {
     return unknownOutcomeRates;
+  }
+
+  /** Returns the counter of the failures of this instance that are no findings. */
+  public ExcuseCounter getExcuses() {
+    return excuses;
   }
 
   /** Returns null unless a {@link Target} has started this instance. */

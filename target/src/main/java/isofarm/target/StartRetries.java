@@ -1,6 +1,7 @@
 package isofarm.target;
 
 import isofarm.base.InconclusiveException;
+import isofarm.history.run.Excuse;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,6 +41,7 @@ final class StartRetries {
         if (Thread.interrupted()) {
           throw new InterruptedException("interrupted after failed start " + attemptCount);
         }
+        target.getExcuses().countExcuse(Excuse.FAILED_START);
         LOGGER.warn("repeating a failed start of the target: {}", e.getMessage());
       }
     }

@@ -23,6 +23,7 @@ public final class Target implements AutoCloseable {
 
   private final UnknownOutcomeRates unknownOutcomeRates;
   private final Set<String> confirmedSignatures;
+  private final ExcuseCounter excuses;
 
   /** Creates a target that runs {@code cleanup} when it is closed. */
   public Target(TargetSpec spec, InstanceFactory factory, Runnable cleanup) {
@@ -42,7 +43,8 @@ public final class Target implements AutoCloseable {
         instanceLimit,
         new ConcurrentHashMap<>(),
         new UnknownOutcomeRates(),
-        ConcurrentHashMap.newKeySet());
+        ConcurrentHashMap.newKeySet(),
+        new ExcuseCounter());
   }
 
   private Target(
@@ -52,7 +54,9 @@ public final class Target implements AutoCloseable {
       InstanceLimit instanceLimit,
       Map<Boolean, Duration> startTimes,
       UnknownOutcomeRates unknownOutcomeRates,
-      Set<String> confirmedSignatures) {
+      Set<String> confirmedSignatures,
+      ExcuseCounter excuses) {
+    this.excuses = excuses;
     this.confirmedSignatures = confirmedSignatures;
     this.spec = spec;
     this.factories = factories;
@@ -65,7 +69,14 @@ public final class Target implements AutoCloseable {
   /** Returns this target under {@code limit}, which other targets may share. */
   public Target withInstanceLimit(InstanceLimit limit) {
     return new Target(
-        spec, factories, cleanup, limit, startTimes, unknownOutcomeRates, confirmedSignatures);
+        spec,
+        factories,
+        cleanup,
+        limit,
+        startTimes,
+        unknownOutcomeRates,
+        confirmedSignatures,
+        excuses);
   }
 
   /** Returns this target, which also runs {@code laterCleanup} when it has closed. */
@@ -101,7 +112,8 @@ public final class Target implements AutoCloseable {
         instanceLimit,
         startTimes,
         unknownOutcomeRates,
-        confirmedSignatures);
+        confirmedSignatures,
+        excuses);
   }
 
   /** Returns a view whose instances run in {@code mode}. They stop when this target closes. */
@@ -112,6 +124,14 @@ public final class Target implements AutoCloseable {
   /** Returns the mutable set of this build's sandboxed failures that a control has supported. */
   public Set<String> getConfirmedSignatures() {
     return confirmedSignatures;
+  }
+
+  /**
+   * Returns the counter of this build's excuses outside a completed run, such as those of starts
+   * and of discarded runs. The next completed run reports them.
+   */
+  public ExcuseCounter getExcuses() {
+    return excuses;
   }
 
   public TargetSpec getSpec() {

@@ -69,6 +69,11 @@ final class RunOutput {
     statistics
         .errorCounts()
         .forEach((text, count) -> System.err.printf("isofarm: %,d x -%s%n", count, text));
+    statistics
+        .excuseCounts()
+        .forEach(
+            (excuse, count) ->
+                System.err.printf("isofarm: excused %,d x %s%n", count, excuse.getDescription()));
     if (statistics.refusedSuspensionCount() > 0) {
       System.err.println("isofarm: " + RunStatistics.SUSPENSION_REFUSAL);
     }

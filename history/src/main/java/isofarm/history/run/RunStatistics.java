@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param undeclaredLimit an error that names a limit although {@code target.limits} declares no
  *     size
  * @param refusedSuspensionCount the races of runs in which the system refused to suspend threads
+ * @param excuseCounts the failures that are no findings, and the repeated work, by reason
  */
 public record RunStatistics(
     long statementCount,
@@ -35,7 +36,8 @@ public record RunStatistics(
     RunEvidence evidence,
     Map<String, Long> errorCounts,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String undeclaredLimit,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long refusedSuspensionCount) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long refusedSuspensionCount,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Excuse, Long> excuseCounts) {
   public static final int MAX_ERROR_TEXT_COUNT = 16;
 
   public static final String SUSPENSION_REFUSAL =
@@ -46,9 +48,10 @@ public record RunStatistics(
       new RunStatistics(0, 0, 0, 0, 0, 0, 0, 0, Map.of(), RunEvidence.NONE);
 
   public RunStatistics {
-    // Format 1 stored no evidence, and format 2 no errors.
+    // Format 1 stored no evidence, format 2 no errors, and format 5 no excuses.
     evidence = Objects.requireNonNullElse(evidence, RunEvidence.NONE);
     errorCounts = Objects.requireNonNullElse(errorCounts, Map.of());
+    excuseCounts = Objects.requireNonNullElse(excuseCounts, Map.of());
   }
 
   /** Creates the counts of runs without errors. */
@@ -76,7 +79,8 @@ public record RunStatistics(
         evidence,
         Map.of(),
         null,
-        0);
+        0,
+        Map.of());
   }
 
   public RunStatistics withErrors(Map<String, Long> counts, @Nullable String limitError) {
@@ -98,7 +102,8 @@ public record RunStatistics(
         evidence,
         mostFrequent,
         limitError,
-        refusedSuspensionCount);
+        refusedSuspensionCount,
+        excuseCounts);
   }
 
   public RunStatistics withRefusedSuspensionCount(long count) {
@@ -115,7 +120,26 @@ public record RunStatistics(
         evidence,
         errorCounts,
         undeclaredLimit,
-        count);
+        count,
+        excuseCounts);
+  }
+
+  public RunStatistics addExcuses(Map<Excuse, Long> counts) {
+    return new RunStatistics(
+        statementCount,
+        operationCount,
+        transactionCount,
+        committedCount,
+        abortedCount,
+        rolledBackCount,
+        unknownCount,
+        blockedCount,
+        verbCounts,
+        evidence,
+        errorCounts,
+        undeclaredLimit,
+        refusedSuspensionCount,
+        mergeCounts(excuseCounts, counts));
   }
 
   /**
@@ -154,7 +178,8 @@ public record RunStatistics(
         .withErrors(
             mergeCounts(errorCounts, other.errorCounts),
             undeclaredLimit != null ? undeclaredLimit : other.undeclaredLimit)
-        .withRefusedSuspensionCount(refusedSuspensionCount + other.refusedSuspensionCount);
+        .withRefusedSuspensionCount(refusedSuspensionCount + other.refusedSuspensionCount)
+        .addExcuses(mergeCounts(excuseCounts, other.excuseCounts));
   }
 
   /** Returns the effective count of an operation verb, and the released count of another. */

@@ -144,6 +144,16 @@ public final class CampaignTables {
                   .map(entry -> formatCount(entry.getValue()) + " x -" + entry.getKey())
                   .collect(joining("; "))));
     }
+    if (!statistics.excuseCounts().isEmpty()) {
+      facts.add(
+          new Fact(
+              "Excused",
+              statistics.excuseCounts().entrySet().stream()
+                  .map(
+                      entry ->
+                          formatCount(entry.getValue()) + " x " + entry.getKey().getDescription())
+                  .collect(joining("; "))));
+    }
     if (statistics.refusedSuspensionCount() > 0) {
       facts.add(
           new Fact(

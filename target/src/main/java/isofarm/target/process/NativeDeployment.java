@@ -7,10 +7,12 @@ import isofarm.config.ExecutionRules;
 import isofarm.config.FaultType;
 import isofarm.config.TargetSpec;
 import isofarm.history.proof.TargetFailure;
+import isofarm.history.run.Excuse;
 import isofarm.history.step.Action;
 import isofarm.sandbox.core.CoreFile;
 import isofarm.target.DaemonThreadFactory;
 import isofarm.target.Deployment;
+import isofarm.target.ExcuseCounter;
 import isofarm.target.NodeState;
 import isofarm.target.ServerConnector;
 import isofarm.target.TargetClock;
@@ -51,6 +53,7 @@ public final class NativeDeployment implements Deployment {
   private static final int MAX_EXIT_POLL_COUNT = 100;
 
   private final TargetSpec spec;
+  private final ExcuseCounter excuses = new ExcuseCounter();
   private final List<TargetProcess> processes;
 
   private final List<ServerStartup> startups = new ArrayList<>();
@@ -244,6 +247,7 @@ public final class NativeDeployment implements Deployment {
   }
 
   private void repeatRestart(int node) throws InterruptedException {
+    excuses.countExcuse(Excuse.PORT_CONFLICT);
     changeNodeState(node, NodeState.KILLED);
     changeNodeState(node, NodeState.RUNNING);
   }
@@ -306,6 +310,11 @@ public final class NativeDeployment implements Deployment {
   @Override
   public boolean hasClockOffset(int node) {
     return false;
+  }
+
+  @Override
+  public ExcuseCounter getExcuses() {
+    return excuses;
   }
 
   @Override

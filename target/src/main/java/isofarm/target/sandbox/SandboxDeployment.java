@@ -10,6 +10,7 @@ import isofarm.sandbox.core.CoreFile;
 import isofarm.sandbox.guest.Refusals;
 import isofarm.sandbox.schedule.Choices;
 import isofarm.target.Deployment;
+import isofarm.target.ExcuseCounter;
 import isofarm.target.Links;
 import isofarm.target.NodeState;
 import isofarm.target.Preemptor;
@@ -46,6 +47,7 @@ final class SandboxDeployment implements Deployment {
 
   private final ProcessLauncher launcher;
   private final TargetSpec spec;
+  private final ExcuseCounter excuses = new ExcuseCounter();
   private final SandboxHost host;
   private final SandboxClock clock;
   private final int seed;
@@ -103,6 +105,11 @@ final class SandboxDeployment implements Deployment {
   @Override
   public TargetSpec getSpec() {
     return spec;
+  }
+
+  @Override
+  public ExcuseCounter getExcuses() {
+    return excuses;
   }
 
   @Override

@@ -11,6 +11,7 @@ import isofarm.search.ModeSelector;
 import isofarm.search.SandboxCheck;
 import isofarm.shrinker.cause.CauseClassifier;
 import isofarm.target.CpuAffinity;
+import isofarm.target.ExcuseCounter;
 import isofarm.target.InstancePool;
 import isofarm.target.Target;
 import isofarm.target.TargetInfo;
@@ -102,6 +103,11 @@ public final class Build {
 
   CampaignDefinition getDefinition() {
     return definition;
+  }
+
+  /** See {@link Target#getExcuses}. */
+  public ExcuseCounter getExcuses() {
+    return target.getExcuses();
   }
 
   Target getTarget() {

@@ -8,6 +8,7 @@ import isofarm.config.Campaign;
 import isofarm.config.TargetSpec;
 import isofarm.history.finding.RunOrigin;
 import isofarm.history.proof.TargetFailure;
+import isofarm.history.run.Excuse;
 import isofarm.history.run.RunParameters;
 import isofarm.history.run.RunStatistics;
 import isofarm.history.step.Step;
@@ -96,6 +97,7 @@ final class FuzzRun implements RunListener {
             target,
             parameters);
     if (isAttemptRejected) {
+      build.getExcuses().countExcuse(Excuse.SNAPSHOT_FAILURE);
       minStatementCount = result.statistics().statementCount();
       result =
           executeOnInstance(
@@ -132,6 +134,8 @@ final class FuzzRun implements RunListener {
               && !parameters.races().racesStatements();
       return result;
     } finally {
+      // Only a run without a result leaves any counts in its instance.
+      build.getExcuses().addCounts(instance.getExcuses().takeCounts());
       triage.closeRun(task.seed(), !parameters.races().racesStatements());
       instances.returnInstance(instance, isReusable);
     }
@@ -232,7 +236,7 @@ final class FuzzRun implements RunListener {
     SandboxCheck.Problem problem = build.getModes().getProblem();
     return new TaskResult.Fuzzed(
         origin.build(),
-        run.statistics(),
+        run.statistics().addExcuses(build.getExcuses().takeCounts()),
         run.feedback(),
         sightingCounts,
         run.failure() != null

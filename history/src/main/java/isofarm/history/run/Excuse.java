@@ -1,0 +1,45 @@
+package isofarm.history.run;
+
+import com.fasterxml.jackson.annotation.JsonValue;
+import isofarm.base.EnumNames;
+
+/**
+ * A reason for which an observed failure is no finding, or for which work was repeated. The report
+ * counts each (journal/excused-failures.md).
+ */
+public enum Excuse {
+  ERROR_DURING_FAULT("error or missing reply during a fault"),
+  ERROR_AFTER_SLEEP("error after a long sleep"),
+  ERROR_DURING_SUSPENSION("error while a thread was suspended"),
+  ERROR_BEYOND_LIMIT("error beyond a declared limit"),
+  REFUSED_LEVEL("refused isolation level"),
+  RARE_UNKNOWN_OUTCOME("rare or idle closed connection or unknown commit"),
+  CANCELLED_WAIT("statement cancelled in a possible deadlock"),
+  REFUSAL_AFTER_FAULT("refused connection soon after a fault"),
+  EXIT_AFTER_DISK_ERROR("deliberate exit after a disk error"),
+  EXIT_AFTER_SUSPENSION("exit that only a long suspension caused"),
+  FAILED_START("start repeated after a failure"),
+  PORT_CONFLICT("start repeated because a port was taken"),
+  FULL_DISK("run discarded because the host's disk was full"),
+  HOST_SUSPENSION("run discarded because isofarm was suspended"),
+  INTERRUPTED_CALL("run discarded because isofarm interrupted a system call"),
+  SNAPSHOT_FAILURE("run repeated because only its snapshot failed"),
+  SANDBOX_ERROR("run repeated natively because the sandbox could not serve it");
+
+  private final String description;
+
+  Excuse(String description) {
+    this.description = description;
+  }
+
+  /** Returns a phrase that can follow a count, as in "3 x PHRASE". */
+  public String getDescription() {
+    return description;
+  }
+
+  @JsonValue
+  @Override
+  public String toString() {
+    return EnumNames.formatName(this);
+  }
+}
