@@ -65,6 +65,7 @@ public final class Executor {
   private final ReplyInterner interner = new ReplyInterner();
 
   private final TargetClock clock;
+  private final SandboxSleeper sleeper;
   private final ReplySizeCheck replySizes = new ReplySizeCheck();
   private final ReturnedDataMask dataMask;
   private final StepLog steps = new StepLog();
@@ -96,6 +97,7 @@ public final class Executor {
     driver = instance.getDriver();
     clock = driver.getClock();
     this.source = source;
+    sleeper = new SandboxSleeper(clock, source);
     sessions = new Sessions(driver);
     stallTimer = new StallTimer(sessions);
     batches = new BatchSender(driver, source);
@@ -530,15 +532,11 @@ public final class Executor {
         settleTarget(null);
       }
       return;
-    } else if (action instanceof Action.Sleep sleep && preemptions != null && !release.raced()) {
-      steps.setStep(stepIndex, new Step(0, preemptions.sleepUntilHit(sleep), Reply.OK, 0));
     } else if (action instanceof Action.Sleep sleep
         && faults != null
         && faults.isSandboxed()
         && !release.raced()) {
-      steps.setStep(
-          stepIndex,
-          new Step(0, new Action.Sleep(faults.sleepWithinBudget(sleep.millis())), Reply.OK, 0));
+      steps.setStep(stepIndex, new Step(0, executeSleep(faults, sleep), Reply.OK, 0));
     } else if (action instanceof Action.Delay delay) {
       long startEventCount = clock.getEventCount();
       clock.sleepRunningMillis(release.raced() ? 0 : delay.millis());
@@ -568,6 +566,23 @@ public final class Executor {
     }
     detector.awaitWakeUps(stepIndex);
     recordReplies();
+  }
+
+  /** Returns the time that has passed, which later steps keep if a preemption is removed. */
+  private Action.Sleep executeSleep(FaultInjector injector, Action.Sleep sleep)
+      throws InterruptedException {
+    long startEventCount = clock.getEventCount();
+    // An outage must last until the target's timeouts have expired, whatever that costs.
+    Duration exemptTime = injector.isDisrupted() ? driver.getStatementTimeout() : Duration.ZERO;
+    int millis =
+        preemptions == null
+            ? sleeper.executeSleep(sleep.millis(), exemptTime, () -> false)
+            : sleeper.executeSleep(
+                preemptions.getSleepMillis(sleep), exemptTime, preemptions::hasNewHit);
+    if (preemptions == null) {
+      injector.recordSleep(millis, startEventCount);
+    }
+    return new Action.Sleep(millis);
   }
 
   private void checkHealth() throws InterruptedException {

@@ -13,7 +13,6 @@ import isofarm.target.Deployment;
 import isofarm.target.Links;
 import isofarm.target.NodeDisk;
 import isofarm.target.NodeState;
-import isofarm.target.TargetClock;
 import isofarm.target.TargetFailureException;
 import isofarm.target.routing.LeaderProbe;
 import isofarm.target.routing.RoutingDriver;
@@ -165,31 +164,6 @@ final class FaultInjector implements FaultState {
       session.overlapsFault |= session.isActive();
       session.followsLongSleep = driver.isConnected(number) && !session.isActive();
     }
-  }
-
-  /**
-   * Sleeps for {@code millis}, or less if a reserved sleep exceeds its budget. Returns the
-   * duration.
-   */
-  int sleepWithinBudget(int millis) throws InterruptedException {
-    TargetClock clock = driver.getClock();
-    long startNanos = clock.getNanos();
-    long startEventCount = clock.getEventCount();
-    long maxEventCount = sleepBudget.getMaxEventCount();
-    var unused =
-        clock.sleepUntil(
-            () -> clock.getEventCount() - startEventCount > maxEventCount,
-            TimeUnit.MILLISECONDS.toNanos(millis));
-    int sleptMillis =
-        (int) Math.min(millis, TimeUnit.NANOSECONDS.toMillis(clock.getNanos() - startNanos) + 1);
-    // A replay sleeps for whole milliseconds.
-    long remainingNanos =
-        startNanos + TimeUnit.MILLISECONDS.toNanos(sleptMillis) - clock.getNanos();
-    if (remainingNanos > 0) {
-      clock.sleepNanos(remainingNanos);
-    }
-    recordSleep(sleptMillis, startEventCount);
-    return sleptMillis;
   }
 
   @Override

@@ -128,19 +128,13 @@ final class Preemptions implements ThreadControl {
     return preemptionsById.values().stream().anyMatch(each -> each.getState() == State.SUSPENDED);
   }
 
-  /**
-   * Sleeps until a thread is suspended, which can stay so only briefly. Returns the time that has
-   * passed, which later steps keep if the preemption is removed.
-   */
-  Action.Sleep sleepUntilHit(Action.Sleep sleep) throws InterruptedException {
-    long startNanos = clock.getNanos();
-    int millis = sleep.millis() + (awaitsLocation ? PreemptionSteps.SLEEP_EXTENSION_MILLIS : 0);
-    return clock.sleepUntil(this::hasNewHit, TimeUnit.MILLISECONDS.toNanos(millis))
-        ? new Action.Sleep(1 + (int) TimeUnit.NANOSECONDS.toMillis(clock.getNanos() - startNanos))
-        : new Action.Sleep(millis);
+  /** Returns how long {@code sleep} lasts unless {@link #hasNewHit} ends it. */
+  int getSleepMillis(Action.Sleep sleep) {
+    return sleep.millis() + (awaitsLocation ? PreemptionSteps.SLEEP_EXTENSION_MILLIS : 0);
   }
 
-  private boolean hasNewHit() {
+  /** Returns whether the current step has suspended a thread, which can stay so only briefly. */
+  boolean hasNewHit() {
     for (Preemption preemption : armed) {
       if (preemption.getHit() != null) {
         return true;

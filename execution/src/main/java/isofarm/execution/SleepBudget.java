@@ -29,14 +29,6 @@ final class SleepBudget {
     this.share = share;
   }
 
-  /**
-   * Returns after how many events the next sleep must end. The target can be far busier than in the
-   * measured one.
-   */
-  long getMaxEventCount() {
-    return hasReservation ? 2 * MAX_EVENTS_PER_SLEEP : Long.MAX_VALUE;
-  }
-
   void recordSleep(int millis, long eventCount) {
     spentEventCount += hasReservation ? eventCount : 0;
     hasReservation = false;

@@ -53,6 +53,19 @@ public interface StatementSource {
    */
   default void armPreemptions(Release release, ThreadControl threads) {}
 
+  /**
+   * Returns whether the latest release, a sandboxed sleep, may end early. No sleep of a replay or
+   * of a proof may.
+   */
+  default boolean isSleepOptional() {
+    return false;
+  }
+
+  /** Called regularly during a sandboxed sleep. Returns false if the run should end. */
+  default boolean acceptSleepProgress() {
+    return true;
+  }
+
   /** Returns whether a {@link Lookahead} must not assume that the latest release succeeds. */
   default boolean needsReply() {
     return false;

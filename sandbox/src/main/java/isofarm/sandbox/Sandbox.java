@@ -296,6 +296,14 @@ public final class Sandbox implements AutoCloseable {
     return machine.tracer.getStopCount();
   }
 
+  /** Returns the user CPU time of the guests' living processes. */
+  public long measureCpuNanos() {
+    return machine.processes.getProcesses().stream()
+        .flatMap(process -> process.threads.stream().limit(1))
+        .mapToLong(thread -> ProcFiles.readProcessCpuNanos(thread.tracee.hostTid))
+        .sum();
+  }
+
   /** Returns the memory of the guests' processes, and of the files that they have written. */
   public long measureMemoryBytes() {
     File files = getHostPath(DATA_ROOT).toFile();

@@ -9,6 +9,7 @@ import isofarm.history.step.Reply;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Queue;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +23,12 @@ final class ExactSource implements StatementSource {
   private @Nullable FaultState faultState;
   private int addedCount;
   private boolean isRacing;
+  private BooleanSupplier progressListener = () -> true;
+
+  /** Whether {@code source} has chosen the last queued release. Added sleeps serve a proof. */
+  private boolean hasChosenRelease;
+
+  private boolean isSleepOptional;
 
   /**
    * Whether the latest step was a wait that no reply ended. The executor then resolves the stall.
@@ -49,6 +56,7 @@ final class ExactSource implements StatementSource {
   public @Nullable Release chooseRelease() {
     if (releases.isEmpty()) {
       Release chosen = source.chooseRelease();
+      hasChosenRelease = chosen != null;
       if (chosen != null) {
         releases.add(chosen);
       } else if (releases.isEmpty() && !isRacing && !isStalled && !outstandingSessions.isEmpty()) {
@@ -56,12 +64,29 @@ final class ExactSource implements StatementSource {
       }
     }
     Release release = releases.poll();
+    isSleepOptional = hasChosenRelease && releases.isEmpty();
+    hasChosenRelease &= !releases.isEmpty();
     isRacing = release != null && release.isRequest() && release.raced();
     isStalled = release != null && release.action() instanceof Action.AwaitReplies;
     if (release != null && release.isRequest()) {
       outstandingSessions.set(release.session());
     }
     return release;
+  }
+
+  /** {@code listener} returns false if the run should end. */
+  void setProgressListener(BooleanSupplier listener) {
+    progressListener = listener;
+  }
+
+  @Override
+  public boolean isSleepOptional() {
+    return isSleepOptional;
+  }
+
+  @Override
+  public boolean acceptSleepProgress() {
+    return progressListener.getAsBoolean();
   }
 
   @Override

@@ -40,6 +40,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -85,6 +86,10 @@ public final class SeedRunner {
   private final RunGenerator generator;
   private final Instance instance;
   private final Executor executor;
+
+  /** Null unless the run is sandboxed. */
+  private final @Nullable ExactSource exactSource;
+
   private final RunListener listener;
   private final ClearedSegments segments;
   private final WriteAudit audit;
@@ -105,6 +110,7 @@ public final class SeedRunner {
     segments = new ClearedSegments(model);
     Action.Seed seed = instance.createSeedAction();
     ExactSource exactSource = seed == null ? null : generator.createExactSource(seed);
+    this.exactSource = exactSource;
     executor = new Executor(instance, exactSource != null ? exactSource : generator.getSource());
     LongConsumer sleeper =
         exactSource != null
@@ -233,6 +239,13 @@ public final class SeedRunner {
   private void executeRun(Duration timeLimit, int plannedOperationCount)
       throws InterruptedException {
     long startNanos = TimeSource.SYSTEM.getNanos();
+    BooleanSupplier mayContinue =
+        () ->
+            listener.acceptProgress(generator.summarizeCounts())
+                && !TimeSource.SYSTEM.hasElapsed(startNanos, timeLimit);
+    if (exactSource != null) {
+      exactSource.setProgressListener(mayContinue);
+    }
     int checkStepCount = FIRST_CHECK_STEP_COUNT;
     while (executor.executeSteps(checkStepCount, PROGRESS_INTERVAL)) {
       int stepCount = executor.getStepCount();
@@ -251,9 +264,7 @@ public final class SeedRunner {
                             : PREEMPTION_GROWTH_DIVISOR)
                 : computeNextCheckStepCount(stepCount);
       }
-      if (!listener.acceptProgress(generator.summarizeCounts())
-          || Duration.ofNanos(TimeSource.SYSTEM.getNanos() - startNanos).compareTo(timeLimit)
-              >= 0) {
+      if (!mayContinue.getAsBoolean()) {
         if (proxy != null) {
           proxy.stopClients();
         } else if (!generator.requestStop()) {

@@ -35,6 +35,11 @@ public interface TargetClock {
     return 0;
   }
 
+  /** Returns the user CPU time of a sandbox's living processes; 0 for real time. */
+  default long measureCpuNanos() {
+    return 0;
+  }
+
   /** Returns a monotonic time that does not advance while the whole host is suspended. */
   default long getRunningNanos() {
     return getNanos();

@@ -9,9 +9,13 @@ import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 
 /** Reads the host's /proc. All methods throw {@link UncheckedIOException} for an absent thread. */
 public final class ProcFiles {
+  /** The unit of the CPU times in /proc. */
+  public static final long TICK_MILLIS = 10;
+
   /** Fields of /proc/TID/stat. {@code caughtSignals} omits the real-time signals. */
   public record Statistics(char state, long userTickCount, long caughtSignals) {}
 
@@ -35,10 +39,21 @@ public final class ProcFiles {
   private ProcFiles() {}
 
   public static Statistics readStatistics(int hostTid) {
-    String text = readFile(hostTid, "task/" + hostTid + "/stat");
-    String[] fields = text.substring(text.lastIndexOf(')') + 2).split(" ", -1);
+    String[] fields = readStatisticsFields(hostTid, "task/" + hostTid + "/stat");
     return new Statistics(
         fields[0].charAt(0), Long.parseLong(fields[11]), Long.parseUnsignedLong(fields[31]));
+  }
+
+  /** Returns the user CPU time of the process of {@code hostTid} and of its reaped children. */
+  public static long readProcessCpuNanos(int hostTid) {
+    String[] fields = readStatisticsFields(hostTid, "stat");
+    return TimeUnit.MILLISECONDS.toNanos(
+        TICK_MILLIS * (Long.parseLong(fields[11]) + Long.parseLong(fields[13])));
+  }
+
+  private static String[] readStatisticsFields(int hostTid, String name) {
+    String text = readFile(hostTid, name);
+    return text.substring(text.lastIndexOf(')') + 2).split(" ", -1);
   }
 
   /** Returns the last word of the line {@code name} of /proc/TID/status. */

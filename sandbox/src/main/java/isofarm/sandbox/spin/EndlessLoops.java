@@ -26,8 +26,6 @@ public final class EndlessLoops {
   /** The virtual time between two iterations of such a spin. */
   public static final long ITERATION_DELAY = 10 * Nanos.MILLISECOND;
 
-  private static final long TICK_MILLIS = 10;
-
   private final Duration maxCpuTime;
 
   /** The name of the program and the address of each known spin. */
@@ -63,7 +61,7 @@ public final class EndlessLoops {
   private boolean outlastsLimit(
       GuestThread thread, IntPredicate handlesSignal, BooleanSupplier isCancelled) {
     Breakpoints.setEnabled(thread, false);
-    long endTickCount = readTickCount(thread) + maxCpuTime.toMillis() / TICK_MILLIS;
+    long endTickCount = readTickCount(thread) + maxCpuTime.toMillis() / ProcFiles.TICK_MILLIS;
     while (!isCancelled.getAsBoolean()) {
       int status = thread.tracee.resumeThread(0);
       if (WaitStatus.isTermination(status)

@@ -56,6 +56,11 @@ final class SandboxClock implements TargetClock {
   }
 
   @Override
+  public long measureCpuNanos() {
+    return sandbox.measureCpuNanos();
+  }
+
+  @Override
   public void sleepNanos(long durationNanos) throws InterruptedException {
     var unused = runUntil(() -> false, durationNanos);
   }
