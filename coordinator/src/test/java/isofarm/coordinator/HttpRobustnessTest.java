@@ -34,6 +34,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Clients that stall, large inputs, and failures in the middle of a reply. */
@@ -203,6 +204,24 @@ class HttpRobustnessTest {
       assertThat(status).isIn(0, 503);
       Files.move(moved, blob);
     }
+  }
+
+  /** A missing {@code muted} must not be read as false, which withdraws the muting. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "{\"type\": \"mute\"}|400",
+        "{\"type\": \"mute\", \"muted\": null}|400",
+        "{\"type\": \"mute\", \"muted\": false}|404"
+      })
+  void muteEditNeedsItsValue(String body, int expectedStatus) throws Exception {
+    HttpRequest.Builder request =
+        createRequest("/v1/groups/g1/edits")
+            .header("Authorization", readAuthorization())
+            .POST(HttpRequest.BodyPublishers.ofString(body));
+
+    assertThat(sendRequest(request)).isEqualTo(expectedStatus);
   }
 
   private String readAuthorization() throws IOException {

@@ -131,11 +131,11 @@ class ReleasedDataTest {
   @Test
   void unknownFormatIsRefused() throws Exception {
     Path data = Files.createDirectory(root.resolve("r1"));
-    Files.createFile(data.resolve("replica-format-6"));
+    Files.createFile(data.resolve("replica-format-7"));
 
     assertThatThrownBy(() -> new TestCluster(root, 1, false))
         .isInstanceOf(InvalidInputException.class)
-        .hasMessage("data directory " + data + " has format 6; this version reads formats 1 to 5");
+        .hasMessage("data directory " + data + " has format 7; this version reads formats 1 to 6");
   }
 
   @ParameterizedTest

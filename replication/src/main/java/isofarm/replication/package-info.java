@@ -13,7 +13,7 @@
  * <h2>Storage</h2>
  *
  * <ul>
- *   <li>{@code replica-format-5}: format version and lock.
+ *   <li>{@code replica-format-6}: format version and lock.
  *   <li>{@code raft/}: the term and vote; the log and the latest snapshot, with CRC-32C.
  *   <li>{@code stop-record.json}: the record of the latest clean stop; deleting it is safe.
  *   <li>{@code blobs/HASH}, {@code incoming/}: blobs, and unfinished transfers.

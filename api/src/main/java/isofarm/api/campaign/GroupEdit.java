@@ -1,7 +1,10 @@
 package isofarm.api.campaign;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.Nulls;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -32,5 +35,6 @@ public sealed interface GroupEdit {
   }
 
   /** A muted group is reported, but does not affect exit codes. */
-  record Mute(boolean muted) implements GroupEdit {}
+  record Mute(@JsonProperty(required = true) @JsonSetter(nulls = Nulls.FAIL) boolean muted)
+      implements GroupEdit {}
 }

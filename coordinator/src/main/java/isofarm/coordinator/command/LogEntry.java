@@ -9,7 +9,7 @@ import java.time.Instant;
  * @param elapsedMillis how far the entry advances the cluster clock
  */
 public record LogEntry(int format, Instant time, long elapsedMillis, Command command) {
-  public static final int FORMAT = 5;
+  public static final int FORMAT = 6;
 
   /** Returns whether entries and snapshots of {@code format} are read into the present records. */
   public static boolean hasPresentRecords(int format) {

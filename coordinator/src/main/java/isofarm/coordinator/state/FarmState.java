@@ -102,6 +102,11 @@ final class FarmState {
     return entryFormat < 5;
   }
 
+  /** Returns whether the entry that is being applied has format 5 or lower. */
+  boolean isEntryBeforeFormat6() {
+    return entryFormat < 6;
+  }
+
   /** See {@link isofarm.api.work.HeartbeatReply#cacheEpoch}. It is local to this replica. */
   @JsonIgnore volatile String cacheEpoch = UUID.randomUUID().toString();
 

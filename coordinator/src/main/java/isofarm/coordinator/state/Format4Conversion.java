@@ -27,7 +27,8 @@ final class Format4Conversion {
 
   private Format4Conversion() {}
 
-  static void convertState(FarmState state) {
+  /** {@code entryFormat} is that of the entry which causes the conversion. */
+  static void convertState(FarmState state, int entryFormat) {
     for (Lease lease : List.copyOf(state.leases.values())) {
       if (lease.getTask() instanceof Task.Retest || lease.getTask() instanceof Task.Backdate) {
         LeaseRules.revokeLease(state, lease, null);
@@ -42,7 +43,7 @@ final class Format4Conversion {
             Collectors.groupingBy(
                 each -> each.getCampaign().name(), TreeMap::new, Collectors.toList()))
         .values()
-        .forEach(campaigns -> new Format4Waivers(state, campaigns).writeWaivers());
+        .forEach(campaigns -> new Format4Waivers(state, campaigns, entryFormat).writeWaivers());
     state.needsConversion = false;
     state.invalidateViews();
   }

@@ -29,9 +29,11 @@ final class Format4Waivers {
 
   private final FarmState state;
   private final List<CampaignRecord> campaigns;
+  private final int entryFormat;
   private final List<GroupMember> members = new ArrayList<>();
 
-  Format4Waivers(FarmState state, List<CampaignRecord> campaigns) {
+  Format4Waivers(FarmState state, List<CampaignRecord> campaigns, int entryFormat) {
+    this.entryFormat = entryFormat;
     this.state = state;
     this.campaigns = campaigns;
     campaigns.forEach(each -> members.addAll(GroupMember.listMembers(state, each.findingIds)));
@@ -183,10 +185,11 @@ final class Format4Waivers {
             : findLast(isFailing.and(campaign -> campaign.state.hasEnded()))
                 .map(campaign -> campaign.header.index())
                 .orElse(Integer.MAX_VALUE);
+    // No failure up to mutedIndex remains if its findings were deleted. Format 5 ended that muting.
     int startIndex =
         findLast(isFailing.and(campaign -> campaign.header.index() <= mutedIndex))
             .map(campaign -> campaign.header.index())
-            .orElse(Integer.MAX_VALUE);
+            .orElse(entryFormat < 6 ? Integer.MAX_VALUE : mutedIndex);
     for (CampaignRecord campaign : campaigns) {
       if (campaign.header.index() < startIndex) {
         continue;

@@ -48,7 +48,7 @@ public final class StateMachine implements Application {
   /** Holds the state until the first entry or snapshot of a later format. */
   private @Nullable LegacyStateMachine legacy = new LegacyStateMachine();
 
-  /** Answers reads until the first entry of format 5. */
+  /** Answers reads until the first entry of format 5 or later. */
   private @Nullable FarmState convertedCopy;
 
   @JsonIgnoreProperties("leases")
@@ -308,7 +308,7 @@ public final class StateMachine implements Application {
       if (entryFormat <= 3) {
         LegacyRestoreLimits.validateSnapshot(content);
       }
-      restored = entryFormat < 5 ? parseUnconverted(content) : parseSnapshot(content);
+      restored = entryFormat < 5 ? parseUnconverted(content) : parseSnapshot(content, entryFormat);
     } catch (IOException | InvalidInputException e) {
       throw new ApiException(
           ErrorCode.INVALID, "the backup's state is unreadable: " + e.getMessage());
@@ -340,7 +340,7 @@ public final class StateMachine implements Application {
     if (entryFormat < 5) {
       state.needsConversion = true;
     } else if (state.needsConversion) {
-      Format4Conversion.convertState(state);
+      Format4Conversion.convertState(state, entryFormat);
     }
   }
 
@@ -364,9 +364,13 @@ public final class StateMachine implements Application {
 
   /** Returns the state of a snapshot of any format, with the records of the present one. */
   static FarmState parseSnapshot(byte[] content) throws IOException {
+    return parseSnapshot(content, LogEntry.FORMAT);
+  }
+
+  private static FarmState parseSnapshot(byte[] content, int entryFormat) throws IOException {
     FarmState parsed = parseUnconverted(content);
     if (parsed.needsConversion) {
-      Format4Conversion.convertState(parsed);
+      Format4Conversion.convertState(parsed, entryFormat);
     }
     return parsed;
   }

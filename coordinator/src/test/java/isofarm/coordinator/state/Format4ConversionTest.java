@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.zip.ZipFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Converts the backup of testdata/format-4, whose campaigns testdata/README.md describes. */
@@ -34,6 +35,24 @@ class Format4ConversionTest {
     // The muting of g2 had ended with its return in c4. That of g10 is inherited.
     assertThat(listWaivers(Waiver.Kind.MUTED))
         .containsExactlyInAnyOrder("g1@c3", "g8@c8", "g10@c10");
+  }
+
+  /** g1 was muted in c3. An entry of format 5 keeps the effect that it had in its release. */
+  @ParameterizedTest
+  @CsvSource({"5,false", "6,true"})
+  void mutingOutlastsTheDeletionOfItsFindings(int entryFormat, boolean isMuted) throws IOException {
+    StateMachine machine = readMachine(snapshot);
+    for (String id : StateMachine.parseSnapshot(snapshot).findings.keySet()) {
+      if (id.matches("c[123]-.*")) {
+        machine.applyEntry(
+            new LogEntry(4, Instant.EPOCH, 0, new Command.DeleteFinding(id, true, List.of())));
+      }
+    }
+    machine.applyEntry(
+        new LogEntry(entryFormat, Instant.EPOCH, 0, new Command.SetEndpoints(Map.of())));
+    snapshot = writeSnapshot(machine);
+
+    assertThat(listWaivers(Waiver.Kind.MUTED).contains("g1@c4")).isEqualTo(isMuted);
   }
 
   @Test

@@ -12,6 +12,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The paths of a replica's data directory, and the exclusive lock on it. */
@@ -19,7 +20,7 @@ public final class DataDirectory implements AutoCloseable {
   /** The id of the only Raft group, after which Ratis names its directory. */
   public static final UUID GROUP_UUID = new UUID(0, 1);
 
-  private static final int FORMAT = 5;
+  private static final int FORMAT = 6;
   private static final String FORMAT_PREFIX = "replica-format-";
 
   /** The version is in the name of an empty file, whose content cannot become corrupt. */
@@ -27,7 +28,7 @@ public final class DataDirectory implements AutoCloseable {
 
   /** Earlier formats have the same files, but their releases cannot apply the later commands. */
   private static final List<String> EARLIER_MARKERS =
-      List.of(FORMAT_PREFIX + 1, FORMAT_PREFIX + 2, FORMAT_PREFIX + 3, FORMAT_PREFIX + 4);
+      IntStream.range(1, FORMAT).mapToObj(format -> FORMAT_PREFIX + format).toList();
 
   private final Path root;
   private final FileChannel lockChannel;

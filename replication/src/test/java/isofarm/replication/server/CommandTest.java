@@ -114,9 +114,9 @@ class CommandTest {
       assertThatThrownBy(() -> group.startReplica("a")).hasMessageContaining("is in use");
 
       group.stopAll();
-      Files.createFile(group.getFiles().getDisk("a").resolve("replica-format-6"));
+      Files.createFile(group.getFiles().getDisk("a").resolve("replica-format-7"));
       assertThatThrownBy(() -> group.startReplica("a"))
-          .hasMessageEndingWith("has format 6; this version reads formats 1 to 5");
+          .hasMessageEndingWith("has format 7; this version reads formats 1 to 6");
     }
   }
 }
