@@ -162,12 +162,15 @@ final class Slot implements AutoCloseable {
 
   private TaskResult runTask(Task task, HeldTask held) throws InterruptedException {
     try {
-      return runner.runTask(task, held);
+      TaskResult result = runner.runTask(task, held);
+      return builds.closeChangedBuilds() ? new TaskResult.Released() : result;
     } catch (InterruptedException | IOException | RuntimeException e) {
       if (state.isStopping()) {
         throw new InterruptedException();
       }
-      return held.isEnding() ? new TaskResult.Released() : describeFailure(e);
+      return builds.closeChangedBuilds() || held.isEnding()
+          ? new TaskResult.Released()
+          : describeFailure(e);
     } finally {
       cores.releaseCores();
     }

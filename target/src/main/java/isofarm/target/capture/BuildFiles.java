@@ -27,6 +27,7 @@ import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.apache.commons.io.FileUtils;
 import org.apache.commons.io.FilenameUtils;
 
 /** Selects the files of a build from a recorded start. All its paths are real. */
@@ -73,6 +74,9 @@ final class BuildFiles {
   /** The directories below the working directory that the target lists or writes to. */
   final NavigableSet<Path> directories = new TreeSet<>();
 
+  /** The files that a setting names by an absolute path, which a restored build does not change. */
+  final Set<Path> settingFiles = new HashSet<>();
+
   private final RecordedStart start;
   private final Path workingDirectory;
   private final Predicate<Path> isExcluded;
@@ -85,7 +89,7 @@ final class BuildFiles {
     workingDirectory = addLinks(Path.of(spec.directory()));
     for (Path path : start.writtenPaths()) {
       if (Files.exists(path) && !FileKinds.isVirtual(path)) {
-        outputFiles.add(path.toRealPath());
+        outputFiles.add(path.toFile().getCanonicalFile().toPath());
         addDirectory(requireNonNull(path.getParent()));
       }
     }
@@ -95,6 +99,8 @@ final class BuildFiles {
       addUsedFile(process.executable(), /* includesSystem= */ true);
       addNamedFiles(process.directory(), process.arguments());
     }
+    addSettingFiles(spec);
+    addApplicationImages();
     addSiblings();
     for (RunningProcess process : start.processes()) {
       addSearchPaths(process);
@@ -149,23 +155,59 @@ final class BuildFiles {
       } else if (Files.isDirectory(path)) {
         addDirectory(path);
       } else {
-        addUsedFile(path, isNative && FileKinds.isLibrary(path));
+        addUsedFile(
+            path,
+            (isNative && FileKinds.isLibrary(path)) || FileKinds.isProgramConfiguration(path));
       }
     }
   }
 
   private static List<String> listWords(TargetSpec spec) {
     List<String> words = new ArrayList<>(spec.command());
+    words.addAll(listSettingWords(spec));
+    return words;
+  }
+
+  /** Returns the listed values of settings, and the words of the command that they give. */
+  private static List<String> listSettingWords(TargetSpec spec) {
+    List<String> words = new ArrayList<>();
     spec.alternatives()
         .forEach(
             (name, values) -> {
+              String placeholder = "{setting:" + name + "}";
               for (String value : values) {
                 words.add(value);
-                spec.command()
-                    .forEach(word -> words.add(word.replace("{setting:" + name + "}", value)));
+                spec.command().stream()
+                    .filter(word -> word.contains(placeholder))
+                    .forEach(word -> words.add(word.replace(placeholder, value)));
               }
             });
     return words;
+  }
+
+  /** The start of the copy has only the first value of each setting. */
+  private void addSettingFiles(TargetSpec spec) throws IOException {
+    for (String word : listSettingWords(spec)) {
+      for (String name : word.split("[:=,]", -1)) {
+        if (name.startsWith("/")) {
+          addFile(Path.of(name), /* includesSystem= */ true).ifPresent(settingFiles::add);
+        }
+      }
+    }
+  }
+
+  /** A JVM opens most files of its image only when it needs them. */
+  private void addApplicationImages() throws IOException {
+    for (RunningProcess process : start.processes()) {
+      Optional<Path> image = JavaImages.findImage(process.executable());
+      if (image.isPresent() && JavaImages.hasApplicationModules(image.get())) {
+        for (File file : FileUtils.listFiles(image.get().toFile(), null, /* recursive= */ true)) {
+          if (!file.toPath().startsWith(image.get().resolve("legal"))) {
+            addUsedFile(file.toPath(), /* includesSystem= */ true);
+          }
+        }
+      }
+    }
   }
 
   private void addNamedFiles(Path directory, List<String> words) throws IOException {
@@ -185,7 +227,7 @@ final class BuildFiles {
     if (FileKinds.isVirtual(path) || !Files.isRegularFile(path) || !Files.isReadable(path)) {
       return Optional.empty();
     }
-    Path file = path.toRealPath();
+    Path file = path.toFile().getCanonicalFile().toPath();
     Optional<Path> runtime = FileKinds.findRuntime(file);
     if (runtime.isPresent() || (!includesSystem && isSystemFile(file))) {
       // The interpreter of a virtual environment is a link to that of the system.
@@ -216,7 +258,8 @@ final class BuildFiles {
   }
 
   private void addDirectory(Path path) throws IOException {
-    if (!FileKinds.isVirtual(path) && path.toRealPath().startsWith(workingDirectory)) {
+    if (!FileKinds.isVirtual(path)
+        && path.toFile().getCanonicalFile().toPath().startsWith(workingDirectory)) {
       directories.add(addLinks(path));
     }
   }

@@ -1,6 +1,7 @@
 package isofarm.target.capture;
 
 import isofarm.base.Json;
+import isofarm.config.SecretHashes;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -25,10 +26,12 @@ record BuildManifest(
     List<String> directories,
     String buildReplyHash) {
   static final String FILE_NAME = "isofarm-build.json";
+  private static final String SECRET_PREFIX = "pbkdf2:";
 
   /**
    * One file of the build.
    *
+   * @param sha256 the result of {@link #hashFile} or {@link #hashSecretFile}
    * @param isCopied whether the bundle has its content; if not, a restored build links to the
    *     original while that is unchanged
    * @param isPinned whether the stored build reads the original, which must then have this hash
@@ -49,7 +52,9 @@ record BuildManifest(
     /** Returns whether the original file exists, with the recorded content. */
     boolean isUnchanged(Path directory) {
       try {
-        return hashFile(resolvePath(directory)).equals(sha256);
+        Path file = resolvePath(directory);
+        return sha256.equals(
+            sha256.startsWith(SECRET_PREFIX) ? hashSecretFile(file, path) : hashFile(file));
       } catch (IOException e) {
         return false;
       }
@@ -58,6 +63,11 @@ record BuildManifest(
 
   static BuildManifest readManifest(Path content) throws IOException {
     return Json.MAPPER.readValue(content.resolve(FILE_NAME).toFile(), BuildManifest.class);
+  }
+
+  /** The salt is the entry's {@code path}, because equal builds must have equal manifests. */
+  static String hashSecretFile(Path file, String path) throws IOException {
+    return SECRET_PREFIX + SecretHashes.hashSecret(hashFile(file), "isofarm " + path);
   }
 
   static String hashFile(Path file) throws IOException {

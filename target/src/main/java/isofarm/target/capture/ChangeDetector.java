@@ -1,83 +1,106 @@
 package isofarm.target.capture;
 
 import isofarm.config.TargetSpec;
-import java.io.File;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Notices that a target which runs in place has other files than its implicit bundle, because they
- * were rebuilt, or differ between machines. Thread-safe.
+ * Notices that a target reads other files than its implicit bundle has, because they were rebuilt,
+ * or differ between machines. Thread-safe.
  */
 public final class ChangeDetector {
   private static final Logger LOGGER = LoggerFactory.getLogger(ChangeDetector.class);
 
   private final Path directory;
-  private final List<BuildManifest.Entry> files;
+  private final Map<Path, BuildManifest.Entry> files = new HashMap<>();
 
-  /** By path, the size and the modification time with which a file had the recorded content. */
-  private final Map<String, List<Long>> verifiedAttributes = new HashMap<>();
+  /**
+   * By path, the inode's change time at which a file had the recorded content. A copy or a
+   * reproducible build can preserve the size and the modification time.
+   */
+  private final Map<Path, Object> verifiedChangeTimes = new ConcurrentHashMap<>();
 
   /** By symbolic link, its real target. */
   private final Map<Path, Path> links = new HashMap<>();
 
-  private boolean hasChanged;
+  private volatile boolean hasChanged;
 
-  /** {@code content} is the unpacked bundle of {@code spec}. */
-  public ChangeDetector(TargetSpec spec, Path content) throws IOException {
+  private ChangeDetector(TargetSpec spec, BuildManifest manifest, List<BuildManifest.Entry> read) {
     directory = Path.of(spec.directory());
-    // Machines differ in the updates of their system libraries.
-    BuildManifest manifest = BuildManifest.readManifest(content);
-    files =
-        manifest.files().stream()
-            .filter(BuildManifest.Entry::isUsed)
-            .filter(
-                file ->
-                    !FileKinds.isLibrary(file.resolvePath(directory))
-                        || !FileKinds.isInSystemDirectory(file.resolvePath(directory)))
-            .toList();
+    read.forEach(file -> files.put(file.resolvePath(directory), file));
     manifest
         .links()
         .forEach(
             (link, target) ->
                 links.put(
                     directory.resolve(link).normalize(), directory.resolve(target).normalize()));
-    links
-        .values()
-        .removeIf(
-            target ->
-                FileKinds.isInSystemDirectory(target)
-                    || files.stream()
-                        .noneMatch(file -> file.resolvePath(directory).startsWith(target)));
+    links.values().removeIf(target -> files.keySet().stream().noneMatch(f -> f.startsWith(target)));
+  }
+
+  /** For a target that runs in place. {@code content} is the unpacked bundle of {@code spec}. */
+  public static ChangeDetector forOriginal(TargetSpec spec, Path content) throws IOException {
+    BuildManifest manifest = BuildManifest.readManifest(content);
+    return new ChangeDetector(
+        spec,
+        manifest,
+        manifest.files().stream()
+            .filter(file -> file.isUsed() || file.isCopied() || file.isPinned())
+            .toList());
+  }
+
+  /** For a {@link RestoredBuild}, which reads only its pinned files in place. */
+  public static ChangeDetector forCopy(TargetSpec spec, Path content) throws IOException {
+    BuildManifest manifest = BuildManifest.readManifest(content);
+    ChangeDetector detector =
+        new ChangeDetector(
+            spec,
+            manifest,
+            manifest.files().stream().filter(BuildManifest.Entry::isPinned).toList());
+    // The copy has its own links, and its restoration has checked those that it follows in place.
+    detector.links.keySet().removeIf(detector::isRedirected);
+    return detector;
   }
 
   /** Once this has returned true, it always does. */
-  public synchronized boolean hasChangedFiles() {
+  public boolean hasChangedFiles() {
     if (!hasChanged) {
       Optional<Path> changed =
           Stream.concat(
-                  files.stream().filter(this::isChanged).map(file -> file.resolvePath(directory)),
+                  files.entrySet().stream()
+                      .filter(file -> isChanged(file.getKey(), file.getValue()))
+                      .map(Map.Entry::getKey),
                   links.keySet().stream().filter(this::isRedirected))
               .findFirst();
-      changed.ifPresent(
-          path -> LOGGER.warn("{} is not as it was submitted, so the build is unknown", path));
-      hasChanged = changed.isPresent();
+      if (changed.isPresent()) {
+        LOGGER.warn("{} is not as it was submitted, so the stored build is needed", changed.get());
+        hasChanged = true;
+      }
     }
     return hasChanged;
   }
 
-  private boolean isChanged(BuildManifest.Entry entry) {
-    File file = entry.resolvePath(directory).toFile();
-    List<Long> attributes = List.of(file.length(), file.lastModified());
-    return !attributes.equals(verifiedAttributes.put(entry.path(), attributes))
-        && !entry.isUnchanged(directory);
+  private boolean isChanged(Path path, BuildManifest.Entry entry) {
+    try {
+      Object changeTime = Files.getAttribute(path, "unix:ctime");
+      if (!changeTime.equals(verifiedChangeTimes.get(path))) {
+        if (!entry.isUnchanged(directory)) {
+          return true;
+        }
+        verifiedChangeTimes.put(path, changeTime);
+      }
+      return false;
+    } catch (IOException e) {
+      return true;
+    }
   }
 
   private boolean isRedirected(Path link) {

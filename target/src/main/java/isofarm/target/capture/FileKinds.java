@@ -7,10 +7,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermission;
 import java.util.Collections;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
-import org.apache.commons.io.function.Uncheck;
 
 /** Tells code, secrets and the platform apart. Each argument is a real path. */
 final class FileKinds {
@@ -33,7 +33,18 @@ final class FileKinds {
           "(ld-|lib(c|dl|gcc_s|m|nsl|nss_\\w+|pthread|resolv|rt|stdc\\+\\+|util)[.-]).*");
   private static final Pattern PYTHON_LIBRARY =
       Pattern.compile(".*/lib(64)?/(python3[\\d.]*/(?!(site|dist)-packages/).*|libpython3[^/]*)");
-  private static final Pattern VIRTUAL_PATH = Pattern.compile("/(proc|sys)/.*|/dev/(?!shm/).*");
+
+  /** A starting JVM opens the counters of the user's other JVMs, in {@code hsperfdata_USER}. */
+  private static final Pattern VIRTUAL_PATH =
+      Pattern.compile("/(proc|sys)/.*|/dev/(?!shm/).*|/tmp/hsperfdata_[^/]*(/\\d+)?");
+
+  /**
+   * The files of {@code /etc} that describe the machine, or configure a runtime or its libraries.
+   */
+  private static final Pattern MACHINE_CONFIGURATION =
+      Pattern.compile(
+          "/etc/(alternatives|bash|ca-certificates|crypto-policies|debian_version|default/locale|fonts|gai\\.conf|gcrypt|gnutls|group|gshadow|gss|host|inputrc|java|krb5|ld[.-]|ldap|locale|localtime|login\\.defs|machine-id|mime\\.types|netconfig|networks|nsswitch|openldap|pam\\.|passwd|perl|php|pki|profile|protocols|python|resolv|security|selinux|services|shadow|ssl|sudo|terminfo|timezone|[\\w-]+-release).*");
+
   private static final Pattern SYSTEM_PATH =
       Pattern.compile("/(s?bin|etc|lib\\w*|run|usr(?!/(local|src)/)|var/cache)/.*");
 
@@ -75,9 +86,9 @@ final class FileKinds {
   }
 
   /** Returns whether only the owner may read {@code file}. */
-  static boolean isPrivate(Path file) {
+  static boolean isPrivate(Path file) throws IOException {
     return Collections.disjoint(
-        Uncheck.get(() -> Files.getPosixFilePermissions(file)),
+        Files.getPosixFilePermissions(file),
         Set.of(PosixFilePermission.GROUP_READ, PosixFilePermission.OTHERS_READ));
   }
 
@@ -89,7 +100,7 @@ final class FileKinds {
     return matchesName(INTERPRETER_NAME, file);
   }
 
-  /** Returns whether the kernel provides {@code path}, which need not be real. */
+  /** Returns whether {@code path}, which need not be real, shows the state of the machine. */
   static boolean isVirtual(Path path) {
     return VIRTUAL_PATH.matcher(path.toString()).matches();
   }
@@ -99,19 +110,31 @@ final class FileKinds {
     return SYSTEM_PATH.matcher(path + "/").matches();
   }
 
+  /** Returns whether {@code file} is in {@code /etc}, and may configure the target itself. */
+  static boolean isProgramConfiguration(Path file) {
+    return file.startsWith("/etc") && !MACHINE_CONFIGURATION.matcher(file.toString()).matches();
+  }
+
   /**
    * Returns {@code file} or its installation, if it belongs to an interpreter, to the C runtime or
    * to isofarm. Those are never a part of a build.
    */
   static Optional<Path> findRuntime(Path file) throws IOException {
     String home = System.getProperty("isofarm.home");
-    if (home != null && file.startsWith(Path.of(home).toRealPath())) {
-      return Optional.of(Path.of(home).toRealPath());
-    }
-    for (Path parent = file.getParent(); parent != null; parent = parent.getParent()) {
-      if (Files.isRegularFile(parent.resolve("lib/modules"))) {
-        return Optional.of(parent); // A Java runtime.
+    if (home != null) {
+      for (String name : List.of("bin", "lib")) {
+        Path programDirectory = Path.of(home).toRealPath().resolve(name);
+        if (file.startsWith(programDirectory)) {
+          return Optional.of(programDirectory);
+        }
       }
+    }
+    Optional<Path> image = JavaImages.findImage(file);
+    if (image.isPresent()) {
+      // The copy of an image that also holds the application needs its own link to the launcher.
+      return JavaImages.isPlatformFile(image.get(), file)
+          ? Optional.of(file.endsWith("bin/java") ? file : image.get())
+          : Optional.empty();
     }
     // Outside the system's directories, a file named "node" or "libutil.so" can be the database.
     boolean isRuntime =

@@ -124,9 +124,10 @@ public final class ImplicitBundle {
             .distinct()
             .collect(Collectors.toCollection(ArrayList::new));
     // With a umask of 077, the permissions of a file say nothing about it.
-    boolean hasSharedFile =
-        selected.usedFiles.stream()
-            .anyMatch(file -> file.startsWith(directory) && !FileKinds.isPrivate(file));
+    boolean hasSharedFile = false;
+    for (Path file : selected.usedFiles) {
+      hasSharedFile |= file.startsWith(directory) && !FileKinds.isPrivate(file);
+    }
     paths.removeIf(FileKinds::isCredential);
     paths.sort(
         Comparator.comparing((Path path) -> !selected.usedFiles.contains(path))
@@ -136,25 +137,25 @@ public final class ImplicitBundle {
     long byteCount = 0;
     for (Path path : paths) {
       boolean isUsed = selected.usedFiles.contains(path);
-      boolean isNeeded =
-          FileKinds.isCode(path)
-              ? isUsed || namedFiles.contains(path) || FileKinds.isCompiled(path)
-              : isUsed && !(hasSharedFile && FileKinds.isPrivate(path));
       try {
-        byteCount += isNeeded ? Files.size(path) : 0;
-        boolean isCopied =
-            isNeeded
-                && byteCount <= MAX_COPIED_BYTES
-                && !FileKinds.mayHoldSecret(path, directory.toRealPath(), secrets);
-        String hash = isCopied ? copyFile(path) : BuildManifest.hashFile(path);
-        files.add(
-            new Entry(
-                formatPath(path),
-                hash,
-                Files.isExecutable(path),
-                isCopied,
-                isUsed && !isCopied,
-                isUsed));
+        boolean isCode = FileKinds.isCode(path);
+        boolean isPrivate = !isCode && hasSharedFile && FileKinds.isPrivate(path);
+        boolean isNeeded =
+            isUsed || (isCode && (namedFiles.contains(path) || FileKinds.isCompiled(path)));
+        boolean isSecret =
+            (isNeeded || !isCode)
+                && (isPrivate || FileKinds.mayHoldSecret(path, directory.toRealPath(), secrets));
+        byteCount += isNeeded && !isSecret ? Files.size(path) : 0;
+        boolean isCopied = isNeeded && !isSecret && byteCount <= MAX_COPIED_BYTES;
+        String name = formatPath(path);
+        String hash =
+            isCopied
+                ? copyFile(path)
+                : isSecret
+                    ? BuildManifest.hashSecretFile(path, name)
+                    : BuildManifest.hashFile(path);
+        boolean isPinned = (isUsed && !isCopied) || selected.settingFiles.contains(path);
+        files.add(new Entry(name, hash, Files.isExecutable(path), isCopied, isPinned, isUsed));
       } catch (NoSuchFileException e) {
         // Other programs create and delete files beside the build.
         if (isUsed) {

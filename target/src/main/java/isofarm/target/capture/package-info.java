@@ -26,12 +26,14 @@
  *   <li>The largest files of a build above 256 MiB.
  * </ul>
  *
+ * <p>The tested build runs in place while a worker's files are the submitted ones, and otherwise
+ * from the copy. Work during which such a file changed is discarded.
+ *
  * <p>Keys, certificates and password files are always read in place, and are no part of the build.
  *
- * <p>A build is not stored if it or its copy does not start on the submitting machine, if its
- * server runs elsewhere, as in a container, or if a worker finds other files than were submitted.
- * Recording also needs x86-64. The campaign still runs, but {@code group mute} and {@code accept}
- * refuse it. Set {@code bundle} then.
+ * <p>A build is not stored if it or its copy does not start on the submitting machine, or if its
+ * server runs elsewhere, as in a container. Recording also needs x86-64. The campaign still runs,
+ * but {@code group mute} and {@code accept} refuse it. Set {@code bundle} then.
  */
 @NullMarked
 package isofarm.target.capture;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import isofarm.base.InconclusiveException;
+import isofarm.config.CampaignFile;
 import isofarm.config.TargetSpec;
 import isofarm.target.Instance;
 import isofarm.target.InstanceLimit;
@@ -15,11 +16,13 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.apache.commons.codec.digest.DigestUtils;
 import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -173,7 +176,7 @@ class ImplicitBundleTest {
     Path link = Files.createSymbolicLink(project.resolve("current"), Path.of("lib"));
     writeFile("start.sh", "exec python3 " + link + "/server.py $1\n");
     Path content = storeBuild("sh", "start.sh");
-    ChangeDetector detector = new ChangeDetector(createSpec("sh", "start.sh"), content);
+    ChangeDetector detector = ChangeDetector.forOriginal(createSpec("sh", "start.sh"), content);
 
     writeFile("new/server.py", SERVER);
     writeFile("new/engine.py", "VERSION = 'v2'\n");
@@ -356,7 +359,7 @@ class ImplicitBundleTest {
   void onlyAChangeOfAUsedFileIsDetected() throws Exception {
     writeFile("lib/tool.py", "");
     ChangeDetector detector =
-        new ChangeDetector(createSpec("sh", "start.sh"), storeBuild("sh", "start.sh"));
+        ChangeDetector.forOriginal(createSpec("sh", "start.sh"), storeBuild("sh", "start.sh"));
     writeFile("lib/tool.py", "# changed");
     writeFile("lib/engine.py", "VERSION = 'v1'\n");
     assertThat(detector.hasChangedFiles()).isFalse();
@@ -364,6 +367,66 @@ class ImplicitBundleTest {
     writeFile("lib/engine.py", "VERSION = 'version 2'\n");
 
     assertThat(detector.hasChangedFiles()).isTrue();
+  }
+
+  @Test
+  void changeOfLaterCodeIsDetectedAlthoughItKeepsTheSizeAndTheModificationTime() throws Exception {
+    writeFile("lib/engine.py", "VERSION = 'v1'\ndef recover(): import recovery\n");
+    writeFile("lib/recovery.py", "# old");
+    ChangeDetector detector =
+        ChangeDetector.forOriginal(createSpec("sh", "start.sh"), storeBuild("sh", "start.sh"));
+    assertThat(detector.hasChangedFiles()).isFalse();
+    Path file = project.resolve("lib/recovery.py");
+    FileTime modified = Files.getLastModifiedTime(file);
+
+    writeFile("lib/recovery.py", "# new");
+    Files.setLastModifiedTime(file, modified);
+
+    assertThat(detector.hasChangedFiles()).isTrue();
+  }
+
+  @Test
+  void copyNoticesOnlyTheChangeOfAPinnedFile() throws Exception {
+    writeFile("start.sh", "cat .env && exec python3 lib/server.py $1\n");
+    writeFile(".env", "PASSWORD=hunter22");
+    ChangeDetector detector =
+        ChangeDetector.forCopy(createSpec("sh", "start.sh"), storeBuild("sh", "start.sh"));
+    writeFile("lib/engine.py", "VERSION = 'v2'\n");
+    assertThat(detector.hasChangedFiles()).isFalse();
+
+    writeFile(".env", "PASSWORD=hunter23");
+
+    assertThat(detector.hasChangedFiles()).isTrue();
+  }
+
+  @Test
+  void manifestLacksThePlainHashOfASecretFile() throws Exception {
+    writeFile("start.sh", "cat .env && exec python3 lib/server.py $1\n");
+    writeFile(".env", "PASSWORD=hunter22");
+
+    assertThat(readStoredTexts(storeBuild("sh", "start.sh")))
+        .noneMatch(text -> text.contains(DigestUtils.sha256Hex("PASSWORD=hunter22")));
+  }
+
+  @Test
+  void fileThatALaterValueOfASettingNamesByAnAbsolutePathIsPinned() throws Exception {
+    writeFile("first.conf", "");
+    writeFile("second.conf", "old");
+    writeFile(
+        "nightly.yaml",
+        """
+        isolation: serializable
+        target:
+          command: [sh, start.sh, "{port}", "{setting:file}"]
+          settings: {file: [PROJECT/first.conf, PROJECT/second.conf]}
+        """
+            .replace("PROJECT", project.toString()));
+    TargetSpec spec = CampaignFile.readCampaign(project.resolve("nightly.yaml")).target();
+
+    assertThat(
+            ImplicitBundle.writeContent(
+                spec, Files.createTempDirectory(root, "content"), path -> false))
+        .contains(project.resolve("second.conf"));
   }
 
   private void writeFile(String name, String text) throws IOException {

@@ -84,6 +84,16 @@ public final class Build {
       Target target,
       boolean isStored,
       BooleanSupplier changeDetector) {
+    this(definition, target, isStored, changeDetector, null);
+  }
+
+  /** Continues the triage of {@code replaced}, whose files have changed. */
+  Build(
+      CampaignDefinition definition,
+      Target target,
+      boolean isStored,
+      BooleanSupplier changeDetector,
+      @Nullable Build replaced) {
     this.isStored = isStored;
     this.changeDetector = changeDetector;
     this.definition = definition;
@@ -97,8 +107,10 @@ public final class Build {
             : definition.campaign().target().execution() == ExecutionMode.NATIVE
                 ? Math.max(1, CORE_COUNT / 2)
                 : CORE_COUNT;
-    triage = new Triage(slotLimit, !definition.campaign().target().faults().isEmpty());
-    scenarioTriage = new Triage(slotLimit, /* hasFaults= */ false);
+    boolean hasFaults = !definition.campaign().target().faults().isEmpty();
+    triage = replaced != null ? replaced.triage : new Triage(slotLimit, hasFaults);
+    scenarioTriage =
+        replaced != null ? replaced.scenarioTriage : new Triage(slotLimit, /* hasFaults= */ false);
   }
 
   CampaignDefinition getDefinition() {
@@ -163,9 +175,16 @@ public final class Build {
         isStored ? recorded.omitSettingsUnknownTo(target.getSpec()) : recorded);
   }
 
-  /** Returns whether the target runs in place, from files that its implicit bundle lacks. */
-  public boolean hasChangedFiles() {
+  /** Returns whether the target reads a file in place that differs from its implicit bundle. */
+  boolean hasChangedFiles() {
     return changeDetector.getAsBoolean();
+  }
+
+  /** Throws {@link ChangedFilesException} unless the work so far was done on the stored files. */
+  public void checkFiles() {
+    if (hasChangedFiles()) {
+      throw new ChangedFilesException(definition.id());
+    }
   }
 
   public ModeSelector getModes() {

@@ -1,7 +1,5 @@
 package isofarm.worker.build;
 
-import static java.util.Objects.requireNonNull;
-
 import isofarm.api.campaign.CampaignDefinition;
 import isofarm.base.InconclusiveException;
 import isofarm.config.TargetSpec;
@@ -35,7 +33,7 @@ public final class Builds implements AutoCloseable {
   private final long memoryBudgetBytes;
   private final ReentrantLock lock = new ReentrantLock();
   private final Map<Key, Build> builds = new ConcurrentHashMap<>();
-  private final Map<Key, Integer> holderCounts = new ConcurrentHashMap<>();
+  private final Map<Build, Integer> holderCounts = new ConcurrentHashMap<>();
 
   /**
    * By {@code max_instances}. A build shares its limit with its control and with earlier builds.
@@ -97,32 +95,36 @@ public final class Builds implements AutoCloseable {
     lock.lockInterruptibly();
     try {
       Build build = builds.get(key);
-      if (build == null) {
-        build = openBuild(definition, content, key.isStored());
+      if (build == null || build.hasChangedFiles()) {
+        build = openBuild(definition, content, key.isStored(), build);
         builds.put(key, build);
       }
-      holderCounts.merge(key, 1, Integer::sum);
+      holderCounts.merge(build, 1, Integer::sum);
       return build;
     } finally {
       lock.unlock();
     }
   }
 
-  void releaseBuild(Key key) {
+  void releaseBuild(Key key, Build build) {
     lock.lock();
     try {
-      String hash = requireNonNull(builds.get(key)).getDefinition().bundleHash();
-      if (holderCounts.computeIfPresent(key, (unused, count) -> count == 1 ? null : count - 1)
+      if (holderCounts.computeIfPresent(build, (unused, count) -> count == 1 ? null : count - 1)
           == null) {
-        requireNonNull(builds.remove(key)).getTarget().close();
+        builds.remove(key, build);
+        build.getTarget().close();
       }
-      bundles.releaseBundle(hash);
+      bundles.releaseBundle(build.getDefinition().bundleHash());
     } finally {
       lock.unlock();
     }
   }
 
-  private Build openBuild(CampaignDefinition definition, @Nullable Path content, boolean isStored)
+  private Build openBuild(
+      CampaignDefinition definition,
+      @Nullable Path content,
+      boolean isStored,
+      @Nullable Build replaced)
       throws IOException, InterruptedException {
     TargetSpec spec = definition.campaign().target();
     if (content == null) {
@@ -135,11 +137,20 @@ public final class Builds implements AutoCloseable {
           EscapeCheck.checkBundle(unpacked, Path.of(spec.bundle()), chooseInstanceLimit(spec));
         }
         return new Build(definition, openTarget(unpacked), isStored, () -> false);
-      } else if (isStored) {
-        return new Build(definition, openRestoredTarget(spec, content), isStored, () -> false);
       }
-      ChangeDetector detector = new ChangeDetector(spec, content);
-      return new Build(definition, openTarget(spec), isStored, detector::hasChangedFiles);
+      // The copy lacks the files that the recorded start has not shown, so it is the second choice.
+      ChangeDetector inPlace = ChangeDetector.forOriginal(spec, content);
+      if (!isStored && !inPlace.hasChangedFiles()) {
+        return new Build(
+            definition, openTarget(spec), isStored, inPlace::hasChangedFiles, replaced);
+      }
+      ChangeDetector pinned = ChangeDetector.forCopy(spec, content);
+      return new Build(
+          definition,
+          openRestoredTarget(spec, content),
+          isStored,
+          pinned::hasChangedFiles,
+          replaced);
     } catch (IOException | UncheckedIOException e) {
       throw new InconclusiveException(
           "cannot open bundle " + definition.bundleHash() + ": " + e, e);
@@ -174,7 +185,7 @@ public final class Builds implements AutoCloseable {
 
   @Override
   public void close() {
-    builds.values().forEach(build -> build.getTarget().close());
+    holderCounts.keySet().forEach(build -> build.getTarget().close());
   }
 
   /**

@@ -8,6 +8,7 @@ import isofarm.transfer.StoredArchive;
 import isofarm.transfer.TransferTotals;
 import java.io.File;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -36,6 +37,9 @@ final class BundleCache {
   private static final String PARTIAL_DIRECTORY = "partial";
   private static final String ARCHIVE_SUFFIX = ".tar.zst";
   private static final String INDEX_SUFFIX = ".index";
+
+  /** Unused bundles leave this much of the disk to instances and the spool. */
+  private static final long MIN_FREE_BYTES = 1L << 30;
 
   private final Path directory;
   private final BundleTransfer transfer;
@@ -80,7 +84,21 @@ final class BundleCache {
     holderCounts.computeIfPresent(hash, (unused, count) -> count == 1 ? null : count - 1);
   }
 
+  /** The disk can be full below {@code sizeLimit}, so a second attempt gets the cache's space. */
   private void storeBundle(String hash) throws IOException, InterruptedException {
+    try {
+      tryStoreBundle(hash, sizeLimit);
+    } catch (IOException | UncheckedIOException e) {
+      LOGGER.warn("removing the unused bundles, because {} was not stored: {}", hash, e.toString());
+      tryStoreBundle(hash, 0);
+    }
+    if (directory.toFile().getUsableSpace() < MIN_FREE_BYTES) {
+      removeOldBundles(0);
+    }
+  }
+
+  private void tryStoreBundle(String hash, long retainedBytes)
+      throws IOException, InterruptedException {
     Path partial = Files.createDirectories(directory.resolve(PARTIAL_DIRECTORY));
     Path partialArchive = partial.resolve(hash + ARCHIVE_SUFFIX);
     for (Path path : DurableFiles.listDirectory(partial)) {
@@ -88,9 +106,18 @@ final class BundleCache {
         FileUtils.forceDelete(path.toFile());
       }
     }
-    removeOldBundles();
-    Path content = partial.resolve("content");
-    BundleUnpacker.unpackDownload(downloadArchive(hash, partialArchive), hash, content);
+    removeOldBundles(retainedBytes);
+    try {
+      unpackBundle(hash, downloadArchive(hash, partialArchive), partial.resolve("content"));
+    } catch (IOException | RuntimeException e) {
+      FileUtils.cleanDirectory(partial.toFile());
+      deleteArchive(hash);
+      throw e;
+    }
+  }
+
+  private void unpackBundle(String hash, Path archive, Path content) throws IOException {
+    BundleUnpacker.unpackDownload(archive, hash, content);
     try (Stream<Path> paths = Files.walk(content)) {
       for (Path path : paths.toList()) {
         DurableFiles.syncPath(path);
@@ -143,8 +170,11 @@ final class BundleCache {
         .toList();
   }
 
-  /** The newest archive stays, because the next one probably has most of its chunks. */
-  private void removeOldBundles() throws IOException {
+  /**
+   * Unless {@code retainedBytes} is 0, the newest archive stays, because the next one probably has
+   * most of its chunks.
+   */
+  private void removeOldBundles(long retainedBytes) throws IOException {
     long size = 0;
     List<String> hashes = listHashesNewestFirst();
     for (String hash : hashes) {
@@ -155,7 +185,7 @@ final class BundleCache {
           archive.toFile().length() + (isUnpacked ? FileUtils.sizeOfDirectory(bundle.toFile()) : 0);
       Path removed = directory.resolve(PARTIAL_DIRECTORY).resolve(hash);
       synchronized (this) {
-        if (size <= sizeLimit || holderCounts.containsKey(hash)) {
+        if (size <= retainedBytes || holderCounts.containsKey(hash)) {
           continue;
         }
         if (isUnpacked) {
@@ -164,10 +194,14 @@ final class BundleCache {
         }
       }
       FileUtils.deleteDirectory(removed.toFile());
-      if (!hash.equals(hashes.get(0))) {
-        Files.deleteIfExists(archive);
-        Files.deleteIfExists(directory.resolve(hash + INDEX_SUFFIX));
+      if (retainedBytes == 0 || !hash.equals(hashes.get(0))) {
+        deleteArchive(hash);
       }
     }
+  }
+
+  private void deleteArchive(String hash) throws IOException {
+    Files.deleteIfExists(directory.resolve(hash + ARCHIVE_SUFFIX));
+    Files.deleteIfExists(directory.resolve(hash + INDEX_SUFFIX));
   }
 }

@@ -7,9 +7,11 @@ import isofarm.config.TargetSpec;
 import isofarm.worker.load.SlotCores;
 import isofarm.worker.load.StartConcurrency;
 import java.io.IOException;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +27,9 @@ public final class SlotBuilds implements AutoCloseable {
 
   private final AtomicReference<@Nullable TargetSpec> selection = new AtomicReference<>();
 
+  /** The builds that the present task has opened. */
+  private final Set<Builds.Key> usedKeys = new HashSet<>();
+
   private Map<String, String> qualifiedIds = Map.of();
 
   public SlotBuilds(Builds builds, StartConcurrency startConcurrency, SlotCores cores) {
@@ -39,6 +44,7 @@ public final class SlotBuilds implements AutoCloseable {
    */
   public void selectCampaigns(Map<String, String> newQualifiedIds) {
     qualifiedIds = newQualifiedIds;
+    usedKeys.clear();
     List<Map.Entry<Builds.Key, SlotInstances>> entries = List.copyOf(leastRecentFirst.entrySet());
     for (var entry : entries.subList(0, Math.max(0, entries.size() - RECENT_BUILD_COUNT))) {
       if (!qualifiedIds.containsValue(entry.getKey().qualifiedId())) {
@@ -71,7 +77,25 @@ public final class SlotBuilds implements AutoCloseable {
       instances = new SlotInstances(builds.acquireBuild(key), startConcurrency, cores, selection);
       leastRecentFirst.put(key, instances);
     }
+    usedKeys.add(key);
     return instances;
+  }
+
+  /**
+   * Ends a task, and returns whether files of one of its builds have changed. Its result is then
+   * void, and the next task opens that build again.
+   */
+  public boolean closeChangedBuilds() {
+    List<Builds.Key> changedKeys =
+        leastRecentFirst.entrySet().stream()
+            .filter(
+                entry ->
+                    usedKeys.contains(entry.getKey())
+                        && entry.getValue().getBuild().hasChangedFiles())
+            .map(Map.Entry::getKey)
+            .toList();
+    changedKeys.forEach(this::closeBuild);
+    return !changedKeys.isEmpty();
   }
 
   /**
@@ -108,8 +132,9 @@ public final class SlotBuilds implements AutoCloseable {
   }
 
   private void closeBuild(Builds.Key key) {
-    requireNonNull(leastRecentFirst.remove(key)).close();
-    builds.releaseBuild(key);
+    SlotInstances instances = requireNonNull(leastRecentFirst.remove(key));
+    instances.close();
+    builds.releaseBuild(key, instances.getBuild());
   }
 
   /** Stops the slot's instances. {@link #getInstances} may be called again afterwards. */

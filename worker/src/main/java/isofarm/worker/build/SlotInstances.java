@@ -249,7 +249,9 @@ public final class SlotInstances implements AutoCloseable {
       build.checkSandboxReplay();
     }
     try {
-      return action.usePool(pool);
+      T result = action.usePool(pool);
+      build.checkFiles();
+      return result;
     } catch (InvalidInputException e) {
       if (SandboxErrors.isUnavailable(e)) {
         throw new NoSandboxException(String.valueOf(e.getMessage()));

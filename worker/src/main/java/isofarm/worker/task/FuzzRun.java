@@ -71,6 +71,7 @@ final class FuzzRun implements RunListener {
   }
 
   RunResult executeRun() throws InterruptedException {
+    build.checkFiles();
     Campaign campaign = instances.getCampaign();
     TargetSpec target = campaign.target().drawSettings(task.seed());
     runner.builds().selectSettings(target);
@@ -152,6 +153,9 @@ final class FuzzRun implements RunListener {
     if (isAttemptRejected) {
       return;
     }
+    if (!sightings.isEmpty()) {
+      build.checkFiles();
+    }
     sightings.forEach(
         sighting -> sightingCounts.merge(sighting.fingerprint().key(), 1, Integer::sum));
     boolean needsLog =
@@ -232,6 +236,7 @@ final class FuzzRun implements RunListener {
 
   TaskResult.Fuzzed createResult(
       RunResult run, int replayedSightingCount, List<String> missingBuildIds) {
+    build.checkFiles();
     RunOrigin origin = getAttempt().origin;
     SandboxCheck.Problem problem = build.getModes().getProblem();
     return new TaskResult.Fuzzed(
@@ -244,7 +249,7 @@ final class FuzzRun implements RunListener {
             && !(run.failure() instanceof TargetFailure.Crash crash && crash.hasSanitizerReport()),
         replayedSightingCount,
         missingBuildIds,
-        build.hasChangedFiles(),
+        /* hasChangedFiles= */ false,
         new SandboxUse(
             origin.target().usesSandbox(), problem == null ? null : problem.getSummary()));
   }
