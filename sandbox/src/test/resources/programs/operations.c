@@ -9,6 +9,9 @@
 #include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/uio.h>
+#include <sys/vfs.h>
+#include <sys/wait.h>
+#include <sys/xattr.h>
 #include <unistd.h>
 
 static char names[64][64];
@@ -49,6 +52,14 @@ static long execute_operation(const char *text) {
     if (count >= 0 && count < first) printf("%s: %ld\n", text, count);
     return count;
   }
+  if (IS("create-unnamed")) {
+    strcpy(names[file_count], name);
+    return descriptors[file_count++] = open(".", O_RDWR | O_TMPFILE, 0600);
+  }
+  if (IS("append-flag")) {
+    struct iovec part = {memset(buffer, word[0], first), first};
+    return pwritev2(find_file(name), &part, 1, -1, RWF_APPEND);
+  }
   if (IS("put")) return write(find_file(name), memset(buffer, word[0], first), first);
   if (IS("copy")) return copy_file_range(find_file(name), &(off_t){0}, find_file(word), &second, first, 0);
   if (IS("truncate")) return ftruncate(find_file(name), atol(word));
@@ -58,6 +69,21 @@ static long execute_operation(const char *text) {
   if (IS("map-read")) return (long)(mapping = mmap(NULL, atol(word), PROT_READ, MAP_SHARED, find_file(name), 0));
   if (IS("unprotect")) return mprotect(mapping, atol(word), PROT_READ | PROT_WRITE);
   if (IS("store")) return (long)memset(mapping + second, word[0], first);
+  if (IS("store-in-child")) {
+    if (fork() == 0) _exit(!memset(mapping + second, word[0], first));
+    return wait(NULL);
+  }
+  if (IS("unmap")) return munmap(mapping, atol(word));
+  if (IS("drop-cache")) return posix_fadvise(find_file(name), 0, 0, POSIX_FADV_DONTNEED);
+  if (IS("set-flags")) return fcntl(find_file(name), F_SETFL, strtol(word, NULL, 16));
+  if (IS("set-attribute")) return fsetxattr(find_file(name), "user.test", word, strlen(word), 0);
+  if (IS("remove-attribute")) return removexattr(name, "user.test");
+  if (IS("touch")) return futimens(find_file(name), NULL);
+  if (IS("close")) return close(find_file(name));
+  if (IS("link-descriptor")) {
+    sprintf(buffer, "/proc/self/fd/%d", find_file(name));
+    return linkat(AT_FDCWD, buffer, AT_FDCWD, word, AT_SYMLINK_FOLLOW);
+  }
   if (IS("msync")) return msync(mapping + first, atol(word), MS_SYNC);
   if (IS("fsync")) return fsync(find_file(name));
   if (IS("fdatasync")) return fdatasync(find_file(name));
@@ -74,6 +100,21 @@ static long execute_operation(const char *text) {
   if (IS("fchmod")) return fchmod(find_file(name), strtol(word, NULL, 8));
   if (IS("sleep")) return usleep(1000 * atoi(name));
   if (IS("print")) return puts(name);
+  if (IS("print-byte")) return pread(find_file(name), buffer, 4096, 0) < 0 ? -1 : printf("%c\n", buffer[0]);
+  if (IS("print-file")) return printf("%.*s", (int)read(open(name, O_RDONLY), buffer, 4096), buffer);
+  if (IS("print-attribute")) {
+    long length = getxattr(name, "user.test", buffer, 64);
+    return length < 0 ? -1 : printf("%.*s\n", (int)length, buffer);
+  }
+  if (IS("print-times")) {
+    struct statx status;
+    if (statx(AT_FDCWD, name, 0, STATX_BTIME | STATX_MTIME, &status)) return -1;
+    return printf("%lld%09u %lld%09u\n", status.stx_btime.tv_sec, status.stx_btime.tv_nsec, status.stx_mtime.tv_sec, status.stx_mtime.tv_nsec);
+  }
+  if (IS("print-type")) {
+    struct statfs status;
+    return statfs(name, &status) ? -1 : printf("%lx\n", status.f_type);
+  }
   if (IS("print-links")) {
     struct stat status;
     fstat(find_file(name), &status);

@@ -45,6 +45,7 @@ public final class Node {
       throw new IllegalStateException("node " + guest.number + " is already running");
     }
     if (guest.disk != null) {
+
       guest.disk.recoverFiles();
     }
     tracerThread.runAction(() -> supervisor.startNode(guest, options));
@@ -75,7 +76,9 @@ public final class Node {
         new Disk(
             guestDirectory,
             supervisor.machine.init.getHostPath(guestDirectory),
-            supervisor.machine.clock);
+            supervisor.machine.clock,
+            () ->
+                guest.processes.stream().map(each -> each.threads.get(0).tracee.hostTid).toList());
     guest.disk = disk;
     return disk;
   }

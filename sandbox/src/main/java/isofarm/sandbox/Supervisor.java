@@ -244,9 +244,11 @@ final class Supervisor implements AutoCloseable {
       }
       switch (WaitStatus.getEvent(status)) {
         case WaitStatus.EVENT_SECCOMP -> {
-          thread.startCall();
-          siteTraps.handleCall(thread);
-          return;
+          if (!dispatcher.observeCall(thread)) {
+            thread.startCall();
+            siteTraps.handleCall(thread);
+            return;
+          }
         }
         case WaitStatus.EVENT_EXEC -> {
           thread.tracee.finishExec();

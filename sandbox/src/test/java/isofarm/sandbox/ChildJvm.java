@@ -2,6 +2,7 @@ package isofarm.sandbox;
 
 import static isofarm.sandbox.time.Nanos.SECOND;
 
+import isofarm.sandbox.disk.LossPattern;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,8 +26,8 @@ public final class ChildJvm {
   }
 
   /**
-   * The arguments are {@code hold}, {@code probe}, or {@code run} or {@code restore} and cases of
-   * the C programs.
+   * The arguments are {@code hold}, {@code probe}, {@code lose-power} and a {@link DiskScript}, or
+   * {@code run} or {@code restore} and cases of the C programs.
    */
   public static void main(String[] arguments) throws Exception {
     switch (arguments[0]) {
@@ -42,6 +43,14 @@ public final class ChildJvm {
       case "probe" -> {
         System.out.println(Sandbox.findUnavailabilityCause().orElse("available"));
         System.out.println(ProcessHandle.current().descendants().count() + " processes remain");
+      }
+      case "lose-power" -> {
+        Path program = Path.of(arguments[1]);
+        try (Sandbox sandbox =
+            Sandbox.create(SandboxOptions.ofSeed(1).withSharedPaths(List.of(program)))) {
+          DiskScript script = new DiskScript(sandbox, program, arguments[2]);
+          System.out.print(script.runScript() + script.losePower(LossPattern.ALL));
+        }
       }
       case "restore" ->
           System.out.print(restoreCases(List.of(arguments).subList(1, arguments.length)));

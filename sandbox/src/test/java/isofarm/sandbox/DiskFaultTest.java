@@ -1,6 +1,7 @@
 package isofarm.sandbox;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import isofarm.sandbox.disk.DiskFault;
 import isofarm.sandbox.disk.LossPattern;
@@ -14,6 +15,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Held and failing calls. See {@link DiskScript} for the notation. */
 @Timeout(120)
@@ -53,6 +55,7 @@ class DiskFaultTest {
           WRITE_ERROR     | write a x 4 0; write a y 2 0            | write a x 4 0: EIO          | a=y2,a4094
           SHORT_WRITE     | append a x 10                           | append a x 10: 5            | a=a4096,x5
           SHORT_WRITE     | writev a x 10 0                         | writev a x 10 0: 5          | a=x5,a4091
+          SHORT_WRITE     | append-flag a x 10; print end           | end                         | a=a4096,x5
           NO_SPACE        | write a x 4 0; append a y 1             | append a y 1: ENOSPC        | a=x4,a4092
           NO_SPACE        | write a x 10 4090                       | write a x 10 4090: 6        | a=a4090,x6
           NO_SPACE        | create c                                | create c: ENOSPC            | a=a
@@ -66,6 +69,9 @@ class DiskFaultTest {
           WRITEBACK_ERROR | append a x 4096; fsync a; append a y 1; fsync a | fsync a: EIO        | a=a4096,_4096,y1
           WRITEBACK_ERROR | write a x 4 0; fsync a; open a 0; fdatasync a; fsync a | fsync a: EIO; fdatasync a: EIO | a=a
           WRITEBACK_ERROR | map a 4096; store a x 4 0; msync a 1 0  | msync a 1 0: EIO            | a=a
+          WRITEBACK_ERROR | map a 4096; store a x 4 0; msync a 1 0; msync a 1 0 | msync a 1 0: EIO | a=a
+          WRITEBACK_ERROR | write a x 8192 0; map a 4096; msync a 1 0; syncfs | msync a 1 0: EIO | a=x8192
+          WRITEBACK_ERROR | write a x 4 0; fsync a; drop-cache b; print-byte a; drop-cache a; print-byte a | fsync a: EIO; x; a | a=a
           """)
   void failedCallHasItsResultAndLeavesItsFileForTheNextStart(
       DiskFault.Kind kind, String text, String expectedOutput, String expectedFile)
@@ -99,6 +105,39 @@ class DiskFaultTest {
     script.runScript();
 
     assertThat(script.losePower(LossPattern.ALL)).isEqualTo("a=x4,a4091,y1 b=b");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "store a x 4 0; msync a 1 0",
+        "store a x 1 0; syncfs",
+        "store a x 4 0; unmap a 4096; syncfs",
+        "store-in-child a x 4 0; msync a 1 0",
+        "map a 4096; store a x 4 0; msync a 1 0"
+      })
+  void storeOfEqualBytesMakesADiscardedPageDirty(String text) throws Exception {
+    DiskScript script =
+        createScript(
+            "map a 4096; store a x 4 0; msync a 1 0; " + text, DiskFault.Kind.WRITEBACK_ERROR, 0);
+
+    assertThat(script.runScript()).isEqualTo("msync a 1 0: EIO");
+    assertThat(script.losePower(LossPattern.ALL)).isEqualTo("a=x4,a4092 b=b");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "write a x 4 0; fsync a; open a 4000; print-byte a",
+        "write a x 4 0; fsync a; set-flags a 4000; print-byte a",
+        "open ./a 4000; write a x 4 0; fsync a; print-byte ./a"
+      })
+  void directReadDoesNotShowADiscardedPage(String text) throws Exception {
+    DiskScript probe = new DiskScript(sandbox, program, "open a 4000");
+    assumeTrue(probe.runScript().isEmpty(), "tmpfs has O_DIRECT since Linux 6.6");
+
+    assertThat(createScript(text, DiskFault.Kind.WRITEBACK_ERROR, 0).runScript())
+        .isEqualTo("fsync a: EIO; a");
   }
 
   @ParameterizedTest

@@ -61,6 +61,20 @@ class PlatformTest {
     assertThat(runRestricted("", arguments)).isEqualTo(ChildJvm.runCases(cases));
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "chmod d 500; syncfs; chmod d 700; unlink d/c",
+    "syncfs; create d/e; chmod d 500",
+    "syncfs; append d/c x 1; rename d e; chmod e 0",
+    "chmod d 500; syncfs; chmod d 700; unlink d/c; rmdir d"
+  })
+  void powerLossOfAUserWithoutPrivilegesRestoresAProtectedDirectory(String text) throws Exception {
+    String program = Programs.compileProgram(directory, "operations").toString();
+
+    assertThat(runRestricted("", List.of("lose-power", program, "mkdir d; create d/c; " + text)))
+        .isEqualTo("a=a b=b d/ d/c=");
+  }
+
   /** Runs a JVM without privileges under the shipped profile, less the rules of {@code omitted}. */
   private static String runUnderProfile(String omitted, List<String> arguments) throws Exception {
     List<String> command =

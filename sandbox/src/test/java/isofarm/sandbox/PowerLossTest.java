@@ -78,6 +78,14 @@ class PowerLossTest {
           truncate a 9000000; map a 9000000; msync a 1 0; store a x 1 8999999 | a=a4096,_8995904 b=b
           map-read a 4096; unprotect a 4096; store a x 10 0        | a=a b=b
           map-read a 4096; unprotect a 4096; store a x 10 0; msync a 10 0 | a=x10,a4086 b=b
+          write a x 1 20000; map a 20000; store a y 1 4096; msync a 1 4096; store a z 1 4097; msync a 1 4096 | a=a4096,y1,z1,_4094 b=b
+          write a x 1 20000; map a 20000; msync a 1 8192           | a=a4096,_8192 b=b
+          open a 1000; write a x 1 9000; write a y 1 4096          | a=a4096,y1,_4903,x1 b=b
+          append a x 1; fsync a; write a y 1 9000; open a 1000; write a z 1 5000 | a=a4096,x1,_903,z1,_3191 b=b
+          rename b c; map a 4096; store a x 1 0; fsync a           | a=x1,a4095 c=b
+          create-unnamed c; truncate c 9; map c 9; store c x 5 0; msync c 9 0; link-descriptor c c; fsync . | a=a b=b c=x5,_4
+          create-unnamed c; truncate c 9; map c 9; store c x 5 0; syncfs; link-descriptor c c; fsync . | a=a b=b c=x5,_4
+          create-unnamed c; truncate c 9; map c 9; store c x 5 0; link-descriptor c c; fsync . | a=a b=b c=_9
           # Files from another directory.
           create $TMP/c; append $TMP/c x 5; rename $TMP/c c; fsync . | a=a b=b c=
           create $TMP/c; append $TMP/c x 5; rename $TMP/c c; fsync c | a=a b=b c=x5
@@ -121,6 +129,9 @@ class PowerLossTest {
           mkdir d; fsync d; rmdir d                                | a=a b=b d/
           mkdir d; rename a d/a; rename d e; write e/a x 1 0       | a=a b=b
           symlink $DATA s; fsync .; unlink s/a                     | a=a b=b s@
+          unlink /proc/self/cwd/a; fsync b; mkdir /proc/self/cwd/d | a=a b=b
+          mkdir d; mkdir d/e; symlink d/e s; fsync .; create s/../c | a=a b=b d/ d/e/ s@
+          unlink b; touch a; fsync a                               | a=a
           open a 0; unlink a; write a x 10 0; fdatasync a          | a=x10,a4086 b=b
           create c; append c x 5; rename c a; fsync .              | a= b=b
           # A sync commits the journal up to the inode's last change.
@@ -179,6 +190,67 @@ class PowerLossTest {
     script.losePower(LossPattern.ALL);
 
     assertThat(script.readPermissions("a")).isEqualTo(expectedPermissions);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          set-attribute a new                   | old
+          set-attribute a new; fdatasync a      | old
+          set-attribute a new; fsync a          | new
+          remove-attribute a; chmod a 0         | old
+          remove-attribute a; fsync a; set-attribute a new | print-attribute a: ENODATA
+          """)
+  void extendedAttributeIsDurableWithItsJournalEntry(String text, String expectedValue)
+      throws Exception {
+    DiskScript script =
+        new DiskScript(sandbox, program, "print-attribute a; set-attribute a old; syncfs; " + text);
+    assumeTrue(
+        script.runScript().endsWith("a: ENODATA"), "tmpfs has user attributes since Linux 6.6");
+    script.losePower(LossPattern.ALL);
+
+    assertThat(script.runScript()).isEqualTo(expectedValue);
+  }
+
+  @Test
+  void onlyAPowerLossChangesTheBootId() throws Exception {
+    DiskScript script =
+        new DiskScript(sandbox, program, "print-file /proc/sys/kernel/random/boot_id");
+    String firstId = script.runScript();
+
+    assertThat(script.runScript()).isEqualTo(firstId);
+    script.losePower(LossPattern.ALL);
+    assertThat(script.runScript()).hasSize(36).isNotEqualTo(firstId);
+  }
+
+  @Test
+  void powerLossKeepsBirthAndModificationTimes() throws Exception {
+    DiskScript script =
+        new DiskScript(
+            sandbox,
+            program,
+            "print-times c; create c; print-times c; sleep 5; create d; sleep 5; syncfs; append c x 1; print-times d; print-times c");
+    List<String> lines = List.of(script.runScript().split("; ", -1));
+    script.losePower(LossPattern.ALL);
+
+    String birthTime = lines.get(1).split(" ", -1)[0];
+    assertThat(lines.get(2)).isGreaterThan(lines.get(3));
+    assertThat(lines.get(3)).startsWith(birthTime).doesNotEndWith(birthTime);
+    assertThat(script.runScript()).startsWith(lines.get(3));
+  }
+
+  /** libmdbx skips the syncs of a file on a tmpfs. */
+  @Test
+  void onlySharedMemoryIsOnATmpfs() throws Exception {
+    DiskScript script =
+        new DiskScript(
+            sandbox,
+            program,
+            "print-type a; print-type $TMP; print-type /dev/shm; print-file /etc/../proc/self/mounts");
+
+    assertThat(script.runScript()).startsWith("ef53; ef53; 1021994;").contains(" /tmp ext4 ");
   }
 
   @Test

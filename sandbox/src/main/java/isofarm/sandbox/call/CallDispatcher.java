@@ -13,6 +13,7 @@ import static isofarm.sandbox.linux.Syscall.ACCEPT;
 import static isofarm.sandbox.linux.Syscall.ACCEPT4;
 import static isofarm.sandbox.linux.Syscall.CLOCK_GETTIME;
 import static isofarm.sandbox.linux.Syscall.CONNECT;
+import static isofarm.sandbox.linux.Syscall.FADVISE64;
 import static isofarm.sandbox.linux.Syscall.FCNTL;
 import static isofarm.sandbox.linux.Syscall.FLOCK;
 import static isofarm.sandbox.linux.Syscall.FUTEX;
@@ -104,6 +105,18 @@ public final class CallDispatcher {
    */
   public void finishChanges() {
     fileChanges.finishChanges();
+  }
+
+  /**
+   * Returns true if the call at which {@code thread} has stopped is no scheduling point, and the
+   * kernel is to execute it at once.
+   */
+  public boolean observeCall(GuestThread thread) {
+    if (!thread.isInCall(FADVISE64)) {
+      return false;
+    }
+    CacheCalls.dropPages(thread);
+    return true;
   }
 
   /** Returns true if the thread must be resumed before the next scheduling point. */

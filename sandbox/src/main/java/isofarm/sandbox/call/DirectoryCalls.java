@@ -4,11 +4,9 @@ import static isofarm.sandbox.call.PathArgument.fromDescriptorAndPath;
 import static isofarm.sandbox.call.PathArgument.fromPath;
 import static isofarm.sandbox.linux.Errno.ENOSPC;
 import static isofarm.sandbox.linux.OpenFlags.O_CREAT;
+import static isofarm.sandbox.linux.OpenFlags.O_DIRECT;
 import static isofarm.sandbox.linux.OpenFlags.O_TRUNC;
-import static isofarm.sandbox.linux.Syscall.CHMOD;
 import static isofarm.sandbox.linux.Syscall.CREAT;
-import static isofarm.sandbox.linux.Syscall.FCHMOD;
-import static isofarm.sandbox.linux.Syscall.FCHMODAT;
 import static isofarm.sandbox.linux.Syscall.LINK;
 import static isofarm.sandbox.linux.Syscall.LINKAT;
 import static isofarm.sandbox.linux.Syscall.MKDIR;
@@ -32,7 +30,6 @@ import isofarm.sandbox.disk.DiskFile;
 import isofarm.sandbox.guest.Output;
 import java.io.IOException;
 import java.nio.file.Path;
-import org.jspecify.annotations.Nullable;
 
 /** The calls that change a disk through paths. */
 final class DirectoryCalls {
@@ -57,10 +54,6 @@ final class DirectoryCalls {
             createLink(
                 call, fromDescriptorAndPath(call.thread, 0), fromDescriptorAndPath(call.thread, 2)),
         LINKAT);
-    calls.addHandler(call -> changeMode(call, findFile(call, fromPath(call.thread, 0))), CHMOD);
-    calls.addHandler(
-        call -> changeMode(call, findFile(call, fromDescriptorAndPath(call.thread, 0))), FCHMODAT);
-    calls.addHandler(call -> changeMode(call, call.findOpenFile(0)), FCHMOD);
     calls.addHandler(call -> deleteEntry(call, fromPath(call.thread, 0)), UNLINK, RMDIR);
     calls.addHandler(call -> deleteEntry(call, fromDescriptorAndPath(call.thread, 0)), UNLINKAT);
     calls.addHandler(
@@ -75,16 +68,14 @@ final class DirectoryCalls {
 
   /** The first {@code pathArgumentCount} arguments name the file. */
   private static long openFile(DiskCall call, int pathArgumentCount, int flags) throws IOException {
-    if ((flags & (O_CREAT | O_TRUNC)) == 0) {
+    if ((flags & (O_CREAT | O_TRUNC | O_DIRECT)) == 0) {
       return call.passCall();
     }
-    Path path =
-        call.resolvePath(
-            pathArgumentCount == 1
-                ? fromPath(call.thread, 0)
-                : fromDescriptorAndPath(call.thread, 0),
-            /* followsLink= */ true);
+    PathArgument argument =
+        pathArgumentCount == 1 ? fromPath(call.thread, 0) : fromDescriptorAndPath(call.thread, 0);
+    Path path = argument.resolvePath(call.thread, /* followsLink= */ true);
     DiskFile file = call.disk.findEntry(path);
+    CacheCalls.prepareDirectReads(call, file, flags);
     if (file == null && (flags & O_CREAT) != 0) {
       return createEntry(call, path);
     }
@@ -93,22 +84,8 @@ final class DirectoryCalls {
         : call.passCall();
   }
 
-  private static @Nullable DiskFile findFile(DiskCall call, PathArgument argument)
-      throws IOException {
-    return call.disk.findEntry(call.resolvePath(argument, /* followsLink= */ true));
-  }
-
-  private static long changeMode(DiskCall call, @Nullable DiskFile file) throws IOException {
-    return file == null
-        ? call.passCall()
-        : call.recordOutput(
-            call.disk.directories.changeMode(file, call),
-            Output.OTHER,
-            "the change of the permissions of " + file.name);
-  }
-
   private static long truncateFile(DiskCall call) throws IOException {
-    DiskFile file = findFile(call, fromPath(call.thread, 0));
+    DiskFile file = call.findFile(fromPath(call.thread, 0));
     return file == null || !file.isRegular
         ? call.passCall()
         : WriteCalls.truncateFile(call, file, call.thread.getArgument(1));
@@ -117,12 +94,12 @@ final class DirectoryCalls {
   private static long createLink(DiskCall call, PathArgument from, PathArgument to)
       throws IOException {
     // The lookup registers the inode, by which the disk then recognizes it under any name.
-    var unused = findFile(call, from);
+    var unused = call.findFile(from);
     return createEntry(call, to);
   }
 
   private static long createEntry(DiskCall call, PathArgument argument) throws IOException {
-    Path path = call.resolvePath(argument, /* followsLink= */ false);
+    Path path = argument.resolvePath(call.thread, /* followsLink= */ false);
     return call.disk.findEntry(path) == null ? createEntry(call, path) : call.passCall();
   }
 
@@ -140,7 +117,7 @@ final class DirectoryCalls {
   }
 
   private static long deleteEntry(DiskCall call, PathArgument argument) throws IOException {
-    Path path = call.resolvePath(argument, /* followsLink= */ false);
+    Path path = argument.resolvePath(call.thread, /* followsLink= */ false);
     return call.disk.containsPath(path)
         ? call.recordOutput(
             call.disk.directories.deleteEntry(path, call),
@@ -151,8 +128,8 @@ final class DirectoryCalls {
 
   private static long renameEntry(DiskCall call, PathArgument from, PathArgument to)
       throws IOException {
-    Path source = call.resolvePath(from, /* followsLink= */ false);
-    Path target = call.resolvePath(to, /* followsLink= */ false);
+    Path source = from.resolvePath(call.thread, /* followsLink= */ false);
+    Path target = to.resolvePath(call.thread, /* followsLink= */ false);
     if (!call.disk.containsPath(source) && !call.disk.containsPath(target)) {
       return call.passCall();
     }

@@ -11,7 +11,6 @@ import isofarm.sandbox.guest.GuestThread;
 import isofarm.sandbox.guest.Output;
 import isofarm.sandbox.linux.ProcFiles;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
@@ -28,8 +27,6 @@ final class DiskCall implements KernelCall {
   interface Handler {
     long handleCall(DiskCall call) throws IOException;
   }
-
-  private static final int MAX_SYMBOLIC_LINK_COUNT = 40;
 
   final GuestThread thread;
   final Disk disk;
@@ -133,30 +130,11 @@ final class DiskCall implements KernelCall {
         .toList();
   }
 
-  /**
-   * Returns the guest path of {@code argument} without symbolic links, except a final one unless
-   * {@code followsLink}. A path that cannot be on the disk may be returned as the root.
-   */
-  Path resolvePath(PathArgument argument, boolean followsLink) throws IOException {
-    Path root = Path.of("/");
-    Path path = argument.findGuestPath(thread).orElse(root);
-    int linkCount = 0;
-    // The supervisor would follow an absolute link into the host's files.
-    for (int count = 1; count <= path.getNameCount() - (followsLink ? 0 : 1); count++) {
-      Path prefix = root.resolve(path.subpath(0, count));
-      Path hostPath = ProcFiles.getPath(thread.tracee.hostTid, "root" + prefix);
-      if (prefix.startsWith("/proc") || linkCount == MAX_SYMBOLIC_LINK_COUNT) {
-        return root;
-      } else if (Files.isSymbolicLink(hostPath)) {
-        path =
-            prefix
-                .resolveSibling(Files.readSymbolicLink(hostPath))
-                .resolve(prefix.relativize(path))
-                .normalize();
-        linkCount++;
-        count = 0;
-      }
-    }
-    return path;
+  /** Returns the file on the disk that {@code argument} names, following symbolic links. */
+  @Nullable DiskFile findFile(PathArgument argument) throws IOException {
+    int descriptor = argument.findDescriptor(thread);
+    return descriptor >= 0
+        ? disk.findOpenFile(thread.tracee.hostTid, descriptor)
+        : disk.findEntry(argument.resolvePath(thread, /* followsLink= */ true));
   }
 }

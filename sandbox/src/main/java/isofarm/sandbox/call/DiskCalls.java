@@ -108,6 +108,8 @@ final class DiskCalls {
     SyncCalls.registerHandlers(table, calls);
     WriteCalls.registerHandlers(calls);
     DirectoryCalls.registerHandlers(calls);
+    AttributeCalls.registerHandlers(calls);
+    CacheCalls.registerHandlers(calls);
     return calls;
   }
 

@@ -2,6 +2,7 @@ package isofarm.sandbox.call;
 
 import static isofarm.sandbox.linux.OpenFlags.O_CLOEXEC;
 import static isofarm.sandbox.linux.OpenFlags.O_CREAT;
+import static isofarm.sandbox.linux.OpenFlags.O_DIRECT;
 import static isofarm.sandbox.linux.OpenFlags.O_RDWR;
 import static isofarm.sandbox.linux.OpenFlags.O_TRUNC;
 import static isofarm.sandbox.linux.OpenFlags.O_WRONLY;
@@ -74,7 +75,6 @@ final class FileChanges {
   /** FALLOC_FL_KEEP_SIZE and FALLOC_FL_PUNCH_HOLE. */
   private static final int TMPFS_ALLOCATION_MODES = 3;
 
-  private static final int O_DIRECT = 0x4000;
   private static final int O_TMPFILE = 0x410000;
 
   private final Machine machine;

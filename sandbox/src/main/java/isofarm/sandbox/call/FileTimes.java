@@ -4,6 +4,7 @@ import static isofarm.sandbox.time.Nanos.MILLISECOND;
 import static isofarm.sandbox.time.Nanos.SECOND;
 
 import isofarm.sandbox.guest.GuestThread;
+import isofarm.sandbox.guest.InodeNumbers;
 import isofarm.sandbox.guest.Machine;
 import isofarm.sandbox.linux.Libc;
 import isofarm.sandbox.namespace.PrivateMounts;
@@ -25,8 +26,10 @@ final class FileTimes {
 
   final long privateDevice;
   private final long realStartTime;
+  private final InodeNumbers inodeNumbers;
 
   FileTimes(Machine machine) {
+    inodeNumbers = machine.inodeNumbers;
     Path directory = machine.init.getHostPath(PrivateMounts.DATA_ROOT);
     try {
       privateDevice = (Long) Files.getAttribute(directory, "unix:dev");
@@ -63,6 +66,9 @@ final class FileTimes {
         || !isRealTime(StatusCalls.getModificationTime(status))) {
       return false;
     }
+    // The first change of a file is its creation.
+    inodeNumbers.recordBirthTime(
+        status.getLong(StatusCalls.DEVICE_OFFSET), status.getLong(StatusCalls.INODE_OFFSET), time);
     ByteBuffer times = Libc.createStructure(2 * TimeFormat.SIZE);
     times
         .putLong(time / SECOND)

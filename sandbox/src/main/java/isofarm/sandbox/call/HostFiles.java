@@ -35,6 +35,8 @@ final class HostFiles {
   private static final Pattern KERNEL_ENTRY =
       Pattern.compile("|exe|cmdline|environ|comm|limits|mem|coredump_filter|(fd|cwd|root)(/.*)?");
 
+  private static final Pattern DESCRIPTOR_OR_ID_PATH = Pattern.compile("/proc/(\\d|[^/]+/fd/)");
+
   private static final int MAX_PATH_LENGTH = 2048;
 
   private final Machine machine;
@@ -46,6 +48,13 @@ final class HostFiles {
 
   static boolean isHostState(String path) {
     return path.startsWith("/proc/") || path.startsWith("/sys/") || path.equals("/proc");
+  }
+
+  /**
+   * Returns whether {@code path} is host state that names no descriptor and no process by its id.
+   */
+  static boolean hasReplacement(String path) {
+    return isHostState(path) && !DESCRIPTOR_OR_ID_PATH.matcher(path).lookingAt();
   }
 
   /**

@@ -1,6 +1,7 @@
 package isofarm.sandbox.call;
 
 import static isofarm.sandbox.call.CallHandler.PASS_THROUGH;
+import static isofarm.sandbox.call.PathArgument.AT_FDCWD;
 import static isofarm.sandbox.linux.Errno.EINVAL;
 import static isofarm.sandbox.linux.Syscall.ACCESS;
 import static isofarm.sandbox.linux.Syscall.CHDIR;
@@ -21,18 +22,17 @@ import static isofarm.sandbox.linux.Syscall.READLINKAT;
 import isofarm.sandbox.file.RandomFile;
 import isofarm.sandbox.guest.GuestThread;
 import isofarm.sandbox.guest.Machine;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 
 /** The calls that open files or look up paths, without what would show the host. */
 final class PathCalls {
-  private static final Pattern DESCRIPTOR_PATH =
-      Pattern.compile("/(?:dev|proc/self)/fd/(\\d{1,9})");
   private static final List<String> STANDARD_STREAMS =
       List.of("/dev/stdin", "/dev/stdout", "/dev/stderr");
-  private static final Set<String> RANDOM_DEVICES = Set.of("/dev/urandom", "/dev/random");
+  private static final Set<Path> RANDOM_DEVICES =
+      Set.of(Path.of("/dev/urandom"), Path.of("/dev/random"));
+  private static final int O_NOFOLLOW = 0x20000;
   private final Machine machine;
   private final HostFiles hostFiles;
 
@@ -56,16 +56,21 @@ final class PathCalls {
     String path = thread.memory.readString(thread.getArgument(pathIndex));
     machine.trace.recordEvent(thread, "path", path);
     int flags = thread.getIntArgument(pathIndex + 1);
-    Matcher descriptorPath = DESCRIPTOR_PATH.matcher(path);
+    PathArgument file =
+        new PathArgument(pathIndex == 0 ? AT_FDCWD : thread.getIntArgument(0), path);
     int descriptor =
-        descriptorPath.matches()
-            ? Integer.parseInt(descriptorPath.group(1))
-            : STANDARD_STREAMS.indexOf(path);
+        path.startsWith("/")
+            ? Math.max(file.findDescriptor(thread), STANDARD_STREAMS.indexOf(path))
+            : -1;
     if (thread.process.descriptors.findFile(descriptor) != null) {
       return DescriptorCalls.reopenDescriptor(thread, descriptor, flags);
-    } else if (RANDOM_DEVICES.contains(path)) {
+    }
+    Path resolved = file.resolvePath(thread, /* followsLink= */ (flags & O_NOFOLLOW) == 0);
+    if (RANDOM_DEVICES.contains(resolved)) {
       return DescriptorCalls.installFile(
           thread, thread.executeCall(), new RandomFile(thread.choices), flags);
+    } else if (HostFiles.hasReplacement(resolved.toString())) {
+      return hostFiles.executeCall(thread, resolved.toString(), pathIndex);
     }
     return HostFiles.isHostState(path)
         ? hostFiles.executeCall(thread, path, pathIndex)

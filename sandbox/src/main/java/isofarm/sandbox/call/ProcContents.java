@@ -2,11 +2,13 @@ package isofarm.sandbox.call;
 
 import static isofarm.sandbox.time.Nanos.SECOND;
 
+import isofarm.sandbox.guest.GuestNode;
 import isofarm.sandbox.guest.GuestProcess;
 import isofarm.sandbox.guest.GuestThread;
 import isofarm.sandbox.guest.Machine;
 import isofarm.sandbox.linux.ProcFiles;
 import isofarm.sandbox.time.NodeClock;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.Collectors;
@@ -19,18 +21,18 @@ final class ProcContents {
       """
       /dev/root / ext4 rw,relatime 0 0
       proc /proc proc rw,relatime 0 0
-      tmpfs /tmp tmpfs rw,relatime 0 0
-      tmpfs /var/tmp tmpfs rw,relatime 0 0
+      /dev/sda /tmp ext4 rw,relatime 0 0
+      /dev/sda /var/tmp ext4 rw,relatime 0 0
       tmpfs /dev/shm tmpfs rw,relatime 0 0
       """;
 
   private static final String MOUNT_INFORMATION =
       """
-      1 1 0:2 / / rw,relatime - ext4 /dev/root rw
-      2 1 0:3 / /proc rw,relatime - proc proc rw
-      3 1 0:1 / /tmp rw,relatime - tmpfs tmpfs rw
-      4 1 0:1 / /var/tmp rw,relatime - tmpfs tmpfs rw
-      5 1 0:1 / /dev/shm rw,relatime - tmpfs tmpfs rw
+      1 1 0:3 / / rw,relatime - ext4 /dev/root rw
+      2 1 0:4 / /proc rw,relatime - proc proc rw
+      3 1 0:1 / /tmp rw,relatime - ext4 /dev/sda rw
+      4 1 0:1 / /var/tmp rw,relatime - ext4 /dev/sda rw
+      5 1 0:2 / /dev/shm rw,relatime - tmpfs tmpfs rw
       """;
 
   private static final String NETWORK_DEVICES =
@@ -119,7 +121,7 @@ final class ProcContents {
       case "/proc/version" -> "Linux version 5.12.0\n";
       case "/proc/sys/kernel/osrelease" -> "5.12.0\n";
       case "/proc/sys/kernel/hostname" -> "localhost\n";
-      case "/proc/sys/kernel/random/boot_id" -> new UUID(0, 1) + "\n";
+      case "/proc/sys/kernel/random/boot_id" -> createBootId(caller.process.node) + "\n";
       case "/proc/sys/kernel/random/uuid" ->
           UUID.nameUUIDFromBytes(caller.choices.generateBytes(16)) + "\n";
       case "/proc/vmstat" -> "pgpgin 0\npgpgout 0\npswpin 0\npswpout 0\npgfault 0\npgmajfault 0\n";
@@ -135,6 +137,12 @@ final class ProcContents {
       case "/proc/sys/net/core/somaxconn" -> "4096\n";
       default -> null;
     };
+  }
+
+  private static UUID createBootId(GuestNode node) {
+    int rebootCount = node.disk == null ? 0 : node.disk.getLossCount();
+    return UUID.nameUUIDFromBytes(
+        (node.number + " " + rebootCount).getBytes(StandardCharsets.US_ASCII));
   }
 
   private static String formatProcessors(Machine machine, String template) {

@@ -18,6 +18,7 @@ import isofarm.sandbox.guest.SharedPage;
 import isofarm.sandbox.linux.FileStatus;
 import isofarm.sandbox.linux.Libc;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -41,6 +42,9 @@ final class StatusCalls {
   private static final int TYPE_DIRECTORY = 4;
   private static final int TYPE_REGULAR = 8;
   private static final int AT_STATX_SYNC_TYPE = 0x6000;
+
+  private static final long TMPFS_MAGIC = 0x01021994;
+  private static final long EXT4_SUPER_MAGIC = 0xef53;
 
   private static final int STATX_SIZE = 256;
   private static final int STATX_BASIC_STATS_AND_BTIME = 0xfff;
@@ -74,7 +78,10 @@ final class StatusCalls {
         NEWFSTATAT);
     table.addHandler(this::getExtendedStatus, STATX);
     table.addHandler(this::listEntries, GETDENTS, GETDENTS64);
-    table.addHandler(StatusCalls::getFileSystemStatus, STATFS, FSTATFS);
+    table.addHandler(
+        thread -> getFileSystemStatus(thread, PathArgument.fromPath(thread, 0)), STATFS);
+    table.addHandler(
+        thread -> getFileSystemStatus(thread, PathArgument.fromDescriptor(thread, 0)), FSTATFS);
   }
 
   static long getModificationTime(ByteBuffer status) {
@@ -122,14 +129,17 @@ final class StatusCalls {
             STATUS_ADDRESS,
             thread.getIntArgument(2) & ~AT_STATX_SYNC_TYPE);
     if (result == 0) {
-      thread.memory.writeBytes(
-          thread.getArgument(4), encodeExtendedStatus(readStatus(thread, file, STATUS_ADDRESS)));
+      long device = thread.memory.readLong(STATUS_ADDRESS + DEVICE_OFFSET);
+      long inode = thread.memory.readLong(STATUS_ADDRESS + INODE_OFFSET);
+      ByteBuffer status = readStatus(thread, file, STATUS_ADDRESS);
+      long birthTime = inodeNumbers.recordBirthTime(device, inode, FileTimes.DEFAULT_TIME);
+      thread.memory.writeBytes(thread.getArgument(4), encodeExtendedStatus(status, birthTime));
     }
     return result;
   }
 
   /** Converts a struct stat to a struct statx. */
-  private static byte[] encodeExtendedStatus(ByteBuffer status) {
+  private static byte[] encodeExtendedStatus(ByteBuffer status, long birthTime) {
     ByteBuffer extended = Libc.createStructure(STATX_SIZE);
     extended
         .putInt(STATX_BASIC_STATS_AND_BTIME)
@@ -142,11 +152,9 @@ final class StatusCalls {
         .putLong(status.getLong(SIZE_OFFSET))
         .putLong(status.getLong(BLOCK_COUNT_OFFSET))
         .putLong(0);
-    // The constant access time also serves as the birth time.
-    for (int offset :
-        new int[] {
-          ACCESS_TIME_OFFSET, ACCESS_TIME_OFFSET, CHANGE_TIME_OFFSET, MODIFICATION_TIME_OFFSET
-        }) {
+    extended.putLong(FileTimes.DEFAULT_TIME / SECOND).putLong(0);
+    extended.putLong(birthTime / SECOND).putLong(birthTime % SECOND);
+    for (int offset : new int[] {CHANGE_TIME_OFFSET, MODIFICATION_TIME_OFFSET}) {
       extended.putLong(status.getLong(offset)).putLong(status.getLong(offset + Long.BYTES));
     }
     for (int offset : new int[] {SPECIAL_DEVICE_OFFSET, DEVICE_OFFSET}) {
@@ -217,13 +225,25 @@ final class StatusCalls {
     status.putLong(offset, time / SECOND).putLong(offset + Long.BYTES, time % SECOND);
   }
 
-  /** Replaces the counts of blocks and inodes, and the file system's id. */
-  private static long getFileSystemStatus(GuestThread thread) {
+  /**
+   * Replaces the counts of blocks and inodes, and the file system's id. A database may skip its
+   * syncs on a tmpfs, so the one that stands for disks has the type of ext4.
+   */
+  private static long getFileSystemStatus(GuestThread thread, PathArgument file) {
     long result = thread.executeCall();
     if (result == 0) {
+      long address = thread.getArgument(1);
       long count = 1 << 24;
-      thread.memory.writeLongs(thread.getArgument(1) + 16, count, count, count, count, count, 0);
+      thread.memory.writeLongs(address + 16, count, count, count, count, count, 0);
+      if (thread.memory.readLong(address) == TMPFS_MAGIC && !isInMemory(thread, file)) {
+        thread.memory.writeLongs(address, EXT4_SUPER_MAGIC);
+      }
     }
     return result;
+  }
+
+  private static boolean isInMemory(GuestThread thread, PathArgument file) {
+    Path path = file.resolvePath(thread, /* followsLink= */ true);
+    return path.startsWith("/dev") || path.toString().startsWith("/memfd:");
   }
 }

@@ -209,7 +209,9 @@ final class SyncCalls {
       } else if (sync.canFail()
           && call.failsCall(DiskFault.Kind.WRITEBACK_ERROR, description, "EIO")) {
         DiskFault fault = Objects.requireNonNull(call.disk.getFault());
+        call.disk.discardedPages.detectStores();
         sync.discardWrites(owner).forEach(write -> fault.reportEffect("discarded " + write));
+        CacheCalls.handleFailedWriteback(call, Objects.requireNonNull(sync.getFile()));
         return false;
       }
       sync.finishSync();

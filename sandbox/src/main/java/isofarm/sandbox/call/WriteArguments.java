@@ -1,5 +1,6 @@
 package isofarm.sandbox.call;
 
+import static isofarm.sandbox.linux.OpenFlags.O_DIRECT;
 import static isofarm.sandbox.linux.Syscall.COPY_FILE_RANGE;
 import static isofarm.sandbox.linux.Syscall.LSEEK;
 import static isofarm.sandbox.linux.Syscall.PWRITE64;
@@ -7,14 +8,12 @@ import static isofarm.sandbox.linux.Syscall.PWRITEV;
 import static isofarm.sandbox.linux.Syscall.PWRITEV2;
 import static isofarm.sandbox.linux.Syscall.SENDFILE;
 import static isofarm.sandbox.linux.Syscall.SPLICE;
-import static isofarm.sandbox.linux.Syscall.WRITE;
 import static isofarm.sandbox.linux.Syscall.WRITEV;
 
 import isofarm.sandbox.guest.GuestThread;
+import isofarm.sandbox.guest.SharedPage;
 import isofarm.sandbox.linux.ProcFiles;
 import isofarm.sandbox.linux.Syscall;
-import java.io.IOException;
-import java.nio.file.Files;
 import java.util.Objects;
 import java.util.stream.IntStream;
 
@@ -29,7 +28,6 @@ record WriteArguments(int descriptorIndex, long position, long offset, long leng
   private static final int O_ACCMODE = 3;
   private static final int O_APPEND = 0x400;
   private static final int O_DSYNC = 0x1000;
-  private static final int O_DIRECT = 0x4000;
 
   /** O_SYNC is this flag with O_DSYNC. */
   private static final int O_SYNC_METADATA = 0x100000;
@@ -37,25 +35,23 @@ record WriteArguments(int descriptorIndex, long position, long offset, long leng
   private static final int RWF_DSYNC = 2;
   private static final int RWF_SYNC = 4;
   private static final int RWF_APPEND = 0x10;
+  private static final int RWF_NOAPPEND = 0x20;
 
   /** A direct write must end at a multiple of the device's block size, which is at most this. */
   private static final int DIRECT_ALIGNMENT = 4096;
 
-  static WriteArguments readArguments(GuestThread thread, long fileSize) throws IOException {
+  static WriteArguments readArguments(GuestThread thread, long fileSize) {
     boolean isCopy = isCopy(thread);
     int index = isCopy ? 2 : 0;
-    // The file starts with "pos:", the position, "flags:" and the flags.
-    String[] words =
-        Files.readString(
-                ProcFiles.getPath(thread.tracee.hostTid, "fdinfo/" + thread.getIntArgument(index)))
-            .split("[\t\n]", 5);
+    ProcFiles.DescriptorState state =
+        ProcFiles.readDescriptorState(thread.tracee.hostTid, thread.getIntArgument(index));
     int callFlags = thread.isInCall(PWRITEV2) ? thread.getIntArgument(5) : 0;
     int flags =
-        Integer.parseInt(words[3], 8)
+        (state.flags() & ~((callFlags & RWF_NOAPPEND) != 0 ? O_APPEND : 0))
             | ((callFlags & RWF_DSYNC) != 0 ? O_DSYNC : 0)
             | ((callFlags & RWF_SYNC) != 0 ? O_DSYNC | O_SYNC_METADATA : 0)
             | ((callFlags & RWF_APPEND) != 0 ? O_APPEND : 0);
-    long position = Long.parseLong(words[1]);
+    long position = state.position();
     long offset = position;
     if ((flags & O_APPEND) != 0) {
       offset = fileSize;
@@ -120,20 +116,21 @@ record WriteArguments(int descriptorIndex, long position, long offset, long leng
   /** Executes the pending call for at most {@code maxLength} bytes, which is below its length. */
   long executePrefix(GuestThread thread, long maxLength) {
     long[] arguments = IntStream.range(0, 6).mapToLong(thread::getArgument).toArray();
-    if (!hasVector(thread)) {
+    if (hasVector(thread)) {
+      long element = arguments[1];
+      while (thread.memory.readLong(element + Long.BYTES) == 0) {
+        element += 2 * Long.BYTES;
+      }
+      thread.memory.writeLongs(
+          SharedPage.SCRATCH_ADDRESS,
+          thread.memory.readLong(element),
+          Math.min(maxLength, thread.memory.readLong(element + Long.BYTES)));
+      arguments[1] = SharedPage.SCRATCH_ADDRESS;
+      arguments[2] = 1;
+    } else {
       arguments[getLengthIndex(thread)] = maxLength;
-      return thread.executeCall(
-          Objects.requireNonNull(Syscall.findByNumber(thread.getCallNumber())), arguments);
-    }
-    long element = arguments[1];
-    while (thread.memory.readLong(element + Long.BYTES) == 0) {
-      element += 2 * Long.BYTES;
     }
     return thread.executeCall(
-        hasOffset(thread) ? PWRITE64 : WRITE,
-        arguments[0],
-        thread.memory.readLong(element),
-        Math.min(maxLength, thread.memory.readLong(element + Long.BYTES)),
-        offset);
+        Objects.requireNonNull(Syscall.findByNumber(thread.getCallNumber())), arguments);
   }
 }

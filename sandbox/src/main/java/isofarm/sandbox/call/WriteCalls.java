@@ -198,7 +198,7 @@ final class WriteCalls {
     } else if (file != null && (call.thread.getIntArgument(2) & PROT_WRITE) == 0) {
       call.disk.recordProtectedMapping();
     } else if (file != null && !file.isDirectory) {
-      call.disk.contents.recordMapping(file);
+      recordWritableMapping(call, file);
     }
     return call.passCall();
   }
@@ -213,10 +213,15 @@ final class WriteCalls {
       for (ProcFiles.Mapping mapping : call.listMappings(start, end)) {
         DiskFile file = call.disk.findMappedFile(mapping);
         if (file != null) {
-          call.disk.contents.recordMapping(file);
+          recordWritableMapping(call, file);
         }
       }
     }
     return call.passCall();
+  }
+
+  private static void recordWritableMapping(DiskCall call, DiskFile file) throws IOException {
+    call.disk.contents.recordMapping(file);
+    call.disk.discardedPages.assumeStores(file);
   }
 }

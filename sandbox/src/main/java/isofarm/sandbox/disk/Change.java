@@ -1,7 +1,7 @@
 package isofarm.sandbox.disk;
 
 /** A change that is not yet wholly durable. */
-sealed interface Change permits ContentChange, ModeChange, NameChange {
+sealed interface Change permits AttributeChange, ContentChange, NameChange {
   /** Returns a positive number that is larger for later changes. */
   long getSequence();
 

@@ -122,9 +122,25 @@ final class ChangeLog {
    * in its version of {@code lastSequence}.
    */
   long findRequiredSequence(Inode inode, long start, long end, long lastSequence) {
-    return listChanges(inode, lastSequence).stream()
-        .filter(write -> write.isAllocating && write.sharesPage(start, end))
+    List<ContentChange> fileChanges = listChanges(inode, lastSequence);
+    long size = findRequiredSize(fileChanges, start, end);
+    return fileChanges.stream()
+        .filter(each -> (each.isAllocating && each.sharesPage(start, end)) || each.growsBelow(size))
         .mapToLong(Change::getSequence)
+        .max()
+        .orElse(0);
+  }
+
+  /**
+   * Returns the size that the writeback of the range stores: the end of its last page that is new
+   * or beyond the durable size, unless the file ends before that.
+   */
+  private static long findRequiredSize(List<ContentChange> fileChanges, long start, long end) {
+    long durableSize = fileChanges.stream().mapToLong(each -> each.oldSize).min().orElse(0);
+    return fileChanges.stream()
+        .filter(write -> !write.isJournaled() && write.sharesPage(start, end))
+        .filter(write -> write.isAllocating || write.end > durableSize)
+        .mapToLong(write -> Math.min(write.newSize, roundUpToPage(Math.min(write.end, end))))
         .max()
         .orElse(0);
   }
@@ -132,15 +148,23 @@ final class ChangeLog {
   /** Makes the allocation of the range's pages durable, with the size that they need. */
   void persistAllocation(Inode inode, long start, long end, long lastSequence) throws IOException {
     commitJournal(findRequiredSequence(inode, start, end, lastSequence));
-    List<ContentChange> writes =
-        listChanges(inode, lastSequence).stream().filter(each -> !each.isJournaled()).toList();
-    long size =
-        writes.stream()
-            .filter(write -> write.isAllocating && write.sharesPage(start, end))
-            .mapToLong(write -> Math.min(Math.min(write.end, write.newSize), roundUpToPage(end)))
-            .max()
-            .orElse(0);
-    writes.forEach(write -> write.oldSize = Math.max(write.oldSize, size));
+    persistSize(
+        inode, findRequiredSize(listChanges(inode, lastSequence), start, end), lastSequence);
+  }
+
+  /** Makes the growth of {@code inode} up to {@code size} durable. */
+  void persistSize(Inode inode, long size, long lastSequence) throws IOException {
+    List<ContentChange> fileChanges = listChanges(inode, lastSequence);
+    for (ContentChange change : fileChanges) {
+      if (change.growsBelow(size)) {
+        commitJournal(change.getSequence());
+      }
+    }
+    for (ContentChange write : fileChanges) {
+      if (!write.isJournaled()) {
+        write.oldSize = Math.max(write.oldSize, size);
+      }
+    }
   }
 
   /** Makes the sectors of the range durable in their version of {@code lastSequence}. */

@@ -98,6 +98,11 @@ final class ContentChange implements Change {
     return start < roundUpToPage(rangeEnd) && end > roundDownToPage(rangeStart);
   }
 
+  /** Returns whether undoing this change shrinks the file to less than {@code size}. */
+  boolean growsBelow(long size) {
+    return oldSize < Math.min(size, newSize);
+  }
+
   /** Makes the undoing of this change preserve the later {@code resize}, which is durable. */
   void applyResize(ContentChange resize) {
     oldSectors

@@ -170,10 +170,29 @@ public final class ContentLog {
         }
         log.addChange(
             createWrite(Kind.MAPPED_WRITE, file, offset + startIndex, offset + endIndex, oldPages));
+        // The store's page fault may have changed the modification time.
+        file.inode.syncSequence = log.getSequence();
       }
     }
     oldPages.clear();
     oldPages.putAll(newPages);
+  }
+
+  /** Logs a store that has changed no byte of the page at {@code offset}. */
+  void markPageDirty(DiskFile file, long offset) throws IOException {
+    Path path = inodes.findPath(file.inode);
+    if (path != null && offset < Files.size(path)) {
+      DiskFile current = createFile(file.name, file.inode, path);
+      long end = Math.min(offset + PAGE_SIZE, current.size);
+      logMappedWrites(current, offset, end);
+      log.addChange(
+          createWrite(Kind.MAPPED_WRITE, current, offset, end, readPages(current, offset, end)));
+    }
+  }
+
+  private static DiskFile createFile(String name, Inode inode, Path path) throws IOException {
+    return new DiskFile(
+        name, Files.size(path), /* isRegular= */ true, /* isDirectory= */ false, inode, path);
   }
 
   /** Logs the stores to all mappings. With {@code areUnmapped}, no further store can follow. */
@@ -185,16 +204,7 @@ public final class ContentLog {
             path.startsWith(inodes.hostDirectory)
                 ? inodes.hostDirectory.relativize(path).toString()
                 : "a deleted file";
-        logMappedWrites(
-            new DiskFile(
-                name,
-                Files.size(path),
-                /* isRegular= */ true,
-                /* isDirectory= */ false,
-                inode,
-                path),
-            0,
-            END_OF_FILE);
+        logMappedWrites(createFile(name, inode, path), 0, END_OF_FILE);
       }
       if (areUnmapped || inode.isDeleted) {
         inode.mappedPages = null;
@@ -202,7 +212,7 @@ public final class ContentLog {
     }
   }
 
-  private static void updateMappedPages(DiskFile file, long start, long end) throws IOException {
+  static void updateMappedPages(DiskFile file, long start, long end) throws IOException {
     NavigableMap<Long, byte[]> mappedPages = file.inode.mappedPages;
     if (mappedPages != null && start < end) {
       mappedPages.subMap(roundDownToPage(start), roundUpToPage(end)).clear();

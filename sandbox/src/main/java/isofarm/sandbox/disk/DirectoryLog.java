@@ -1,12 +1,12 @@
 package isofarm.sandbox.disk;
 
-import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.util.Objects.requireNonNull;
 
 import isofarm.sandbox.disk.NameChange.EmptyDirectory;
 import isofarm.sandbox.disk.NameChange.Entry;
 import isofarm.sandbox.disk.NameChange.ExchangedEntry;
 import isofarm.sandbox.disk.NameChange.RetainedFile;
+import isofarm.sandbox.linux.FileAttributes;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -150,20 +150,29 @@ public final class DirectoryLog {
     return result;
   }
 
-  /** {@code call} changes the permissions of {@code file}. */
-  public long changeMode(DiskFile file, KernelCall call) throws IOException {
-    int oldMode = (Integer) Files.getAttribute(file.hostPath, "unix:mode");
+  /** Makes the next fsync of {@code file} commit the journal up to now. */
+  public void touchInode(DiskFile file) {
+    file.inode.syncSequence = log.allocateSequence();
+  }
+
+  /** {@code call} changes the permissions or the extended attributes of {@code file}. */
+  public long changeAttributes(DiskFile file, String description, KernelCall call)
+      throws IOException {
+    FileAttributes oldAttributes = FileAttributes.readAttributes(file.hostPath);
     long result = call.executeCall();
-    if (result >= 0 && !Files.getAttribute(file.hostPath, "unix:mode").equals(oldMode)) {
-      file.inode.syncSequence = log.allocateSequence();
-      log.addChange(new ModeChange(log.getSequence(), file.name, file.inode, oldMode));
+    if (result >= 0) {
+      touchInode(file);
+      if (!FileAttributes.readAttributes(file.hostPath).equals(oldAttributes)) {
+        log.addChange(
+            new AttributeChange(log.getSequence(), description, file.inode, oldAttributes));
+      }
     }
     return result;
   }
 
   private Entry retainEntry(DiskFile file) throws IOException {
     if (file.isDirectory) {
-      return new EmptyDirectory(Files.getPosixFilePermissions(file.hostPath, NOFOLLOW_LINKS));
+      return new EmptyDirectory(inodes, file.inode, FileAttributes.readAttributes(file.hostPath));
     }
     file.inode.path = Files.createLink(allocateRetainedPath(), file.hostPath);
     file.inode.retainedLinkCount++;

@@ -1,7 +1,6 @@
 package isofarm.sandbox.disk;
 
 import static isofarm.sandbox.disk.ChangeLog.END_OF_FILE;
-import static isofarm.sandbox.disk.HostFile.SECTOR_SIZE;
 
 import isofarm.sandbox.linux.ProcFiles;
 import isofarm.sandbox.time.VirtualClock;
@@ -10,29 +9,34 @@ import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The disk of one node's data directory. What that contains at first is durable. */
 public final class Disk {
   public final ContentLog contents;
   public final DirectoryLog directories;
+  public final DiscardedPages discardedPages;
   public final OutsideFiles outsideFiles = new OutsideFiles();
   private final ChangeLog log = new ChangeLog();
   private final InodeTable inodes;
   private final List<Sync> inseparableSyncs = new ArrayList<>();
   private @Nullable DiskFault fault;
   private @Nullable PowerLoss pendingLoss;
+  private int lossCount;
   private boolean hasFailedCall;
   private boolean hasProtectedMapping;
 
-  public Disk(Path guestDirectory, Path hostDirectory, VirtualClock clock) throws IOException {
-    inodes = new InodeTable(guestDirectory, hostDirectory);
+  /** {@code hostTids} supplies the host id of one thread of each process of the node. */
+  public Disk(
+      Path guestDirectory, Path hostDirectory, VirtualClock clock, Supplier<List<Integer>> hostTids)
+      throws IOException {
+    inodes = new InodeTable(guestDirectory, hostDirectory, hostTids);
     contents = new ContentLog(log, inodes, clock);
+    discardedPages = new DiscardedPages(log, inodes, contents);
     directories = new DirectoryLog(log, inodes, contents, outsideFiles);
   }
 
@@ -81,7 +85,7 @@ public final class Disk {
     return inodes.findInode(parseInodeNumber(mapping));
   }
 
-  private static long parseInodeNumber(ProcFiles.Mapping mapping) {
+  static long parseInodeNumber(ProcFiles.Mapping mapping) {
     return Long.parseUnsignedLong(mapping.fileId().split(" ", 2)[1]);
   }
 
@@ -97,7 +101,7 @@ public final class Disk {
     Path guestPath = Path.of(mapping.path());
     Inode inode = findMappedInode(mapping);
     Path path = inode == null ? null : inodes.findPath(inode);
-    return path == null ? null : inodes.findFile(guestPath, path, /* isEntry= */ true);
+    return path == null ? null : inodes.findFile(guestPath, path, /* isEntry= */ false);
   }
 
   /** Called for a shared mapping that only mprotect can make writable. */
@@ -129,6 +133,7 @@ public final class Disk {
   public Sync startSync(DiskFile file, long start, long end, boolean isDataOnly)
       throws IOException {
     contents.logMappedWrites(file, start, Math.min(end, END_OF_FILE));
+    discardedPages.detectStores();
     return new Sync(log, file, start, end, isDataOnly);
   }
 
@@ -148,6 +153,7 @@ public final class Disk {
   public Sync startSync() throws IOException {
     outsideFiles.markAllDurable();
     contents.logMappedWrites(/* areUnmapped= */ false);
+    discardedPages.detectStores();
     return new Sync(log, null, 0, END_OF_FILE, /* isDataOnly= */ false);
   }
 
@@ -200,6 +206,11 @@ public final class Disk {
     }
   }
 
+  /** Returns how many power losses {@link #recoverFiles} has applied. */
+  public int getLossCount() {
+    return lossCount;
+  }
+
   /** Gives the files the state in which the next start finds them. The node has no process. */
   public void recoverFiles() throws IOException {
     contents.logMappedWrites(/* areUnmapped= */ true);
@@ -208,6 +219,7 @@ public final class Disk {
     if (pendingLoss != null) {
       pendingLoss.applyLoss(log, inodes);
       pendingLoss = null;
+      lossCount++;
       outsideFiles.markAllDurable();
     } else {
       for (Sync sync : inseparableSyncs) {
@@ -215,43 +227,6 @@ public final class Disk {
       }
     }
     inseparableSyncs.clear();
-    evictDiscardedPages();
-  }
-
-  /** A page that has been changed again since its failed writeback is dirty, and so stays. */
-  private void evictDiscardedPages() throws IOException {
-    List<Change> changes = new ArrayList<>(log.listChanges());
-    Collections.reverse(changes);
-    List<ContentChange> laterChanges = new ArrayList<>();
-    for (Change change : changes) {
-      if (change instanceof ContentChange write && write.isDiscarded) {
-        evictPages(write, laterChanges);
-      } else if (change instanceof ContentChange dirty) {
-        laterChanges.add(dirty);
-      }
-    }
-    log.removeDurableChanges();
-  }
-
-  private void evictPages(ContentChange write, List<ContentChange> laterChanges)
-      throws IOException {
-    Path path = inodes.findPath(write.inode);
-    if (path == null) {
-      return;
-    }
-    try (HostFile file = new HostFile(path)) {
-      Iterator<Map.Entry<Long, byte[]>> sectors = write.oldSectors.entrySet().iterator();
-      while (sectors.hasNext()) {
-        Map.Entry<Long, byte[]> sector = sectors.next();
-        long offset = sector.getKey();
-        if (laterChanges.stream()
-            .noneMatch(
-                later ->
-                    later.inode == write.inode && later.sharesPage(offset, offset + SECTOR_SIZE))) {
-          file.overwriteBytes(offset, sector.getValue());
-          sectors.remove();
-        }
-      }
-    }
+    discardedPages.evictAllPages();
   }
 }

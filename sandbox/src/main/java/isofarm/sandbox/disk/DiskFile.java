@@ -1,5 +1,6 @@
 package isofarm.sandbox.disk;
 
+import isofarm.sandbox.linux.ProcFiles;
 import java.nio.file.Path;
 
 /** A file or a directory of the data directory, as one system call sees it. */
@@ -26,5 +27,13 @@ public final class DiskFile {
   /** Returns how many bytes can be written at {@code offset} of a full disk. */
   public long countAllocatedBytes(long offset) {
     return inode.countAllocatedBytes(offset);
+  }
+
+  public boolean isMappedBy(ProcFiles.Mapping mapping) {
+    return Disk.parseInodeNumber(mapping) == inode.number;
+  }
+
+  public boolean isSameFile(DiskFile other) {
+    return inode == other.inode;
   }
 }

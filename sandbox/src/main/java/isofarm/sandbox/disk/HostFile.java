@@ -4,6 +4,7 @@ import static isofarm.sandbox.linux.OpenFlags.O_CLOEXEC;
 import static isofarm.sandbox.linux.Syscall.CLOSE;
 import static isofarm.sandbox.linux.Syscall.LSEEK;
 
+import isofarm.sandbox.linux.FileStatus;
 import isofarm.sandbox.linux.Libc;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -15,6 +16,7 @@ import java.util.EnumSet;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** The supervisor's access to the content of a guest's file, whatever its permissions. */
 final class HostFile implements AutoCloseable {
@@ -29,6 +31,9 @@ final class HostFile implements AutoCloseable {
 
   private final Path path;
   private final RandomAccessFile file;
+
+  /** The status before the first change, whose modification time {@link #close} restores. */
+  private @Nullable FileStatus oldStatus;
 
   HostFile(Path path) throws IOException {
     this.path = path;
@@ -82,6 +87,7 @@ final class HostFile implements AutoCloseable {
   void overwriteBytes(long offset, byte[] bytes) throws IOException {
     long length = Math.min(bytes.length, file.length() - offset);
     if (length > 0) {
+      saveStatus();
       file.seek(offset);
       file.write(bytes, 0, (int) length);
     }
@@ -92,11 +98,21 @@ final class HostFile implements AutoCloseable {
   }
 
   void setSize(long size) throws IOException {
+    saveStatus();
     file.setLength(size);
+  }
+
+  private void saveStatus() {
+    if (oldStatus == null) {
+      oldStatus = FileStatus.findStatus(path).orElseThrow();
+    }
   }
 
   @Override
   public void close() throws IOException {
     file.close();
+    if (oldStatus != null) {
+      oldStatus.restoreModificationTime(path, FileStatus.findStatus(path).orElseThrow());
+    }
   }
 }

@@ -3,12 +3,14 @@ package isofarm.sandbox.disk;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import isofarm.sandbox.linux.FileStatus;
+import isofarm.sandbox.linux.ProcFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -21,10 +23,15 @@ final class InodeTable {
   /** Holds the files whose deletion is not durable. */
   final Path retentionDirectory;
 
+  /** Supplies the host id of one thread of each process of the node. */
+  final Supplier<List<Integer>> hostTids;
+
   private final long device;
   private final Map<Long, Inode> inodes = new LinkedHashMap<>();
 
-  InodeTable(Path guestDirectory, Path hostDirectory) throws IOException {
+  InodeTable(Path guestDirectory, Path hostDirectory, Supplier<List<Integer>> hostTids)
+      throws IOException {
+    this.hostTids = hostTids;
     this.guestDirectory = guestDirectory;
     this.hostDirectory = hostDirectory;
     device = (Long) Files.getAttribute(hostDirectory, "unix:dev");
@@ -44,6 +51,11 @@ final class InodeTable {
   String formatName(Path guestPath) {
     if (!containsPath(guestPath)) {
       return guestPath.toString();
+    }
+    // The name of an O_TMPFILE has the host's inode number.
+    if (guestPath.toString().endsWith(" (deleted)")
+        && String.valueOf(guestPath.getFileName()).startsWith("#")) {
+      return "an unnamed file";
     }
     return guestPath.equals(guestDirectory)
         ? "the data directory"
@@ -102,6 +114,11 @@ final class InodeTable {
     }
   }
 
+  /** Makes {@code inode} stand for the directory that has been recreated at {@code path}. */
+  void replaceInode(Inode inode, Path path) throws IOException {
+    renumberInodes(Map.of(inode.number, readNumber(path)));
+  }
+
   void clearWritebackErrors() {
     inodes.values().forEach(inode -> inode.errorSequence = 0);
   }
@@ -110,23 +127,52 @@ final class InodeTable {
     return inodes.values().stream().filter(inode -> inode.mappedPages != null).toList();
   }
 
-  /** Returns a host path of {@code inode}, or null if it has no name and is not retained. */
+  /**
+   * Returns a host path of {@code inode}, or null if it can never have a name again. The path of an
+   * O_TMPFILE is the link of a descriptor.
+   */
   @Nullable Path findPath(Inode inode) throws IOException {
-    if (!inode.isDeleted && !hasValidPath(inode)) {
+    if (inode.isDeleted) {
+      return null;
+    } else if (!hasValidPath(inode)) {
       updatePaths(hostDirectory);
       updatePaths(retentionDirectory);
     }
-    return !inode.isDeleted && hasValidPath(inode) ? inode.path : null;
+    return hasValidPath(inode) ? inode.path : findDescriptorLink(inode);
   }
 
-  private void updatePaths(Path root) throws IOException {
-    try (Stream<Path> paths = Files.walk(root)) {
-      for (Path path : paths.toList()) {
-        Inode inode = inodes.get(readNumber(path));
-        if (inode != null) {
-          inode.path = path;
+  private @Nullable Path findDescriptorLink(Inode inode) throws IOException {
+    for (int hostTid : hostTids.get()) {
+      for (int descriptor : ProcFiles.listDescriptors(hostTid)) {
+        Path link = ProcFiles.getPath(hostTid, "fd/" + descriptor);
+        if (findKnownInode(link) == inode) {
+          return link;
         }
       }
+    }
+    return null;
+  }
+
+  /** Skips the directories that the guest has made unreadable. */
+  private void updatePaths(Path directory) throws IOException {
+    updatePath(directory);
+    if (Files.isReadable(directory) && Files.isExecutable(directory)) {
+      try (Stream<Path> paths = Files.list(directory)) {
+        for (Path path : paths.toList()) {
+          if (Files.isDirectory(path, NOFOLLOW_LINKS)) {
+            updatePaths(path);
+          } else {
+            updatePath(path);
+          }
+        }
+      }
+    }
+  }
+
+  private void updatePath(Path path) throws IOException {
+    Inode inode = inodes.get(readNumber(path));
+    if (inode != null) {
+      inode.path = path;
     }
   }
 

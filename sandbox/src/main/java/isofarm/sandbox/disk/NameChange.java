@@ -2,13 +2,11 @@ package isofarm.sandbox.disk;
 
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
+import isofarm.sandbox.linux.FileAttributes;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.nio.file.attribute.PosixFilePermission;
-import java.util.Comparator;
-import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +32,7 @@ record NameChange(
   record RetainedFile(Inode inode, Path link) implements Entry {
     @Override
     public void restoreEntry(Path path) throws IOException {
-      Files.move(link, path);
+      inode.path = Files.move(link, path);
       inode.retainedLinkCount--;
     }
 
@@ -46,10 +44,12 @@ record NameChange(
     }
   }
 
-  record EmptyDirectory(Set<PosixFilePermission> permissions) implements Entry {
+  record EmptyDirectory(InodeTable inodes, Inode inode, FileAttributes attributes)
+      implements Entry {
     @Override
     public void restoreEntry(Path path) throws IOException {
-      Files.setPosixFilePermissions(Files.createDirectory(path), permissions);
+      attributes.restoreAttributes(Files.createDirectory(path));
+      inodes.replaceInode(inode, path);
     }
   }
 
@@ -95,12 +95,14 @@ record NameChange(
 
   /** A name can also have been taken by something that is not logged, such as a Unix socket. */
   private static void deleteTree(Path root) throws IOException {
-    if (Files.exists(root, NOFOLLOW_LINKS)) {
-      try (Stream<Path> paths = Files.walk(root)) {
-        for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
-          Files.delete(path);
+    if (Files.isDirectory(root, NOFOLLOW_LINKS)) {
+      Files.setAttribute(root, "unix:mode", 0700);
+      try (Stream<Path> paths = Files.list(root)) {
+        for (Path path : paths.toList()) {
+          deleteTree(path);
         }
       }
     }
+    Files.deleteIfExists(root);
   }
 }

@@ -4,7 +4,6 @@ import static isofarm.sandbox.disk.HostFile.SECTOR_SIZE;
 
 import isofarm.sandbox.disk.LossPattern.Outcome;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -98,22 +97,22 @@ record PowerLoss(LossPattern pattern, Consumer<String> effects) {
     List<Change> changes = new ArrayList<>(log.listChanges());
     changes.forEach(change -> effects.accept(change.describeLoss()));
     Collections.reverse(changes);
-    for (Change change : changes) {
-      Path path = change instanceof ContentChange content ? inodes.findPath(content.inode) : null;
-      if (path != null) {
-        try (HostFile file = new HostFile(path)) {
-          ((ContentChange) change).undoChange(file);
-        }
-      } else if (change instanceof ModeChange mode) {
-        Path modePath = inodes.findPath(mode.inode());
-        if (modePath != null) {
-          Files.setAttribute(modePath, "unix:mode", mode.oldMode());
-        }
-      }
-    }
+    // In this order, each change is undone under the permissions that allowed it.
     for (Change change : changes) {
       if (change instanceof NameChange name) {
         name.undoChange();
+      } else if (change instanceof AttributeChange attributes) {
+        Path path = inodes.findPath(attributes.inode());
+        if (path != null) {
+          attributes.oldAttributes().restoreAttributes(path);
+        }
+      } else if (change instanceof ContentChange content) {
+        Path path = inodes.findPath(content.inode);
+        if (path != null) {
+          try (HostFile file = new HostFile(path)) {
+            content.undoChange(file);
+          }
+        }
       }
     }
     log.clearChanges();

@@ -1,6 +1,8 @@
 package isofarm.sandbox.disk;
 
 import static isofarm.sandbox.disk.ChangeLog.END_OF_FILE;
+import static isofarm.sandbox.disk.HostFile.roundDownToPage;
+import static isofarm.sandbox.disk.HostFile.roundUpToPage;
 
 import java.io.IOException;
 import java.util.LinkedHashSet;
@@ -39,6 +41,10 @@ public final class Sync {
     for (Inode inode : inodes) {
       log.persistDirtyPages(inode, start, end, lastSequence);
     }
+    // No comparison shows a store of zeros to a hole, whose writeback also stores the size.
+    if (file != null && file.inode.mappedPages != null) {
+      log.persistSize(file.inode, Math.min(file.size, roundUpToPage(end)), lastSequence);
+    }
     // XFS flushes the device for a directory only as part of a commit.
     if (file == null || !file.isDirectory) {
       log.flushDeviceCache(lastSequence);
@@ -51,6 +57,11 @@ public final class Sync {
     listDirtyWrites().stream()
         .filter(write -> write.writebackSequence == 0)
         .forEach(write -> write.writebackSequence = sequence);
+  }
+
+  /** Returns null for a sync of the file system. */
+  public @Nullable DiskFile getFile() {
+    return file;
   }
 
   /** sync(2) reports no error. */
@@ -70,13 +81,17 @@ public final class Sync {
 
   /**
    * Ends the sync as Linux ends a failed writeback: the pages become clean, so that no later sync
-   * writes them, but they stay in the cache.
+   * writes them, but they stay in the cache. A write with a page outside the range stays dirty.
    *
    * @return a description of each discarded write
    */
   public List<String> discardWrites(long owner) throws IOException {
     List<ContentChange> writes =
-        listDirtyWrites().stream().filter(write -> write.writebackSequence == 0).toList();
+        listDirtyWrites().stream()
+            .filter(write -> write.writebackSequence == 0)
+            .filter(
+                write -> write.start >= roundDownToPage(start) && write.end <= roundUpToPage(end))
+            .toList();
     for (ContentChange write : writes) {
       write.isDiscarded = true;
       write.inode.errorSequence = log.allocateSequence();

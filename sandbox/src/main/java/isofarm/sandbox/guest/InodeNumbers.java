@@ -1,11 +1,12 @@
 package isofarm.sandbox.guest;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
- * The inode numbers that guests see, in the order of first use. The host's differ between machines
- * and after a restore.
+ * The inode numbers that guests see, in the order of first use, and the birth times. The host's
+ * differ between machines and after a restore.
  */
 public final class InodeNumbers {
   private static final long FIRST_NUMBER = 100;
@@ -14,16 +15,25 @@ public final class InodeNumbers {
 
   private final Map<Key, Long> guestNumbers = new HashMap<>();
 
+  private final Map<Key, Long> birthTimes = new HashMap<>();
+
+  /** Returns the file's birth time, which is {@code time} if it has had none. */
+  public long recordBirthTime(long hostDevice, long hostInode, long time) {
+    return birthTimes.computeIfAbsent(new Key(hostDevice, hostInode), unused -> time);
+  }
+
   public long getGuestNumber(long hostDevice, long hostInode) {
     return guestNumbers.computeIfAbsent(
         new Key(hostDevice, hostInode), unused -> FIRST_NUMBER + guestNumbers.size());
   }
 
-  /** Gives the guest number of a file to the file that replaces it. */
+  /** Gives the guest number and the birth time of a file to the file that replaces it. */
   public void replaceInode(long hostDevice, long oldInode, long newInode) {
-    Long number = guestNumbers.remove(new Key(hostDevice, oldInode));
-    if (number != null) {
-      guestNumbers.put(new Key(hostDevice, newInode), number);
+    for (Map<Key, Long> values : List.of(guestNumbers, birthTimes)) {
+      Long value = values.remove(new Key(hostDevice, oldInode));
+      if (value != null) {
+        values.put(new Key(hostDevice, newInode), value);
+      }
     }
   }
 }

@@ -46,6 +46,14 @@ public final class Libc {
 
   public static native int utimensat(int directory, String path, byte[] times, int flags);
 
+  static native long listxattr(String path, byte[] names, long size);
+
+  static native long getxattr(String path, byte[] name, byte[] value, long size);
+
+  static native int setxattr(String path, byte[] name, byte[] value, long size, int flags);
+
+  static native int removexattr(String path, byte[] name);
+
   public static native int inotify_add_watch(int descriptor, String path, int mask);
 
   public static native long read(int descriptor, byte[] bytes, long length);

@@ -7,6 +7,7 @@ public final class OpenFlags {
   public static final int O_CREAT = 0x40;
   public static final int O_TRUNC = 0x200;
   public static final int O_NONBLOCK = 0x800;
+  public static final int O_DIRECT = 0x4000;
   public static final int O_CLOEXEC = 0x80000;
   public static final int O_PATH = 0x200000;
 

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /** Reads the host's /proc. All methods throw {@link UncheckedIOException} for an absent thread. */
 public final class ProcFiles {
@@ -19,11 +20,18 @@ public final class ProcFiles {
   /** Fields of /proc/TID/stat. {@code caughtSignals} omits the real-time signals. */
   public record Statistics(char state, long userTickCount, long caughtSignals) {}
 
+  /** Fields of /proc/TID/fdinfo. */
+  public record DescriptorState(long position, int flags) {}
+
   /** A line of /proc/TID/maps. {@code fileId} is the device and inode number. */
   public record Mapping(
       long start, long end, String permissions, long offset, String fileId, String path) {
     public boolean containsAddress(long address) {
       return address >= start && address < end;
+    }
+
+    public boolean isWritable() {
+      return permissions.charAt(1) == 'w';
     }
 
     public boolean isShared() {
@@ -112,6 +120,21 @@ public final class ProcFiles {
 
   public static boolean hasDescriptor(int hostTid, int descriptor) {
     return Files.isSymbolicLink(getPath(hostTid, "fd/" + descriptor));
+  }
+
+  public static List<Integer> listDescriptors(int hostTid) throws IOException {
+    try (Stream<Path> links = Files.list(getPath(hostTid, "fd"))) {
+      return links
+          .map(link -> Integer.valueOf(String.valueOf(link.getFileName())))
+          .sorted()
+          .toList();
+    }
+  }
+
+  public static DescriptorState readDescriptorState(int hostTid, int descriptor) {
+    // The file starts with "pos:", the position, "flags:" and the flags.
+    String[] words = readFile(hostTid, "fdinfo/" + descriptor).split("[\t\n]", 5);
+    return new DescriptorState(Long.parseLong(words[1]), Integer.parseInt(words[3], 8));
   }
 
   public static Path getPath(int hostTid, String name) {

@@ -87,7 +87,6 @@ final class SeccompFilter {
           LSEEK,
           PREAD64,
           PREADV,
-          FADVISE64,
           READAHEAD);
 
   /**
@@ -107,6 +106,8 @@ final class SeccompFilter {
   private static final int ARCHITECTURE_OFFSET = 4;
   private static final int PROTECTION_OFFSET = 32;
   private static final int MMAP_FLAGS_OFFSET = 40;
+  private static final int ADVICE_OFFSET = 40;
+  private static final int POSIX_FADV_DONTNEED = 4;
   private static final int AUDIT_ARCH_X86_64 = 0xc000003e;
   private static final int PROT_WRITE = 2;
   private static final int MAP_SHARED = 1;
@@ -130,6 +131,11 @@ final class SeccompFilter {
     filter.addInstruction(AND, 0, 0, PROT_WRITE);
     filter.addRule(JUMP_IF_EQUAL, 0, RETURN_ALLOW);
     filter.addInstruction(RETURN, 0, 0, RETURN_TRACE);
+    // The disk model must see a file's pages leave the cache.
+    filter.addInstruction(JUMP_IF_EQUAL, 0, 4, FADVISE64.number);
+    filter.addInstruction(LOAD, 0, 0, ADVICE_OFFSET);
+    filter.addRule(JUMP_IF_EQUAL, POSIX_FADV_DONTNEED, RETURN_TRACE);
+    filter.addInstruction(RETURN, 0, 0, RETURN_ALLOW);
     // Only private anonymous mappings are untraced.
     filter.addInstruction(JUMP_IF_EQUAL, 0, 4, MMAP.number);
     filter.addInstruction(LOAD, 0, 0, MMAP_FLAGS_OFFSET);

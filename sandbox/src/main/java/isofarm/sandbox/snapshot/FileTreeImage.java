@@ -6,6 +6,7 @@ import static isofarm.sandbox.linux.Syscall.CLOSE;
 import isofarm.sandbox.error.SnapshotException;
 import isofarm.sandbox.guest.SharedPage;
 import isofarm.sandbox.jvm.AgentHost;
+import isofarm.sandbox.linux.FileAttributes;
 import isofarm.sandbox.linux.FileStatus;
 import isofarm.sandbox.linux.Libc;
 import isofarm.sandbox.namespace.HostOverlays;
@@ -52,6 +53,7 @@ final class FileTreeImage {
 
     @Nullable ContentImage content;
     @Nullable Path linkTarget;
+    @Nullable FileAttributes attributes;
 
     /** The status after the latest restore. */
     FileStatus latest;
@@ -132,6 +134,10 @@ final class FileTreeImage {
     Entry entry = new Entry(guestPath, status);
     entry.recordStatus(status);
     siblings.add(entry);
+    // Overlays keep their own state in the extended attributes of their layers.
+    if ((status.isDirectory() || status.isRegular()) && !HostOverlays.isLayerStorage(guestPath)) {
+      entry.attributes = FileAttributes.readAttributes(entry.hostPath);
+    }
     if (status.isDirectory()) {
       entry.names.addAll(order.listNames(entry.hostPath));
       for (Path name : entry.names) {
@@ -245,7 +251,9 @@ final class FileTreeImage {
       }
     }
     FileStatus status = requireStatus(entry.guestPath, entry.relativePath);
-    if (status.mode() != entry.saved.mode()) {
+    if (entry.attributes != null) {
+      entry.attributes.restoreAttributes(entry.hostPath);
+    } else if (status.mode() != entry.saved.mode()) {
       Files.setAttribute(entry.hostPath, "unix:mode", entry.saved.mode() & PERMISSION_BITS);
     }
     entry.saved.restoreModificationTime(entry.hostPath, status);
