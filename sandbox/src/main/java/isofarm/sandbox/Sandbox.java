@@ -176,6 +176,14 @@ public final class Sandbox implements AutoCloseable {
     return machine.refusals;
   }
 
+  /** Called when a node serves a client for the first time after a start or restart. */
+  public void recordReadiness(int nodeNumber) {
+    machine.refusals.recordReadiness(nodeNumber);
+    machine.nodes.stream()
+        .filter(node -> node.number == nodeNumber)
+        .forEach(GuestNode::recordReadiness);
+  }
+
   public long getNanos() {
     return machine.clock.getTime() - VirtualClock.START_TIME;
   }

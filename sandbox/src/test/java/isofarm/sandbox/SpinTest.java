@@ -67,8 +67,9 @@ class SpinTest {
     }
   }
 
-  @Test
-  void computationThatEndsWithinTheLimitIsNoSpin() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void computationThatEndsWithinTheLimitIsNoSpin(boolean isReady) throws Exception {
     Set<YieldPoint> points;
     try (Sandbox sandbox = Sandbox.create(options)) {
       startComputation(sandbox, Long.MAX_VALUE);
@@ -76,11 +77,17 @@ class SpinTest {
       points = sandbox.getLearnedYieldPoints();
     }
     assertThat(points).hasSize(1);
-    EndlessLoops loops = new EndlessLoops(Duration.ofMinutes(1));
+    EndlessLoops loops =
+        isReady
+            ? new EndlessLoops(Duration.ofMinutes(1), Duration.ofMillis(1))
+            : new EndlessLoops(Duration.ofMillis(1), Duration.ofMinutes(1));
 
     try (Sandbox sandbox =
         Sandbox.create(options.withYieldPoints(points).withEndlessLoops(loops))) {
       startComputation(sandbox, 100_000_000);
+      if (isReady) {
+        sandbox.recordReadiness(1);
+      }
 
       assertThatThrownBy(() -> sandbox.runFor(SECOND))
           .isInstanceOf(UnsupportedTargetException.class);
@@ -98,7 +105,7 @@ class SpinTest {
 
   @Test
   void longSpinWithACounterWaitsForTheOtherThread() throws Exception {
-    EndlessLoops loops = new EndlessLoops(Duration.ofMillis(200));
+    EndlessLoops loops = new EndlessLoops(Duration.ofMillis(200), Duration.ofMillis(200));
 
     try (Sandbox sandbox = Sandbox.create(options.withEndlessLoops(loops))) {
       assertThat(Programs.runCommand(sandbox, program, "long_counting_loop"))

@@ -6,8 +6,10 @@ import isofarm.base.UnattributedFailureException;
 import isofarm.config.Campaign;
 import isofarm.config.ExecutionMode;
 import isofarm.config.ExecutionRules;
+import isofarm.history.run.Excuse;
 import isofarm.history.run.RunMode;
 import isofarm.history.run.RunParameters;
+import isofarm.target.ExcuseCounter;
 import isofarm.target.SandboxErrors;
 import isofarm.target.Target;
 import java.util.function.BooleanSupplier;
@@ -22,8 +24,11 @@ import org.slf4j.LoggerFactory;
 public final class ModeSelector {
   private static final Logger LOGGER = LoggerFactory.getLogger(ModeSelector.class);
 
-  /** After this many errors in a row, no further run is sandboxed. */
-  private static final int MAX_ERROR_COUNT = 3;
+  /**
+   * After this many errors in a row, the problem is reported, so that the coordinator requests few
+   * sandboxed runs until one succeeds.
+   */
+  private static final int MAX_ERROR_COUNT = 8;
 
   /** One attempt at a run, in the mode of {@code parameters}. */
   @FunctionalInterface
@@ -33,6 +38,7 @@ public final class ModeSelector {
 
   private final Campaign campaign;
   private final SandboxCheck check;
+  private final ExcuseCounter excuses;
   private SandboxCheck.@Nullable Problem runProblem;
   private int errorCount;
   private boolean hasLoggedProblem;
@@ -40,6 +46,7 @@ public final class ModeSelector {
   public ModeSelector(Target target, Campaign campaign) {
     this.campaign = campaign;
     check = new SandboxCheck(target, campaign);
+    excuses = target.getExcuses();
   }
 
   /** Returns why {@code execution: auto} does not choose the sandbox, if that is known. */
@@ -88,7 +95,7 @@ public final class ModeSelector {
       RunParameters requested, BooleanSupplier isWaitCancelled, RunAttempt<T> attempt)
       throws InterruptedException {
     RunParameters parameters = selectParameters(requested, isWaitCancelled);
-    if (parameters.mode() != RunMode.SANDBOX || !isAutomatic() || needsSandbox()) {
+    if (parameters.mode() != RunMode.SANDBOX || !isAutomatic()) {
       return attempt.executeRun(parameters);
     }
     try {
@@ -99,8 +106,13 @@ public final class ModeSelector {
       if (e instanceof UnattributedFailureException && !SandboxErrors.isUnsupported(e)) {
         throw e;
       }
-      recordError(e);
-      return attempt.executeRun(parameters.withoutSandbox());
+      if (recordError(e) && needsSandbox()) {
+        throw e; // Native runs cannot replace the faults that the campaign lists.
+      }
+      LOGGER.warn("repeating a run natively, because {}", describeError(e).getSummary());
+      excuses.countExcuse(Excuse.SANDBOX_ERROR);
+      return attempt.executeRun(
+          parameters.withoutSandbox().withMode(needsSandbox() ? RunMode.PLAIN : RunMode.NATIVE));
     }
   }
 
@@ -124,7 +136,7 @@ public final class ModeSelector {
     }
     boolean isUndecided =
         requested.mode() == RunMode.SANDBOX && !check.awaitResult(isWaitCancelled);
-    SandboxCheck.Problem problem = getProblem();
+    SandboxCheck.Problem problem = check.getProblem();
     if (problem != null) {
       logProblem(problem);
     }
@@ -140,15 +152,18 @@ public final class ModeSelector {
 
   private synchronized void resetErrorCount() {
     errorCount = 0;
+    runProblem = null;
   }
 
-  private synchronized void recordError(RuntimeException error) {
-    SandboxCheck.Problem problem =
-        new SandboxCheck.Problem(String.valueOf(error.getMessage()), true);
-    LOGGER.warn("repeating a run natively, because {}", problem.getSummary());
-    if (++errorCount >= MAX_ERROR_COUNT || SandboxErrors.isUnsupported(error)) {
-      runProblem = problem;
-      logProblem(problem);
+  /** Returns whether the sandbox has served none of the latest {@link #MAX_ERROR_COUNT} runs. */
+  private synchronized boolean recordError(RuntimeException error) {
+    if (++errorCount >= MAX_ERROR_COUNT) {
+      runProblem = describeError(error);
     }
+    return runProblem != null;
+  }
+
+  private static SandboxCheck.Problem describeError(RuntimeException error) {
+    return new SandboxCheck.Problem(String.valueOf(error.getMessage()), true);
   }
 }

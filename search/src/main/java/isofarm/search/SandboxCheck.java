@@ -12,12 +12,14 @@ import isofarm.target.Target;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Measures once whether a build runs deterministically in this machine's sandbox: two {@link
- * SandboxProbe}s must give one trace. Thread-safe.
+ * Measures whether a build runs deterministically in this machine's sandbox: two {@link
+ * SandboxProbe}s must give one trace. A check that fails is repeated with another seed, at doubling
+ * intervals. Thread-safe.
  *
  * <p>Each waiting thread starts at most one probe at a time, which inherits its core. A probe has a
  * thread of its own, so that it survives the end of the wait.
@@ -30,6 +32,9 @@ public final class SandboxCheck {
 
   private static final Duration MIN_PROBE_TIMEOUT = Duration.ofMinutes(2);
   private static final long POLL_INTERVAL_MILLIS = 100;
+
+  /** A first round that fails sooner than this is repeated at once. */
+  private static final Duration FIRST_RETRY_DELAY = Duration.ofSeconds(15);
 
   /**
    * Why a campaign cannot rely on the sandbox.
@@ -50,11 +55,23 @@ public final class SandboxCheck {
   private final Duration probeTimeout;
   private final List<SandboxProbe> probes = new ArrayList<>();
   private final List<RunningProbe> runningProbes = new ArrayList<>();
+  private final TimeSource clock;
+  private final boolean isExcluded;
   private boolean isDecided;
+  private int roundIndex;
+
+  /** The end of the latest round, or the start of the first. */
+  private @Nullable Long roundNanos;
+
   private @Nullable Problem problem;
 
   /** Creates a check whose probes end when {@code target} closes. */
   public SandboxCheck(Target target, Campaign campaign) {
+    this(target, campaign, TimeSource.SYSTEM);
+  }
+
+  SandboxCheck(Target target, Campaign campaign, TimeSource clock) {
+    this.clock = clock;
     this.target = target;
     this.campaign = campaign;
     // A SQL server's first start includes the initialization of its template.
@@ -62,8 +79,12 @@ public final class SandboxCheck {
     probeTimeout =
         startsTimeout.compareTo(MIN_PROBE_TIMEOUT) > 0 ? startsTimeout : MIN_PROBE_TIMEOUT;
     // A case that was recorded without the option can still be replayed.
-    ExecutionRules.findSandboxProblem(campaign)
-        .ifPresent(reason -> recordResult(new Problem(reason, true)));
+    problem =
+        ExecutionRules.findSandboxProblem(campaign)
+            .map(reason -> new Problem(reason, true))
+            .orElse(null);
+    isExcluded = problem != null;
+    isDecided = isExcluded;
   }
 
   /** Returns null if the check has passed or is undecided. */
@@ -79,9 +100,18 @@ public final class SandboxCheck {
 
   /** Runs the check, and returns whether it is decided before {@code isCancelled} holds. */
   public synchronized boolean awaitResult(BooleanSupplier isCancelled) throws InterruptedException {
+    if (roundNanos == null) {
+      roundNanos = clock.getNanos();
+    } else if (isDecided
+        && problem != null
+        && !isExcluded
+        && clock.hasElapsed(roundNanos, FIRST_RETRY_DELAY.multipliedBy(1L << roundIndex))) {
+      isDecided = false;
+      roundIndex++;
+    }
     while (!isDecided) {
       if (runningProbes.stream()
-          .anyMatch(probe -> TimeSource.SYSTEM.hasElapsed(probe.startNanos, probeTimeout))) {
+          .anyMatch(probe -> clock.hasElapsed(probe.startNanos, probeTimeout))) {
         recordResult(
             new Problem(
                 "a start and a few statements took over %s of real time in the sandbox"
@@ -89,9 +119,9 @@ public final class SandboxCheck {
                 false));
         break;
       } else if (needsProbe()) {
-        Thread thread = new DaemonThreadFactory("sandbox-check").newThread(this::runProbe);
-        runningProbes.add(
-            new RunningProbe(thread, Thread.currentThread(), TimeSource.SYSTEM.getNanos()));
+        int seed = SandboxProbe.SEED + roundIndex;
+        Thread thread = new DaemonThreadFactory("sandbox-check").newThread(() -> runProbe(seed));
+        runningProbes.add(new RunningProbe(thread, Thread.currentThread(), clock.getNanos()));
         thread.start();
       }
       if (isCancelled.getAsBoolean()) {
@@ -108,24 +138,36 @@ public final class SandboxCheck {
         && runningProbes.stream().noneMatch(probe -> probe.starter == Thread.currentThread());
   }
 
-  private void runProbe() {
+  private void runProbe(int seed) {
     try (InstancePool pool = new InstancePool(target, 0)) {
-      Instance instance =
-          pool.startSandboxedInstance(new StartSeed(SandboxProbe.SEED).withRealStart(true));
+      Instance instance = pool.startSandboxedInstance(new StartSeed(seed).withRealStart(true));
       try {
-        recordProbe(SandboxProbe.runProbe(instance, campaign));
+        recordProbe(SandboxProbe.runProbe(instance, campaign, seed));
       } finally {
         pool.discardInstance(instance);
       }
     } catch (InterruptedException e) {
-      recordResult(new Problem("the check of the sandbox was interrupted", false));
+      recordError("the check of the sandbox was interrupted");
     } catch (RuntimeException e) {
-      recordResult(new Problem(e.getMessage() == null ? e.toString() : e.getMessage(), false));
+      recordError(e.getMessage() == null ? e.toString() : e.getMessage());
+    }
+  }
+
+  /** Returns false if the round of the calling probe has ended. */
+  private boolean removeCurrentProbe() {
+    return runningProbes.removeIf(running -> running.thread == Thread.currentThread());
+  }
+
+  private synchronized void recordError(String reason) {
+    if (removeCurrentProbe()) {
+      recordResult(new Problem(reason, false));
     }
   }
 
   private synchronized void recordProbe(SandboxProbe probe) {
-    runningProbes.removeIf(running -> running.thread == Thread.currentThread());
+    if (!removeCurrentProbe()) {
+      return;
+    }
     boolean isRepeated = probes.stream().anyMatch(probe::hasSameTrace);
     probes.add(probe);
     if (isRepeated) {
@@ -141,16 +183,20 @@ public final class SandboxCheck {
     notifyAll();
   }
 
-  /** Keeps the first result, and ends the other probes. */
+  /** Ends the round and its probes. */
   private synchronized void recordResult(@Nullable Problem found) {
-    if (!isDecided) {
+    runningProbes.forEach(probe -> probe.thread.interrupt());
+    runningProbes.clear();
+    probes.clear();
+    if (found != null
+        && roundIndex == 0
+        && !clock.hasElapsed(Objects.requireNonNull(roundNanos), FIRST_RETRY_DELAY)) {
+      roundIndex++;
+    } else {
       isDecided = true;
       problem = found;
-      runningProbes.stream()
-          .map(RunningProbe::thread)
-          .filter(thread -> thread != Thread.currentThread())
-          .forEach(Thread::interrupt);
-      notifyAll();
+      roundNanos = clock.getNanos();
     }
+    notifyAll();
   }
 }

@@ -41,13 +41,14 @@ record SandboxProbe(List<String> traceHashes) {
   private static final long MAX_EVENT_COUNT = 20_000;
 
   /**
-   * Runs the probe on {@code instance}, which was started with {@link #SEED}.
+   * Runs the probe on {@code instance}, which was started with {@code seed}.
    *
    * @throws InconclusiveException if the target commits nothing
    */
-  static SandboxProbe runProbe(Instance instance, Campaign campaign) throws InterruptedException {
-    RunGenerator generator = createGenerator(instance, campaign);
-    Executor executor = new Executor(instance, generator.createExactSource(new Action.Seed(SEED)));
+  static SandboxProbe runProbe(Instance instance, Campaign campaign, int seed)
+      throws InterruptedException {
+    RunGenerator generator = createGenerator(instance, campaign, seed);
+    Executor executor = new Executor(instance, generator.createExactSource(new Action.Seed(seed)));
     TargetClock clock = instance.getDriver().getClock();
     long endEventCount = clock.getEventCount() + MAX_EVENT_COUNT;
     List<String> hashes = new ArrayList<>();
@@ -98,12 +99,12 @@ record SandboxProbe(List<String> traceHashes) {
     }
   }
 
-  private static RunGenerator createGenerator(Instance instance, Campaign campaign) {
+  private static RunGenerator createGenerator(Instance instance, Campaign campaign, int seed) {
     TargetSpec target = campaign.target();
     return new RunGenerator(
         campaign.withTarget(target.withNodesAndFaults(target.nodes(), List.of())),
         instance.getInfo(),
-        SEED,
+        seed,
         new RunParameters(
             RunParameters.FORMAT,
             StrategyName.PORTFOLIO.toString(),

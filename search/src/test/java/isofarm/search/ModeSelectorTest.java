@@ -7,11 +7,13 @@ import static org.assertj.core.api.Assumptions.assumeThat;
 
 import isofarm.base.InconclusiveException;
 import isofarm.base.InvalidInputException;
+import isofarm.base.TimeSource;
 import isofarm.config.Campaign;
 import isofarm.config.ConsistencyModel;
 import isofarm.config.FaultType;
 import isofarm.config.IsolationLevel;
 import isofarm.config.TargetSpec;
+import isofarm.history.run.Excuse;
 import isofarm.history.run.RunMode;
 import isofarm.history.run.RunParameters;
 import isofarm.sandbox.Sandbox;
@@ -21,9 +23,13 @@ import isofarm.target.Target;
 import isofarm.target.Targets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -32,12 +38,17 @@ import org.junit.jupiter.api.io.TempDir;
 
 class ModeSelectorTest {
   private static final List<String> STANDIN = StandinCommand.build("--engine", "durable");
+  private static final RuntimeException UNSUPPORTED =
+      new InvalidInputException("call 70", new UnsupportedTargetException("call 70"));
 
   @TempDir Path directory;
 
   private final AtomicInteger startCount = new AtomicInteger();
   private ThrowingConsumer<Integer> startListener = count -> {};
+  private volatile int failingStartCount;
+  private Campaign campaign;
   private Target target;
+  private Target counted;
   private ModeSelector selector;
   private RunParameters parameters;
 
@@ -53,17 +64,20 @@ class ModeSelectorTest {
 
   private void openSelector(List<String> command, FaultType fault, boolean ignoresSeed) {
     TargetSpec spec = TargetSpec.forCommand(command).withNodesAndFaults(1, List.of(fault));
-    Campaign campaign =
+    campaign =
         Campaign.forTarget(
             "test", spec, IsolationLevel.SERIALIZABLE, ConsistencyModel.SERIALIZABLE);
     target = Targets.openTarget(spec, directory);
     Target sandboxed = target.withSettingsOf(RunMode.SANDBOX.selectExecution(spec));
-    Target counted =
+    counted =
         new Target(
             spec,
             () -> {
               int count = startCount.incrementAndGet();
               assertThatCode(() -> startListener.accept(count)).doesNotThrowAnyException();
+              if (count <= failingStartCount) {
+                throw new InconclusiveException("no memory");
+              }
               return sandboxed.startInstance(ignoresSeed ? count : SandboxProbe.SEED);
             },
             () -> {});
@@ -87,35 +101,73 @@ class ModeSelectorTest {
   }
 
   @Test
-  void unsupportedCallRepeatsItsRunNativelyAndEndsSandboxedRuns() throws Exception {
+  void unsupportedCallCostsOnlyItsRun() throws Exception {
     openSelector(STANDIN, FaultType.KILL, false);
     assertThat(executeRun(null)).containsExactly(RunMode.SANDBOX);
     int checkStartCount = startCount.get();
 
-    assertThat(
-            executeRun(
-                new InvalidInputException("call 70", new UnsupportedTargetException("call 70"))))
-        .containsExactly(RunMode.SANDBOX, RunMode.NATIVE);
+    assertThat(executeRun(UNSUPPORTED)).containsExactly(RunMode.SANDBOX, RunMode.NATIVE);
 
-    assertThat(executeRun(null)).containsExactly(RunMode.NATIVE);
-    assertThat(selector.getProblem().reason()).isEqualTo("call 70");
-    assertThat(selector.awaitReplayProblem()).isNull();
+    assertThat(selector.getProblem()).isNull();
+    assertThat(executeRun(null)).containsExactly(RunMode.SANDBOX);
+    assertThat(counted.getExcuses().takeCounts()).isEqualTo(Map.of(Excuse.SANDBOX_ERROR, 1L));
     assertThat(startCount).hasValue(checkStartCount);
   }
 
   @Test
-  void onlyConsecutiveErrorsEndSandboxedRuns() throws Exception {
+  void consecutiveErrorsAreReportedUntilARunSucceeds() throws Exception {
     openSelector(STANDIN, FaultType.KILL, false);
     RuntimeException error = new InconclusiveException("the sandbox failed");
-    executeRun(error);
-    executeRun(error);
-    assertThat(executeRun(null)).containsExactly(RunMode.SANDBOX);
-
-    for (int count = 0; count < 3; count++) {
+    for (int count = 0; count < 8; count++) {
+      assertThat(selector.getProblem()).isNull();
       assertThat(executeRun(error)).containsExactly(RunMode.SANDBOX, RunMode.NATIVE);
     }
+    assertThat(selector.getProblem().reason()).isEqualTo("the sandbox failed");
+    assertThat(selector.awaitReplayProblem()).isNull();
 
-    assertThat(executeRun(null)).containsExactly(RunMode.NATIVE);
+    assertThat(executeRun(null)).containsExactly(RunMode.SANDBOX);
+
+    assertThat(selector.getProblem()).isNull();
+  }
+
+  @Test
+  void faultThatNeedsTheSandboxIsOmittedOnlyFromSingleRuns() throws Exception {
+    openSelector(STANDIN, FaultType.DISK_ERROR, false);
+    for (int count = 0; count < 7; count++) {
+      assertThat(executeRun(UNSUPPORTED)).containsExactly(RunMode.SANDBOX, RunMode.PLAIN);
+    }
+
+    assertThatThrownBy(() -> executeRun(UNSUPPORTED)).isSameAs(UNSUPPORTED);
+    assertThat(executeRun(null)).containsExactly(RunMode.SANDBOX);
+  }
+
+  @Test
+  void failedCheckIsRepeatedAtOnceAndLater() throws Exception {
+    openSelector(STANDIN, FaultType.KILL, false);
+    AtomicLong nanos = new AtomicLong();
+    SandboxCheck check =
+        new SandboxCheck(
+            counted,
+            campaign,
+            new TimeSource() {
+              @Override
+              public long getNanos() {
+                return nanos.get();
+              }
+
+              @Override
+              public Instant getWallTime() {
+                return Instant.EPOCH;
+              }
+            });
+    failingStartCount = 2;
+    assertThat(check.awaitProblem().reason()).contains("no memory");
+    assertThat(check.awaitProblem()).isNotNull();
+    assertThat(startCount).hasValue(2);
+
+    nanos.set(TimeUnit.MINUTES.toNanos(1));
+
+    assertThat(check.awaitProblem()).isNull();
   }
 
   @Test

@@ -59,7 +59,7 @@ class SandboxControlIT {
 
     assertThat(result.exitCode()).as(result.toString()).isZero();
     assertThat(result.toString())
-        .contains("runs are native, because the target failed in the sandbox", "splice");
+        .contains("repeating a run natively, because the target failed in the sandbox", "splice");
   }
 
   @Test

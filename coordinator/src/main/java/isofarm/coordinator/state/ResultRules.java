@@ -213,6 +213,8 @@ final class ResultRules {
     if (worker != null) {
       if (outcome.sandbox().problem() != null) {
         campaign.counters.nativeWorkerIds.add(worker.identity.id());
+      } else if (outcome.sandbox().isSandboxed()) {
+        campaign.counters.nativeWorkerIds.remove(worker.identity.id());
       }
       worker.seedCount++;
       worker.transactionCount += outcome.statistics().transactionCount();

@@ -1,5 +1,7 @@
 package isofarm.coordinator.state;
 
+import static java.util.Objects.requireNonNull;
+
 import isofarm.api.campaign.CampaignState;
 import isofarm.api.work.Task;
 import isofarm.config.ExecutionRules;
@@ -29,6 +31,9 @@ import java.util.stream.Stream;
 
 /** Derives the leader's {@link JobQueue} and its instructions to workers from the state. */
 public final class SchedulingPolicy {
+  /** A worker whose sandbox has failed may try it again after each this many seeds. */
+  private static final int SANDBOX_RETRY_PERIOD = 8;
+
   /** The age from which a drain reserves no slots for a reduction of the class first case. */
   private static final long RESERVATION_TIMEOUT_MILLIS = 60_000;
 
@@ -162,7 +167,9 @@ public final class SchedulingPolicy {
   public boolean permitsSandbox(String campaignId, String workerId) {
     CampaignRecord campaign = state.getCampaign(campaignId);
     return ExecutionRules.permitsSandbox(campaign.getCampaign())
-        && !campaign.counters.nativeWorkerIds.contains(workerId);
+        && (!campaign.counters.nativeWorkerIds.contains(workerId)
+            || (requireNonNull(state.workers.get(workerId)).seedCount + 1) % SANDBOX_RETRY_PERIOD
+                == 0);
   }
 
   /** Returns the time limit of a new seed that is leased now. */

@@ -14,6 +14,7 @@ import isofarm.config.TargetSpec;
 import isofarm.coordinator.Samples;
 import isofarm.coordinator.command.Command;
 import isofarm.coordinator.command.Outcome;
+import isofarm.coordinator.command.Timeouts;
 import isofarm.history.run.RunMode;
 import java.time.Duration;
 import java.util.List;
@@ -68,6 +69,36 @@ class PlacementTest {
     assertThat(run.parameters().races().needsSandbox()).isFalse();
     assertThat(farm.leaseTask("sandboxed")).isInstanceOf(Task.Reduce.class);
     assertThat(farm.getSummary(campaignId).totals().sandboxProblem()).isEqualTo("no ptrace");
+  }
+
+  @Test
+  void workerWhoseSandboxFailedTriesItAgainAndKeepsItAfterASuccess() {
+    String campaignId = farm.submitCampaign(Duration.ofHours(8));
+    int permittedCount = 0;
+    for (int index = 0; index < 32; index++) {
+      reportSeed(new SandboxUse(false, "the sandbox failed"));
+      permittedCount += permitsSandbox(campaignId) ? 1 : 0;
+    }
+    assertThat(permittedCount).isBetween(1, 8);
+
+    reportSeed(new SandboxUse(true, null));
+
+    for (int index = 0; index < 32; index++) {
+      assertThat(permitsSandbox(campaignId)).isTrue();
+      reportSeed(SandboxUse.NONE);
+    }
+  }
+
+  private boolean permitsSandbox(String campaignId) {
+    return farm.machine.readState(
+        view -> view.getScheduling(Timeouts.DEFAULT).permitsSandbox(campaignId, "a"));
+  }
+
+  private void reportSeed(SandboxUse use) {
+    farm.reportOutcome(
+        "a",
+        farm.leaseTask("a"),
+        new Outcome.Seed("build-1", Samples.STATISTICS, Map.of(), false, 0, List.of(), false, use));
   }
 
   @Test

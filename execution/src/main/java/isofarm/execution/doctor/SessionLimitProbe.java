@@ -31,6 +31,13 @@ final class SessionLimitProbe {
   private static final Duration TOTAL_TIMEOUT = Duration.ofSeconds(10);
   private static final Logger LOGGER = LoggerFactory.getLogger(SessionLimitProbe.class);
 
+  /**
+   * The result of one round.
+   *
+   * @param isUnexplained whether neither the target's error nor its slowness has ended the round
+   */
+  private record Capacity(int openCount, boolean isLimit, boolean isUnexplained) {}
+
   private final ScriptClient client;
   private String latestError = "";
 
@@ -61,20 +68,22 @@ final class SessionLimitProbe {
       return campaign; // ExtraSessions allows for the servers' defaults.
     }
     client.finishCheck();
-    int openCount = openTransactions(requiredCount);
-    // A lock wait or another error also stops the probe. Runs must still meet those.
-    boolean isLimit =
-        openCount < requiredCount
-            && openCount >= MIN_SESSION_COUNT
-            && (ErrorTexts.namesLimit(latestError) || !tryStatements(List.of(Request.ROLLBACK)));
-    client.finishCheck();
+    Capacity capacity = measureCapacity(requiredCount);
+    // One stall looks like a limit, but does not recur at the same transaction.
+    while (capacity.openCount < requiredCount && capacity.isUnexplained) {
+      Capacity repeated = measureCapacity(requiredCount);
+      if (repeated.openCount <= capacity.openCount) {
+        break;
+      }
+      capacity = repeated;
+    }
+    int openCount = capacity.openCount;
     if (openCount == requiredCount) {
       return campaign;
     }
-    client.getInstance().getDriver().checkHealth();
     Campaign restricted =
         ExtraSessions.limitSessions(
-            campaign, isLimit ? countUsableSessions(target, openCount) : sessionCount);
+            campaign, capacity.isLimit ? countUsableSessions(target, openCount) : sessionCount);
     int restrictedCount = restricted.search().sessions().maximum();
     LOGGER
         .atLevel(restrictedCount < sessionCount ? Level.WARN : Level.INFO)
@@ -84,6 +93,23 @@ final class SessionLimitProbe {
             openCount,
             requiredCount);
     return restricted;
+  }
+
+  private Capacity measureCapacity(int requiredCount) throws InterruptedException {
+    long endNanos = client.getInstance().getClock().getNanos() + TOTAL_TIMEOUT.toNanos();
+    int openCount = openTransactions(requiredCount, endNanos);
+    boolean namesLimit = ErrorTexts.namesLimit(latestError);
+    boolean hasTimeLeft = client.getInstance().getClock().getNanos() - endNanos < 0;
+    // A lock wait or another error also stops the probe. Runs must still meet those.
+    boolean isLimit =
+        openCount < requiredCount
+            && openCount >= MIN_SESSION_COUNT
+            && (namesLimit || !tryStatements(List.of(Request.ROLLBACK)));
+    client.finishCheck();
+    if (openCount < requiredCount) {
+      client.getInstance().getDriver().checkHealth();
+    }
+    return new Capacity(openCount, isLimit, !namesLimit && (isLimit || hasTimeLeft));
   }
 
   /**
@@ -98,11 +124,10 @@ final class SessionLimitProbe {
   }
 
   /** Each reads a key too, because a target may allocate resources at the first statement. */
-  private int openTransactions(int requiredCount) throws InterruptedException {
-    long startNanos = client.getInstance().getClock().getNanos();
+  private int openTransactions(int requiredCount, long endNanos) throws InterruptedException {
     int openCount = 0;
     while (openCount < requiredCount
-        && client.getInstance().getClock().getNanos() - startNanos < TOTAL_TIMEOUT.toNanos()
+        && client.getInstance().getClock().getNanos() - endNanos < 0
         && tryStatements(
             List.of(
                 client.createBegin(),

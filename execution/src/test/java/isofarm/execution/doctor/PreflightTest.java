@@ -41,6 +41,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PreflightTest {
   private static final Campaign CAMPAIGN =
@@ -213,6 +214,31 @@ class PreflightTest {
         .isEqualTo(new SessionRange(8, 15));
     assertThat(Preflight.checkInstance(createLimitedInstance(512, refusal), CAMPAIGN))
         .isEqualTo(CAMPAIGN);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void stallIsNoSessionLimit(int unansweredCount) throws InterruptedException {
+    Driver driver =
+        new MapDriver(Comparator.naturalOrder(), (request, reply) -> reply) {
+          private final Set<Integer> sessions = new HashSet<>();
+          private int remainingCount = unansweredCount;
+
+          @Override
+          public void sendRequest(int session, Request request) {
+            sessions.add(session);
+            if (sessions.size() < 4 || remainingCount-- <= 0) {
+              super.sendRequest(session, request);
+            }
+          }
+
+          @Override
+          public void closeSession(int session) {
+            sessions.remove(session);
+          }
+        };
+
+    assertThat(Preflight.checkInstance(new Instance(driver), CAMPAIGN)).isEqualTo(CAMPAIGN);
   }
 
   @Test

@@ -19,6 +19,7 @@ public final class GuestNode {
   public final List<GuestProcess> processes = new ArrayList<>();
   final Choices choices;
   int startCount;
+  private int readyStartCount;
   OptionalInt exitCode = OptionalInt.empty();
 
   private final Queue<GuestNode> nodesToKill;
@@ -40,6 +41,15 @@ public final class GuestNode {
     machine.nodes.add(this);
     nodesToKill = machine.nodesToKill;
     machine.network.setSendListener(number, () -> recordOutput(Output.OTHER));
+  }
+
+  public void recordReadiness() {
+    readyStartCount = startCount;
+  }
+
+  /** Returns whether the node has not served a client since its latest start. */
+  public boolean isStarting() {
+    return readyStartCount != startCount;
   }
 
   /** Has the node killed after {@code outputCount} further {@code outputs}; 0 cancels that. */

@@ -21,17 +21,20 @@ import java.util.function.IntPredicate;
  */
 public final class EndlessLoops {
   /** Takes every such loop for a computation. */
-  public static final EndlessLoops UNTESTED = new EndlessLoops(Duration.ZERO);
+  public static final EndlessLoops UNTESTED = new EndlessLoops(Duration.ZERO, Duration.ZERO);
 
   /** The virtual time between two iterations of such a spin. */
   public static final long ITERATION_DELAY = 10 * Nanos.MILLISECOND;
 
   private final Duration maxCpuTime;
+  private final Duration maxStartCpuTime;
 
   /** The name of the program and the address of each known spin. */
   private final Set<String> spins = ConcurrentHashMap.newKeySet();
 
-  public EndlessLoops(Duration maxCpuTime) {
+  /** Each limit is the timeout after which a real machine would count as hung too. */
+  public EndlessLoops(Duration maxCpuTime, Duration maxStartCpuTime) {
+    this.maxStartCpuTime = maxStartCpuTime;
     this.maxCpuTime = maxCpuTime;
   }
 
@@ -61,7 +64,8 @@ public final class EndlessLoops {
   private boolean outlastsLimit(
       GuestThread thread, IntPredicate handlesSignal, BooleanSupplier isCancelled) {
     Breakpoints.setEnabled(thread, false);
-    long endTickCount = readTickCount(thread) + maxCpuTime.toMillis() / ProcFiles.TICK_MILLIS;
+    Duration limit = thread.process.node.isStarting() ? maxStartCpuTime : maxCpuTime;
+    long endTickCount = readTickCount(thread) + limit.toMillis() / ProcFiles.TICK_MILLIS;
     while (!isCancelled.getAsBoolean()) {
       int status = thread.tracee.resumeThread(0);
       if (WaitStatus.isTermination(status)

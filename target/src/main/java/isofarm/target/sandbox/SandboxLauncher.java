@@ -60,7 +60,9 @@ public final class SandboxLauncher implements Launcher, AutoCloseable {
   /** Takes over {@code processLauncher}, which supplies the directories and the secrets. */
   public SandboxLauncher(ProcessLauncher processLauncher) {
     this.processLauncher = processLauncher;
-    endlessLoops = new EndlessLoops(processLauncher.getSpec().statementTimeout());
+    endlessLoops =
+        new EndlessLoops(
+            processLauncher.getSpec().statementTimeout(), processLauncher.getSpec().startTimeout());
     paths = new GuestPaths(processLauncher.getSpec(), processLauncher.getWorkingDirectory());
   }
 

@@ -4,8 +4,8 @@ import isofarm.base.InconclusiveException;
 import isofarm.history.proof.TargetFailure;
 import isofarm.history.step.Action;
 import isofarm.sandbox.Node;
+import isofarm.sandbox.Sandbox;
 import isofarm.sandbox.guest.Output;
-import isofarm.sandbox.guest.Refusals;
 import isofarm.target.Deployment;
 import isofarm.target.NodeState;
 import isofarm.target.Server;
@@ -37,7 +37,7 @@ final class SandboxNode implements Server {
   private final int port;
   private final LogTail log = new LogTail(this::maskSecrets);
   private final Node node;
-  private final Refusals refusals;
+  private final Sandbox sandbox;
   private final @Nullable SandboxDisk disk;
   private NodeState state = NodeState.RUNNING;
   private boolean isReady;
@@ -51,7 +51,7 @@ final class SandboxNode implements Server {
     secretMask = host::maskSecrets;
     command = setup.command;
     port = setup.port;
-    refusals = host.getSandbox().getRefusals();
+    sandbox = host.getSandbox();
     node = setup.node;
     disk = setup.getDisk() == null ? null : new SandboxDisk(setup.getDisk());
     setup.attachLog(log);
@@ -101,7 +101,7 @@ final class SandboxNode implements Server {
     log.discardExitReport();
     if (!isReady) {
       isReady = true;
-      refusals.recordReadiness(node.getNumber());
+      sandbox.recordReadiness(node.getNumber());
     }
   }
 
