@@ -305,7 +305,8 @@ public final class FakeSource implements ReportSource {
         List.copyOf(targetFailures),
         List.of(
             new ProgressSample(10, 1500, 300, 0, 0),
-            new ProgressSample(60, 10_000, 420, published.size(), groups.size())));
+            new ProgressSample(60, 10_000, 420, published.size(), groups.size())),
+        List.of());
   }
 
   /** Returns 400 workers, of which worker-399 is lost, and one unreachable replica of two. */

@@ -162,7 +162,8 @@ class BuildComparisonTest {
         new GateInput(
             List.of(
                 new CampaignFacts(
-                    0, tested, guarantee, 1, 1, true, Map.of(), Map.of(), true, null, Set.of())),
+                    0, tested, guarantee, 1, 1, true, Map.of(), Map.of(), true, null, Set.of(),
+                    Set.of())),
             List.of(
                 new FindingFacts("f", "s", 0, "a", "print", "cause", null, "", false, null, false)),
             List.of(

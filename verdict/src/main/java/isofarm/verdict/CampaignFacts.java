@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  *     so that later waivers and campaigns do not change which retests it needed
  * @param uncomparedBuilds the waived builds on which its triage could not replay the sightings, so
  *     that those of an added bug may have been dropped as duplicates
+ * @param lateBuilds like {@code uncomparedBuilds}, for builds that were waived after its start
  */
 public record CampaignFacts(
     int index,
@@ -30,4 +31,5 @@ public record CampaignFacts(
     Map<String, Long> sightingRunCounts,
     boolean hasAllSightings,
     @Nullable Set<String> openRetestIds,
-    Set<BuildId> uncomparedBuilds) {}
+    Set<BuildId> uncomparedBuilds,
+    Set<BuildId> lateBuilds) {}

@@ -11,13 +11,17 @@ public record Coverage(Reason reason, @Nullable Waiver waiver) {
   /** Of several waivers, the one with the first constant holds. */
   public enum Reason {
     SAME_FAILURE("the waived build fails in the same way"),
-    SAME_FINGERPRINT("it does not replay, and the waived build has its fingerprint"),
-    SAME_CAUSE("the waived build has its cause, although this schedule cannot show that"),
+    PREDATES_WAIVER("it does not replay, and was found before the waiver"),
     NEEDS_REPLAY("its replay on the waived build is missing"),
     NEEDS_RETEST_SINCE(
         "its retest on a build since the waiver, which may have fixed it, is missing"),
     NEEDS_TRIAGE("the waived build did not start for the triage of its sightings"),
+    LATE_WAIVER(
+        "its waiver was written after the campaign's start, so no sighting was compared with the waived build"),
     NEEDS_REDUCTION("it is not reduced, so its cause is unknown"),
+    NEEDS_LISTED_CAUSE("a waived finding that may have its cause is not reduced"),
+    TOO_RARE("it replays too rarely for a comparison with the waived build"),
+    INCOMPARABLE("the waived build cannot run its schedule, or fails it in another way"),
     NEEDS_ACCEPTANCE("no build has been accepted"),
     ENDED("a build tested since the waiver has passed it"),
     CHANGED_SINCE(

@@ -1,7 +1,5 @@
 package isofarm.verdict;
 
-import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param dependsOnTiming whether the schedule has a race, a fault or a sleep
  * @param successorId the finding that holds a later campaign's reproduction of this unreduced one,
  *     and is retested in its place; null if a user has deleted it
- * @param isDeleted whether only its key and replays remain; it is then no failure
+ * @param isDeleted whether only its key and replays remain, so that it cannot be replayed
  */
 public record FindingFacts(
     String id,
@@ -32,10 +30,4 @@ public record FindingFacts(
     String variant,
     boolean dependsOnTiming,
     @Nullable String successorId,
-    boolean isDeleted) {
-
-  /** Returns what the failure needs, which {@code variant} lists with a plus sign before each. */
-  List<String> listConditions() {
-    return Stream.of(variant.split("\\+", -1)).skip(1).toList();
-  }
-}
+    boolean isDeleted) {}

@@ -42,11 +42,9 @@ final class FindingIndex {
 
   /** Returns the cause of {@code finding}, or until its reduction the fingerprint. */
   static String formatKey(FindingFacts finding) {
-    return finding.cause() == null ? formatFingerprintKey(finding) : "cause:" + finding.cause();
-  }
-
-  static String formatFingerprintKey(FindingFacts finding) {
-    return "fingerprint:" + finding.fingerprint();
+    return finding.cause() == null
+        ? "fingerprint:" + finding.fingerprint()
+        : "cause:" + finding.cause();
   }
 
   Collection<FindingHistory> listHistories() {

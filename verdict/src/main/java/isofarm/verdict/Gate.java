@@ -1,5 +1,6 @@
 package isofarm.verdict;
 
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
@@ -25,6 +26,7 @@ public final class Gate {
   private final LapseRule lapses;
   private final WaiverSet waivers;
   private final Map<String, FindingVerdict> verdicts = new LinkedHashMap<>();
+  private final List<FindingVerdict> deletedFailures = new ArrayList<>();
   private final Map<List<String>, BitSet> passingPositionsByKey = new HashMap<>();
 
   private final Set<FindingHistory> optionalRetests = new HashSet<>();
@@ -53,9 +55,32 @@ public final class Gate {
    * too little work.
    */
   public ExitStatus decideExit(Collection<FailOn> failOn) {
-    return verdicts.values().stream()
-        .flatMap(verdict -> failOn.stream().map(verdict::decideExit))
+    return failOn.stream()
+        .flatMap(
+            rule ->
+                Stream.concat(verdicts.values().stream(), listDeletedFailures(rule).stream())
+                    .map(verdict -> verdict.decideExit(rule)))
         .reduce(ExitStatus.PASSED, ExitStatus::chooseWorse);
+  }
+
+  /**
+   * Returns the deleted findings that fail on this build and do not pass {@code failOn}. No replay
+   * can complete their comparisons, so an undecided one counts only in its own campaign, and only
+   * if no stored failure has its key.
+   */
+  public List<FindingVerdict> listDeletedFailures(FailOn failOn) {
+    return deletedFailures.stream()
+        .filter(
+            verdict ->
+                switch (verdict.decideExit(failOn)) {
+                  case FAILED -> true;
+                  case PASSED -> false;
+                  case INCONCLUSIVE ->
+                      verdict.finding().campaignIndex() == campaigns.getTestedCampaign().index()
+                          && findings.listPeers(verdict.finding()).stream()
+                              .noneMatch(peer -> peer.isFailing() && !peer.finding.isDeleted());
+                })
+        .toList();
   }
 
   /** Returns the verdicts of the findings of this build and of earlier campaigns. */
@@ -157,7 +182,7 @@ public final class Gate {
   public Optional<Waiver> createReportedWaiver() {
     return createWaiver(
         Waiver.Kind.REPORTED,
-        verdicts.values().stream()
+        Stream.concat(verdicts.values().stream(), deletedFailures.stream())
             .filter(verdict -> verdict.reported().isRefuted())
             // Otherwise it gave no exit code 1, and its waiver would cover other bugs of this
             // build.
@@ -228,8 +253,13 @@ public final class Gate {
     CampaignFacts tested = campaigns.getTestedCampaign();
     for (FindingHistory history : findings.listHistories()) {
       boolean isLater = history.originPosition > campaigns.getTestedPosition();
-      if (history.finding.isDeleted()
-          || (isLater && !history.origin.build().equals(tested.build()))) {
+      if (isLater && !history.origin.build().equals(tested.build())) {
+        continue;
+      }
+      if (history.finding.isDeleted()) {
+        if (history.isFailing()) {
+          deletedFailures.add(judgeFinding(history));
+        }
         continue;
       }
       FindingVerdict verdict = judgeFinding(history);

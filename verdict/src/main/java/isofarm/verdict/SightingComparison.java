@@ -22,6 +22,16 @@ final class SightingComparison {
     this.searches = searches;
   }
 
+  /** Returns whether a campaign has fuzzed {@code build} with all that {@code origin} has used. */
+  boolean wasSearched(BuildId build, CampaignFacts origin) {
+    return campaigns.getPositions(build).stream()
+        .mapToObj(campaigns::getCampaign)
+        .anyMatch(
+            each ->
+                searches.coversGuarantees(each.index(), origin.index())
+                    && searches.coversSearch(each.index(), origin.index()));
+  }
+
   /**
    * Returns whether the waived campaign did not sight the finding, although it would have at the
    * rate of the finding's own campaign. A bug can depend on the number of commits or on the kind of

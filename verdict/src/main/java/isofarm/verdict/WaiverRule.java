@@ -1,6 +1,7 @@
 package isofarm.verdict;
 
 import isofarm.verdict.Coverage.Reason;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -8,8 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Predicate;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
 
 /** Decides whether one waiver covers a finding. */
 final class WaiverRule {
@@ -50,8 +50,9 @@ final class WaiverRule {
     this.campaigns = campaigns;
     this.findings = findings;
     this.lapses = waiver.kind() == Waiver.Kind.REPORTED ? lapses : lapses.getStrictRule();
-    laterPositions.set(
-        campaigns.getPosition(waiver.campaignIndex()) + 1, campaigns.getTestedPosition() + 1);
+    IntStream.rangeClosed(0, campaigns.getTestedPosition())
+        .filter(position -> campaigns.getCampaign(position).index() >= waiver.firstFixIndex())
+        .forEach(laterPositions::set);
     laterPositions.andNot(campaigns.getPositions(campaigns.getTestedCampaign().build()));
     listedFindings = listFindings(waiver, findings);
     for (FindingHistory listed : listedFindings) {
@@ -67,20 +68,26 @@ final class WaiverRule {
   }
 
   /**
-   * A user who mutes only unreduced findings mutes the causes that their successors turn out to
-   * have. Other waivers do not, since a long history also fails through bugs that the user has not
-   * seen.
+   * An unreduced finding stands for the cause of its successor, unless the long history has then
+   * failed through a bug with another fingerprint.
    */
   private static List<FindingHistory> listFindings(Waiver waiver, FindingIndex findings) {
-    List<FindingHistory> listed =
-        waiver.findingIds().stream().flatMap(id -> findings.findHistory(id).stream()).toList();
-    return waiver.kind() == Waiver.Kind.MUTED
-            && listed.stream().allMatch(each -> each.finding.cause() == null)
-        ? Stream.concat(
-                listed.stream(),
-                listed.stream().flatMap(each -> findings.findSuccessor(each).stream()))
-            .toList()
-        : listed;
+    List<FindingHistory> listed = new ArrayList<>();
+    for (String id : waiver.findingIds()) {
+      findings
+          .findHistory(id)
+          .ifPresent(
+              history -> {
+                listed.add(history);
+                findings
+                    .findSuccessor(history)
+                    .filter(unused -> history.finding.cause() == null)
+                    .filter(
+                        each -> each.finding.fingerprint().equals(history.finding.fingerprint()))
+                    .ifPresent(listed::add);
+              });
+    }
+    return listed;
   }
 
   Coverage decideCoverage(FindingHistory history) {
@@ -90,7 +97,8 @@ final class WaiverRule {
     // One race has anomalies of many types, also in runs that schedule no race.
     boolean mayGetListedKey =
         successor.orElse(history).finding.cause() == null
-            && (listedAnomalies.contains(history.finding.anomaly()) || !listedRaceKinds.isEmpty());
+            ? listedAnomalies.contains(history.finding.anomaly()) || !listedRaceKinds.isEmpty()
+            : awaitsListedCause(history.finding.fingerprint());
     if (!isListed && !mayGetListedKey) {
       return Coverage.NONE;
     }
@@ -104,23 +112,43 @@ final class WaiverRule {
     if (coverage.reason() == Reason.NEEDS_REDUCTION && successor.isPresent()) {
       return decideCoverage(successor.get());
     }
-    if (isListed
-        && coverage.isCovered()
-        && history.isFailing()
-        && campaigns.getTestedCampaign().uncomparedBuilds().contains(waiver.build())) {
-      return new Coverage(
-          waiver.kind() == Waiver.Kind.REPORTED ? Reason.BUILD_UNUSABLE : Reason.NEEDS_TRIAGE,
-          waiver);
+    if (isListed && coverage.isCovered() && history.isFailing()) {
+      CampaignFacts tested = campaigns.getTestedCampaign();
+      if (tested.uncomparedBuilds().contains(waiver.build())) {
+        return new Coverage(
+            waiver.kind() == Waiver.Kind.REPORTED ? Reason.BUILD_UNUSABLE : Reason.NEEDS_TRIAGE,
+            waiver);
+      } else if (tested.lateBuilds().contains(waiver.build())) {
+        return new Coverage(Reason.LATE_WAIVER, waiver);
+      }
     }
     if (isListed && coverage.isCovered() && findSkippedCampaign(history).isPresent()) {
       return new Coverage(Reason.NEEDS_RETEST_SINCE, waiver);
     }
-    if (isListed || !coverage.isCovered()) {
+    if (isListed || !(coverage.isCovered() || coverage.reason() == Reason.TOO_RARE)) {
       return coverage;
     }
-    return coverage.reason() == Reason.SAME_FAILURE && history.hasReplayed()
-        ? new Coverage(Reason.NEEDS_REDUCTION, waiver)
-        : Coverage.NONE;
+    if (coverage.reason() != Reason.SAME_FAILURE || !history.hasReplayed()) {
+      return Coverage.NONE;
+    }
+    return new Coverage(
+        history.finding.cause() == null ? Reason.NEEDS_REDUCTION : Reason.NEEDS_LISTED_CAUSE,
+        waiver);
+  }
+
+  /** Returns whether no listed finding with {@code fingerprint} has a cause, and one can get it. */
+  private boolean awaitsListedCause(String fingerprint) {
+    List<FindingHistory> listed =
+        listedFindings.stream()
+            .filter(each -> each.finding.fingerprint().equals(fingerprint))
+            .toList();
+    return listed.stream().allMatch(each -> each.finding.cause() == null)
+        && listed.stream()
+            .filter(each -> !each.finding.isDeleted())
+            .anyMatch(
+                each ->
+                    each.getTestedEvidence().outcome() == ReplayOutcome.UNUSABLE
+                        || (each.isFailing() && each.hasReplayed()));
   }
 
   /** Returns the replay that decides a coverage for which {@link Coverage#needsReplay} holds. */
@@ -174,9 +202,7 @@ final class WaiverRule {
     return waiver.kind() == Waiver.Kind.ACCEPTED
         || (finding.cause() == null
             ? listedFingerprints.contains(finding.fingerprint())
-            : listedKeys.contains(FindingIndex.formatKey(finding))
-                || listedKeys.contains(FindingIndex.formatFingerprintKey(finding))
-                || mayBeListedRace(finding));
+            : listedKeys.contains(FindingIndex.formatKey(finding)) || mayBeListedRace(finding));
   }
 
   /**
@@ -205,19 +231,16 @@ final class WaiverRule {
     return switch (history.getEvidence(waiver.build()).outcome()) {
       case REPRODUCED -> compareRates(history);
       case ABSENT, ALLOWED -> Reason.NOT_ON_BUILD;
-      // A schedule can use a feature that its failure does not need.
-      case UNSUPPORTED ->
+      // A schedule that is not reduced also meets the other features and bugs of the waived build.
+      case UNSUPPORTED, OTHER_FAILURE ->
           history.finding.cause() == null
               ? Reason.NEEDS_REDUCTION
-              : compareCauses(
+              : repeatComparison(
                   history,
-                  peer -> peer.listConditions().containsAll(history.finding.listConditions()));
-      // A schedule that is not reduced also meets the other bugs of the waived build.
-      case OTHER_FAILURE ->
-          history.finding.cause() == null
-              ? Reason.NEEDS_REDUCTION
-              : compareCauses(history, peer -> true);
-      case UNDECIDABLE -> wasSighted(history) ? Reason.SAME_FINGERPRINT : Reason.NOT_SIGHTED;
+                  waiver.kind() == Waiver.Kind.REPORTED
+                      ? Reason.BUILD_UNUSABLE
+                      : Reason.INCOMPARABLE);
+      case UNDECIDABLE -> compareSightings(history);
       // No user renews a reported waiver, so one whose build does not start must give way.
       case UNUSABLE ->
           waiver.kind() == Waiver.Kind.REPORTED && history.countAttempts(waiver.build()) > 0
@@ -226,14 +249,27 @@ final class WaiverRule {
     };
   }
 
-  /** A build that crashes in a case, for example, has not shown that it lacks the case's bug. */
-  private Reason compareCauses(FindingHistory history, Predicate<FindingFacts> isComparable) {
-    return findings.listPeers(history.finding).stream()
-            .filter(peer -> peer.finding.cause() != null && isComparable.test(peer.finding))
-            .anyMatch(
-                peer -> peer.getEvidence(waiver.build()).outcome() == ReplayOutcome.REPRODUCED)
-        ? Reason.SAME_CAUSE
-        : Reason.NOT_ON_BUILD;
+  /** Each campaign in which the schedule fails tries an undecided comparison again. */
+  private Reason repeatComparison(FindingHistory history, Reason undecided) {
+    return history.isFailing() && history.countAttempts(waiver.build()) == 0
+        ? Reason.NEEDS_REPLAY
+        : undecided;
+  }
+
+  /**
+   * Fuzzing can show that the waived build lacks a failure that replay cannot compare. It never
+   * covers a failure of the tested build, since a fingerprint is little more than an anomaly's
+   * name.
+   */
+  private Reason compareSightings(FindingHistory history) {
+    if (!wasSighted(history)) {
+      return sightings.wasSearched(waiver.build(), history.origin)
+          ? Reason.NOT_SIGHTED
+          : repeatComparison(history, Reason.TOO_RARE);
+    }
+    return !history.isFailing() && history.origin.index() <= waiver.campaignIndex()
+        ? Reason.PREDATES_WAIVER
+        : repeatComparison(history, Reason.TOO_RARE);
   }
 
   private Reason compareRates(FindingHistory history) {

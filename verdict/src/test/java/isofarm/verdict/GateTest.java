@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.within;
 
 import isofarm.verdict.SimulatedFarm.Campaign;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,7 +15,7 @@ import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class GateTest {
   private static final int BUG_COUNT = 10;
@@ -62,8 +63,8 @@ class GateTest {
    * finding of the same cause. The changed build has a finding that hardly ever replays.
    */
   @ParameterizedTest
-  @CsvSource({"true,0,0,FAILED", "true,8,8,FAILED", "false,8,8,FAILED", "false,20,5,PASSED"})
-  void onlyAnIntermittentFindingOfTheAcceptedBuildExplainsOneThatDoesNotReplay(
+  @CsvSource({"true,0,0,FAILED", "true,8,8,FAILED", "false,8,8,FAILED", "false,20,5,INCONCLUSIVE"})
+  void findingThatDoesNotReplayIsUndecidedOnlyBesideAnIntermittentOneOfTheAcceptedBuild(
       boolean dependsOnTiming, int runCount, int hitCount, ExitStatus expected) {
     SimulatedFarm farm = new SimulatedFarm(new Random(1), UnaryOperator.identity());
     Campaign accepted = farm.startCampaign(new Build("accepted", Map.of()));
@@ -91,53 +92,33 @@ class GateTest {
     assertThat(gate.decideExit(List.of(FailOn.INTRODUCED))).isEqualTo(expected);
   }
 
-  /**
-   * The tested build has gained a feature, which a second finding of an old bug uses by chance. The
-   * accepted build cannot run that finding, which does not show that it lacks the bug.
-   */
+  /** The accepted build has a case of the cause, but that says nothing about another finding. */
   @ParameterizedTest
-  @CsvSource({
-    ",'',INCONCLUSIVE",
-    "cause,'',PASSED",
-    "cause,write-skew/scan,PASSED",
-    "cause,write-skew+savepoint,FAILED",
-    "cause+savepoint,'',FAILED"
-  })
-  void findingThatTheAcceptedBuildCannotRunIsJudgedByItsCause(
-      String cause, String variant, ExitStatus expected) {
-    assertThat(decideExitForUnsupportedFinding(cause, variant)).isEqualTo(expected);
-  }
-
-  /** On a build that does not protect reads, no experiment tests the volume of a variant. */
-  @Test
-  @ExpectedToFail(value = "gained-feature", withExceptions = AssertionError.class)
-  void untestedVolumeDoesNotMakeAnUnsupportedFindingIntroduced() {
-    assertThat(decideExitForUnsupportedFinding("cause", "write-skew+large-transaction"))
-        .isEqualTo(ExitStatus.PASSED);
-  }
-
-  private static ExitStatus decideExitForUnsupportedFinding(String cause, String variant) {
+  @EnumSource(names = {"UNSUPPORTED", "OTHER_FAILURE"})
+  void findingThatCannotBeTriedOnTheAcceptedBuildIsNeitherOldNorNew(ReplayOutcome outcome) {
     SimulatedFarm farm = new SimulatedFarm(new Random(1), UnaryOperator.identity());
     Campaign accepted = farm.startCampaign(new Build("accepted", Map.of()));
     farm.acceptBuild(accepted.build, accepted);
     farm.startCampaign(new Build("changed", Map.of())).openRetestIds = Set.of();
     GateInput input = farm.createInput();
 
-    Gate gate =
-        Gate.evaluateCampaign(
-            new GateInput(
-                input.campaigns(),
-                List.of(
-                    createFinding("case", 0, "cause", false),
-                    createFinding("unsupported", 1, cause, variant, false)),
-                List.of(
-                    createReplay("case", ReplayOutcome.REPRODUCED, 20, 20),
-                    createReplay("unsupported", ReplayOutcome.UNSUPPORTED, 0, 0)),
-                input.waivers(),
-                input.searchComparison()),
-            1);
+    for (String cause : Arrays.asList(null, "cause", "another cause")) {
+      Gate gate =
+          Gate.evaluateCampaign(
+              new GateInput(
+                  input.campaigns(),
+                  List.of(
+                      createFinding("case", 0, "cause", false),
+                      createFinding("untried", 1, cause, false)),
+                  List.of(
+                      createReplay("case", ReplayOutcome.REPRODUCED, 20, 20),
+                      createReplay("untried", outcome, 0, 0)),
+                  input.waivers(),
+                  input.searchComparison()),
+              1);
 
-    return gate.decideExit(List.of(FailOn.INTRODUCED));
+      assertThat(gate.decideExit(List.of(FailOn.INTRODUCED))).isEqualTo(ExitStatus.INCONCLUSIVE);
+    }
   }
 
   @ParameterizedTest
@@ -168,11 +149,6 @@ class GateTest {
 
   private static FindingFacts createFinding(
       String id, int campaignIndex, String cause, boolean dependsOnTiming) {
-    return createFinding(id, campaignIndex, cause, "", dependsOnTiming);
-  }
-
-  private static FindingFacts createFinding(
-      String id, int campaignIndex, String cause, String variant, boolean dependsOnTiming) {
     return new FindingFacts(
         id,
         id,
@@ -181,7 +157,7 @@ class GateTest {
         "fingerprint",
         cause,
         null,
-        variant,
+        "",
         dependsOnTiming,
         null,
         false);

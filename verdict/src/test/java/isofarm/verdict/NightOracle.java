@@ -22,7 +22,7 @@ final class NightOracle {
     CORRECT_BUILD_FAILS,
     WAIVED_BUILD_FAILS,
     LIMIT_FAILS_ALIKE,
-    LIMIT_WAIVED_FINGERPRINT,
+    LIMIT_RETURN_WITHOUT_SIGHTING,
     LIMIT_RETURN_AFTER_PARTIAL_FIX,
     LIMIT_RETURN_OUTSIDE_SAMPLE,
     LIMIT_LAPSE,
@@ -113,8 +113,10 @@ final class NightOracle {
       return Optional.empty();
     }
     if (!bug.isReplayable()) {
-      if (listing.stream().anyMatch(each -> hasIntermittentSighting(each.build, bug))) {
-        return Optional.of(Observation.LIMIT_WAIVED_FINGERPRINT);
+      if (listing.stream()
+          .filter(each -> predatesDecision(finding, each, campaign))
+          .anyMatch(each -> hasIntermittentSighting(each.build, bug))) {
+        return Optional.of(Observation.LIMIT_RETURN_WITHOUT_SIGHTING);
       }
       return Optional.of(
           !finding.campaign.build.equals(campaign.build)
@@ -146,6 +148,13 @@ final class NightOracle {
                 .anyMatch(each -> !endsByOwnAbsence.test(each) && !wasKeyFixed(bug, each, campaign))
             ? Observation.LIMIT_RETURN_AFTER_PARTIAL_FIX
             : Observation.FALSE_PASS);
+  }
+
+  /** Returns whether the user has seen {@code finding}, and it is no failure of another build. */
+  private static boolean predatesDecision(Finding finding, Decision decision, Campaign campaign) {
+    return finding.campaign.build.equals(decision.build)
+        || (finding.campaign.index <= decision.campaignIndex
+            && !finding.campaign.build.equals(campaign.build));
   }
 
   /** Two bugs with one cause or fingerprint share a decision. */
@@ -289,7 +298,7 @@ final class NightOracle {
   /**
    * Returns whether each defect was waived and has been in every build since. A partial fix can
    * pass all stored cases, so a waiver need not outlast the removal of any defect with its key. A
-   * failure that never replays may await its lapse, and a waived build needs a sighting of it.
+   * failure that never replays may await its lapse, unless the user has seen that finding.
    */
   private boolean mustPass(Campaign campaign, ExitStatus status, List<Decision> counted) {
     Predicate<Bug> isWaived =
@@ -300,7 +309,13 @@ final class NightOracle {
         && (status == ExitStatus.FAILED
             || farm.findings.values().stream()
                 .filter(each -> !each.isDeleted && !each.getBug().isReplayable())
-                .allMatch(each -> hasLapsed(each, campaign) || isWaived.test(each.getBug())));
+                .allMatch(
+                    each ->
+                        hasLapsed(each, campaign)
+                            || counted.stream()
+                                .filter(decision -> predatesDecision(each, decision, campaign))
+                                .anyMatch(
+                                    decision -> waivesBug(decision, each.getBug(), campaign))));
   }
 
   /** A case that fails more often through a second defect needs a waiver of its own. */

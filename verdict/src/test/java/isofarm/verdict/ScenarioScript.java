@@ -104,7 +104,9 @@ final class ScenarioScript {
     campaign.targetWidth = Integer.parseInt(takeOption("target", "1"));
     campaign.isComplete = takeFlag("complete", true);
     takeList("baseline").forEach(name -> farm.acceptBuild(builds.get(name), campaign));
+    takeList("release").forEach(name -> farm.followRelease(builds.get(name), campaign));
     takeList("uncompared").forEach(name -> campaign.uncomparedBuilds.add(new BuildId(name)));
+    takeList("late").forEach(name -> campaign.lateBuilds.add(new BuildId(name)));
     long runCount = Long.parseLong(takeOption("runs", "1"));
     long sightingCount = Long.parseLong(takeOption("sightings", "" + runCount));
     for (String defects : takeList("finds")) {

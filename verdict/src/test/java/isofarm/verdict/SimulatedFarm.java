@@ -29,6 +29,7 @@ final class SimulatedFarm {
     final Map<String, Long> sightingRunCounts = new HashMap<>();
     final Map<String, Long> sightingCounts = new HashMap<>();
     final Set<BuildId> uncomparedBuilds = new HashSet<>();
+    final Set<BuildId> lateBuilds = new HashSet<>();
     Guarantee guarantee = DEFAULT_GUARANTEE;
     long runCount = 100;
     long commitCount = DEFAULT_COMMIT_COUNT;
@@ -185,7 +186,8 @@ final class SimulatedFarm {
                         each.sightingRunCounts,
                         /* hasAllSightings= */ true,
                         each.openRetestIds,
-                        each.uncomparedBuilds))
+                        each.uncomparedBuilds,
+                        each.lateBuilds))
             .toList(),
         findings.values().stream().map(Finding::toFacts).toList(),
         replays,
@@ -206,6 +208,14 @@ final class SimulatedFarm {
   void acceptBuild(Build build, Campaign campaign) {
     builds.put(build.getId(), build);
     waivers.add(new Waiver(Waiver.Kind.ACCEPTED, build.getId(), campaign.index, List.of()));
+  }
+
+  /**
+   * Names {@code build} as the baseline of all campaigns, so that each of them can fix its bugs.
+   */
+  void followRelease(Build build, Campaign campaign) {
+    builds.put(build.getId(), build);
+    waivers.add(new Waiver(Waiver.Kind.ACCEPTED, build.getId(), campaign.index, List.of(), 0));
   }
 
   private Finding addFinding(Campaign campaign, List<Defect> reachedDefects) {

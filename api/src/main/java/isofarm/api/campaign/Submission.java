@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  *     baseline only once a client has acknowledged that verdict
  * @param failOn the {@code --fail-on} of the verdict on the dashboard; empty stands for {@code any}
  * @param restricted whether it came with the submit token. The coordinator sets it
+ * @param followsBaseline whether the campaigns of the name that have this {@code baseline} test
+ *     successive builds, and not branches. A fix in one then ends the baseline's waiver of that bug
  */
 public record Submission(
     String idempotencyKey,
@@ -36,7 +38,8 @@ public record Submission(
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean awaited,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
         List<FailOn> failOn,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean restricted) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean restricted,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean followsBaseline) {
   /**
    * As a campaign's {@code webhook}, this stands for the URL in the leader's environment variable
    * of the same name. That keeps the URL out of the data directory.
@@ -62,6 +65,7 @@ public record Submission(
         baselineBundleHash,
         false,
         List.of(),
+        false,
         false);
   }
 
@@ -87,7 +91,8 @@ public record Submission(
         baselineBundleHash,
         awaited,
         failOn,
-        isRestricted);
+        isRestricted,
+        followsBaseline);
   }
 
   /** The admin token and the submit token each have their own idempotency keys. */

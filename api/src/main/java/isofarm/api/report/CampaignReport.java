@@ -1,5 +1,8 @@
 package isofarm.api.report;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import isofarm.api.campaign.CampaignState;
 import isofarm.config.ConsistencyModel;
 import isofarm.history.finding.Cause;
@@ -18,6 +21,7 @@ import java.util.Optional;
  * @param pending the findings without a case: this campaign's, and earlier ones that are still open
  * @param targetFailures crashes and hangs, grouped by cause; a bounded list
  * @param progress a bounded series that covers the whole campaign
+ * @param deletedDecisions like {@link GroupSummary#decisions}, for the build's deleted findings
  */
 public record CampaignReport(
     CampaignSummary summary,
@@ -26,7 +30,9 @@ public record CampaignReport(
     List<CaseSummary> maskedCases,
     List<FindingSummary> pending,
     List<TargetFailureSummary> targetFailures,
-    List<ProgressSample> progress) {
+    List<ProgressSample> progress,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<GateDecision> deletedDecisions) {
   /**
    * Returns the strongest models that held. They are unknown without a recorded run, or if no such
    * run shows the anomaly of a failing group, which a retest or an abandoned seed has found.
@@ -71,6 +77,7 @@ public record CampaignReport(
         maskedCases,
         pending,
         targetFailures,
-        progress);
+        progress,
+        deletedDecisions);
   }
 }

@@ -65,6 +65,13 @@ final class CampaignOptions {
     return duration == null && seedCount == null ? campaign : campaign.withFloor(null, seedCount);
   }
 
+  /**
+   * Returns {@link isofarm.api.campaign.Submission#followsBaseline} for the campaign that was read.
+   */
+  boolean followsBaseline() {
+    return configuredBaselineFile != null && baselineFile == null;
+  }
+
   /** Reads a campaign and also checks its strategy, whose names only the search knows. */
   static Campaign readSearchCampaign(Path file) {
     Campaign campaign = CampaignFile.readCampaign(file, Targets::querySetting);

@@ -163,6 +163,7 @@ public final class RunCommand implements Callable<Integer> {
         baseline.uploadArchive(client),
         false,
         failOn.getRules(),
-        false);
+        false,
+        campaignOptions.followsBaseline());
   }
 }

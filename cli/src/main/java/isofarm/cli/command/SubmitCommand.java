@@ -173,7 +173,8 @@ public final class SubmitCommand implements Callable<Integer> {
             baselineHash,
             isWaiting,
             failOn.getRules(),
-            false));
+            false,
+            campaignOptions.followsBaseline()));
   }
 
   private static boolean hasSameDuration(CampaignSummary running, Campaign campaign) {

@@ -10,6 +10,7 @@ import isofarm.api.work.ShrunkCase;
 import isofarm.api.work.Task;
 import isofarm.api.work.TaskReport;
 import isofarm.api.work.TaskResult;
+import isofarm.api.work.Verdict;
 import isofarm.coordinator.command.CaseRef;
 import isofarm.coordinator.command.Command;
 import isofarm.coordinator.command.Outcome;
@@ -19,6 +20,7 @@ import isofarm.history.finding.RunOrigin;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 
@@ -138,6 +140,14 @@ public final class ResultIntake {
   private Outcome convertResult(Task task, TaskReport report, List<String> blobs)
       throws IOException {
     TaskResult result = report.result();
+    Optional<String> problem = findWorkerProblem(result);
+    if (problem.isPresent()
+        && state.readLocal(view -> view.hasUntriedWorker(report.workerId(), task))) {
+      return new Outcome.Failed(
+          new TaskResult.Failed(
+              FailureKind.ERROR, Inputs.keepHead(problem.get(), Inputs.MAX_TEXT_LENGTH)),
+          /* countsAsAttempt= */ false);
+    }
     if (result instanceof TaskResult.Fuzzed fuzzed) {
       return convertSeed(fuzzed);
     } else if (result instanceof TaskResult.Reduced reduced) {
@@ -162,6 +172,23 @@ public final class ResultIntake {
       LabelRules.validateFindingLabel(replayed.label(), replayed.replays(), isConfirmable);
     }
     return new Outcome.Plain(result);
+  }
+
+  /**
+   * Returns why a retest or a comparison could not run one of its builds. The cause can be the
+   * worker, so such a result is recorded only if no other worker is left.
+   */
+  private static Optional<String> findWorkerProblem(TaskResult result) {
+    if (result instanceof TaskResult.Compared compared
+        && compared.result().verdict() == Verdict.UNUSABLE
+        && compared.replays().runs() == 0) {
+      return Optional.of(compared.result().reason());
+    }
+    return result instanceof TaskResult.Retested retested
+            && retested.verdict() == Verdict.UNUSABLE
+            && retested.replays().runs() == 0
+        ? Optional.of(retested.reason())
+        : Optional.empty();
   }
 
   private Outcome convertReduced(String findingId, TaskResult.Reduced result, List<String> blobs)

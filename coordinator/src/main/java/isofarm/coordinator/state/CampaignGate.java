@@ -1,6 +1,8 @@
 package isofarm.coordinator.state;
 
+import isofarm.api.report.GateDecision;
 import isofarm.verdict.BuildId;
+import isofarm.verdict.FailOn;
 import isofarm.verdict.FindingStatus;
 import isofarm.verdict.FindingVerdict;
 import isofarm.verdict.Gate;
@@ -10,6 +12,7 @@ import isofarm.verdict.ReplayOutcome;
 import isofarm.verdict.Waiver;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -46,6 +49,23 @@ final class CampaignGate {
 
   Optional<GroupVerdict> findGroup(String groupId) {
     return Optional.ofNullable(groupsById.get(groupId));
+  }
+
+  /** Returns one decision for each value of {@code --fail-on} that deleted findings do not pass. */
+  List<GateDecision> listDeletedDecisions() {
+    List<GateDecision> decisions = new ArrayList<>();
+    for (FailOn failOn : FailOn.values()) {
+      gate.listDeletedFailures(failOn).stream()
+          // The gate also takes a finding that is exempt from retests for a deleted one.
+          .filter(verdict -> series.isDeleted(verdict.finding().id()))
+          .min(Comparator.comparing(verdict -> verdict.decideExit(failOn)))
+          .ifPresent(
+              worst ->
+                  decisions.add(
+                      new GateDecision(
+                          failOn, worst.decideExit(failOn), worst.describeReason(failOn))));
+    }
+    return decisions;
   }
 
   GroupMember getMember(FindingVerdict verdict) {

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * The campaigns of one name, with their findings, evidence and groups. It is derived from the
@@ -86,6 +87,27 @@ final class CampaignSeries {
 
   Optional<FindingRecord> findSuccessor(String memberId) {
     return Optional.ofNullable(successorsById.get(memberId));
+  }
+
+  /** A successor that 1-minimality has turned into another bug keeps its own in the masked case. */
+  Optional<String> findSuccessorId(String memberId) {
+    return findSuccessor(memberId)
+        .map(successor -> new GroupMember(successor, successor.retained != null).getId());
+  }
+
+  boolean isDeleted(String memberId) {
+    return !membersById.containsKey(memberId);
+  }
+
+  List<String> listIdsWithDeleted(String groupId) {
+    return Stream.concat(
+            listMembers(groupId).stream().map(GroupMember::getId),
+            campaigns.stream()
+                .flatMap(each -> each.deletedFindings.stream())
+                .filter(
+                    deleted -> GroupRules.resolveMerges(state, deleted.groupId()).equals(groupId))
+                .map(deleted -> deleted.facts().id()))
+        .toList();
   }
 
   /** Returns whether a case of the member's own campaign stands for it. */

@@ -1,9 +1,11 @@
 package isofarm.coordinator.state;
 
 import isofarm.api.campaign.CampaignState;
+import isofarm.api.campaign.Submission;
 import isofarm.config.Campaign;
 import isofarm.coordinator.command.WaiverRecord;
 import isofarm.history.finding.ReplayCounts;
+import isofarm.verdict.BuildId;
 import isofarm.verdict.CampaignFacts;
 import isofarm.verdict.FindingFacts;
 import isofarm.verdict.Gate;
@@ -14,8 +16,11 @@ import isofarm.verdict.SearchComparison;
 import isofarm.verdict.Waiver;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -36,7 +41,7 @@ final class GateInputs implements SearchComparison {
       FindingFacts facts =
           member.describeFacts(
               state,
-              series.findSuccessor(member).map(successor -> successor.id).orElse(null),
+              series.findSuccessorId(member.getId()).orElse(null),
               isExemptFromRetests(member));
       addFinding(facts, member.findOwnReplays().orElse(null));
       scheduleIdsByMemberId.put(facts.id(), facts.scheduleId());
@@ -104,7 +109,7 @@ final class GateInputs implements SearchComparison {
         deleted.raceKind(),
         deleted.variant(),
         deleted.dependsOnTiming(),
-        series.findSuccessor(deleted.id()).map(successor -> successor.id).orElse(null),
+        series.findSuccessorId(deleted.id()).orElse(null),
         /* isDeleted= */ true);
   }
 
@@ -157,7 +162,47 @@ final class GateInputs implements SearchComparison {
         campaign.openRetestIds,
         campaign.counters.listUncomparedIds().stream()
             .map(series.evidence::getBuild)
-            .collect(Collectors.toSet()));
+            .collect(Collectors.toSet()),
+        campaign.equals(tested) ? listLateBuilds() : Set.of());
+  }
+
+  /**
+   * Returns the other builds of the name with which the workers did not compare their sightings.
+   * That matters only if some were not stored, because every finding has a comparison of its own.
+   */
+  private Set<BuildId> listLateBuilds() {
+    if (tested.isConverted || tested.sightings.countSampledOut() == 0) {
+      return Set.of();
+    }
+    Set<BuildId> builds =
+        series.campaigns.stream()
+            .map(CampaignRecord::getBuildId)
+            .collect(Collectors.toCollection(HashSet::new));
+    builds.remove(tested.getBuildId());
+    tested.waivedIds.forEach(id -> builds.remove(series.evidence.getBuild(id)));
+    return builds;
+  }
+
+  /**
+   * Returns the first campaign whose fix ends the waiver of the named {@code baseline}. A branch
+   * has none, since it lacks the fixes of other branches.
+   */
+  private int findFirstFollowerIndex(BuildId baseline) {
+    return series.campaigns.stream()
+        .filter(each -> followsBaseline(tested) && followsBaseline(each))
+        .filter(
+            each ->
+                each.findNamedBaselineId()
+                    .map(series.evidence::getBuild)
+                    .equals(Optional.of(baseline)))
+        .mapToInt(each -> each.header.index())
+        .findFirst()
+        .orElse(tested.header.index() + 1);
+  }
+
+  private static boolean followsBaseline(CampaignRecord campaign) {
+    Submission submission = campaign.header.submission();
+    return submission.followsBaseline() && !submission.restricted();
   }
 
   private List<Waiver> listWaivers() {
@@ -167,7 +212,14 @@ final class GateInputs implements SearchComparison {
         .findNamedBaselineId()
         .map(series.evidence::getBuild)
         .ifPresent(
-            build -> waivers.add(new Waiver(Waiver.Kind.ACCEPTED, build, testedIndex, List.of())));
+            build ->
+                waivers.add(
+                    new Waiver(
+                        Waiver.Kind.ACCEPTED,
+                        build,
+                        testedIndex,
+                        List.of(),
+                        findFirstFollowerIndex(build))));
     for (WaiverRecord waiver : series.listWaivers()) {
       CampaignRecord waived = state.getCampaign(waiver.campaignId());
       if (waiver.kind() != Waiver.Kind.REPORTED || waived.wasDeliveredBefore(tested)) {

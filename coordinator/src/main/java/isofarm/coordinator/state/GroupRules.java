@@ -11,6 +11,7 @@ import isofarm.coordinator.command.Command;
 import isofarm.coordinator.command.WaiverRecord;
 import isofarm.history.finding.Cause;
 import isofarm.replication.BlobHash;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +20,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Gives each cause a stable group id, and applies edits of groups. */
 final class GroupRules {
@@ -98,14 +100,16 @@ final class GroupRules {
 
   /** Returns the group to which the member was moved, or else that of its cause or its anomaly. */
   static String getGroupId(FarmState state, GroupMember member) {
+    return resolveMerges(state, getUnmergedGroupId(state, member));
+  }
+
+  private static String getUnmergedGroupId(FarmState state, GroupMember member) {
     FindingRecord finding = member.finding();
     CampaignRecord campaign = state.getCampaign(finding);
-    return resolveMerges(
-        state,
-        Optional.ofNullable(member.getAssignedGroupId())
-            .or(() -> Format4Rules.findRoute(state, member))
-            .or(() -> member.findCause().map(cause -> getDefaultGroupId(state, campaign, cause)))
-            .orElseGet(() -> getUnreducedGroupId(state, finding)));
+    return Optional.ofNullable(member.getAssignedGroupId())
+        .or(() -> Format4Rules.findRoute(state, member))
+        .or(() -> member.findCause().map(cause -> getUnmergedGroupId(state, campaign, cause)))
+        .orElseGet(() -> getUnreducedGroupId(state, finding));
   }
 
   private static String getUnreducedGroupId(FarmState state, FindingRecord finding) {
@@ -116,9 +120,13 @@ final class GroupRules {
 
   /** Returns the group of a recorded cause. */
   static String getDefaultGroupId(FarmState state, CampaignRecord campaign, Cause cause) {
+    return resolveMerges(state, getUnmergedGroupId(state, campaign, cause));
+  }
+
+  private static String getUnmergedGroupId(FarmState state, CampaignRecord campaign, Cause cause) {
     Map<String, String> idsByKey =
         requireNonNull(state.groupIdsByKey.get(campaign.getSeriesName()));
-    return resolveMerges(state, requireNonNull(idsByKey.get(cause.getPlainKey())));
+    return requireNonNull(idsByKey.get(cause.getPlainKey()));
   }
 
   /** Findings without a cause have one group for each campaign name and type of failure. */
@@ -185,8 +193,56 @@ final class GroupRules {
       target.isUserSplit = true;
       target.keySuffix = formatKeySuffix(target);
     }
-    assignMembers(state, cases, target.id);
+    if (state.isEntryBeforeFormat6()) {
+      assignMembers(state, cases, target.id);
+      return target.id;
+    }
+    Set<String> emptiedIds = listEmptiedGroupIds(state, source.id, caseIds);
+    assignMembers(
+        state,
+        listSplitIds(state, source.id, caseIds).stream()
+            .map(id -> GroupMember.parseId(state, id))
+            .toList(),
+        target.id);
+    state
+        .groupIdsByKey
+        .values()
+        .forEach(ids -> ids.replaceAll((key, id) -> emptiedIds.contains(id) ? target.id : id));
     return target.id;
+  }
+
+  /**
+   * Returns the members that a split moves. If it takes all cases that one of several merged groups
+   * has contributed, it undoes that merge, and so takes that group's other findings too.
+   */
+  static Set<String> listSplitIds(FarmState state, String groupId, Collection<String> caseIds) {
+    Set<String> emptiedIds = listEmptiedGroupIds(state, groupId, caseIds);
+    return streamMembers(state, groupId)
+        .filter(
+            member ->
+                caseIds.contains(member.getId())
+                    || emptiedIds.contains(getUnmergedGroupId(state, member)))
+        .map(GroupMember::getId)
+        .collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  private static Set<String> listEmptiedGroupIds(
+      FarmState state, String groupId, Collection<String> caseIds) {
+    Set<String> emptiedIds = new TreeSet<>();
+    Set<String> remainingIds = new TreeSet<>();
+    streamMembers(state, groupId)
+        .filter(GroupMember::isCase)
+        .forEach(
+            member ->
+                (caseIds.contains(member.getId()) ? emptiedIds : remainingIds)
+                    .add(getUnmergedGroupId(state, member)));
+    emptiedIds.removeAll(remainingIds);
+    return emptiedIds;
+  }
+
+  private static Stream<GroupMember> streamMembers(FarmState state, String groupId) {
+    return GroupMember.listMembers(state, state.findings.keySet()).stream()
+        .filter(member -> getGroupId(state, member).equals(groupId));
   }
 
   private static String mergeGroups(FarmState state, GroupRecord source, GroupRecord target) {

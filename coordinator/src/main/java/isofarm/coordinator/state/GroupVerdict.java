@@ -71,14 +71,21 @@ record GroupVerdict(String id, List<FindingVerdict> verdicts) {
   boolean isMuted() {
     return isFailing()
         ? streamFailures().allMatch(GroupVerdict::mayBeMuted)
-        : verdicts.stream().anyMatch(each -> each.muted().isCovered())
-            && verdicts.stream().noneMatch(each -> each.muted().reason() == Coverage.Reason.ENDED);
+        : verdicts.stream().anyMatch(each -> each.muted().isCovered()) && !hasEndedMuting();
+  }
+
+  /** Returns whether a fix has ended a muting, and no later one covers the group. */
+  boolean hasEndedMuting() {
+    return verdicts.stream().anyMatch(each -> each.muted().reason() == Coverage.Reason.ENDED)
+        && !(isFailing() && isMuted());
   }
 
   /** A finding without a cause awaits the replays on every build with a muting of its type. */
   private static boolean mayBeMuted(FindingVerdict verdict) {
     return verdict.muted().isCovered()
-        || (!verdict.muted().isRefuted() && verdict.finding().cause() != null);
+        || (!verdict.muted().isRefuted()
+            && verdict.muted().reason() != Coverage.Reason.NEEDS_LISTED_CAUSE
+            && verdict.finding().cause() != null);
   }
 
   /** Returns one decision for each value of {@code --fail-on} that the group does not pass. */

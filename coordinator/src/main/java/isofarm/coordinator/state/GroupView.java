@@ -75,7 +75,7 @@ final class GroupView {
     RegressionRange range =
         result
             .gate
-            .findRegressionRange(listIdsWithDeleted(group.id()))
+            .findRegressionRange(series.listIdsWithDeleted(group.id()))
             .orElse(new RegressionRange(null, campaign.header.index(), null));
     Integer fixedIndex = status == GroupStatus.FIXED ? range.fixedIndex() : null;
     GroupRecord record = state.groups.get(group.id());
@@ -110,17 +110,6 @@ final class GroupView {
 
   private @Nullable BuildSummary findBuild(@Nullable Integer campaignIndex) {
     return campaignIndex == null ? null : state.campaigns.get(campaignIndex).getBuild();
-  }
-
-  private List<String> listIdsWithDeleted(String groupId) {
-    return Stream.concat(
-            series.listMembers(groupId).stream().map(GroupMember::getId),
-            series.campaigns.stream()
-                .flatMap(each -> each.deletedFindings.stream())
-                .filter(
-                    deleted -> GroupRules.resolveMerges(state, deleted.groupId()).equals(groupId))
-                .map(deleted -> deleted.facts().id()))
-        .toList();
   }
 
   /** Returns whether an earlier verdict has followed the first controlled absence of the fix. */

@@ -96,6 +96,11 @@ final class PlacementPolicy implements Placement {
     if (job.task() == null) {
       return true;
     }
+    String workerId = slot.worker().id();
+    if (campaign.getJob(job.getId()).failedWorkerIds.contains(workerId)
+        && SetupPolicy.hasUntriedWorker(state, workerId, job.task())) {
+      return false;
+    }
     HeldJob added = HeldJob.fromAssignment(assignment);
     List<HeldJob> held = listHeldJobs(slot.worker());
     // With one suspect per worker, a job that kills workers does not use up other jobs' attempts.

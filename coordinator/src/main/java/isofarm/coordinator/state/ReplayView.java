@@ -6,7 +6,6 @@ import isofarm.api.work.BaselineResult;
 import isofarm.api.work.Verdict;
 import isofarm.history.finding.CaseVerdict;
 import isofarm.verdict.BuildId;
-import isofarm.verdict.Coverage;
 import isofarm.verdict.FindingStatus;
 import isofarm.verdict.FindingVerdict;
 import isofarm.verdict.ReplayOutcome;
@@ -160,14 +159,8 @@ final class ReplayView {
                         isIntroduced
                             ? verdict.accepted().reason().getDescription()
                                 + comparison.map(each -> ": " + each.reason()).orElse("")
-                            : describeCoverage(verdict.accepted().reason()),
+                            : "it has failed on the baseline's build",
                         null)));
-  }
-
-  private static String describeCoverage(Coverage.Reason reason) {
-    return reason == Coverage.Reason.SAME_FINGERPRINT || reason == Coverage.Reason.SAME_CAUSE
-        ? reason.getDescription()
-        : "it has failed on the baseline's build";
   }
 
   private String findBaselineReply() {

@@ -68,7 +68,8 @@ public final class ReportView {
             .map(this::summarizeFinding)
             .toList(),
         TargetFailures.listSummaries(state, campaign),
-        listProgress(campaign, Stream.concat(cases.stream(), maskedCases.stream()).toList()));
+        listProgress(campaign, Stream.concat(cases.stream(), maskedCases.stream()).toList()),
+        state.getGate(campaign).listDeletedDecisions());
   }
 
   private List<ProgressSample> listProgress(CampaignRecord campaign, List<CaseSummary> cases) {

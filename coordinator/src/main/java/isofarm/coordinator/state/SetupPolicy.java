@@ -19,6 +19,9 @@ final class SetupPolicy {
   /** How long a campaign waits for a worker on which the target might start. */
   private static final long GRACE_MILLIS = 2_000;
 
+  /** A stored build that starts nowhere is not tried on every worker of a large farm. */
+  private static final int MAX_REPLACED_WORKER_COUNT = 5;
+
   private SetupPolicy() {}
 
   /**
@@ -43,6 +46,24 @@ final class SetupPolicy {
     return !failedIds.contains(workerId)
         && (kind == FailureKind.ERROR
             || !(task instanceof Task.Fuzz || campaign.setupFailures.containsKey(workerId)));
+  }
+
+  /**
+   * Returns whether {@code task} is a retest or a comparison that another worker should try, if
+   * {@code workerId} cannot run one of its builds.
+   */
+  static boolean hasUntriedWorker(FarmState state, String workerId, Task task) {
+    CampaignRecord campaign = state.getCampaign(task.campaignId());
+    Set<String> failedIds = campaign.getJob(task.getJobId()).failedWorkerIds;
+    // A worker without the sandbox gets no job that needs it.
+    Stream<String> candidateIds =
+        campaign.counters.nativeWorkerIds.contains(workerId)
+            ? streamWorkingIds(state, campaign)
+                .filter(id -> !lacksInstanceSlot(state, campaign, id))
+            : streamSandboxWorkerIds(state, campaign);
+    return (task instanceof Task.Retest || task instanceof Task.Compare)
+        && failedIds.size() < MAX_REPLACED_WORKER_COUNT
+        && candidateIds.anyMatch(id -> !id.equals(workerId) && !failedIds.contains(id));
   }
 
   /** Returns the workers that may be able to replay the campaign's sandboxed schedules. */

@@ -103,6 +103,11 @@ public final class StateView {
     return SetupPolicy.countsAsAttempt(state, workerId, task, kind);
   }
 
+  /** See {@link SetupPolicy#hasUntriedWorker}. */
+  public boolean hasUntriedWorker(String workerId, Task task) {
+    return SetupPolicy.hasUntriedWorker(state, workerId, task);
+  }
+
   public boolean isRegistered(String workerId) {
     return state.workers.containsKey(workerId);
   }

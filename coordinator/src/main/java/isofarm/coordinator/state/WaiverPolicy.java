@@ -6,6 +6,7 @@ import isofarm.api.campaign.GroupEdit;
 import isofarm.api.report.CampaignReport;
 import isofarm.coordinator.command.Command;
 import isofarm.coordinator.command.WaiverRecord;
+import isofarm.history.finding.Cause;
 import isofarm.report.ci.ReportVerdict;
 import isofarm.verdict.BuildId;
 import isofarm.verdict.Waiver;
@@ -17,6 +18,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Chooses the waivers that a final verdict or an edit of a group writes. */
@@ -43,7 +45,10 @@ final class WaiverPolicy {
     CampaignReport report = new ReportView(result.series.state).getReport(campaign.getId());
     List<String> reportedIds =
         result.gate.createReportedWaiver().map(Waiver::findingIds).orElse(List.of()).stream()
-            .filter(id -> campaign.hasReported(result.series.getMember(id).finding()))
+            .filter(
+                id ->
+                    result.series.isDeleted(id)
+                        || campaign.hasReported(result.series.getMember(id).finding()))
             .toList();
     return new Command.RecordVerdict(
         campaign.getId(),
@@ -70,15 +75,67 @@ final class WaiverPolicy {
         && !GroupRules.resolveMerges(state, merge.targetGroupId()).equals(id)) {
       // The merged findings take the muting of the target, or its absence.
       String targetId = GroupRules.resolveMerges(state, merge.targetGroupId());
-      if (findLatestFailure(series, targetId)
-          .flatMap(each -> each.findGroup(targetId))
-          .filter(GroupVerdict::isMuted)
-          .isPresent()) {
+      if (isMuted(series, targetId)) {
         createMuting(series, id, targetId).ifPresent(mutings::add);
       }
       unmutedIds = listUnmutedIds(series, id);
+    } else if (series != null && edit instanceof GroupEdit.Split split) {
+      Set<String> movedIds = GroupRules.listSplitIds(state, id, split.caseIds());
+      unmutedIds = listMutedIds(series, movedIds);
+      mutings.addAll(listRemainingMutings(series, id, Set.copyOf(unmutedIds), movedIds));
     }
     return new Command.EditGroup(groupId, edit, mutings, unmutedIds);
+  }
+
+  /** A muting of the group's last failure can have ended since, through a fix. */
+  private static boolean isMuted(CampaignSeries series, String groupId) {
+    Optional<GroupVerdict> latest =
+        IntStream.iterate(series.campaigns.size() - 1, index -> index >= 0, index -> index - 1)
+            .mapToObj(series.campaigns::get)
+            .filter(campaign -> campaign.startedAt != null)
+            .flatMap(campaign -> series.getGate(campaign).findGroup(groupId).stream())
+            .findFirst();
+    return findLatestFailure(series, groupId)
+            .flatMap(each -> each.findGroup(groupId))
+            .filter(GroupVerdict::isMuted)
+            .isPresent()
+        && latest.filter(GroupVerdict::hasEndedMuting).isEmpty();
+  }
+
+  /**
+   * Returns the mutings that keep a split group muted: each muted member that moves is replaced by
+   * one with its cause that stays.
+   */
+  private static List<WaiverRecord> listRemainingMutings(
+      CampaignSeries series, String groupId, Set<String> unmutedIds, Set<String> movedIds) {
+    List<GroupMember> members = series.listMembers(groupId);
+    List<WaiverRecord> mutings = new ArrayList<>();
+    for (WaiverRecord muting : listMutings(series)) {
+      Set<String> keys =
+          muting.memberIds().stream()
+              .filter(unmutedIds::contains)
+              .flatMap(id -> streamSuccessorIds(series, id))
+              .filter(movedIds::contains)
+              .flatMap(id -> series.getMember(id).findCause().stream())
+              .map(Cause::getPlainKey)
+              .collect(Collectors.toCollection(HashSet::new));
+      List<String> remainingIds =
+          members.stream()
+              .filter(member -> !movedIds.contains(member.getId()))
+              .filter(
+                  member ->
+                      member
+                          .findCause()
+                          .filter(each -> keys.remove(each.getPlainKey()))
+                          .isPresent())
+              .map(GroupMember::getId)
+              .toList();
+      if (!remainingIds.isEmpty()
+          && series.state.hasStoredBuild(series.state.getCampaign(muting.campaignId()))) {
+        mutings.add(new WaiverRecord(muting.kind(), muting.campaignId(), groupId, remainingIds));
+      }
+    }
+    return mutings;
   }
 
   private static Optional<WaiverRecord> createMuting(
@@ -120,25 +177,29 @@ final class WaiverPolicy {
         .findFirst();
   }
 
-  /** A muted unreduced finding also covers the reduced ones with its fingerprint. */
   private static List<String> listUnmutedIds(CampaignSeries series, String groupId) {
-    Set<String> fingerprints =
-        series.listMembers(groupId).stream()
-            .map(member -> member.finding().getSightingKey())
-            .collect(Collectors.toSet());
-    Set<String> mutedIds =
-        series.listWaivers().stream()
-            .filter(waiver -> waiver.kind() == Waiver.Kind.MUTED)
-            .flatMap(waiver -> waiver.memberIds().stream())
-            .collect(Collectors.toSet());
-    return series.listMembers().stream()
-        .filter(
-            member ->
-                series.getGroupId(member).equals(groupId)
-                    || (member.findCause().isEmpty()
-                        && fingerprints.contains(member.finding().getSightingKey())))
-        .map(GroupMember::getId)
-        .filter(mutedIds::contains)
+    return listMutedIds(series, Set.copyOf(series.listIdsWithDeleted(groupId)));
+  }
+
+  /** Returns the muted findings that are in {@code memberIds}, or have a successor there. */
+  private static List<String> listMutedIds(CampaignSeries series, Set<String> memberIds) {
+    return listMutings(series).stream()
+        .flatMap(waiver -> waiver.memberIds().stream())
+        .distinct()
+        .filter(id -> streamSuccessorIds(series, id).anyMatch(memberIds::contains))
+        .toList();
+  }
+
+  /** Returns {@code memberId}, and then the chain of its successors. */
+  private static Stream<String> streamSuccessorIds(CampaignSeries series, String memberId) {
+    return Stream.concat(
+        Stream.of(memberId),
+        series.findSuccessorId(memberId).stream().flatMap(id -> streamSuccessorIds(series, id)));
+  }
+
+  private static List<WaiverRecord> listMutings(CampaignSeries series) {
+    return series.listWaivers().stream()
+        .filter(waiver -> waiver.kind() == Waiver.Kind.MUTED)
         .toList();
   }
 

@@ -48,6 +48,14 @@ final class BuildDriver {
     return id;
   }
 
+  /** Like {@link #publishCase}, for a finding that is only reduced. */
+  String addReducedFinding(String bug, String causeKey) {
+    String id = farm.addReducedFinding(nights.campaignId, bug, causeKey);
+    bugsByFindingId.put(id, bug);
+    runReplays();
+    return id;
+  }
+
   /** Publishes a case whose fingerprint and variant are {@code bug}, and runs its comparisons. */
   String publishCase(String bug, String causeKey) {
     String id = farm.publishCase(nights.campaignId, bug, causeKey);

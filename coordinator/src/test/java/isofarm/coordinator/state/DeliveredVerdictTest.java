@@ -151,6 +151,7 @@ class DeliveredVerdictTest {
                 null,
                 true,
                 List.of(),
+                false,
                 false));
     farm.startCampaigns();
   }

@@ -61,6 +61,9 @@ final class FarmDriver {
   private final boolean storesBlobs;
   int slotCount = 8;
 
+  String baselineBundleHash;
+  boolean followsBaseline;
+
   /** The host of every worker; null gives each its own. */
   String host;
 
@@ -97,7 +100,18 @@ final class FarmDriver {
       apply(new Command.AddBundle(bundleHash), Boolean.class);
     }
     return coordinator.submitCampaign(
-        new Submission("key" + counter++, campaign, BASE_SEED, bundleHash, queued, false));
+        new Submission(
+            "key" + counter++,
+            campaign,
+            BASE_SEED,
+            bundleHash,
+            queued,
+            false,
+            baselineBundleHash,
+            false,
+            List.of(),
+            false,
+            followsBaseline));
   }
 
   /** Starts the queued campaigns, after recording the verdicts for which they wait. */

@@ -233,7 +233,7 @@ class GroupEvidenceTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"true,false,1", "true,true,0", "false,false,0"})
+  @CsvSource({"true,false,1", "true,true,1", "false,false,0"})
   void archivedFailureCountsAgainstItsBundle(
       boolean repeatsBundle, boolean isDeleted, int expected, @TempDir Path directory) {
     NightDriver archiving = new NightDriver(new FarmDriver(directory));

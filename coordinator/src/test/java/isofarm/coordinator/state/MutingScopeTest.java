@@ -342,8 +342,8 @@ class MutingScopeTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"CONFIRMED,20,1", "FLAKY,5,0"})
-  void findingThatDoesNotReplayIsMutedOnlyWithAnIntermittentBug(
+  @CsvSource({"CONFIRMED,20,1", "FLAKY,5,3"})
+  void findingThatDoesNotReplayIsUndecidedOnlyBesideAnIntermittentBug(
       Label label, int hitCount, int expected) {
     nights.startBuild("first", true);
     Cause cause = FarmDriver.createCause("key", "get");

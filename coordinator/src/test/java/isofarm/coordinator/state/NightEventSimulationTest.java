@@ -17,6 +17,7 @@ import isofarm.verdict.FailOn;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -76,6 +77,16 @@ class NightEventSimulationTest {
 
   /** The bugs with a deleted finding, which may have been their only report. */
   private final Set<Integer> deletedBugs = new TreeSet<>();
+
+  /** By finding id, the builds on which it was found or has reproduced. */
+  private final Map<String, Set<Build>> failingBuildsByFindingId = new HashMap<>();
+
+  private final Map<String, Integer> bugsByDeletedId = new HashMap<>();
+
+  /** The muted bugs of which no finding had a cause at the muting. */
+  private final Set<Integer> unreducedMutedBugs = new TreeSet<>();
+
+  private final Set<String> reducedIds = new TreeSet<>();
 
   private enum Event {
     NONE,
@@ -152,7 +163,9 @@ class NightEventSimulationTest {
           task,
           fails ? Verdict.REPRODUCED : Verdict.ABSENT,
           fails && task.uploadsReproduction() ? addFinding(trigger, true) : null);
-      if (!fails) {
+      if (fails) {
+        failingBuildsByFindingId.get(task.findingId()).add(build);
+      } else {
         reportedBugs.remove(trigger.bug());
         mutedBugs.remove(trigger.bug());
         acceptedBugs.remove(trigger.bug());
@@ -208,6 +221,7 @@ class NightEventSimulationTest {
       String id =
           List.copyOf(triggersByFindingId.keySet()).get(random.nextInt(triggersByFindingId.size()));
       farm.deleteFinding(id);
+      bugsByDeletedId.put(id, triggersByFindingId.get(id).bug());
       deletedBugs.add(triggersByFindingId.remove(id).bug());
       trace.add("deleted " + id);
     } else if (event == Event.MUTING) {
@@ -215,7 +229,16 @@ class NightEventSimulationTest {
           .filter(group -> group.status().isFailing())
           .forEach(group -> nights.editGroup(group.id(), new GroupEdit.Mute(true)));
       mutedBugs.addAll(listSightedBugs());
-      assertExitCode(keepsOverlap ? List.of(0, 3) : List.of(0), FailOn.values());
+      unreducedMutedBugs.addAll(listSightedBugs());
+      triggersByFindingId.forEach(
+          (id, trigger) -> {
+            if (reducedIds.contains(id) && failingBuildsByFindingId.get(id).contains(build)) {
+              unreducedMutedBugs.remove(trigger.bug());
+            }
+          });
+      if (listSightedBugs().containsAll(listDeletedFailures())) {
+        assertExitCode(keepsOverlap ? List.of(0, 3) : List.of(0), FailOn.values());
+      }
     } else if (event == Event.ACCEPTANCE) {
       nights.acceptBuild();
       acceptedBugs.clear();
@@ -251,9 +274,29 @@ class NightEventSimulationTest {
         .collect(Collectors.toCollection(TreeSet::new));
   }
 
+  /** Returns the bugs with a deleted finding that has failed on this build. */
+  private Set<Integer> listDeletedFailures() {
+    return bugsByDeletedId.entrySet().stream()
+        .filter(entry -> failingBuildsByFindingId.get(entry.getKey()).contains(build))
+        .map(Map.Entry::getValue)
+        .collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  /** Returns whether a muted bug has a cause, and the muted findings may still lack theirs. */
+  private boolean awaitsMutedCause(Set<Integer> sightedBugs) {
+    return !isDrained
+        && triggersByFindingId.entrySet().stream()
+            .filter(entry -> reducedIds.contains(entry.getKey()))
+            .map(entry -> entry.getValue().bug())
+            .anyMatch(bug -> sightedBugs.contains(bug) && unreducedMutedBugs.contains(bug));
+  }
+
   private void checkFinishedNight(boolean isCompared) {
     Set<Integer> sightedBugs = listSightedBugs();
     checkExitCode(sightedBugs, Set.of(), isCompared || !storesBuilds, FailOn.ANY);
+    if (storesBuilds && listDeletedFailures().stream().anyMatch(bug -> !mutedBugs.contains(bug))) {
+      assertExitCode(List.of(1), FailOn.ANY);
+    }
     checkExitCode(
         sightedBugs, reportedBugs, isCompared && storesBuilds, FailOn.NEW, FailOn.REGRESSED);
     if (!storesBuilds) {
@@ -272,10 +315,12 @@ class NightEventSimulationTest {
     if (sightedBugs.stream()
         .anyMatch(bug -> !mutedBugs.contains(bug) && !waivedBugs.contains(bug))) {
       assertExitCode(isCompared ? List.of(1) : List.of(1, 3), failOn);
+    } else if (storesBuilds && !sightedBugs.containsAll(listDeletedFailures())) {
+      return;
     } else if (sightedBugs.isEmpty()) {
       assertExitCode(overlappingId == null ? List.of(0) : List.of(0, 3), failOn);
     } else if (isCompared && Collections.disjoint(sightedBugs, deletedBugs)) {
-      assertExitCode(List.of(0), failOn);
+      assertExitCode(awaitsMutedCause(sightedBugs) ? List.of(0, 3) : List.of(0), failOn);
     }
   }
 
@@ -293,7 +338,7 @@ class NightEventSimulationTest {
     int stageCount = isDrained ? 2 : random.nextInt(3);
     if (stageCount >= 1) {
       nights.reduceFinding(id, cause);
-
+      reducedIds.add(id);
       trace.add("reduced");
     }
     if (stageCount == 2) {
@@ -312,6 +357,7 @@ class NightEventSimulationTest {
             : new Fingerprint(farm.anomaly, List.of());
     String id = farm.addFinding(nights.campaignId, fingerprint, null, null);
     triggersByFindingId.put(id, trigger);
+    failingBuildsByFindingId.put(id, new HashSet<>(Set.of(build)));
     trace.add("\n  %s %s variant%d".formatted(id, fingerprint.key(), trigger.variant()));
     return id;
   }

@@ -87,10 +87,10 @@ class StateSimulationTest {
 
   @Test
   void unknownSnapshotFormatIsRefused() {
-    byte[] snapshot = "{\"format\": 6, \"state\": {\"other\": 1}}".getBytes(UTF_8);
+    byte[] snapshot = "{\"format\": 7, \"state\": {\"other\": 1}}".getBytes(UTF_8);
 
     assertThatThrownBy(() -> farm.machine.readSnapshot(new ByteArrayInputStream(snapshot)))
-        .hasMessageStartingWith("the snapshot has format 6; this version reads format");
+        .hasMessageStartingWith("the snapshot has format 7; this version reads format");
   }
 
   private void takeRandomStep() {

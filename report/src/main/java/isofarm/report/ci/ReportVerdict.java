@@ -123,6 +123,10 @@ public record ReportVerdict(Outcome outcome, String reason) {
                   .map(clauses -> " F" + clauses.substring(1) + ".")
                   .orElse(""));
     }
+    Optional<String> deletedFailure = findDeletedFailure(report, failOn, ExitStatus.FAILED);
+    if (deletedFailure.isPresent()) {
+      return new ReportVerdict(Outcome.ANOMALY, "Anomalies found: " + deletedFailure.get() + ".");
+    }
     CampaignSummary summary = report.summary();
     if (summary.failure() != null) {
       boolean isInvalid = summary.failure().kind() == FailureKind.INVALID_SETUP;
@@ -137,6 +141,7 @@ public record ReportVerdict(Outcome outcome, String reason) {
     }
     return findIncompleteRun(summary)
         .or(() -> findUndecidedGroups(report, failOn))
+        .or(() -> findDeletedFailure(report, failOn, ExitStatus.INCONCLUSIVE))
         .or(() -> findLostSightings(report))
         .map(cause -> new ReportVerdict(Outcome.INCONCLUSIVE, "Inconclusive: " + cause + "."))
         .orElseGet(() -> new ReportVerdict(Outcome.NO_ANOMALY, describePass(report)));
@@ -222,6 +227,14 @@ public record ReportVerdict(Outcome outcome, String reason) {
     return idsByReason.entrySet().stream()
         .map(entry -> "for " + entry.getValue() + ", " + entry.getKey())
         .reduce((first, second) -> first + "; " + second);
+  }
+
+  private static Optional<String> findDeletedFailure(
+      CampaignReport report, Collection<FailOn> failOn, ExitStatus status) {
+    return report.deletedDecisions().stream()
+        .filter(decision -> failOn.contains(decision.failOn()) && decision.status() == status)
+        .findFirst()
+        .map(decision -> "a deleted finding has failed on this build, and " + decision.reason());
   }
 
   private static Optional<String> findLostSightings(CampaignReport report) {

@@ -1,0 +1,212 @@
+package isofarm.coordinator.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import isofarm.api.campaign.GroupEdit;
+import isofarm.api.report.GroupSummary;
+import isofarm.api.work.BaselineResult;
+import isofarm.api.work.Task;
+import isofarm.api.work.TaskResult;
+import isofarm.api.work.Verdict;
+import isofarm.config.TargetSpec;
+import isofarm.coordinator.command.Command;
+import isofarm.history.finding.ReplayCounts;
+import isofarm.verdict.FailOn;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** No split, merge, deletion or overlap of campaigns makes a waiver cover more. */
+class WaiverEditTest {
+  private final BuildDriver builds = new BuildDriver();
+  private final NightDriver nights = builds.nights;
+  private final FarmDriver farm = builds.farm;
+
+  /** The muting lists both cases, or only the one that is split off. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void splitOfAMutedGroupMutesOnlyTheRemainder(boolean listsBoth) {
+    builds.startBuild("a", "b");
+    String movedId = builds.publishCase("a", "key");
+    if (!listsBoth) {
+      muteGroup("g1");
+    }
+    builds.startBuild("a", "b");
+    builds.publishCase("b", "key");
+    if (listsBoth) {
+      nights.finishNight();
+      muteGroup("g1");
+    }
+    assertThat(nights.computeExitCode(FailOn.ANY)).isZero();
+
+    String newId = nights.editGroup("g1", new GroupEdit.Split(List.of(movedId)));
+
+    builds.startBuild("a", "b");
+    assertThat(nights.computeExitCode(FailOn.ANY)).isOne();
+    assertThat(getGroup(newId).muted()).isFalse();
+    assertThat(getGroup("g1").muted()).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false,0", "true,1"})
+  void mergeMutesOnlyWhileTheMutingOfTheDestinationLasts(boolean isFixed, int expected) {
+    builds.startBuild("a");
+    builds.publishCase("a", "first");
+    muteGroup("g1");
+    builds.startBuild(isFixed ? new String[] {} : new String[] {"a"});
+    builds.startBuild(isFixed ? new String[] {"b"} : new String[] {"a", "b"});
+    builds.publishCase("b", "second");
+    nights.finishNight();
+
+    nights.editGroup("g2", new GroupEdit.Merge("g1"));
+
+    builds.repeatBuild();
+    assertThat(nights.computeExitCode(FailOn.ANY)).isEqualTo(expected);
+  }
+
+  @Test
+  void mergeIntoAnUnmutedGroupWithdrawsTheMutingOfADeletedCase() {
+    builds.startBuild("a", "b");
+    String deletedId = builds.publishCase("a", "first");
+    builds.publishCase("a", "first");
+    builds.publishCase("b", "second");
+    muteGroup("g1");
+    farm.deleteFinding(deletedId);
+
+    nights.editGroup("g1", new GroupEdit.Merge("g2"));
+
+    builds.startBuild("a");
+    assertThat(nights.computeExitCode(FailOn.ANY)).isOne();
+  }
+
+  @Test
+  void splitOfAllMergedCasesUndoesTheMerge() {
+    builds.startBuild("old");
+    builds.publishCase("old", "first");
+    nights.acceptBuild();
+    builds.startBuild("old", "added");
+    String caseId = builds.publishCase("added", "second");
+    builds.addReducedFinding("added", "second");
+    nights.finishNight();
+    nights.editGroup("g2", new GroupEdit.Merge("g1"));
+
+    String newId = nights.editGroup("g1", new GroupEdit.Split(List.of(caseId)));
+
+    assertThat(getGroup("g1").introduced()).isFalse();
+    assertThat(getGroup(newId).introduced()).isTrue();
+    builds.startBuild("old", "added");
+    String laterId = builds.publishCase("added", "second");
+    assertThat(getGroup(newId).caseIds()).containsExactly(laterId);
+  }
+
+  @Test
+  void deletionOfItsFindingsDoesNotPassARejectedBuild() {
+    builds.startBuild("a");
+    String caseId = builds.publishCase("a", "key");
+    nights.finishNight();
+
+    farm.deleteFinding(caseId);
+
+    assertThat(nights.computeExitCode(FailOn.ANY)).isOne();
+    builds.repeatBuild();
+    assertThat(nights.computeExitCode(FailOn.ANY)).isOne();
+    builds.startBuild();
+    assertThat(nights.computeExitCode(FailOn.ANY)).isZero();
+  }
+
+  /** With one sighting, nothing was dropped that triage could have compared. */
+  @ParameterizedTest
+  @CsvSource({"true,100,3", "true,1,0", "false,100,0"})
+  void buildThatIsAcceptedDuringACampaignCoversNoUncomparedSighting(
+      boolean isLate, int sightingCount, int expected) {
+    nights.startCampaign(farm.createHash());
+    if (isLate) {
+      nights.startCampaign(farm.createHash());
+    }
+    farm.publishCase("c1", "a", "key");
+    nights.campaignId = "c1";
+    nights.finishNight();
+    nights.acceptBuild();
+    if (!isLate) {
+      nights.startCampaign(farm.createHash());
+    }
+    nights.campaignId = "c2";
+    farm.publishCase("c2", "a", "key");
+    nights.recordSeed(1, Map.of("a", sightingCount));
+    nights.reportAllRetests(Verdict.REPRODUCED);
+    nights.reportAllComparisons(Verdict.REPRODUCED);
+
+    assertThat(nights.computeExitCode(FailOn.INTRODUCED)).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true,1", "false,0"})
+  void fixEndsTheWaiverOfANamedBaselineUnlessTheBuildsAreBranches(
+      boolean followsBaseline, int expected) {
+    farm.followsBaseline = followsBaseline;
+    farm.baselineBundleHash = farm.createHash();
+    farm.apply(new Command.AddBundle(farm.baselineBundleHash), Boolean.class);
+    nights.campaign =
+        nights.campaign.withBaseline(TargetSpec.forCommand(List.of("release", "{port}")));
+    nights.startBuild("first", true);
+    farm.publishCase("c1", "a", "key");
+    nights.reportAllComparisons(Verdict.REPRODUCED);
+    assertThat(nights.computeExitCode(FailOn.INTRODUCED)).isZero();
+    nights.startBuild("fixed", true);
+    nights.reportAllRetests(Verdict.ABSENT);
+    nights.startBuild("returned", true);
+    nights.reportAllRetests(Verdict.REPRODUCED);
+    nights.reportAllComparisons(Verdict.REPRODUCED);
+
+    assertThat(nights.computeExitCode(FailOn.INTRODUCED)).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"REPRODUCED,0", "UNUSABLE,3"})
+  void comparisonThatOneWorkerCannotRunGoesToAnother(Verdict verdictOfOther, int expected) {
+    nights.startBuild("first", true);
+    nights.startBuild("second", true);
+    farm.labelFinding("c2", farm.publishCase("c2", "a", "key"));
+    nights.startDrain();
+    farm.sendHeartbeat("full");
+    farm.sendHeartbeat("other");
+    farm.advanceSeconds(1);
+
+    // The first worker asks for every task first.
+    for (int round = 0; round < 10; round++) {
+      for (int request = 0; request < 3; request++) {
+        answerComparison("full", Verdict.UNUSABLE);
+      }
+      answerComparison("other", verdictOfOther);
+    }
+
+    assertThat(nights.listComparisons()).isEmpty();
+    assertThat(nights.computeExitCode(FailOn.INTRODUCED)).isEqualTo(expected);
+  }
+
+  private void answerComparison(String workerId, Verdict verdict) {
+    if (farm.leaseTask(workerId) instanceof Task.Compare task) {
+      ReplayCounts counts =
+          new ReplayCounts(
+              verdict == Verdict.UNUSABLE ? 0 : 20, verdict == Verdict.UNUSABLE ? 0 : 20);
+      farm.reportResult(
+          workerId,
+          task,
+          new TaskResult.Compared(new BaselineResult("", verdict, "", null), counts, counts));
+    }
+  }
+
+  private void muteGroup(String groupId) {
+    nights.editGroup(groupId, new GroupEdit.Mute(true));
+  }
+
+  private GroupSummary getGroup(String id) {
+    return nights.getReport().groups().stream()
+        .filter(group -> group.id().equals(id))
+        .findFirst()
+        .orElseThrow();
+  }
+}
