@@ -86,6 +86,7 @@ of its writing; [the manual](../README.md#manual) describes the product as it is
 - [sandbox-auto](sandbox-auto.md): Choosing the mode of each run
 - [sandbox-cases](sandbox-cases.md): Exact cases, and their neighborhood on other builds
 - [sandbox-disk-model](sandbox-disk-model.md): The disk model of the sandbox
+- [sandbox-fallback](sandbox-fallback.md): One error of the sandbox costs one run
 - [sandbox-faults](sandbox-faults.md): Deferred kills, delayed messages, dense outages and long timers
 - [sandbox-instructions](sandbox-instructions.md): Patching rdtsc, cpuid and rdrand instead of trapping them
 - [sandbox-snapshots](sandbox-snapshots.md): Snapshots of sandboxed instances
@@ -113,6 +114,7 @@ of its writing; [the manual](../README.md#manual) describes the product as it is
 - [shrinker-minimality](shrinker-minimality.md): The cost of 1-minimality
 - [shrinker-one-publisher](shrinker-one-publisher.md): One publication for plain, fault and race cases
 - [shrinker-triage](shrinker-triage.md): Triage under a flood
+- [sleep-cost](sleep-cost.md): Bounding a virtual sleep by what it really costs
 - [spread-replay](spread-replay.md): Spreading a shrink over the farm
 - [sql-adapter](sql-adapter.md): The SQL adapter
 - [sql-channels](sql-channels.md): SQL sessions without threads

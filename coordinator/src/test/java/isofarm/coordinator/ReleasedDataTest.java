@@ -46,8 +46,8 @@ class ReleasedDataTest {
    */
   private static final Pattern VOLATILE_PATH =
       Pattern.compile(
-          ".*/(elapsed_seconds|fuzz_seconds|progress|fuzzing_slot_count|(\\d+|c\\d+-\\w+)/state"
-              + "|running_transaction_count|unfinished_task_count"
+          ".*/(elapsed_seconds|fuzz_seconds|progress|fuzzing_slot_(count|seconds)|(\\d+|c\\d+-\\w+)/state"
+              + "|running_transaction_count|unfinished_task_count|restore_count"
               + "|groups/(u\\w+/status|\\w+/(sighting_count|retests))|(seeds|counts)/(leased|pending))");
 
   /**
@@ -93,7 +93,9 @@ class ReleasedDataTest {
     "format-3/unpaired-surrogate.zip, 1",
     "format-3/interrupted-restore.zip, 1",
     "format-4/snapshot, 1",
-    "format-4/log-only, 1"
+    "format-4/log-only, 1",
+    "format-5/snapshot, 1",
+    "format-5/log-only, 1"
   })
   void dataDirectoryOpensWhole(String name, int replicaCount) throws Exception {
     FileUtils.copyDirectory(openFixture(name).toFile(), root.toFile());
@@ -118,7 +120,8 @@ class ReleasedDataTest {
         "format-3/snapshot",
         "format-3/unpaired-surrogate.zip",
         "format-3/interrupted-restore.zip",
-        "format-4/snapshot"
+        "format-4/snapshot",
+        "format-5/snapshot"
       })
   void backupIsRestoredWhole(String name) throws Exception {
     try (TestCluster cluster = new TestCluster(root, 1, false)) {

@@ -24,7 +24,8 @@ class ReleasedFilesTest {
     "format-2/report, 2",
     "format-2/fault-report, 2",
     "format-3/report, 4",
-    "format-4/report, 2"
+    "format-4/report, 2",
+    "format-5/report, 2"
   })
   void casesAndFindingsAgreeWithTheirReport(String name, int caseCount) throws IOException {
     Path directory = FIXTURES.resolve(name);
