@@ -33,9 +33,10 @@ import java.util.List;
  * 2013, and "Scalable Atomic Visibility with RAMP Transactions", 2014).
  *
  * <p>A reader that observes one write of T must read T's version, or a later one, of every key that
- * T writes: under read atomic in all its reads, and under monotonic atomic view from then on. A
- * list without T's element, or the initial state, violates that at once. Any other version of a
- * register is thereby forced to follow T's, and these orders must not form a cycle with ww and wr.
+ * T writes: under read atomic in all its reads, and under monotonic atomic view in later
+ * statements. A list without T's element, or the initial state, violates that at once. Any other
+ * version of a register is thereby forced to follow T's, and these orders must not form a cycle
+ * with ww and wr.
  */
 final class AtomicVisibility {
   /** {@code read} did not return {@code write}, whose transaction {@code observation} had shown. */
@@ -165,10 +166,7 @@ final class AtomicVisibility {
     int end = history.getAccessEnd(reader);
     int unobserved = start;
     for (int read = start; read < end; read++) {
-      // The rows of one scan are read together.
-      while (unobserved < end
-          && (model == ConsistencyModel.READ_ATOMIC
-              || history.getOperation(unobserved) <= history.getOperation(read))) {
+      while (unobserved < (model == ConsistencyModel.READ_ATOMIC ? end : read)) {
         observeWrites(unobserved++);
       }
       if (isCheckable(read)) {
@@ -256,7 +254,9 @@ final class AtomicVisibility {
             createDependency(EdgeType.WR, observedWrites[writer], observingReads[writer], NONE),
             write,
             read);
-    if (history.getValue(read) == NONE || inference.isList(history.getKey(read))) {
+    if (model == ConsistencyModel.MONOTONIC_ATOMIC_VIEW && !followsObservation(miss)) {
+      return;
+    } else if (history.getValue(read) == NONE || inference.isList(history.getKey(read))) {
       reportMiss(miss, List.of());
     } else if (history.isCommitted(writer)) {
       forcingMisses.add(miss);
@@ -363,8 +363,9 @@ final class AtomicVisibility {
         new Proof(cycle, List.of(), derivations));
   }
 
+  /** A scan may visit its rows in any order, and wait for a commit between two of them. */
   private boolean followsObservation(Miss miss) {
-    return history.getOperation(miss.observation.toAccess()) <= history.getOperation(miss.read);
+    return history.getOperation(miss.observation.toAccess()) < history.getOperation(miss.read);
   }
 
   /**

@@ -183,7 +183,11 @@ public final class Checker {
     if (model.implies(ConsistencyModel.REPEATABLE_READ)
         && checker.inference.getMixingRule().hasMixedKey()
         && certain.removeIf(
-            new WeakerWriters(history, checker.inference.getKeyAccesses())::mayExplain)) {
+            new WeakerWriters(
+                    history,
+                    checker.inference.getKeyAccesses(),
+                    checker.inference.getRegisterVersions())
+                ::mayExplain)) {
       return check
           .apply(new Checker(history, model, key -> true, signatureLimit, closureWords, true))
           .addAnomalies(certain, signatureLimit);

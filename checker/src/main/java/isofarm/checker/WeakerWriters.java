@@ -2,8 +2,10 @@ package isofarm.checker;
 
 import isofarm.checker.inference.KeyAccesses;
 import isofarm.checker.inference.ReadSources;
+import isofarm.checker.inference.RegisterVersions;
 import isofarm.config.ConsistencyModel;
 import isofarm.history.proof.Anomaly;
+import isofarm.history.proof.Derivation;
 import isofarm.history.proof.Observation;
 import isofarm.history.step.Outcome;
 import isofarm.history.table.History;
@@ -14,7 +16,7 @@ import java.util.stream.IntStream;
  * the writer of the next version. A writer at a weaker level can therefore hide an anti-dependency
  * between two serializable transactions, but only if its version may lie between theirs.
  */
-record WeakerWriters(History history, KeyAccesses keyAccesses) {
+record WeakerWriters(History history, KeyAccesses keyAccesses, RegisterVersions versions) {
   /** Returns whether {@code anomaly} needs an anti-dependency that a weaker writer may hide. */
   boolean mayExplain(Anomaly anomaly) {
     return anomaly.weakestViolatedModel().implies(ConsistencyModel.REPEATABLE_READ)
@@ -24,20 +26,35 @@ record WeakerWriters(History history, KeyAccesses keyAccesses) {
         && (anomaly.proof().listEdges().stream()
                 .filter(edge -> edge.type().isAntiDependency())
                 .anyMatch(edge -> mayHide(edge.evidence().get(0), edge.to()))
-            || anomaly.proof().derivations().stream()
-                .anyMatch(
-                    each ->
-                        each.read() != null && mayHide(each.read(), each.earlier().transaction())));
+            || anomaly.proof().derivations().stream().anyMatch(this::mayExplain));
+  }
+
+  private boolean mayExplain(Derivation order) {
+    return (order.read() != null && mayHide(order.read(), order.earlier().transaction()))
+        || mayHideDelete(order.earlier(), order.later().transaction())
+        || mayHideDelete(order.later(), order.earlier().transaction());
+  }
+
+  /** A delete that finds no row is a read of an absent key. */
+  private boolean mayHideDelete(Observation write, long writerId) {
+    int access = findAccess(write);
+    return versions.isBlindDelete(access)
+        && !history.isRowDelete(access)
+        && mayHide(write, writerId);
+  }
+
+  private int findAccess(Observation cited) {
+    int transaction = history.findTransaction(cited.transaction());
+    return IntStream.range(history.getAccessStart(transaction), history.getAccessEnd(transaction))
+        .filter(access -> history.getOperation(access) == cited.operation())
+        .filter(access -> history.describeAccess(access).equals(cited))
+        .findFirst()
+        .orElseThrow();
   }
 
   private boolean mayHide(Observation cited, long writerId) {
-    int reader = history.findTransaction(cited.transaction());
-    int read =
-        IntStream.range(history.getAccessStart(reader), history.getAccessEnd(reader))
-            .filter(access -> history.getOperation(access) == cited.operation())
-            .filter(access -> history.describeAccess(access).equals(cited))
-            .findFirst()
-            .orElseThrow();
+    int read = findAccess(cited);
+    int reader = history.getTransaction(read);
     int writerEnd = history.getEndPosition(history.findTransaction(writerId));
     int key = history.getKey(read);
     int[] weakerWriters =

@@ -9,7 +9,8 @@
  *
  * <p>The two atomic models have no session order. They permit a locking read or a delete to find no
  * row, as SQL does after a wait for a row that was replaced. A partly visible commit is a {@code
- * read-skew}, or a {@code partial-commit} if its outcome is unknown.
+ * read-skew}, or a {@code partial-commit} if its outcome is unknown. The rows of one scan have no
+ * order in time, so {@code monotonic-atomic-view} constrains only later statements.
  *
  * <h2>Weak models</h2>
  *
@@ -28,7 +29,7 @@
  * real-time order. By Adya's mixing rule, an rw edge counts only if its reader's level forbids the
  * cycle. Serializable snapshot isolation tracks no conflict with a weaker writer. Under every
  * model, a cycle that snapshot isolation allows therefore counts only if no weaker writer's version
- * may lie between the two ends of an rw edge.
+ * may lie between the two ends of an rw edge. A delete that may have found no row is such a read.
  *
  * <h2>Invalid with either outcome</h2>
  *

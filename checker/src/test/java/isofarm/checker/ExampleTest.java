@@ -18,7 +18,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvFileSource;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ExampleTest {
   @ParameterizedTest(name = "{0}")
@@ -43,19 +42,6 @@ class ExampleTest {
     }
     if (!result.anomalies().isEmpty()) {
       assertThat(result.anomalies().get(0).weakestViolatedModel()).hasToString(weakestModel);
-    }
-  }
-
-  @Test
-  @ExpectedToFail("delete-beside-weaker-insert")
-  void deleteOfNoRowMayMissAWeakerInsert() {
-    for (String delete : List.of("1:dr:b:e", "1:d:d")) {
-      List<Step> steps =
-          Notation.parseSteps(
-              delete
-                  + " 2:b:read-committed 2:w:d:1 2:c 3:s:a:f:d:1 3:c 1:w:c:2 1:c 4:r:d:1 4:r:c:2 4:c");
-
-      assertThat(Checker.checkSteps(steps, ConsistencyModel.SERIALIZABLE).anomalies()).isEmpty();
     }
   }
 
@@ -118,7 +104,8 @@ class ExampleTest {
         "1:s:a:z 2:s:a:z 1:w:k:1 2:w:m:2 1:c 2:c | [repeatable-read, strong-snapshot-isolation]",
         "1:r:x:7 1:c | []",
         "1:a:x:1 1:a:y:1 1:c 2:r:x:1, 2:r:y 2:c | [read-committed]",
-        "1:a:x:1 1:a:y:1 1:c 2:s:a:z:y:1, 2:c | [repeatable-read]",
+        "1:a:x:1 1:a:y:1 1:c 2:s:a:z:y:1, 2:c | [monotonic-atomic-view, repeatable-read]",
+        "1:a:x:1 1:a:y:1 1:c 2:r:y:1, 2:s:a:z:y:1, 2:c | [repeatable-read]",
         "1:a:x:1 1:a:y:1 1:c 2:r:y 2:r:x:1, 2:c | [monotonic-atomic-view]",
         "1:w:x:1 1:w:y:1 1:c 2:w:x:2 2:w:y:2 2:c 3:r:x:2 3:r:y:1 3:c | [monotonic-atomic-view]",
         "1:w:x:1 1:w:y:1 1:u 0:kill:1 0:start:1 2:r:x:1 2:r:y 2:c | [read-committed]",

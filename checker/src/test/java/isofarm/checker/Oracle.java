@@ -160,7 +160,7 @@ final class Oracle {
       return witness.version != read.version;
     } else if (read.mayMissRow
         || (model == ConsistencyModel.MONOTONIC_ATOMIC_VIEW
-            && witness.operation > read.operation)) {
+            && witness.operation >= read.operation)) {
       return false;
     }
     for (int version = witness.version; version > read.version; version--) {

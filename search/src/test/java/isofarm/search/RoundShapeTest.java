@@ -98,16 +98,13 @@ class RoundShapeTest {
   }
 
   @Test
-  void roundWithWeakerLevelsHasNoRangeDelete() {
+  void roundWithWeakerLevelsHasRangeDeletes() {
     Map<String, List<Integer>> weights = new HashMap<>();
     weights.put(Parameter.RANGE_DELETES.toString(), List.of(0, 0, 1));
-    weights.put(Parameter.WEAKER_LEVELS.toString(), List.of(1, 0));
-    assertThat(generateRun(weights)).anyMatch(RoundShapeTest::isRangeDelete);
-
     weights.put(Parameter.WEAKER_LEVELS.toString(), List.of(0, 1));
     List<Release> releases = generateRun(weights);
 
-    assertThat(releases).noneMatch(RoundShapeTest::isRangeDelete);
+    assertThat(releases).anyMatch(RoundShapeTest::isRangeDelete);
     assertThat(releases)
         .anyMatch(
             release ->

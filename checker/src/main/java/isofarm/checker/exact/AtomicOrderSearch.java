@@ -134,7 +134,7 @@ final class AtomicOrderSearch {
     if ((own != null && !own.implies(model))
         || history.mayMissReplacedRow(read.access())
         || (model == ConsistencyModel.MONOTONIC_ATOMIC_VIEW
-            && history.getOperation(witness.access()) > history.getOperation(read.access()))) {
+            && history.getOperation(witness.access()) >= history.getOperation(read.access()))) {
       return false;
     }
     int observedWriters = versionsOfKey.get(witness.key()).get(witnessIndex).writers;

@@ -306,7 +306,7 @@ public final class ExecutionSearch {
     if (model.promisesOnlyAtomicVisibility()
         && level == model
         && !history.mayMissReplacedRow(access)) {
-      lastWitness = model == ConsistencyModel.READ_ATOMIC ? Integer.MAX_VALUE : operation;
+      lastWitness = model == ConsistencyModel.READ_ATOMIC ? Integer.MAX_VALUE : operation - 1;
     } else if (state.mayBeAbsent()) {
       return;
     }

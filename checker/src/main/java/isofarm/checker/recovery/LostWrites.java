@@ -203,7 +203,8 @@ public final class LostWrites {
     IntList evidence = new IntArrayList(missed);
     if (!history.isCommitted(writer)) {
       IntList observed = observedByWriter.get(writer);
-      if (observed == null || !isReadFirst(observed, missed)) {
+      // The commit can take effect between two rows of one scan.
+      if (observed == null || getReadOperation(observed) >= getReadOperation(missed)) {
         return Optional.empty();
       }
       evidence.addAll(observed);
@@ -212,7 +213,7 @@ public final class LostWrites {
       int laterWriter = history.getTransaction(later.getInt(0));
       if (history.getEndPosition(writer) < history.getStartPosition(laterWriter)
           && history.getNode(writer) == history.getNode(laterWriter)
-          && (later.size() == 1 || isReadFirst(later, missed))) {
+          && (later.size() == 1 || getReadOperation(later) <= getReadOperation(missed))) {
         evidence.addAll(later);
         return Optional.of(
             RecoveryAnomalies.createAnomaly(
@@ -225,8 +226,8 @@ public final class LostWrites {
     return Optional.empty();
   }
 
-  /** At read committed, only an earlier read or the same scan bounds a statement's snapshot. */
-  private boolean isReadFirst(IntList observed, IntList missed) {
-    return history.getOperation(observed.getInt(1)) <= history.getOperation(missed.getInt(1));
+  /** At read committed, a later statement does not bound the snapshot of an earlier one. */
+  private int getReadOperation(IntList writeAndRead) {
+    return history.getOperation(writeAndRead.getInt(1));
   }
 }

@@ -14,6 +14,7 @@ import isofarm.history.table.KeyType;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -44,9 +45,13 @@ public final class RecoveryAnomalies {
   /** By reader, and then by writer with an unknown outcome. */
   private final Map<Integer, Map<Integer, ObservedWrite>> observedWritesByReader = new HashMap<>();
 
-  /** For each transaction with an unknown outcome, the read of it whose transaction ended first. */
+  /**
+   * For each transaction with an unknown outcome, the read of it whose transaction ended first, of
+   * those that have real-time order.
+   */
   private final Map<Integer, ObservedWrite> firstObservedByWriter = new HashMap<>();
 
+  private final BitSet observedWriters = new BitSet();
   private final Map<Integer, Anomaly> anomaliesByWriter = new TreeMap<>();
 
   private RecoveryAnomalies(History history, ConsistencyModel model) {
@@ -106,16 +111,19 @@ public final class RecoveryAnomalies {
         observedWritesByReader
             .computeIfAbsent(history.getTransaction(read), unused -> new HashMap<>())
             .putIfAbsent(history.getTransaction(write), observed);
-        firstObservedByWriter.merge(
-            history.getTransaction(write),
-            observed,
-            (first, second) -> getEnd(second.read()) < getEnd(first.read()) ? second : first);
+        observedWriters.set(history.getTransaction(write));
+        if (history.isOrdered(history.getTransaction(read))) {
+          firstObservedByWriter.merge(
+              history.getTransaction(write),
+              observed,
+              (first, second) -> getEnd(second.read()) < getEnd(first.read()) ? second : first);
+        }
       }
     }
   }
 
   private void checkKey(KeyVersions versions) {
-    versions.unknownWrites.keySet().retainAll(firstObservedByWriter.keySet());
+    versions.unknownWrites.keySet().removeIf(writer -> !observedWriters.get(writer));
     if (versions.unknownWrites.isEmpty()) {
       return;
     }
@@ -196,7 +204,9 @@ public final class RecoveryAnomalies {
     Queue<Integer> pendingWrites =
         new PriorityQueue<>(
             Comparator.comparingInt(write -> getEnd(getFirstObservation(write).read())));
-    pendingWrites.addAll(versions.unknownWrites.values());
+    versions.unknownWrites.values().stream()
+        .filter(write -> firstObservedByWriter.containsKey(history.getTransaction(write)))
+        .forEach(pendingWrites::add);
     // Of a register's writes, the one that began last follows the most versions.
     NavigableSet<Integer> visibleValues =
         new TreeSet<>(

@@ -76,10 +76,6 @@ final class DerivationVerifier {
       return new VisibilityVerifier(history, model).forcesOrder(derivation);
     }
     boolean isBlindDelete = EdgeVerifier.isBlindDelete(history, derivation.later());
-    require(
-        !isBlindDelete
-            || history.getTransaction(derivation.later().transaction()).ownModel() == null,
-        "a delete at a weaker level may have found no row");
     List<EdgeType> types = new ArrayList<>();
     List<Boolean> vulnerabilities = new ArrayList<>();
     for (Edge edge : derivation.path()) {
@@ -91,6 +87,18 @@ final class DerivationVerifier {
     vulnerabilities.add(isBlindDelete || derivation.read() != null);
     boolean isG2 = CycleVerifier.hasAdjacentPair(vulnerabilities);
     LevelVerifier.verifyEdges(history, derivation.path(), model, isG2);
+    if (isBlindDelete) {
+      LevelVerifier.verifyBlindDelete(
+          history, derivation.later(), derivation.earlier().transaction(), isG2);
+    }
+    if (EdgeVerifier.isBlindDelete(history, derivation.earlier())) {
+      // Without a row, the derived ww edge is a predicate rw edge, which may be next to another.
+      require(
+          model.implies(ConsistencyModel.SERIALIZABLE),
+          model + " does not order a delete that may have found no row before a later write");
+      LevelVerifier.verifyBlindDelete(
+          history, derivation.earlier(), derivation.later().transaction(), true);
+    }
     if (derivation.read() != null) {
       LevelVerifier.verifyReader(
           history, derivation.read(), derivation.earlier().transaction(), model, isG2);

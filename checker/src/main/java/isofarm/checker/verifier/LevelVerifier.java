@@ -110,6 +110,20 @@ final class LevelVerifier {
     }
   }
 
+  /**
+   * Verifies that {@code delete} is ordered with the version of {@code writer} even if it found no
+   * row. It is then a read of an absent key.
+   */
+  static void verifyBlindDelete(
+      RecordedHistory history, Observation delete, long writer, boolean isG2) {
+    require(
+        history.getTransaction(delete.transaction()).ownModel() == null,
+        "a delete at a weaker level may have found no row");
+    require(
+        !isG2 || history.isRowDelete(delete) || !hasWeakerVersionBetween(history, delete, writer),
+        "a delete of key " + delete.key() + " may have missed the insert of a weaker transaction");
+  }
+
   /** Verifies that an anti-dependency from {@code read} is obligatory, in Adya's term. */
   static void verifyReader(
       RecordedHistory history,

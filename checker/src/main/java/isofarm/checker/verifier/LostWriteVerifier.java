@@ -58,6 +58,9 @@ final class LostWriteVerifier {
       require(cited.get(2).transaction() == write.transaction(), "the commit is not observed");
       verifyObservation(cited.subList(2, 4));
       require(
+          cited.get(3).operation() != read.operation(),
+          "the commit may have taken effect between two rows of one scan");
+      require(
           isOnlySource(cited.get(2), writes.listSources(cited.get(3))),
           "the observed write is ambiguous");
       laterIndex = 4;

@@ -50,6 +50,7 @@ final class RecoveryVerifier {
             case "partial-commit" -> showsPartialCommit(model);
             case "vanished-write" ->
                 forbidsEdge(model, EdgeType.REALTIME)
+                    && getTransaction(3).ownModel() == null
                     && getTransaction(3).end() < getTransaction(1).start();
             default -> false;
           };

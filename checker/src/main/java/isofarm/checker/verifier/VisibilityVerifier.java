@@ -20,7 +20,7 @@ record VisibilityVerifier(RecordedHistory history, ConsistencyModel model) {
     return !mayMissReplacedRow
         && witness.transaction() == read.transaction()
         && promised.implies(
-            witness.operation() <= read.operation()
+            witness.operation() < read.operation()
                 ? ConsistencyModel.MONOTONIC_ATOMIC_VIEW
                 : ConsistencyModel.READ_ATOMIC);
   }

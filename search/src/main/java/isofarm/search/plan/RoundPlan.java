@@ -157,11 +157,6 @@ public final class RoundPlan implements Plan {
     if (!workload.getModes().hasWeakerLevel()) {
       settings = settings.withValue(Parameter.WEAKER_LEVELS, 0);
     }
-    // A range delete may miss the insert of a weaker transaction, such as the load of a build-up,
-    // without a conflict (journal/bug-delete-beside-weaker-insert.md).
-    if (settings.isEnabled(Parameter.WEAKER_LEVELS) || buildUp != null) {
-      settings = settings.withValue(Parameter.RANGE_DELETES, 0);
-    }
     if (isClearing) {
       settings = settings.withValue(Parameter.LONG_LIVED, 0);
     }

@@ -1,0 +1,188 @@
+package isofarm.checker.engine;
+
+import isofarm.checker.engine.Engine.Transaction;
+import isofarm.config.ConsistencyModel;
+import isofarm.config.IsolationLevel;
+import isofarm.history.step.Action;
+import isofarm.history.step.Reply;
+import isofarm.history.step.Request;
+import isofarm.history.step.Step;
+import isofarm.history.step.TransactionMode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+
+/**
+ * A history that is valid because a correct {@link Engine} executed it. This package uses the
+ * records of steps, and none of the code that interprets them for the checker or the verifier.
+ */
+final class EngineRun {
+  enum Configuration {
+    LOCKING_READ_COMMITTED(LockingEngine::new, IsolationLevel.READ_COMMITTED),
+    LOCKING_REPEATABLE_READ(LockingEngine::new, IsolationLevel.REPEATABLE_READ),
+    LOCKING_SERIALIZABLE(LockingEngine::new, IsolationLevel.SERIALIZABLE),
+    OPTIMISTIC_READ_COMMITTED(OptimisticEngine::new, IsolationLevel.READ_COMMITTED),
+    OPTIMISTIC_SNAPSHOT_ISOLATION(OptimisticEngine::new, IsolationLevel.SNAPSHOT_ISOLATION),
+    OPTIMISTIC_SERIALIZABLE(OptimisticEngine::new, IsolationLevel.SERIALIZABLE),
+    MULTI_VERSION_READ_COMMITTED(MultiVersionEngine::new, IsolationLevel.READ_COMMITTED),
+    MULTI_VERSION_SNAPSHOT_ISOLATION(MultiVersionEngine::new, IsolationLevel.SNAPSHOT_ISOLATION),
+    MULTI_VERSION_SERIALIZABLE(MultiVersionEngine::new, IsolationLevel.SERIALIZABLE);
+
+    private final EngineFactory factory;
+    private final IsolationLevel level;
+
+    Configuration(EngineFactory factory, IsolationLevel level) {
+      this.factory = factory;
+      this.level = level;
+    }
+  }
+
+  private interface EngineFactory {
+    Engine createEngine(SplittableRandom random, IsolationLevel level, List<String> keys);
+  }
+
+  private static final Reply ABORTED = new Reply.Failure("ABORTED conflict");
+  private static final Reply UNKNOWN = new Reply.Failure("UNKNOWN timeout");
+  private static final int NO_STEP = -1;
+
+  private static final class Session {
+    int number;
+    Transaction transaction;
+    int remainingOperationCount;
+    int blockedStepIndex = NO_STEP;
+  }
+
+  final List<Step> steps = new ArrayList<>();
+
+  private final SplittableRandom random;
+  private final RandomWorkload workload;
+  private final Engine engine;
+  private final List<Session> sessions = new ArrayList<>();
+  private final List<Transaction> lateCommits = new ArrayList<>();
+  private final int weakerPercentage;
+  private final int unknownPercentage;
+  private final int quietPercentage;
+  private final int maxOperationCount;
+  private int lastSessionNumber;
+
+  EngineRun(long seed, Configuration configuration) {
+    random = new SplittableRandom(seed * Configuration.values().length + configuration.ordinal());
+    workload = new RandomWorkload(random);
+    engine = configuration.factory.createEngine(random, configuration.level, workload.keys);
+    weakerPercentage = engine.listWeakerLevels().isEmpty() ? 0 : chooseNumber(0, 15, 40);
+    unknownPercentage = chooseNumber(0, 0, 5, 30);
+    quietPercentage = chooseNumber(0, 0, 4);
+    maxOperationCount = chooseNumber(2, 3, 5, 9);
+    for (int count = chooseNumber(2, 3, 4, 6); count > 0; count--) {
+      Session session = new Session();
+      session.number = ++lastSessionNumber;
+      sessions.add(session);
+    }
+    // A few runs are longer than the window of the transitive closure.
+    int stepCount = seed % 1000 == 999 ? 4096 : chooseNumber(20, 30, 40, 50, 70, 100, 200);
+    while (steps.size() < stepCount) {
+      releaseStep();
+      sessions.forEach(this::resumeStatement);
+    }
+    for (Session session : sessions) {
+      if (session.blockedStepIndex != NO_STEP) {
+        finishStatement(session, Reply.CLOSED);
+      }
+    }
+  }
+
+  ConsistencyModel getModel() {
+    return engine.getModel();
+  }
+
+  private int chooseNumber(int... choices) {
+    return choices[random.nextInt(choices.length)];
+  }
+
+  private boolean drawChance(int percentage) {
+    return random.nextInt(100) < percentage;
+  }
+
+  private void releaseStep() {
+    int index = random.nextInt(sessions.size());
+    // The first session is slow, so that whole transactions fit into one of its own.
+    Session session = sessions.get(index == 0 ? random.nextInt(sessions.size()) : index);
+    if (!lateCommits.isEmpty() && drawChance(10)) {
+      engine.commitTransaction(lateCommits.remove(0), false);
+    } else if (drawChance(quietPercentage)) {
+      engine.passQuietPeriod();
+      steps.add(new Step(0, new Action.Quiesce(chooseNumber(2_000, 10_000)), Reply.OK, 0));
+    } else if (session.blockedStepIndex != NO_STEP) {
+      if (drawChance(15)) {
+        finishStatement(session, drawChance(80) ? ABORTED : Reply.CLOSED);
+      }
+    } else if (session.transaction == null) {
+      beginTransaction(session);
+    } else if (session.remainingOperationCount-- > 0) {
+      session.blockedStepIndex = steps.size();
+      Request request = workload.chooseOperation(session.transaction, steps.size());
+      steps.add(new Step(session.number, request, Reply.CLOSED, 0));
+      resumeStatement(session);
+    } else {
+      endTransaction(session);
+    }
+  }
+
+  private void beginTransaction(Session session) {
+    List<IsolationLevel> weakerLevels = engine.listWeakerLevels();
+    boolean isWeaker = drawChance(weakerPercentage);
+    IsolationLevel level =
+        isWeaker ? weakerLevels.get(random.nextInt(weakerLevels.size())) : engine.level;
+    session.transaction = engine.beginTransaction(level);
+    session.remainingOperationCount = 1 + random.nextInt(maxOperationCount);
+    ConsistencyModel ownModel = isWeaker ? ConsistencyModel.parseName(level.toString()) : null;
+    Request begin = new TransactionMode(level.toString(), false, ownModel).toRequest();
+    steps.add(new Step(session.number, begin, Reply.OK, 0));
+  }
+
+  private void resumeStatement(Session session) {
+    if (session.blockedStepIndex == NO_STEP) {
+      return;
+    }
+    try {
+      Request request = steps.get(session.blockedStepIndex).request();
+      finishStatement(session, engine.executeStatement(session.transaction, request));
+    } catch (Engine.ConflictException e) {
+      finishStatement(session, ABORTED);
+    } catch (Engine.LockWaitException e) {
+      // The statement is repeated after the next step.
+    }
+  }
+
+  private void finishStatement(Session session, Reply reply) {
+    int index = session.blockedStepIndex;
+    steps.set(
+        index,
+        new Step(session.number, steps.get(index).action(), reply, steps.size() - 1 - index));
+    session.blockedStepIndex = NO_STEP;
+    if (reply instanceof Reply.Failure) {
+      engine.abortTransaction(session.transaction);
+      session.transaction = null;
+      session.number = reply.equals(Reply.CLOSED) ? ++lastSessionNumber : session.number;
+    }
+  }
+
+  private void endTransaction(Session session) {
+    Transaction transaction = session.transaction;
+    session.transaction = null;
+    if (drawChance(5)) {
+      engine.abortTransaction(transaction);
+      steps.add(new Step(session.number, Request.ROLLBACK, Reply.OK, 0));
+    } else if (drawChance(unknownPercentage)) {
+      switch (random.nextInt(4)) {
+        case 0 -> engine.abortTransaction(transaction);
+        case 1 -> lateCommits.add(transaction);
+        default -> engine.commitTransaction(transaction, false);
+      }
+      steps.add(new Step(session.number, Request.COMMIT, UNKNOWN, 0));
+    } else {
+      Reply reply = engine.commitTransaction(transaction, true) ? Reply.OK : ABORTED;
+      steps.add(new Step(session.number, Request.COMMIT, reply, 0));
+    }
+  }
+}
