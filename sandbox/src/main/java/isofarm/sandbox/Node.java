@@ -115,6 +115,11 @@ public final class Node {
     return guest.getExitCode();
   }
 
+  /** Returns the memory fault that has ended any process since the last start; 0 for none. */
+  public int getFaultSignal() {
+    return guest.getFaultSignal();
+  }
+
   /** Writes a core file of each process, as {@link CoreFile#writeCore} does. No guest notices. */
   public List<CoreFile> writeCores(Path directory, String prefix) throws IOException {
     List<CoreFile> files = new ArrayList<>();

@@ -210,15 +210,35 @@ final class Supervisor implements AutoCloseable {
         && machine.clock.getTime() < endTime
         && !isCancelled.getAsBoolean()) {
       GuestThread thread = (GuestThread) machine.scheduler.chooseTask();
-      if (!thread.hasPendingCall || dispatcher.dispatchCall(thread)) {
-        resumeThread(thread);
+      try {
+        if (!thread.hasPendingCall || dispatcher.dispatchCall(thread)) {
+          resumeThread(thread);
+        }
+        preemptions.detectSpin(thread);
+      } catch (UnsupportedTargetException e) {
+        endCrashedNode(thread, e);
       }
-      preemptions.detectSpin(thread);
       while (!machine.nodesToKill.isEmpty()) {
         killProcesses(machine.nodesToKill.remove());
       }
       machine.clock.runExpiredTimers();
     }
+  }
+
+  /**
+   * Throws {@code error} of {@code thread} unless a memory fault preceded it. A crash handler often
+   * needs what the sandbox lacks, in its own thread or in a process that writes the dump.
+   */
+  private void endCrashedNode(GuestThread thread, UnsupportedTargetException error) {
+    GuestNode node = thread.process.node;
+    node.processes.stream()
+        .flatMap(process -> process.threads.stream())
+        .filter(other -> other.equals(thread) || !other.process.equals(thread.process))
+        .forEach(node::recordUnhandledFault);
+    if (node.getFaultSignal() == 0) {
+      throw error;
+    }
+    killProcesses(node);
   }
 
   /** Runs {@code thread} to its next scheduling point: an intercepted call, a yield or its exit. */
@@ -329,6 +349,7 @@ final class Supervisor implements AutoCloseable {
 
   private void reapProcess(GuestThread thread) {
     machine.socketBuffer.applyCalls(thread);
+    thread.process.node.recordUnhandledFault(thread);
     int status = machine.processes.reapProcess(thread.process);
     // The supervisor itself executes every SIGKILL that a guest sends.
     if (WaitStatus.getTerminationSignal(status) == SIGKILL) {

@@ -22,6 +22,9 @@ public final class GuestNode {
   private int readyStartCount;
   OptionalInt exitCode = OptionalInt.empty();
 
+  /** See {@link #getFaultSignal}. */
+  int faultSignal;
+
   private final Queue<GuestNode> nodesToKill;
 
   /** The outputs after which the node is killed; 0 if no kill is deferred. */
@@ -82,6 +85,21 @@ public final class GuestNode {
   /** Returns the exit code of the first process of the last start. */
   public OptionalInt getExitCode() {
     return exitCode;
+  }
+
+  /** Returns the memory fault that has ended any process since the last start; 0 for none. */
+  public int getFaultSignal() {
+    return faultSignal;
+  }
+
+  /**
+   * Called if the stopped {@code thread} ends its process or cannot continue. In the handler of a
+   * memory fault, that fault is the cause. Runtimes also handle such faults and return.
+   */
+  public void recordUnhandledFault(GuestThread thread) {
+    if (thread.isInFaultHandler()) {
+      faultSignal = thread.faultSignal;
+    }
   }
 
   /** Steps the wall clock, which moves every deadline that refers to it. */

@@ -5,6 +5,7 @@ import static isofarm.sandbox.time.Nanos.NO_DEADLINE;
 
 import isofarm.sandbox.file.VirtualFile;
 import isofarm.sandbox.linux.Memory;
+import isofarm.sandbox.linux.Signals;
 import isofarm.sandbox.linux.Syscall;
 import isofarm.sandbox.linux.Tracee;
 import isofarm.sandbox.namespace.InitProcess;
@@ -66,6 +67,9 @@ public final class GuestThread extends Task {
   /** The signals that are directed at this thread. */
   long pendingSignals;
 
+  /** The latest SIGSEGV or SIGBUS that was delivered to this thread; 0 for none. */
+  int faultSignal;
+
   boolean isWallDeadline;
 
   /** The identity for keyed choices: the node, its start, and the path in the tree of threads. */
@@ -93,6 +97,11 @@ public final class GuestThread extends Task {
     temporaryMaskAddress = 0;
     transferredByteCount = 0;
     lockOwnerPid = 0;
+  }
+
+  /** The kernel blocks a signal while its handler runs. Requires a stopped thread. */
+  boolean isInFaultHandler() {
+    return faultSignal != 0 && (tracee.getSignalMask() & Signals.getBit(faultSignal)) != 0;
   }
 
   public long getCallNumber() {

@@ -154,6 +154,9 @@ public final class ProcessSignals {
       thread.tracee.setSignalInformation(childInformation);
     }
     recordRemoval(thread, signal);
+    if (Signals.isMemoryFault(signal)) {
+      thread.faultSignal = signal;
+    }
     if (actions[signal].hasHandler() && (actions[signal].flags() & SA_RESETHAND) != 0) {
       actions[signal] = Action.DEFAULT;
     }

@@ -5,6 +5,7 @@ import static isofarm.sandbox.linux.Syscall.KILL;
 
 import isofarm.sandbox.linux.Libc;
 import isofarm.sandbox.linux.ProcFiles;
+import isofarm.sandbox.linux.Signals;
 import isofarm.sandbox.linux.Tracee;
 import isofarm.sandbox.linux.WaitStatus;
 import isofarm.sandbox.schedule.Choices;
@@ -51,6 +52,7 @@ public final class ProcessTable {
   /** Adds the first process of a start of {@code node}. */
   public GuestThread addFirstProcess(GuestNode node, Tracee tracee) {
     node.exitCode = OptionalInt.empty();
+    node.faultSignal = 0;
     int pid = ProcFiles.readGuestTid(tracee.hostTid);
     long key = Choices.combineKeys(node.number, node.startCount++);
     return addThread(addProcess(node, tracee, pid, null), tracee, pid, key);
@@ -114,6 +116,9 @@ public final class ProcessTable {
     }
     process.node.processes.remove(process);
     processesByPid.remove(process.pid);
+    if (Signals.isMemoryFault(WaitStatus.getTerminationSignal(status))) {
+      process.node.faultSignal = WaitStatus.getTerminationSignal(status);
+    }
     releaseResources(process);
     notifyRelatives(process, status);
     return status;

@@ -3,6 +3,7 @@ package isofarm.sandbox.linux;
 /** Signal numbers of Linux. A signal set is a mask with the bit {@code signal - 1}. */
 public final class Signals {
   public static final int SIGTRAP = 5;
+  public static final int SIGBUS = 7;
   public static final int SIGKILL = 9;
   public static final int SIGSEGV = 11;
   public static final int SIGPIPE = 13;
@@ -20,6 +21,10 @@ public final class Signals {
 
   public static boolean isStopSignal(int signal) {
     return signal >= SIGSTOP && signal <= SIGTTOU;
+  }
+
+  public static boolean isMemoryFault(int signal) {
+    return signal == SIGSEGV || signal == SIGBUS;
   }
 
   public static long getBit(int signal) {
