@@ -56,9 +56,15 @@ static long execute_operation(const char *text) {
     strcpy(names[file_count], name);
     return descriptors[file_count++] = open(".", O_RDWR | O_TMPFILE, 0600);
   }
-  if (IS("append-flag")) {
-    struct iovec part = {memset(buffer, word[0], first), first};
-    return pwritev2(find_file(name), &part, 1, -1, RWF_APPEND);
+  if (IS("append-flag") || IS("write-flag") || IS("write-sync")) {
+    /* These repeat a short write. */
+    int flags = IS("append-flag") ? RWF_APPEND : IS("write-sync") ? RWF_DSYNC : 0;
+    memset(buffer, word[0], first);
+    for (long total = 0, count; total < first; total += count) {
+      struct iovec parts[] = {{buffer, (first - total) / 3}, {buffer, first - total - (first - total) / 3}};
+      if ((count = pwritev2(find_file(name), parts, 2, flags == RWF_APPEND ? -1 : second + total, flags)) < 0) return -1;
+    }
+    return 0;
   }
   if (IS("put")) return write(find_file(name), memset(buffer, word[0], first), first);
   if (IS("copy")) return copy_file_range(find_file(name), &(off_t){0}, find_file(word), &second, first, 0);
@@ -114,6 +120,12 @@ static long execute_operation(const char *text) {
   if (IS("print-type")) {
     struct statfs status;
     return statfs(name, &status) ? -1 : printf("%lx\n", status.f_type);
+  }
+  if (IS("print-status")) {
+    struct stat status;
+    int descriptor = find_file(name);
+    fstat(descriptor, &status);
+    return printf("%s: %ld %ld %o %ld\n", name, status.st_size, (long)status.st_nlink, status.st_mode, lseek(descriptor, 0, SEEK_CUR));
   }
   if (IS("print-links")) {
     struct stat status;

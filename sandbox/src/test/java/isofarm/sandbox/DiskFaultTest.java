@@ -55,7 +55,7 @@ class DiskFaultTest {
           WRITE_ERROR     | write a x 4 0; write a y 2 0            | write a x 4 0: EIO          | a=y2,a4094
           SHORT_WRITE     | append a x 10                           | append a x 10: 5            | a=a4096,x5
           SHORT_WRITE     | writev a x 10 0                         | writev a x 10 0: 5          | a=x5,a4091
-          SHORT_WRITE     | append-flag a x 10; print end           | end                         | a=a4096,x5
+          SHORT_WRITE     | append-flag a x 10; print end           | end                         | a=a4096,x10
           NO_SPACE        | write a x 4 0; append a y 1             | append a y 1: ENOSPC        | a=x4,a4092
           NO_SPACE        | write a x 10 4090                       | write a x 10 4090: 6        | a=a4090,x6
           NO_SPACE        | create c                                | create c: ENOSPC            | a=a

@@ -33,9 +33,7 @@ final class DiskScript {
   DiskScript(Sandbox sandbox, Path program, String script) throws IOException {
     this.sandbox = sandbox;
     hostDirectory = Files.createTempDirectory(sandbox.getHostPath(Sandbox.DATA_ROOT), "data");
-    for (String name : INITIAL_FILES) {
-      Files.writeString(hostDirectory.resolve(name), name.repeat(4096));
-    }
+    createInitialFiles(hostDirectory);
     Path directory = Sandbox.DATA_ROOT.resolve(hostDirectory.getFileName());
     List<String> command = new ArrayList<>(List.of(program.toString()));
     Files.createDirectory(hostDirectory.resolveSibling(hostDirectory.getFileName() + "-tmp"));
@@ -46,6 +44,16 @@ final class DiskScript {
         sandbox.addNode(
             new NodeOptions(command, Programs.ENVIRONMENT, directory, output::writeBytes));
     disk = node.attachDisk(directory);
+  }
+
+  static void createInitialFiles(Path directory) throws IOException {
+    for (String name : INITIAL_FILES) {
+      Files.writeString(directory.resolve(name), name.repeat(4096));
+    }
+  }
+
+  Path getHostDirectory() {
+    return hostDirectory;
   }
 
   /** Runs the script until it ends or for a virtual second, and returns its further output. */
@@ -73,6 +81,10 @@ final class DiskScript {
 
   /** Lists the files with their runs of equal bytes, as in {@code log=x10,_2}. "_" is a zero. */
   String describeFiles() throws IOException {
+    return describeFiles(hostDirectory);
+  }
+
+  static String describeFiles(Path hostDirectory) throws IOException {
     StringJoiner text = new StringJoiner(" ");
     try (Stream<Path> paths = Files.walk(hostDirectory)) {
       for (Path path : paths.skip(1).sorted().toList()) {
