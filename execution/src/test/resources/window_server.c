@@ -12,7 +12,7 @@
 
 extern const unsigned char __executable_start[], etext[];
 static const char *behavior;
-static volatile int reader_count, read_count;
+static volatile int reader_count, read_count, epoch, is_stopping;
 
 static int has_behavior(const char *name) { return !strcmp(behavior, name); }
 
@@ -30,12 +30,21 @@ static void enter_window(void) {
 
 static void count_read(void) { read_count = read_count + 1; }
 
-static void read_key(void) {
+static const char *read_key(long begin_millis) {
   long start_millis = get_millis();
+  int start_epoch = epoch;
   if (has_behavior("client-race") && reader_count) abort();
+  if (has_behavior("client-race-error") && reader_count) return "-ERR timeout";
   enter_window();
   count_read();
   if (has_behavior("late-watchdog")) assert(get_millis() - start_millis < 500);
+  if (has_behavior("orderly-watchdog") && is_stopping) exit(1);
+  if (has_behavior("epoch-race")) assert(epoch - start_epoch < 3);
+  if (has_behavior("epoch-race-error") && epoch - start_epoch >= 3) return "-ERR expired";
+  if (has_behavior("deadline-error") && get_millis() - start_millis > 500) return "-ERR corrupt";
+  if (has_behavior("lifetime-error") && get_millis() - begin_millis > 1000) return "-ERR failed";
+  while (has_behavior("lifetime-hang") && get_millis() - begin_millis > 1000) pause();
+  return "$-1";
 }
 
 static unsigned long sum_code(void) {
@@ -50,6 +59,10 @@ static void *run_timers(void *unused) {
     usleep(50000);
     busy_tick_count = reader_count ? busy_tick_count + 1 : 0;
     if (has_behavior("watchdog") && busy_tick_count == 10) abort();
+    if (has_behavior("slow-watchdog") && busy_tick_count == 10) sleep(1), abort();
+    is_stopping |= busy_tick_count == 10;
+    if (has_behavior("delayed-abort") && is_stopping && tick == 200) abort();
+    epoch += tick % 5 == 0;
     if (has_behavior("timer-race") && tick % 14 == 0 && reader_count) abort();
     if (has_behavior("checksum") && sum_code() != code_sum) abort();
   }
@@ -58,13 +71,15 @@ static void *run_timers(void *unused) {
 static void *serve_client(void *client) {
   FILE *input = fdopen((long)client, "r");
   char words[4][256];
+  long begin_millis = 0;
   for (int count; fscanf(input, " *%d", &count) == 1;) {
     for (int index = 0; index < count; index++) fscanf(input, " $%*d %255s", words[index]);
     const char *reply = "+OK";
     if (!strcmp(words[0], "PING")) reply = "+PONG";
     if (!strcmp(words[0], "BUILD")) reply = "$1\r\n1";
     if (!strcmp(words[0], "FEATURES")) reply = "*0";
-    if (!strcmp(words[0], "GET")) read_key(), reply = "$-1";
+    if (!strcmp(words[0], "BEGIN")) begin_millis = get_millis();
+    if (!strcmp(words[0], "GET")) reply = read_key(begin_millis);
     dprintf((long)client, "%s\r\n", reply);
   }
   return NULL;

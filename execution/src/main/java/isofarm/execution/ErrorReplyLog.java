@@ -3,6 +3,7 @@ package isofarm.execution;
 import static java.util.Objects.requireNonNullElse;
 
 import isofarm.history.proof.TargetFailure;
+import isofarm.history.run.Excuse;
 import isofarm.history.run.RunStatistics;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Verb;
@@ -40,13 +41,16 @@ final class ErrorReplyLog {
   private final Map<TargetFailure, String> limitTextsByOutcome = new HashMap<>();
 
   private final Set<TargetFailure> failuresWithinLimits = new HashSet<>();
+  private final Map<TargetFailure, DelayedFailure> delayedErrors = new LinkedHashMap<>();
   private final Instance instance;
   private final LimitCheck limits;
+  private final @Nullable Preemptions preemptions;
   private @Nullable String undeclaredLimit;
 
-  ErrorReplyLog(Instance instance, LimitCheck limits) {
+  ErrorReplyLog(Instance instance, LimitCheck limits, @Nullable Preemptions preemptions) {
     this.instance = instance;
     this.limits = limits;
+    this.preemptions = preemptions;
     unknownOutcomes = new UnknownOutcomeLog(instance.getUnknownOutcomeRates());
   }
 
@@ -55,17 +59,69 @@ final class ErrorReplyLog {
     if (verb == Verb.BEGIN && !(reply instanceof Reply.Failure)) {
       acceptedLevels.add(session.statement.first());
     }
-    if (!session.isRequestValid
-        || session.isClosedByClient
-        || session.isKilled
-        || session.overlapsFault) {
+    if (!session.isRequestValid) {
       return;
     }
+    boolean isDisrupted = session.isKilled || session.overlapsFault;
     if (!(reply instanceof Reply.Failure error) || Reply.isAborted(error)) {
-      unknownOutcomes.recordAnswer(session);
-    } else if (verb != Verb.BEGIN || acceptedLevels.contains(session.statement.first())) {
-      recordError(session, error, stepCount);
+      if (!isDisrupted && !session.isClosedByClient && !session.followsLongSleep()) {
+        unknownOutcomes.recordAnswer(session);
+      }
+    } else if (isDisrupted) {
+      instance.getExcuses().countExcuse(Excuse.ERROR_DURING_FAULT);
+    } else if (!session.isClosedByClient) {
+      classifyError(session, error, stepCount);
     }
+  }
+
+  private void classifyError(Session session, Reply.Failure error, int stepCount) {
+    Verb verb = session.state.getStatementVerb();
+    Excuse delay = findDelay(session, error);
+    if (verb == Verb.BEGIN && !acceptedLevels.contains(session.statement.first())) {
+      instance.getExcuses().countExcuse(Excuse.REFUSED_LEVEL);
+    } else if (delay == null) {
+      recordError(session, error, stepCount);
+    } else if (isTransactionOutcome(verb, error)
+        || preemptions == null
+        || !preemptions.overlapsSuspension(session)
+        || !addDelayedError(session, error, delay, stepCount)) {
+      instance.getExcuses().countExcuse(delay);
+    }
+  }
+
+  /** Returns the delay by isofarm after which a correct target may give {@code error}. */
+  private @Nullable Excuse findDelay(Session session, Reply.Failure error) {
+    if (preemptions != null
+        && (error.equals(Reply.CLOSED)
+            ? preemptions.delaysStatement(session)
+            : Reply.isUnknown(error)
+                ? preemptions.overlapsSuspension(session)
+                : preemptions.delaysTransaction(session))) {
+      return Excuse.ERROR_DURING_SUSPENSION;
+    }
+    return session.followsLongSleep() ? Excuse.ERROR_AFTER_SLEEP : null;
+  }
+
+  /** Returns whether {@code error} is the first of its text, which a control will examine. */
+  private boolean addDelayedError(
+      Session session, Reply.Failure error, Excuse delay, int stepCount) {
+    TargetFailure failure = createErrorReply(maskText(session, error));
+    return delayedErrors.size() < MAX_FAILURE_COUNT
+        && !limits.explainsError(session, error.text())
+        && delayedErrors.putIfAbsent(
+                failure, new DelayedFailure(failure, delay, session.number, stepCount))
+            == null;
+  }
+
+  /** Returns the first delayed error of each text that has not also occurred without a delay. */
+  List<DelayedFailure> listDelayedErrors() {
+    return delayedErrors.values().stream()
+        .filter(delayed -> !stepCountsByFailure.containsKey(delayed.failure()))
+        .toList();
+  }
+
+  private static TargetFailure createErrorReply(String text) {
+    return new TargetFailure.ErrorReply("the target answered a valid statement with -" + text);
   }
 
   private void recordError(Session session, Reply.Failure error, int stepCount) {
@@ -79,9 +135,7 @@ final class ErrorReplyLog {
       countsByText.merge(text, 1L, Long::sum);
     }
     TargetFailure failure =
-        isClosed
-            ? TargetFailure.ErrorReply.forClosedConnection(verb)
-            : new TargetFailure.ErrorReply("the target answered a valid statement with -" + text);
+        isClosed ? TargetFailure.ErrorReply.forClosedConnection(verb) : createErrorReply(text);
     if (stepCountsByFailure.size() >= MAX_FAILURE_COUNT) {
       return;
     }
@@ -89,6 +143,7 @@ final class ErrorReplyLog {
     boolean isOutcome = isTransactionOutcome(verb, error);
     if (isNew && limits.explainsError(session, error.text())) {
       if (verb == Verb.BEGIN || limits.hasDeclaredSizes()) {
+        instance.getExcuses().countExcuse(Excuse.ERROR_BEYOND_LIMIT);
         return;
       }
       if (!isOutcome) {
@@ -101,6 +156,9 @@ final class ErrorReplyLog {
       failuresWithinLimits.add(failure);
     }
     if (isOutcome) {
+      if (isNew) {
+        instance.getExcuses().countExcuse(Excuse.RARE_UNKNOWN_OUTCOME);
+      }
       unknownOutcomes.recordOutcome(session, failure, isClosed, stepCount);
     } else if (isNew) {
       instance.checkInterruptions();

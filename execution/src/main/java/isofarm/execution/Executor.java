@@ -6,6 +6,7 @@ import isofarm.base.InconclusiveException;
 import isofarm.base.InvalidInputException;
 import isofarm.base.TimeSource;
 import isofarm.history.proof.TargetFailure;
+import isofarm.history.run.Excuse;
 import isofarm.history.step.Action;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Step;
@@ -24,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -80,10 +82,9 @@ public final class Executor {
   private int sanitizerReportCount;
 
   private boolean isFinished;
-  private boolean hasDeliberateExit;
 
   /** The crash that ended the run after a long suspension, and so may be a watchdog's exit. */
-  private TargetFailure.@Nullable Crash delayedCrash;
+  private @Nullable DelayedFailure delayedCrash;
 
   private @Nullable TargetFailure terminalFailure;
 
@@ -103,8 +104,8 @@ public final class Executor {
     batches = new BatchSender(driver, source);
     LimitCheck limits = new LimitCheck(instance.getLimits(), sessions, this::getSteps);
     dataMask = new ReturnedDataMask(instance.getReplyMask(), this::getSteps);
-    errorReplies = new ErrorReplyLog(instance, limits);
     preemptions = source.hasPreemptions() ? Preemptions.forInstance(instance) : null;
+    errorReplies = new ErrorReplyLog(instance, limits, preemptions);
     // A probe could wait for a suspended thread.
     QuiescenceDetector lockDetector =
         preemptions == null && driver.getInfo().features().contains(Feature.WAITS)
@@ -166,6 +167,7 @@ public final class Executor {
       } else if (clock.explainsTimeout(
           driver.getStatementTimeout(),
           sessions.computeTimeout().multipliedBy(MAX_TIMEOUTS_PER_HANG))) {
+        instance.getExcuses().countExcuse(Excuse.HOST_SUSPENSION);
         throw new InconclusiveException("statement_timeout expired while isofarm was suspended");
       } else if (faults != null) {
         faults.checkSuspensions();
@@ -173,30 +175,38 @@ public final class Executor {
     }
     instance.checkDiskSpace(exception.getFailure().cause());
     instance.checkInterruptions();
-    if (exception.getFailure() instanceof TargetFailure.Crash crash) {
+    terminalFailure = exception.getFailure();
+    if (terminalFailure instanceof TargetFailure.Crash crash) {
       errorReplies.removeClosedConnections();
-      hasDeliberateExit = faults != null && faults.explainsCrash(crash);
-      if (!hasDeliberateExit && preemptions != null && preemptions.mayExplainCrash(crash)) {
-        delayedCrash = crash;
+      boolean mayBeWatchdog = !crash.hasMemoryFault() && !instance.hasMemoryFault();
+      if (mayBeWatchdog && faults != null && faults.isExitAfterPause()) {
+        terminalFailure = crash.markAfterPause();
+      } else if (mayBeWatchdog && preemptions != null && preemptions.followsLongSuspension()) {
+        delayedCrash = new DelayedFailure(crash, Excuse.EXIT_AFTER_SUSPENSION, 0, steps.getSize());
+        terminalFailure = null;
       }
     }
-    terminalFailure = hasDeliberateExit || delayedCrash != null ? null : exception.getFailure();
     isFinished = true;
   }
 
-  /** Returns the crash that is no failure until {@link #confirmDelayedCrash}, if there is one. */
-  public TargetFailure.@Nullable Crash getDelayedCrash() {
-    return delayedCrash;
+  /** Returns what is no failure until {@link #confirmFailure}. */
+  public List<DelayedFailure> listDelayedFailures() {
+    return Stream.concat(errorReplies.listDelayedErrors().stream(), Stream.ofNullable(delayedCrash))
+        .toList();
   }
 
-  public void confirmDelayedCrash() {
-    terminalFailure = delayedCrash;
+  public void confirmFailure(DelayedFailure delayed) {
+    if (delayed.equals(delayedCrash)) {
+      terminalFailure = delayed.failure();
+    } else {
+      errorReplies.addFailure(delayed.failure(), delayed.stepCount());
+    }
   }
 
-  /** Ends each suspension so early that no crash is a delayed one. */
-  public void shortenSuspensions() {
+  /** Applies to the suspensions of later steps. */
+  public void setSuspensionTiming(SuspensionTiming timing) {
     if (preemptions != null) {
-      preemptions.shortenSuspensions();
+      preemptions.setTiming(timing);
     }
   }
 
@@ -389,7 +399,7 @@ public final class Executor {
 
   /** Returns whether a failure or a watchdog ended the run, so that the instance is unusable. */
   public boolean hasTerminalFailure() {
-    return terminalFailure != null || hasDeliberateExit || delayedCrash != null;
+    return terminalFailure != null || delayedCrash != null;
   }
 
   /** Returns whether the run ended in a batch, of whose steps any prefix may have executed. */
@@ -546,6 +556,9 @@ public final class Executor {
     } else if (action instanceof Action.Clear) {
       if (driver.getInfo().features().contains(Feature.RESET) && !sessions.hasActiveSession()) {
         var unused = instance.resetData();
+        if (faults != null) {
+          faults.recordClear();
+        }
       }
     } else if (action instanceof Action.Disconnect) {
       sessions.closeSession(sessions.getSession(session));
@@ -574,14 +587,16 @@ public final class Executor {
     long startEventCount = clock.getEventCount();
     // An outage must last until the target's timeouts have expired, whatever that costs.
     Duration exemptTime = injector.isDisrupted() ? driver.getStatementTimeout() : Duration.ZERO;
+    int frozenMillis = preemptions == null ? 0 : preemptions.freezeSleep(sleep.millis());
     int millis =
         preemptions == null
             ? sleeper.executeSleep(sleep.millis(), exemptTime, () -> false)
-            : sleeper.executeSleep(
-                preemptions.getSleepMillis(sleep), exemptTime, preemptions::hasNewHit);
-    if (preemptions == null) {
-      injector.recordSleep(millis, startEventCount);
-    }
+            : frozenMillis
+                + sleeper.executeSleep(
+                    preemptions.getSleepMillis(sleep) - frozenMillis,
+                    exemptTime,
+                    preemptions::hasNewHit);
+    injector.recordSleep(millis, startEventCount);
     return new Action.Sleep(millis);
   }
 
@@ -630,6 +645,7 @@ public final class Executor {
     }
     for (Session victim : StallVictims.chooseVictims(waiters, getSteps())) {
       if (victim.isOutstanding) {
+        instance.getExcuses().countExcuse(Excuse.CANCELLED_WAIT);
         sessions.closeSession(victim);
       }
     }
@@ -673,8 +689,12 @@ public final class Executor {
     if (faults != null) {
       faults.acceptReply(session, reply);
     }
-    if ((preemptions == null || !preemptions.explainsError(session, reply))
-        && (faults == null || !faults.explainsError(session, reply))) {
+    if (preemptions != null && session.request.verb() == Verb.COMMIT && reply.equals(Reply.OK)) {
+      preemptions.recordSurvival(session.releaseNanos);
+    }
+    if (faults != null && faults.explainsError(session, reply)) {
+      instance.getExcuses().countExcuse(Excuse.ERROR_DURING_FAULT);
+    } else {
       errorReplies.recordReply(session, reply, steps.getSize());
     }
     source.acceptReply(session.number, reply);

@@ -4,6 +4,7 @@ import isofarm.base.Durations;
 import isofarm.base.InconclusiveException;
 import isofarm.base.InvalidInputException;
 import isofarm.history.proof.TargetFailure;
+import isofarm.history.run.Excuse;
 import isofarm.history.step.Action;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
@@ -37,9 +38,6 @@ final class FaultInjector implements FaultState {
   /** With the defaults this gives a minute, six of MongoDB's default election timeouts. */
   private static final int STATEMENT_TIMEOUTS_PER_RECOVERY = 6;
 
-  /** Up to this age, {@link LimitCheck} lets no target refuse a transaction for its time. */
-  private static final int MAX_SAFE_SLEEP_MILLIS = 1_000;
-
   // The shares of a sandboxed run's cost that its optional sleeps may have.
   private static final double SLEEP_SHARE = 0.4;
   private static final double SLEEP_SHARE_WITH_FAULTS = 0.1;
@@ -64,6 +62,8 @@ final class FaultInjector implements FaultState {
   private final int[] staleConnectionCounts;
 
   private int disruptionCount;
+  private int clearCount;
+  private long totalSleepMillis;
   private boolean hasNewConnection;
 
   /**
@@ -150,20 +150,27 @@ final class FaultInjector implements FaultState {
   /**
    * Accounts for a sleep that has just ended, and began at the clock's {@code startEventCount}. A
    * virtual one can exceed any timeout of a correct target for a transaction or an idle connection.
-   * So the current or next transaction of each session may fail, as it may during a fault.
+   * So the current or next transaction of each session may fail, but it must get its replies.
    */
   void recordSleep(int millis, long startEventCount) {
     if (!isSandboxed()) {
       return;
     }
     sleepBudget.recordSleep(millis, driver.getClock().getEventCount() - startEventCount);
-    for (int number = 1;
-        millis > MAX_SAFE_SLEEP_MILLIS && number <= sessions.getHighestNumber();
-        number++) {
+    totalSleepMillis += millis;
+    for (int number = 1; number <= sessions.getHighestNumber(); number++) {
       Session session = sessions.getSession(number);
-      session.overlapsFault |= session.isActive();
-      session.followsLongSleep = driver.isConnected(number) && !session.isActive();
+      if (session.isActive()) {
+        session.transactionSleepMillis += millis;
+      } else if (driver.isConnected(number)) {
+        session.idleSleepMillis += millis;
+      }
     }
+  }
+
+  /** After a reset, each session can get any earlier connection, however long that was idle. */
+  void recordClear() {
+    clearCount++;
   }
 
   @Override
@@ -414,6 +421,7 @@ final class FaultInjector implements FaultState {
   void checkSuspensions() {
     for (Duration timeout : List.of(deployment.getSpec().startTimeout(), getRecoveryTimeout())) {
       if (driver.getClock().explainsTimeout(timeout, timeout)) {
+        deployment.getExcuses().countExcuse(Excuse.HOST_SUSPENSION);
         throw new InconclusiveException(
             "the timeout of a recovery expired while isofarm was suspended");
       }
@@ -435,16 +443,22 @@ final class FaultInjector implements FaultState {
     }
     Session session = sessions.getSession(release.session());
     hasNewConnection |= !driver.isConnected(session.number);
-    session.overlapsFault =
-        isDisrupted()
-            || session.followsLongSleep
-            || (session.overlapsFault && (session.isActive() || session.needsRollback));
-    session.followsLongSleep = false;
+    boolean continuesTransaction = session.isActive() || session.needsRollback;
+    session.overlapsFault = isDisrupted() || (session.overlapsFault && continuesTransaction);
+    session.transactionSleepMillis =
+        session.clearCount < clearCount
+            ? totalSleepMillis
+            : session.idleSleepMillis + (continuesTransaction ? session.transactionSleepMillis : 0);
+    session.idleSleepMillis = 0;
+    session.clearCount = clearCount;
     session.mayBeStale |= session.disruptionCount < disruptionCount;
     session.disruptionCount = disruptionCount;
   }
 
   void acceptReply(Session session, Reply reply) {
+    if (session.request.verb() == Verb.COMMIT && reply.equals(Reply.OK)) {
+      pauses.recordAnswer(driver.getNode(session.number), session.releaseNanos);
+    }
     if (session.request.verb() == Verb.BEGIN) {
       session.operations = new ArrayList<>();
     } else if ((session.request.verb().isRead() || session.request.verb().isWrite())
@@ -455,7 +469,9 @@ final class FaultInjector implements FaultState {
     if (session.request.verb() != Verb.ROLLBACK) {
       latestErrorText = reply instanceof Reply.Failure error ? error.text() : "";
       refusedOperations =
-          reply instanceof Reply.Failure && !session.overlapsFault ? session.operations : List.of();
+          reply instanceof Reply.Failure && !session.overlapsFault && !session.followsLongSleep()
+              ? session.operations
+              : List.of();
     }
   }
 
@@ -479,9 +495,9 @@ final class FaultInjector implements FaultState {
     pauses.recordSurvival();
   }
 
-  /** Returns whether {@code crash} can be a node's deliberate exit after a pause. */
-  boolean explainsCrash(TargetFailure.Crash crash) {
-    return pauses.explainsCrash(crash);
+  /** See {@link PauseLog#isExitAfterPause}. */
+  boolean isExitAfterPause() {
+    return pauses.isExitAfterPause();
   }
 
   /** Shows a crash, or a failure of a restart, that no step has waited for. */

@@ -1,31 +1,33 @@
 package isofarm.execution;
 
 import isofarm.base.InvalidInputException;
-import isofarm.history.proof.TargetFailure;
 import isofarm.history.step.Action;
 import isofarm.history.step.PreemptionSteps;
-import isofarm.history.step.Reply;
 import isofarm.sandbox.preempt.Hit;
 import isofarm.sandbox.preempt.Preemption;
 import isofarm.sandbox.preempt.Preemption.State;
 import isofarm.sandbox.preempt.SiteKind;
+import isofarm.target.Deployment;
 import isofarm.target.Instance;
+import isofarm.target.NodeState;
 import isofarm.target.Preemptor;
 import isofarm.target.TargetClock;
 import isofarm.target.routing.RoutingDriver;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
-import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The preemptions of one run, and the errors that their delays explain. */
+/** The preemptions of one run, and the delays that they cause. */
 final class Preemptions implements ThreadControl {
   private static final int ANY_NODE = 0;
 
@@ -41,17 +43,14 @@ final class Preemptions implements ThreadControl {
   /** After this delay behind a suspended thread, a target may fail a statement, or exit. */
   private static final long LONG_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-  private static final Pattern TIMEOUT_TEXT =
-      Pattern.compile("(?i)timed? ?-?out|deadline|expired|busy|try again|too (long|slow|old)");
+  /** A control's suspension outlasts every sleep that it adds. */
+  private static final Duration EXTENDED_DURATION = Duration.ofMinutes(1);
 
-  /** No delay explains these errors. */
-  private static final Pattern DEFECT_TEXT =
-      Pattern.compile("(?i)corrupt|checksum|no such file|bad file|assert|null ?pointer|panic");
-
-  /** SIGBUS, SIGFPE and SIGSEGV, with which no watchdog ends a process. */
-  private static final Pattern FAULT_SIGNAL_TEXT = Pattern.compile("\\(signal (7|8|11)\\)");
+  /** The end of a frozen sleep, in which the timers that have expired meanwhile run. */
+  private static final int UNFROZEN_MILLIS = 80;
 
   private final Preemptor preemptor;
+  private final Deployment deployment;
   private final TargetClock clock;
   private Duration maxDuration;
   private final Map<Integer, Preemption> preemptionsById = new TreeMap<>();
@@ -59,14 +58,27 @@ final class Preemptions implements ThreadControl {
   /** Those that were armed for the current step. */
   private final List<Preemption> armed = new ArrayList<>();
 
-  private boolean hasLongSuspension;
+  /** Those of {@link #preemptionsById} that have had a hit, and whose end is recorded. */
+  private final Set<Preemption> ended = new HashSet<>();
+
+  private boolean freezesSleeps;
   private boolean awaitsLocation;
 
   /** The latest time at which a thread may have been suspended. */
   private long suspendedNanos = Long.MIN_VALUE;
 
+  /** The end of the latest long suspension. */
+  private long longSuspendedNanos = Long.MIN_VALUE;
+
+  /** The time until which the target can exit because of that suspension. */
+  private long reactionEndNanos = Long.MIN_VALUE;
+
+  /** The latest time at which the target is known to have worked. */
+  private long survivalNanos;
+
   private Preemptions(Preemptor preemptor, RoutingDriver driver) {
     this.preemptor = preemptor;
+    deployment = driver.getDeployment();
     clock = driver.getClock();
     maxDuration =
         Collections.min(
@@ -158,6 +170,7 @@ final class Preemptions implements ThreadControl {
     Preemption preemption = preemptionsById.remove(id);
     if (preemption != null) {
       endPreemption(preemption);
+      ended.remove(preemption);
     }
   }
 
@@ -169,44 +182,83 @@ final class Preemptions implements ThreadControl {
   }
 
   private void endPreemption(Preemption preemption) {
-    if (preemption.getHit() != null) {
+    if (preemption.getHit() != null && ended.add(preemption)) {
       suspendedNanos = clock.getNanos();
+      if (isLong(preemption)) {
+        longSuspendedNanos = suspendedNanos;
+        reactionEndNanos = suspendedNanos + PauseLog.computeReactionNanos(preemption.getDuration());
+      }
     }
     preemption.endPreemption();
-    hasLongSuspension |= isLong(preemption);
   }
 
   private static boolean isLong(Preemption preemption) {
     return preemption.getDuration() > LONG_DELAY_NANOS;
   }
 
-  /** Ends each later suspension before a watchdog can notice it. */
-  void shortenSuspensions() {
-    maxDuration = Collections.min(List.of(maxDuration, Duration.ofNanos(LONG_DELAY_NANOS)));
+  private Stream<Preemption> streamOpenHits() {
+    return preemptionsById.values().stream()
+        .filter(each -> each.getHit() != null && !ended.contains(each));
+  }
+
+  /** Applies to the preemptions that are armed from now on. */
+  void setTiming(SuspensionTiming timing) {
+    freezesSleeps = timing == SuspensionTiming.FROZEN;
+    maxDuration =
+        timing == SuspensionTiming.SHORT
+            ? Collections.min(List.of(maxDuration, Duration.ofNanos(LONG_DELAY_NANOS)))
+            : EXTENDED_DURATION;
   }
 
   /**
-   * Returns whether a watchdog can have ended the target, because a thread was suspended for long.
+   * Lets the first part of a sleep pass as {@link SuspensionTiming#FROZEN} says, and returns it.
    */
-  boolean mayExplainCrash(TargetFailure.Crash crash) {
-    return (hasLongSuspension || preemptionsById.values().stream().anyMatch(Preemptions::isLong))
-        && !crash.hasSanitizerReport()
-        && !FAULT_SIGNAL_TEXT.matcher(crash.cause()).find();
+  int freezeSleep(int millis) throws InterruptedException {
+    if (!freezesSleeps || !hasSuspendedThread() || millis <= UNFROZEN_MILLIS) {
+      return 0;
+    }
+    int[] nodes =
+        IntStream.rangeClosed(1, deployment.getNodeCount())
+            .filter(node -> deployment.getNodeState(node) == NodeState.RUNNING)
+            .toArray();
+    for (int node : nodes) {
+      deployment.changeNodeState(node, NodeState.PAUSED);
+    }
+    clock.sleepNanos(TimeUnit.MILLISECONDS.toNanos(millis));
+    for (int node : nodes) {
+      deployment.changeNodeState(node, NodeState.RUNNING);
+    }
+    return millis - UNFROZEN_MILLIS;
   }
 
-  /** Returns whether {@code reply} is an error that the delay of a suspension can have caused. */
-  boolean explainsError(Session session, Reply reply) {
-    if (!(reply instanceof Reply.Failure error) || Reply.isAborted(error)) {
-      return false;
-    }
-    long endNanos =
-        preemptionsById.values().stream().anyMatch(each -> each.getHit() != null)
-            ? clock.getNanos()
-            : suspendedNanos;
-    if (Reply.isUnknown(error) || TIMEOUT_TEXT.matcher(error.text()).find()) {
-      return endNanos >= session.beginNanos;
-    }
-    return endNanos >= session.releaseNanos + LONG_DELAY_NANOS
-        && !DEFECT_TEXT.matcher(error.text()).find();
+  /** Returns whether a watchdog can fire now, because a thread was recently suspended for long. */
+  boolean followsLongSuspension() {
+    return survivalNanos <= reactionEndNanos || streamOpenHits().anyMatch(Preemptions::isLong);
+  }
+
+  /** Called when the target has answered a statement that was sent at {@code releaseNanos}. */
+  void recordSurvival(long releaseNanos) {
+    survivalNanos = Math.max(survivalNanos, releaseNanos);
+  }
+
+  /** Returns whether any thread was suspended during the transaction of {@code session}. */
+  boolean overlapsSuspension(Session session) {
+    return getSuspendedNanos() >= session.beginNanos;
+  }
+
+  /** Returns whether suspensions can have delayed the statement of {@code session} for long. */
+  boolean delaysStatement(Session session) {
+    return getSuspendedNanos() >= session.releaseNanos + LONG_DELAY_NANOS;
+  }
+
+  /** Returns whether a timeout can have expired in the transaction of {@code session}. */
+  boolean delaysTransaction(Session session) {
+    return delaysStatement(session)
+        || longSuspendedNanos >= session.beginNanos
+        || streamOpenHits().anyMatch(Preemptions::isLong);
+  }
+
+  private long getSuspendedNanos() {
+    return streamOpenHits().findAny().isPresent() ? clock.getNanos() : suspendedNanos;
   }
 }

@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The executor's view of one session and its latest step. */
 final class Session {
+  /** Up to this age, {@link LimitCheck} lets no target refuse a transaction for its time. */
+  private static final int MAX_SAFE_SLEEP_MILLIS = 1_000;
+
   final int number;
   final SessionState state = new SessionState();
 
@@ -33,8 +36,14 @@ final class Session {
   /** Whether the target was disrupted at any time during the current transaction. */
   boolean overlapsFault;
 
-  /** Whether the connection has had no release since a virtual sleep that it may not survive. */
-  boolean followsLongSleep;
+  /** The virtual sleeps since the latest transaction ended. */
+  long idleSleepMillis;
+
+  /** The virtual sleeps during the current transaction, and during the idle time before it. */
+  long transactionSleepMillis;
+
+  /** The number of {@code clear} steps before the latest release. */
+  int clearCount;
 
   /** The number of disruptions before the latest release. */
   int disruptionCount;
@@ -72,6 +81,11 @@ final class Session {
 
   Session(int number) {
     this.number = number;
+  }
+
+  /** Returns whether a timeout of a correct target can have ended the transaction or connection. */
+  boolean followsLongSleep() {
+    return transactionSleepMillis > MAX_SAFE_SLEEP_MILLIS;
   }
 
   /** Returns whether the session can hold a lock or a latch. */

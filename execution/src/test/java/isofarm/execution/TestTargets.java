@@ -93,6 +93,19 @@ public final class TestTargets {
                 : List.of(FaultType.KILL, FaultType.PAUSE, FaultType.PARTITION));
   }
 
+  /** Compiles the resource {@code sourceName} into {@code directory}, and returns the program. */
+  public static Path compileServer(String sourceName, Path directory) throws Exception {
+    Path source = Path.of(TestTargets.class.getResource("/" + sourceName).toURI());
+    Path program = directory.resolve("server");
+    Process compiler =
+        new ProcessBuilder(
+                "gcc", "-g", "-w", "-pthread", "-o", program.toString(), source.toString())
+            .inheritIO()
+            .start();
+    assertThat(compiler.waitFor()).isZero();
+    return program;
+  }
+
   /** Returns the stand-in with space-separated {@code arguments}. */
   public static TargetSpec createStandinSpec(String arguments) {
     return createSpec(StandinCommand.build(arguments.split(" ")), LONG_TIMEOUT);

@@ -1,6 +1,7 @@
 package isofarm.search;
 
 import isofarm.base.InconclusiveException;
+import isofarm.base.InvalidInputException;
 import isofarm.base.TimeSource;
 import isofarm.checker.Checker;
 import isofarm.checker.recovery.LostWrites;
@@ -10,7 +11,7 @@ import isofarm.config.Campaign;
 import isofarm.config.ConsistencyModel;
 import isofarm.config.TargetSpec;
 import isofarm.execution.Executor;
-import isofarm.execution.replay.PreemptionControl;
+import isofarm.execution.replay.DelayControl;
 import isofarm.execution.replay.SandboxControl;
 import isofarm.execution.replay.UnknownOutcomeCheck;
 import isofarm.history.proof.Anomaly;
@@ -201,11 +202,10 @@ public final class SeedRunner {
       runTime = Duration.ofNanos(TimeSource.SYSTEM.getNanos() - startNanos);
       auditWrites(checked);
       executor.checkRefusedCommits();
-      PreemptionControl.checkDelayedCrash(
-          instance, executor, executor.getSteps(), this::reportProgress);
+      DelayControl.checkRun(instance, executor, this::reportProgress);
       UnknownOutcomeCheck.checkRun(instance, executor, this::reportProgress);
       reportTargetFailures(executor.getSteps());
-    } catch (InconclusiveException e) {
+    } catch (InconclusiveException | InvalidInputException e) {
       // The steps since the latest check precede the cause, so their failures count.
       checkPrefix(executor.getSteps());
       throw e;
@@ -330,7 +330,8 @@ public final class SeedRunner {
             failure ->
                 !reportedSightings.add(
                     new SightingKey(failure.anomaly(), failure.proof().listCoreTransactions())));
-    if (!prefixLengths.isEmpty()) {
+    // A sandbox that fails records no further reply, so it explains no anomaly.
+    if (!prefixLengths.isEmpty() && instance.getSeed().isEmpty()) {
       instance.checkInterruptions();
     }
     reportFailures(steps, prefixLengths);

@@ -96,6 +96,30 @@ class TargetFailureShrinkTest {
         .isEqualTo(isReproduced ? Optional.of(replayed) : Optional.empty());
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "exit code 1, exit code 1 after a pause, false",
+    "exit code 1 after a pause, exit code 2, false",
+    "exit code 1 after a pause, exit code 1, true",
+    "exit code 1, exit code 2, true"
+  })
+  void exitAfterAPauseStandsForNoOtherCrash(
+      String storedCause, String replayedCause, boolean isMatch) {
+    Schedule schedule =
+        Schedule.fromSteps(Scripts.parseScript("1 DELETE k; 1 DELETE k", correct.getIsolation()));
+    Replay replay =
+        failAtSecondDelete(new TargetFailure.Crash(replayedCause))
+            .replaySchedule(schedule.getSteps(), ReplayMode.FRESH)
+            .join();
+    Recording stored = new Recording(schedule, new TargetFailure.Crash(storedCause));
+
+    assertThat(
+            new FailureMatcher(ConsistencyModel.SERIALIZABLE, stored, Criterion.SAME_KIND)
+                .matchReplay(schedule, replay)
+                .isPresent())
+        .isEqualTo(isMatch);
+  }
+
   @Test
   void crashThatPrintsItsKeyGetsAShortKey() throws Exception {
     Replayer replayer =

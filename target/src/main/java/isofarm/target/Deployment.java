@@ -178,6 +178,11 @@ public interface Deployment extends FaultController, AutoCloseable {
   /** Returns whether {@code node} has ended by itself. */
   boolean hasExited(int node);
 
+  /** Returns whether any process has died of a memory fault, which only a sandbox sees. */
+  default boolean hasMemoryFault() {
+    return false;
+  }
+
   /** Returns the host's path of {@code {data_dir}}. */
   Path getDataDirectory(int node);
 

@@ -8,6 +8,16 @@ import java.util.Map;
 public final class ExcuseCounter {
   private final Map<Excuse, Long> counts = new EnumMap<>(Excuse.class);
 
+  /** By the hash of a signature, which bounds their number. */
+  private final long[] delayedErrorCounts = new long[256];
+
+  /**
+   * Returns how many runs have had an error with {@code signature} after a delay, with this one.
+   */
+  public synchronized long countDelayedError(String signature) {
+    return ++delayedErrorCounts[Math.floorMod(signature.hashCode(), delayedErrorCounts.length)];
+  }
+
   public synchronized void countExcuse(Excuse excuse) {
     counts.merge(excuse, 1L, Long::sum);
   }

@@ -109,6 +109,18 @@ public final class Instance implements AutoCloseable {
             getSeed().getAsInt(), deployment.listYieldPoints(), deployment.skipsProbes());
   }
 
+  /**
+   * Starts an instance of the same target and mode, and with the same seed. It needs no permit of
+   * {@code max_instances}, which this waiting one holds.
+   */
+  public Instance startEqualInstance() throws InterruptedException {
+    Action.Seed seed = createSeedAction();
+    return seed == null
+        ? requireNonNull(target).startInstance()
+        : requireNonNull(target)
+            .startInstance(new StartSeed(seed.seed(), seed.yieldPoints(), seed.skipsProbes()));
+  }
+
   /** Returns whether this instance is sandboxed, and only a timer or a client can make it run. */
   public boolean isSandboxIdle() {
     return deployment != null && getSeed().isPresent() && deployment.isIdle();
@@ -223,6 +235,11 @@ public final class Instance implements AutoCloseable {
           added.isEmpty() ? reports : Stream.concat(reports.stream(), added.stream()).toList();
     }
     return reports;
+  }
+
+  /** See {@link Deployment#hasMemoryFault}. */
+  public boolean hasMemoryFault() {
+    return deployment != null && deployment.hasMemoryFault();
   }
 
   /** Returns the directory with the files of node 1, or null for an attached server. */

@@ -133,7 +133,7 @@ public final class ScheduleReplay {
     }
 
     executor.checkRefusedCommits();
-    PreemptionControl.checkDelayedCrash(instance, executor, schedule, () -> {});
+    DelayControl.checkReplay(instance, executor, schedule);
     List<TargetFailure> failures = UnknownOutcomeCheck.checkReplay(instance, executor, schedule);
     return new Replay(
         steps,

@@ -194,13 +194,16 @@ class FaultReplayTest {
   @ParameterizedTest
   @ValueSource(strings = {"", "; 0 pause 1; 0 resume 1", "; 0 pause 1; 0 resume 1; 0 await 1"})
   void exitAtTheLastStatementIsCrash(String faultSteps) throws Exception {
+    TargetFailure.Crash exit = new TargetFailure.Crash("the target exited with code 6");
     for (int runCount = 0; runCount < 5; runCount++) {
       assertThat(
               replaySteps(
                       createSpec(1, "exit-at-get"),
                       parseSteps("1 BEGIN" + faultSteps + "; 1 GET x"))
                   .failures())
-          .containsExactly(new TargetFailure.Crash("the target exited with code 6"));
+          .singleElement()
+          // On a busy machine, even this pause can last 100 ms.
+          .isIn(faultSteps.isEmpty() ? List.of(exit) : List.of(exit, exit.markAfterPause()));
     }
   }
 

@@ -1,5 +1,6 @@
 package isofarm.execution.replay;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assumptions.assumeThat;
@@ -23,7 +24,6 @@ import isofarm.target.Targets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -52,7 +52,7 @@ class PreemptionReplayTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"watchdog", "late-watchdog"})
+  @ValueSource(strings = {"watchdog", "late-watchdog", "orderly-watchdog"})
   void exitThatNeedsALongSuspensionIsNoCrash(String behavior) throws Exception {
     Replay replay = replayWindow(behavior, WINDOW_END, LONG_WINDOW);
 
@@ -66,6 +66,71 @@ class PreemptionReplayTest {
     assertThat(replayWindow(behavior, WINDOW_END, LONG_WINDOW).failures())
         .singleElement()
         .isInstanceOf(TargetFailure.Crash.class);
+  }
+
+  @Test
+  void watchdogThatEndsItsProcessAfterTheResumptionIsNoCrash() throws Exception {
+    List<Step> steps = createSteps(0, WINDOW_END, LONG_WINDOW);
+    steps.addAll(parseSteps("0 sleep 1000"));
+
+    Replay replay = replaySteps("slow-watchdog", steps);
+
+    assertThat(replay.isComplete()).isFalse();
+    assertThat(replay.failures()).isEmpty();
+  }
+
+  @Test
+  void assertionOfARaceThatNeedsTwoTimersIsCrash() throws Exception {
+    assertThat(replayWindow("epoch-race", WINDOW_END, LONG_WINDOW).failures())
+        .singleElement()
+        .isInstanceOf(TargetFailure.Crash.class);
+  }
+
+  @Test
+  void crashLongAfterASuspensionNeedsNoControl() throws Exception {
+    List<Step> steps = createSteps(0, WINDOW_END, LONG_WINDOW);
+    steps.addAll(parseSteps("0 sleep 4000; 1 BEGIN; 1 COMMIT; 0 sleep 6000"));
+
+    assertThat(replaySteps("delayed-abort", steps).failures())
+        .singleElement()
+        .isInstanceOf(TargetFailure.Crash.class);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "deadline-error, 0",
+    "lifetime-error, 0",
+    "client-race-error, 1",
+    "epoch-race-error, 1"
+  })
+  void errorAfterALongSuspensionIsFailureUnlessTheDelayCausesIt(String behavior, int errorCount)
+      throws Exception {
+    Replay replay = replayWindow(behavior, WINDOW_END, "0 sleep 1100; 2 GET x -> -ERR failed");
+
+    assertThat(Traces.hasErrorReply(replay.steps())).isTrue();
+    assertThat(replay.failures()).hasSize(errorCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"lifetime-error, 0", "client-race-error, 1"})
+  void errorAfterALongSleepIsFailureOnlyIfItNeedsASuspension(String behavior, int errorCount)
+      throws Exception {
+    List<Step> steps = createSteps(0, WINDOW_END, "2 GET x -> -ERR failed");
+    steps.addAll(3, parseSteps("0 sleep 2000"));
+
+    Replay replay = replaySteps(behavior, steps);
+
+    assertThat(Traces.hasErrorReply(replay.steps())).isTrue();
+    assertThat(replay.failures()).hasSize(errorCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"lifetime-error, ''", "lifetime-hang, hang"})
+  void longSleepExcusesAnErrorButNoHang(String behavior, String anomaly) throws Exception {
+    Replay replay = replaySteps(behavior, parseSteps("0 seed 1; 1 BEGIN; 0 sleep 2000; 1 GET x"));
+
+    assertThat(replay.failures().stream().map(TargetFailure::anomaly).collect(joining()))
+        .isEqualTo(anomaly);
   }
 
   @Test
@@ -96,7 +161,7 @@ class PreemptionReplayTest {
   void controlsOfALongRunStartWithItsLastTransactions() {
     List<Step> steps = createSteps(1_000, WINDOW_END, LONG_WINDOW);
 
-    List<List<Step>> controls = PreemptionControl.listCrashControls(steps);
+    List<List<Step>> controls = DelayControl.listShortControls(steps);
 
     assertThat(controls.subList(0, controls.size() / 2))
         .allSatisfy(control -> assertThat(control).hasSizeLessThan(70));
@@ -139,7 +204,11 @@ class PreemptionReplayTest {
   private Replay replaySteps(String behavior, List<Step> steps) throws Exception {
     TargetSpec spec =
         TestTargets.createSpec(
-                List.of(compileServer().toString(), "{port}", behavior), TestTargets.LONG_TIMEOUT)
+                List.of(
+                    TestTargets.compileServer("window_server.c", directory).toString(),
+                    "{port}",
+                    behavior),
+                TestTargets.LONG_TIMEOUT)
             .withExecution(ExecutionMode.SANDBOX);
     try (Target target = Targets.openTarget(spec, directory);
         InstancePool pool = new InstancePool(target, 0);
@@ -150,18 +219,5 @@ class PreemptionReplayTest {
 
   private static List<Step> parseSteps(String text) {
     return TestTargets.parseSteps(text.replace(';', '\n'));
-  }
-
-  private Path compileServer() throws Exception {
-    Path source =
-        Path.of(Objects.requireNonNull(getClass().getResource("/window_server.c")).toURI());
-    Path program = directory.resolve("server");
-    Process compiler =
-        new ProcessBuilder(
-                "gcc", "-g", "-w", "-pthread", "-o", program.toString(), source.toString())
-            .inheritIO()
-            .start();
-    assertThat(compiler.waitFor()).isZero();
-    return program;
   }
 }

@@ -9,6 +9,7 @@ import isofarm.history.step.Verb;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Pattern;
 
 /** A failure that the executor observes directly, under every model. */
 @JsonIgnoreProperties(value = "anomaly", allowGetters = true)
@@ -47,6 +48,17 @@ public sealed interface TargetFailure extends Failure {
 
     private static final String SUMMARY_PREFIX = ": ";
     private static final String CALLER_PREFIX = ", called from ";
+    private static final String PAUSE_SUFFIX = " after a pause";
+
+    /** SIGILL, SIGBUS, SIGFPE and SIGSEGV. */
+    private static final Pattern FAULT_EVENT = Pattern.compile("\\(signal (4|7|8|11)\\)");
+
+    /** How the crash reports of Go, the JVM and glibc begin after such a signal or a corruption. */
+    private static final Pattern FAULT_SUMMARY =
+        Pattern.compile(
+            "SIG(ILL|BUS|FPE|SEGV)\\b|invalid memory address|fault\\b|integer divide by zero"
+                + "|(free|malloc|realloc|munmap_chunk)\\(\\): |double free|corrupted (size|double-linked)"
+                + "|\\*\\*\\* [a-z ]+ detected");
 
     /** {@code event} has no colon, and {@code caller} may be empty. */
     public static Crash fromReport(String event, String summary, String caller) {
@@ -67,6 +79,37 @@ public sealed interface TargetFailure extends Failure {
     /** The process may have gone on running after such a report. */
     public boolean hasSanitizerReport() {
       return cause.startsWith(SANITIZER_PREFIX);
+    }
+
+    /** Returns how isofarm noticed the crash, without the target's report. */
+    public String getEvent() {
+      return cause.split(SUMMARY_PREFIX, 2)[0];
+    }
+
+    /** Returns whether a signal or a report shows that the target did not choose this end. */
+    public boolean hasMemoryFault() {
+      return hasSanitizerReport()
+          || FAULT_EVENT.matcher(getEvent()).find()
+          || FAULT_SUMMARY.matcher(findSummary().orElse("")).lookingAt();
+    }
+
+    /** Returns whether a signal or a crash report ended the target, and no orderly exit. */
+    public boolean isAbnormalExit() {
+      return getEvent().contains("(signal ") || findSummary().isPresent();
+    }
+
+    /** Returns this exit as one that followed a pause of its node, as a watchdog's would. */
+    public Crash markAfterPause() {
+      return new Crash(getEvent() + PAUSE_SUFFIX + cause.substring(getEvent().length()));
+    }
+
+    public boolean isAfterPause() {
+      return getEvent().endsWith(PAUSE_SUFFIX);
+    }
+
+    /** Returns whether the cause says more about the bug than that the target has ended. */
+    public boolean isIdentified() {
+      return isAfterPause() || findSummary().isPresent();
     }
 
     /**

@@ -101,7 +101,7 @@ public final class CauseFormatter {
       // The effect of a race depends on the statements that follow it.
       return new Cause(
           (failure instanceof Anomaly ? INTERMEDIATE_KEY : formatFailureKey(failure))
-              + (findCrashSummary(failure).isPresent() ? "" : joinNames(keyConditions)),
+              + (isIdentifiedCrash(failure) ? "" : joinNames(keyConditions)),
           variant,
           formatTitle(nameFailure(failure), conditions),
           recording.schedule().hasPreemption()
@@ -117,8 +117,7 @@ public final class CauseFormatter {
               : "The history violates the model";
       return new Cause(
           formatFailureKey(failure)
-              + (failure instanceof TargetFailure.ErrorReply
-                      || findCrashSummary(failure).isPresent()
+              + (failure instanceof TargetFailure.ErrorReply || isIdentifiedCrash(failure)
                   ? ""
                   : joinNames(selectFirstConditions(keyConditions))),
           variant,
@@ -138,9 +137,17 @@ public final class CauseFormatter {
     return failure instanceof TargetFailure.Crash crash ? crash.findSummary() : Optional.empty();
   }
 
+  /** Returns whether the text of {@code failure} separates its bug without any condition. */
+  private static boolean isIdentifiedCrash(Failure failure) {
+    return failure instanceof TargetFailure.Crash crash && crash.isIdentified();
+  }
+
   /** Returns the start of a title, which ends at the first semicolon. */
   private static String nameFailure(Failure failure) {
-    if (failure instanceof TargetFailure.Crash crash && crash.findSummary().isPresent()) {
+    if (failure instanceof TargetFailure.Crash crash && crash.isAfterPause()) {
+      return crash.getEvent()
+          + crash.findSummary().map(summary -> ": " + summary.replace(';', ',')).orElse("");
+    } else if (failure instanceof TargetFailure.Crash crash && crash.findSummary().isPresent()) {
       return (crash.hasSanitizerReport() ? "" : "crash: ")
           + crash.findSummary().get().replace(';', ',');
     }
@@ -159,7 +166,10 @@ public final class CauseFormatter {
           + Integer.toHexString(VERB_NAME.matcher(error.cause()).replaceAll("").hashCode());
     }
     Optional<String> summary = findCrashSummary(failure);
-    if (summary.isPresent()) {
+    if (failure instanceof TargetFailure.Crash crash && crash.isAfterPause()) {
+      return "exit-after-pause:"
+          + Integer.toHexString((crash.getEvent() + summary.orElse("")).hashCode());
+    } else if (summary.isPresent()) {
       return failure.anomaly() + ":" + Integer.toHexString(summary.get().hashCode());
     }
     return failure.proof().cycle().isEmpty() && !failure.anomaly().equals("no-valid-order")

@@ -122,22 +122,24 @@ public record FailureMatcher(ConsistencyModel model, Recording reference, Criter
               : hasReferenceSignature(failure);
       case SAME_KIND ->
           (failure instanceof TargetFailure.ErrorReply
-                  || (failure instanceof TargetFailure.Crash crash
-                      && crash.findSummary().isPresent()))
+                  || (failure instanceof TargetFailure.Crash crash && crash.isIdentified())
+                  || (reference.failure() instanceof TargetFailure.Crash stored
+                      && stored.isAfterPause()))
               ? hasReferenceSignature(failure)
               : failure.getClass() == reference.failure().getClass();
       case ANY -> true;
     };
   }
 
-  private boolean addsCrashReport(Failure failure) {
+  /** An exit without its pause shows more than the reference, but not the reverse. */
+  private boolean refinesCrash(Failure failure) {
     return failure instanceof TargetFailure.Crash crash
         && reference.failure() instanceof TargetFailure.Crash stored
-        && crash.addsReportTo(stored);
+        && (crash.addsReportTo(stored) || crash.markAfterPause().equals(stored));
   }
 
   private boolean hasReferenceSignature(Failure failure) {
-    return failure.signature().equals(reference.failure().signature()) || addsCrashReport(failure);
+    return failure.signature().equals(reference.failure().signature()) || refinesCrash(failure);
   }
 
   /**

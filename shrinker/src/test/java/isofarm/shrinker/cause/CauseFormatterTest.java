@@ -2,6 +2,7 @@ package isofarm.shrinker.cause;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import isofarm.history.proof.TargetFailure.Crash;
 import isofarm.shrinker.feature.TriggerCondition;
 import isofarm.shrinker.feature.WorkloadFeature;
 import java.util.List;
@@ -13,6 +14,24 @@ class CauseFormatterTest {
       new TriggerCondition(WorkloadFeature.RACE, "commit and commit");
   private static final TriggerCondition WRITE_RACE =
       new TriggerCondition(WorkloadFeature.RACE, "commit and write");
+
+  @Test
+  void exitAfterAPauseHasAKeyAndATitleOfItsOwn() {
+    Crash exit = new Crash("the target exited with code 1");
+    Crash report = Crash.fromReport(exit.cause(), "no tick in runWatchdog", "main");
+
+    assertThat(
+            List.of(
+                exit,
+                exit.markAfterPause(),
+                report,
+                report.markAfterPause(),
+                new Crash("the target exited with code 2").markAfterPause()))
+        .map(CauseFormatter::formatFailureKey)
+        .doesNotHaveDuplicates();
+    assertThat(CauseFormatter.formatProvisionalCause(report.markAfterPause()).title())
+        .startsWith("the target exited with code 1 after a pause: no tick in runWatchdog;");
+  }
 
   @Test
   void statementsOfARaceSeparateKeysOnlyWithoutAFault() {

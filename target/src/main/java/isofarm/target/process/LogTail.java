@@ -134,6 +134,13 @@ public final class LogTail {
     return explained;
   }
 
+  /** Returns whether {@code exitCode}, or the report that explains it, shows a memory fault. */
+  public synchronized boolean showsMemoryFault(int exitCode) {
+    return scanner
+        .explainCrash(new Crash(ProcessText.describeExit(exitCode)), exitCode)
+        .hasMemoryFault();
+  }
+
   public synchronized void discardExitReport() {
     scanner.discardExitReport();
   }

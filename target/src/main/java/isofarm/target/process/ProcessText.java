@@ -4,7 +4,7 @@ import java.util.List;
 
 /** Describes a native or sandboxed process in error messages. */
 public final class ProcessText {
-  private static final int SIGNAL_EXIT_BASE = 128;
+  public static final int SIGNAL_EXIT_BASE = 128;
   private static final int MAX_SIGNAL = 64;
   private static final int MESSAGE_LOG_LINES = 15;
 

@@ -6,6 +6,7 @@ import isofarm.base.Durations;
 import isofarm.base.InconclusiveException;
 import isofarm.config.Limit;
 import isofarm.history.proof.TargetFailure;
+import isofarm.history.run.Excuse;
 import isofarm.history.step.KeyPrefix;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
@@ -160,6 +161,7 @@ public final class RoutingDriver implements Driver {
       throw failure;
     }
     deployment.checkProcesses();
+    deployment.getExcuses().countExcuse(Excuse.REFUSAL_AFTER_FAULT);
     refusalListener.run();
   }
 
@@ -611,10 +613,11 @@ public final class RoutingDriver implements Driver {
       return true;
     }
     for (NodeClient client : clients) {
-      client.forgetSessions();
       if (!requireNonNull(client.findReadyDriver()).resetData()) {
         return false;
       }
+      // A run continues after a refused reset, and its sessions must keep their connections.
+      client.forgetSessions();
     }
     // RESET need not be durable, so a power loss could otherwise bring its keys back.
     deployment.markDisksDurable();

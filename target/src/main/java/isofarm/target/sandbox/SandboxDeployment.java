@@ -5,6 +5,7 @@ import isofarm.base.InconclusiveException;
 import isofarm.base.InvalidInputException;
 import isofarm.config.TargetSpec;
 import isofarm.history.proof.TargetFailure;
+import isofarm.history.run.Excuse;
 import isofarm.history.step.Action;
 import isofarm.sandbox.core.CoreFile;
 import isofarm.sandbox.guest.Refusals;
@@ -302,6 +303,11 @@ final class SandboxDeployment implements Deployment {
   }
 
   @Override
+  public boolean hasMemoryFault() {
+    return nodes.stream().anyMatch(SandboxNode::hasMemoryFault);
+  }
+
+  @Override
   public void checkProcesses() throws InterruptedException {
     clock.checkRunning();
     for (SandboxNode node : nodes) {
@@ -409,6 +415,9 @@ final class SandboxDeployment implements Deployment {
   @Override
   public void changeNodeState(int node, NodeState state) throws InterruptedException {
     hasRestarted |= getNodeState(node) == NodeState.KILLED;
+    if (state == NodeState.KILLED && getNode(node).hasExitedAfterDiskError()) {
+      excuses.countExcuse(Excuse.EXIT_AFTER_DISK_ERROR);
+    }
     getNode(node).changeState(state);
   }
 

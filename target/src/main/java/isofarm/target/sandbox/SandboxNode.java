@@ -6,6 +6,7 @@ import isofarm.history.step.Action;
 import isofarm.sandbox.Node;
 import isofarm.sandbox.Sandbox;
 import isofarm.sandbox.guest.Output;
+import isofarm.sandbox.linux.Signals;
 import isofarm.target.Deployment;
 import isofarm.target.NodeState;
 import isofarm.target.Server;
@@ -29,6 +30,8 @@ import org.jspecify.annotations.Nullable;
 final class SandboxNode implements Server {
   /** A dying server can close its sockets before its first process exits. */
   private static final Duration EXIT_DELAY = Duration.ofSeconds(1);
+
+  private static final int KILLED_EXIT_CODE = ProcessText.SIGNAL_EXIT_BASE + Signals.SIGKILL;
 
   private final SandboxClock clock;
   private final Supplier<Transport> transports;
@@ -165,21 +168,45 @@ final class SandboxNode implements Server {
   }
 
   /**
-   * Returns whether the command has ended by itself, without leaving a server in the background,
-   * and without a disk error as its reason.
+   * Returns whether any process has died of a memory fault, or the command has ended by itself
+   * without a disk error as its reason.
    */
   boolean hasExited() {
+    return state != NodeState.KILLED && (hasMemoryFault() || (hasEnded() && !hasFailedDiskCall()));
+  }
+
+  /** Returns whether the command has ended without a kill or a server in the background. */
+  private boolean hasEnded() {
     OptionalInt exitCode = node.getExitCode();
-    return state != NodeState.KILLED
-        && !node.hasReachedKill()
-        && (disk == null || !disk.hasFailedCall())
+    return !node.hasReachedKill()
         && exitCode.isPresent()
         && (exitCode.getAsInt() != 0 || !node.isRunning());
   }
 
+  private boolean hasFailedDiskCall() {
+    return disk != null && disk.hasFailedCall();
+  }
+
+  boolean hasMemoryFault() {
+    return node.getFaultSignal() != 0
+        || (hasEnded() && log.showsMemoryFault(node.getExitCode().orElseThrow()));
+  }
+
+  boolean hasExitedAfterDiskError() {
+    return state != NodeState.KILLED && hasEnded() && !hasExited();
+  }
+
+  /** Requires {@link #hasExited}. A fault replaces an exit code that says nothing about it. */
+  int getExitCode() {
+    int exitCode = node.getExitCode().orElse(0);
+    return node.getFaultSignal() != 0 && (exitCode == 0 || exitCode == KILLED_EXIT_CODE)
+        ? ProcessText.SIGNAL_EXIT_BASE + node.getFaultSignal()
+        : exitCode;
+  }
+
   /** Requires {@link #hasExited}. */
   String describeExit() {
-    return ProcessText.describeExit(node.getExitCode().orElseThrow());
+    return ProcessText.describeExit(getExitCode());
   }
 
   String readLog() {
@@ -210,12 +237,16 @@ final class SandboxNode implements Server {
 
   @Override
   public TargetFailureException diagnoseCrash() throws InterruptedException {
+    var unused = clock.runUntil(() -> hasEnded() && hasExited(), EXIT_DELAY.toNanos());
     return new TargetFailureException(
-        clock.runUntil(this::hasExited, EXIT_DELAY.toNanos())
-            ? log.explainCrash(
-                new TargetFailure.Crash("the target " + describeExit()),
-                node.getExitCode().orElseThrow())
+        hasExited()
+            ? explainExit()
             : log.explainCrash(TargetFailureException.REFUSED_CONNECTION, -1));
+  }
+
+  /** Requires {@link #hasExited}. */
+  TargetFailure.Crash explainExit() throws InterruptedException {
+    return log.explainCrash(new TargetFailure.Crash("the target " + describeExit()), getExitCode());
   }
 
   @Override

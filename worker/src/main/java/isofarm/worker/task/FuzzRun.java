@@ -244,9 +244,11 @@ final class FuzzRun implements RunListener {
         run.statistics().addExcuses(build.getExcuses().takeCounts()),
         run.feedback(),
         sightingCounts,
+        // A run continues after a report, and only isofarm decides how often it pauses a node.
         run.failure() != null
             && TargetFailure.FATAL_NAMES.contains(run.failure().anomaly())
-            && !(run.failure() instanceof TargetFailure.Crash crash && crash.hasSanitizerReport()),
+            && !(run.failure() instanceof TargetFailure.Crash crash
+                && (crash.hasSanitizerReport() || crash.isAfterPause())),
         replayedSightingCount,
         missingBuildIds,
         /* hasChangedFiles= */ false,

@@ -1,0 +1,72 @@
+/* A target that keeps nothing, and ends as the key of a GET says.
+ * Arguments: the port, the data directory, and a behavior that is compared with the strings below. */
+#define _GNU_SOURCE
+#include <arpa/inet.h>
+#include <fcntl.h>
+#include <pthread.h>
+#include <setjmp.h>
+#include <signal.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/uio.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+static const char *behavior;
+static int *volatile null_pointer;
+static int log_descriptor;
+static sigjmp_buf recovery;
+
+static int has_behavior(const char *name) { return !strcmp(behavior, name); }
+
+/* The sandbox does not support this call. */
+static void read_own_memory(void) { process_vm_readv(getpid(), NULL, 0, NULL, 0, 0); }
+
+static void handle_fault(int signal_number) {
+  if (has_behavior("recover")) siglongjmp(recovery, 1);
+  if (has_behavior("dump") || (has_behavior("dump-in-child") && !fork())) read_own_memory();
+  wait(NULL);
+  _exit(1);
+}
+
+static void end_process(const char *key) {
+  if (!strcmp(key, "exit")) _exit(1);
+  if (!strcmp(key, "unsupported")) read_own_memory();
+  if (!strcmp(key, "panic")) {
+    fputs("panic: runtime error: invalid memory address or nil pointer dereference\n\n"
+          "goroutine 1 [running]:\nmain.get()\n", stderr);
+    _exit(2);
+  }
+  if (!strcmp(key, "segv") && !sigsetjmp(recovery, 1)) *null_pointer = 1;
+  if (!strcmp(key, "child")) fork() ? wait(NULL) : (*null_pointer = 1);
+}
+
+static void *serve_client(void *client) {
+  FILE *input = fdopen((long)client, "r");
+  char words[4][256];
+  for (int count; fscanf(input, " *%d", &count) == 1;) {
+    for (int index = 0; index < count; index++) fscanf(input, " $%*d %255s", words[index]);
+    const char *reply = "+OK";
+    if (!strcmp(words[0], "PING")) reply = "+PONG";
+    if (!strcmp(words[0], "BUILD")) reply = "$1\r\n1";
+    if (!strcmp(words[0], "FEATURES")) reply = "*0";
+    if (!strcmp(words[0], "GET")) end_process(words[1]), reply = "$-1";
+    if (!strcmp(words[0], "PUT") && write(log_descriptor, "x", 1) < 0) end_process(words[1]);
+    dprintf((long)client, "%s\r\n", reply);
+  }
+  return NULL;
+}
+
+int main(int count, char **arguments) {
+  pthread_t thread;
+  behavior = arguments[3];
+  if (has_behavior("background") && fork()) return 0;
+  if (!has_behavior("background") && !has_behavior("plain")) signal(SIGSEGV, handle_fault);
+  log_descriptor = openat(open(arguments[2], O_RDONLY), "log", O_WRONLY | O_CREAT, 0600);
+  int listener = socket(AF_INET, SOCK_STREAM, 0);
+  setsockopt(listener, SOL_SOCKET, SO_REUSEADDR, &(int){1}, sizeof(int));
+  struct sockaddr_in address = {AF_INET, htons(atoi(arguments[1])), {htonl(INADDR_LOOPBACK)}};
+  if (bind(listener, (struct sockaddr *)&address, sizeof address) || listen(listener, 64)) return 1;
+  for (;;) pthread_create(&thread, NULL, serve_client, (void *)(long)accept(listener, NULL, NULL));
+}
