@@ -42,6 +42,12 @@ public final class FeatureSupport {
                     + "', which FEATURES does not list");
   }
 
+  /** Returns whether {@code step} needs a feature or a task. */
+  public static boolean isOptional(Step step) {
+    return step.hasVerb(Verb.MAINTAIN)
+        || (step.isRequest() && !listRequiredFeatures(step.request()).isEmpty());
+  }
+
   static List<Feature> listRequiredFeatures(Request request) {
     return switch (request.verb()) {
       case BEGIN ->

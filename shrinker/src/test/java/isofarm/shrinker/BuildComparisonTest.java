@@ -12,9 +12,11 @@ import isofarm.history.run.ReplayMode;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Step;
 import isofarm.history.step.Verb;
+import isofarm.shim.Feature;
 import isofarm.shrinker.retest.BuildComparator;
 import isofarm.shrinker.retest.BuildComparison;
 import isofarm.standin.engine.Bug;
+import isofarm.target.TargetInfo;
 import isofarm.verdict.BuildId;
 import isofarm.verdict.CampaignFacts;
 import isofarm.verdict.ExitStatus;
@@ -90,6 +92,68 @@ class BuildComparisonTest {
 
     assertThat(result.outcome()).isEqualTo(expected);
     assertThat(result.olderCounts().runs()).isPositive();
+  }
+
+  /** Twenty replays miss a rate of 5% in a third of the comparisons. */
+  @ParameterizedTest
+  @CsvSource({"0.05, 0.05, REPRODUCED", "0.01, 0.01, REPRODUCED", "0.05, 0, ABSENT"})
+  void rareFailureIsReplayedUntilItIsDecided(
+      double testedRate, double olderRate, ReplayOutcome expected) throws Exception {
+    Replayer tested = createFlakyBuild(testedRate);
+    Replayer older = createFlakyBuild(olderRate);
+    for (int index = 0; index < 10; index++) {
+      assertThat(BuildComparator.compareBuilds(createCase(Label.FLAKY, 1), tested, older).outcome())
+          .isEqualTo(expected);
+    }
+  }
+
+  /** The tested build loses the update in any case, or only if the schedule has an APPEND. */
+  @ParameterizedTest
+  @CsvSource({"false, true, REPRODUCED", "false, false, ABSENT", "true, true, ABSENT"})
+  void featureThatTheOlderBuildLacksIsReplaced(
+      boolean needsFeature, boolean hasOlderBug, ReplayOutcome expected) throws Exception {
+    Replayer tested = ownBuild.failWhen((steps, mode) -> !needsFeature || hasAppend(steps));
+    Replayer older =
+        createBuildThatCrashesInAppend(hasOlderBug ? ownBuild : ownBuild.withoutBugs());
+
+    BuildComparison result =
+        BuildComparator.compareAcrossFeatures(
+            createCaseWithAppend(), tested, older, new TargetInfo("", Set.of(), List.of()));
+
+    assertThat(result.outcome()).isEqualTo(expected);
+    assertThat(result.olderCounts().runs() == 0).isEqualTo(needsFeature);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, REPRODUCED", "true, OTHER_FAILURE"})
+  void statementOnWhichTheOlderBuildCrashesIsReplaced(boolean needsFeature, ReplayOutcome expected)
+      throws Exception {
+    BuildComparison result =
+        BuildComparator.compareAcrossFeatures(
+            createCaseWithAppend(),
+            ownBuild.failWhen((steps, mode) -> !needsFeature || hasAppend(steps)),
+            createBuildThatCrashesInAppend(ownBuild),
+            new TargetInfo("", Set.of(Feature.APPEND), List.of()));
+
+    assertThat(result.outcome()).isEqualTo(expected);
+  }
+
+  private static boolean hasAppend(List<Step> steps) {
+    return steps.stream().anyMatch(step -> step.hasVerb(Verb.APPEND));
+  }
+
+  private static Replayer createBuildThatCrashesInAppend(Replayer build) {
+    return new SynchronousReplayer(
+        (schedule, mode) ->
+            (hasAppend(schedule) ? SynchronousReplayer.createCrashing() : build)
+                .replaySchedule(schedule, mode)
+                .join());
+  }
+
+  private Case createCaseWithAppend() {
+    Finding found = ownBuild.recordFinding("3 APPEND other 1; 3 COMMIT; " + Scripts.LOST_UPDATE);
+    return createCase(Label.CONFIRMED, 20)
+        .withCounterexample(found.origin(), found.counterexample());
   }
 
   private Replayer createFlakyBuild(double failureRate) {

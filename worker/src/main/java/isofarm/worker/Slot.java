@@ -148,7 +148,9 @@ final class Slot implements AutoCloseable {
         Duration.ofNanos(lastWorkNanos - startNanos).toMillis());
     TaskReport report = new TaskReport(state.getIdentity().id(), task.taskId(), result, requestId);
     unreported = report;
-    if (result instanceof TaskResult.Fuzzed run && !run.sightingCounts().isEmpty()) {
+    if (result instanceof TaskResult.Fuzzed run
+        && (!run.sightingCounts().isEmpty() || context.outbox().countUnsentSightings() > 0)) {
+      // The findings of the run and of its triage must precede the result, which can end the drain.
       context
           .outbox()
           .queueRunReport(

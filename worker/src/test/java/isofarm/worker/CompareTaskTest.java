@@ -7,8 +7,12 @@ import isofarm.api.work.Task;
 import isofarm.api.work.TaskResult;
 import isofarm.api.work.Verdict;
 import isofarm.config.Campaign;
+import isofarm.config.FaultType;
 import isofarm.config.TargetSpec;
 import isofarm.history.finding.ReplayCounts;
+import isofarm.history.step.Action;
+import isofarm.history.step.Reply;
+import isofarm.history.step.Step;
 import isofarm.shim.Feature;
 import isofarm.standin.engine.Bug;
 import isofarm.worker.build.SlotBuilds;
@@ -107,6 +111,21 @@ class CompareTaskTest {
 
         assertThat(((TaskResult.Compared) result).result().build()).isEqualTo("present");
       }
+    }
+  }
+
+  @Test
+  void onlyAStoredBuildGetsTheFaultsThatItsCampaignLacked(@TempDir Path directory)
+      throws Exception {
+    try (SimulatedFarm farm = new SimulatedFarm(directory, 1, Set.of(), Duration.ofHours(1), 1);
+        SlotBuilds builds = openSlotBuilds(farm.workers.get(0).context())) {
+      TargetSpec target = farm.coordinator.getDefinition("c1").campaign().target();
+      List<Step> steps = List.of(new Step(0, new Action.Kill(1), Reply.OK, 0));
+
+      builds.selectSettings(target.withNodesAndFaults(1, List.of(FaultType.KILL)));
+
+      assertThat(builds.getStoredInstances("c1").findUnsupportedAction(steps)).isEmpty();
+      assertThat(builds.getInstances("c1").findUnsupportedAction(steps)).isPresent();
     }
   }
 

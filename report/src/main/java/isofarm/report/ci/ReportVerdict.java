@@ -265,6 +265,21 @@ public record ReportVerdict(Outcome outcome, String reason) {
             + ending
             + " The others are muted or excluded by --fail-on: "
             + countByStatus(ignoredGroups)
+            + "."
+            + describeUncomparedSightings(totals);
+  }
+
+  /** An added bug can be among the sightings that neither triage nor a finding has examined. */
+  private static String describeUncomparedSightings(CampaignTotals totals) {
+    long count =
+        Math.min(
+            totals.skippedSightingCount(), totals.sightingCount() - totals.replayedSightingCount());
+    return count <= 0
+        ? ""
+        : " Never replayed: "
+            + formatCount(count)
+            + " of "
+            + formatCount(totals.sightingCount(), "sighting")
             + ".";
   }
 

@@ -2,6 +2,7 @@ package isofarm.shrinker.retest;
 
 import static isofarm.history.finding.AbsenceRule.MINIMUM_RUN_COUNT;
 
+import isofarm.execution.FeatureSupport;
 import isofarm.execution.replay.Replayer;
 import isofarm.history.finding.AbsenceRule;
 import isofarm.history.finding.Case;
@@ -9,8 +10,11 @@ import isofarm.history.finding.Counterexample;
 import isofarm.history.finding.Label;
 import isofarm.history.finding.ReplayCounts;
 import isofarm.shrinker.retest.ReplayReport.Outcome;
+import isofarm.shrinker.schedule.Schedule;
+import isofarm.target.TargetInfo;
 import isofarm.verdict.ReplayOutcome;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 
@@ -47,6 +51,15 @@ public final class BuildComparator {
   /** After this time, only a difference above {@link #MARGINAL_SCORE} gets further replays. */
   private static final Duration TIME_BUDGET = Duration.ofSeconds(30);
 
+  /**
+   * Bounds the replays of a rare failure. A rate of 1% gives {@link #DECISIVE_HIT_COUNT} in them.
+   */
+  private static final int RARE_RUN_LIMIT = 2048;
+
+  // The time for those replays, for a schedule that has failed in some replay and for any other.
+  private static final Duration RARE_TIME_BUDGET = Duration.ofSeconds(60);
+  private static final Duration UNSEEN_TIME_BUDGET = Duration.ofSeconds(15);
+
   private final Case stored;
   private final ReplayCounts storedCounts;
   private final Replayer testedBuild;
@@ -54,6 +67,9 @@ public final class BuildComparator {
   private final ReplaySeries tested;
   private ReplaySeries older;
   private final long startNanos;
+
+  /** Whether the passes of the older build were no evidence of absence at the stored rate. */
+  private boolean hasDoubt;
 
   private BuildComparator(Case stored, Replayer testedBuild, Replayer olderBuild) {
     this.stored = stored;
@@ -69,6 +85,58 @@ public final class BuildComparator {
   public static BuildComparison compareBuilds(
       Case stored, Replayer testedBuild, Replayer olderBuild) throws InterruptedException {
     return new BuildComparator(stored, testedBuild, olderBuild).decideOutcome();
+  }
+
+  /**
+   * Like {@link #compareBuilds}, without the statements that the failure does not need and that the
+   * older build lacks or fails on.
+   *
+   * @param olderInfo the features and tasks of {@code olderBuild}
+   */
+  public static BuildComparison compareAcrossFeatures(
+      Case stored, Replayer testedBuild, Replayer olderBuild, TargetInfo olderInfo)
+      throws InterruptedException {
+    Case supported =
+        new FeatureRemoval(stored, testedBuild)
+            .removeSteps(step -> FeatureSupport.findProblem(olderInfo, List.of(step)).isPresent());
+    Optional<String> problem =
+        FeatureSupport.findProblem(olderInfo, supported.counterexample().steps());
+    if (problem.isPresent()) {
+      return new BuildComparator(supported, testedBuild, olderBuild)
+          .judgeMissingFeature(problem.get());
+    }
+    BuildComparison comparison = compareBuilds(supported, testedBuild, olderBuild);
+    if (comparison.outcome() == ReplayOutcome.OTHER_FAILURE) {
+      Case plain =
+          new FeatureRemoval(supported, testedBuild).removeSteps(FeatureSupport::isOptional);
+      if (!plain.equals(supported)) {
+        supported = plain;
+        comparison = compareBuilds(plain, testedBuild, olderBuild);
+      }
+    }
+    // The index of a difference refers to the stored steps.
+    return supported.equals(stored)
+        ? comparison
+        : new BuildComparison(
+            comparison.outcome(),
+            comparison.reason() + ", without the optional features that it does not need",
+            comparison.olderCounts(),
+            comparison.testedCounts(),
+            null);
+  }
+
+  /**
+   * A build without a feature lacks a failure that needs it. The replacements show that need only
+   * for a short schedule that always fails.
+   */
+  private BuildComparison judgeMissingFeature(String problem) throws InterruptedException {
+    tested.extendRuns(FeatureRemoval.RUN_COUNT);
+    boolean needsFeature =
+        Schedule.fromSteps(stored.counterexample().steps()).isShort()
+            && tested.getCounts().hits() == FeatureRemoval.RUN_COUNT;
+    return needsFeature
+        ? createResult(ReplayOutcome.ABSENT, problem + ", and no replacement of it fails")
+        : createResult(ReplayOutcome.UNSUPPORTED, problem);
   }
 
   private BuildComparison decideOutcome() throws InterruptedException {
@@ -89,8 +157,8 @@ public final class BuildComparator {
       boolean isTooRare =
           AbsenceRule.countRequiredRuns(AbsenceRule.computeFloor(tested.getCounts())).isEmpty()
               || (older.isUndecidable() && !isStoredRateHigh());
-      return createResult(
-          isTooRare ? ReplayOutcome.UNDECIDABLE : ReplayOutcome.UNUSABLE, report.doubt());
+      hasDoubt = true;
+      return isTooRare ? compareRates() : createResult(ReplayOutcome.UNUSABLE, report.doubt());
     }
     if (report.outcome() == Outcome.ABSENT && isReliable()) {
       return createResult(ReplayOutcome.ABSENT, describeCounts());
@@ -140,8 +208,7 @@ public final class BuildComparator {
         }
       } else if (testedHitCount >= DECISIVE_HIT_COUNT) {
         return createResult(decideWithoutHit(runCount, passCount), describeCounts());
-      } else if (testedHitCount == 0
-          || runCount >= Math.max(RATE_RUN_LIMIT, ABSENCE_RUN_FACTOR * firstRunCount)) {
+      } else if (!mayDoubleRuns(runCount, firstRunCount)) {
         return createResult(
             ReplayOutcome.UNDECIDABLE,
             "the schedule failed in only %d of %d replays on the tested build, which is too rare for a comparison"
@@ -150,12 +217,28 @@ public final class BuildComparator {
     }
   }
 
-  /** The older build's other failures could each have hidden a hit. */
+  /** Returns whether a schedule that has not failed on the older build gets further replays. */
+  private boolean mayDoubleRuns(int runCount, int firstRunCount) {
+    boolean hasHit = tested.getCounts().hits() > 0;
+    if (hasHit
+        && !hasDoubt
+        && runCount < Math.max(RATE_RUN_LIMIT, ABSENCE_RUN_FACTOR * firstRunCount)) {
+      return true;
+    }
+    Duration budget = hasHit || storedCounts.hits() > 0 ? RARE_TIME_BUDGET : UNSEEN_TIME_BUDGET;
+    return runCount < RARE_RUN_LIMIT
+        && 2 * (testedBuild.getNanos() - startNanos) <= budget.toNanos();
+  }
+
+  /** Each run of the older build with another failure, or without the trigger, can hide a hit. */
   private ReplayOutcome decideWithoutHit(int runCount, int passCount) throws InterruptedException {
-    return older.extendRuns(0).otherFailures().isEmpty()
-            || computeScore(runCount - passCount, runCount) >= DECISIVE_SCORE
-        ? ReplayOutcome.ABSENT
-        : ReplayOutcome.OTHER_FAILURE;
+    boolean hasOtherFailure = !older.extendRuns(0).otherFailures().isEmpty();
+    if (passCount == runCount
+        || !(hasOtherFailure || hasDoubt)
+        || computeScore(runCount - passCount, runCount) >= DECISIVE_SCORE) {
+      return ReplayOutcome.ABSENT;
+    }
+    return hasOtherFailure ? ReplayOutcome.OTHER_FAILURE : ReplayOutcome.UNDECIDABLE;
   }
 
   private boolean areRatesDecided(int runCount) {

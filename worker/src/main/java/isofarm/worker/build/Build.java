@@ -169,10 +169,16 @@ public final class Build {
     return profile;
   }
 
-  /** Returns the target with the drawn settings of {@code recorded}. */
+  /**
+   * Returns the target with the drawn settings of {@code recorded}. A stored build also gets its
+   * faults, which its own campaign may have lacked.
+   */
   Target selectTarget(TargetSpec recorded) {
-    return target.withSettingsOf(
-        isStored ? recorded.omitSettingsUnknownTo(target.getSpec()) : recorded);
+    return isStored
+        ? target
+            .withFaultsOf(recorded)
+            .withSettingsOf(recorded.omitSettingsUnknownTo(target.getSpec()))
+        : target.withSettingsOf(recorded);
   }
 
   /** Returns whether the target reads a file in place that differs from its implicit bundle. */

@@ -218,8 +218,12 @@ public final class SlotInstances implements AutoCloseable {
   /** Returns why this build cannot execute {@code steps}. */
   public Optional<String> findUnsupportedStep(List<Step> steps) throws InterruptedException {
     TargetInfo info = fetchTargetInfo();
-    return ActionSupport.findProblem(getCampaign().target(), steps)
-        .or(() -> FeatureSupport.findProblem(info, steps));
+    return findUnsupportedAction(steps).or(() -> FeatureSupport.findProblem(info, steps));
+  }
+
+  /** Returns why this build lacks a fault or a node of {@code steps}. */
+  public Optional<String> findUnsupportedAction(List<Step> steps) {
+    return ActionSupport.findProblem(getSelectedTarget().getSpec(), steps);
   }
 
   /** Starts an instance only if the worker has had none with the selected settings. */
@@ -270,6 +274,7 @@ public final class SlotInstances implements AutoCloseable {
     closePools(
         pool ->
             !pool.spec().settings().equals(poolSettings)
+                || !pool.spec().faults().equals(target.getSpec().faults())
                 || (pool.spec().resolveExecution() == mode && !pool.cores().equals(pinned)));
     return pools.computeIfAbsent(mode, unused -> SlotPool.openPool(target, pinned));
   }

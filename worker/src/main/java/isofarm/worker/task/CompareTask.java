@@ -15,6 +15,7 @@ import isofarm.history.finding.ReplayCounts;
 import isofarm.shrinker.retest.BuildComparator;
 import isofarm.shrinker.retest.BuildComparison;
 import isofarm.shrinker.retest.CaseMigration;
+import isofarm.verdict.ReplayOutcome;
 import isofarm.worker.build.SlotInstances;
 import isofarm.worker.replay.SpreadReplayer;
 import java.io.IOException;
@@ -48,11 +49,13 @@ record CompareTask(
       if (mismatch.isPresent()) {
         return createResultWithoutRuns(reply, Verdict.UNUSABLE, "the build " + mismatch.get());
       }
-      Optional<String> problem = older.findUnsupportedStep(stored.counterexample().steps());
+      Optional<String> problem = older.findUnsupportedAction(stored.counterexample().steps());
       return problem.isPresent()
           ? createResultWithoutRuns(reply, Verdict.UNDECIDABLE, problem.get())
           : convertComparison(
-              reply, BuildComparator.compareBuilds(stored, testedBuild, olderBuild));
+              reply,
+              BuildComparator.compareAcrossFeatures(
+                  stored, testedBuild, olderBuild, older.fetchTargetInfo()));
     } catch (InconclusiveException | InvalidInputException | ApiException e) {
       String cause = String.valueOf(e.getMessage()).lines().findFirst().orElse("");
       return createResultWithoutRuns("", Verdict.UNUSABLE, cause);
@@ -71,7 +74,10 @@ record CompareTask(
             .filter(
                 each -> Json.MAPPER.valueToTree(each).toString().length() <= MAX_DIFFERENCE_LENGTH)
             .orElse(null);
-    Verdict verdict = Verdict.valueOf(comparison.outcome().name());
+    Verdict verdict =
+        comparison.outcome() == ReplayOutcome.UNSUPPORTED
+            ? Verdict.UNDECIDABLE
+            : Verdict.valueOf(comparison.outcome().name());
     return new TaskResult.Compared(
         new BaselineResult(reply, verdict, comparison.reason(), difference),
         comparison.olderCounts(),

@@ -134,7 +134,10 @@ public record TaskRunner(
             }
           });
     }
-    return run.createResult(result, examiner.getReplayedCount(), replays.listMissingIds());
+    return run.createResult(
+        result,
+        examiner.getReplayedCount() + examiner.getRecurringCount(),
+        replays.listMissingIds());
   }
 
   /** Returns how long the last sightings may be compared with waived builds during the drain. */

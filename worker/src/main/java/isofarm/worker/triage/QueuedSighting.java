@@ -4,6 +4,7 @@ import isofarm.history.finding.Counterexample;
 import isofarm.search.Sighting;
 import isofarm.worker.build.BuildMatch;
 import isofarm.worker.outbox.RunPrefix;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /** A sighting and the progress of its triage. It belongs to the queue or to one slot. */
 final class QueuedSighting {
@@ -12,6 +13,9 @@ final class QueuedSighting {
 
   /** Orders sightings of equal priority. */
   final long sequenceNumber;
+
+  /** Two slots can replay its run and its slice at once. */
+  final AtomicBoolean wasReplayed = new AtomicBoolean();
 
   Stage stage = Stage.SLICING;
 

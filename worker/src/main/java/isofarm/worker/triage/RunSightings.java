@@ -5,6 +5,7 @@ import isofarm.worker.build.SlotReplays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /**
  * The sightings of one run that are not known to recur on a waived build. It belongs to the queue
@@ -25,7 +26,8 @@ record RunSightings(List<QueuedSighting> unmatched, boolean hasOneHistory) {
    * Replays the run on the build {@code waivedId}, and removes the sightings that recur. Further
    * replays match those of an intermittent bug.
    */
-  void removeRecurring(SlotReplays replays, String waivedId, Triage triage)
+  void removeRecurring(
+      SlotReplays replays, String waivedId, Triage triage, Consumer<QueuedSighting> onRecurring)
       throws InterruptedException {
     RunReplayLimit limit = triage.runReplayLimit;
     unmatched.sort(Comparator.comparingInt(each -> each.sighting.stepCount()));
@@ -48,6 +50,7 @@ record RunSightings(List<QueuedSighting> unmatched, boolean hasOneHistory) {
               .toList();
       covered.removeAll(Set.copyOf(recurring));
       triage.recordRecurring(recurring);
+      recurring.forEach(onRecurring);
       if (recurring.size() * SIGHTINGS_PER_REQUIRED_MATCH < count) {
         return;
       }

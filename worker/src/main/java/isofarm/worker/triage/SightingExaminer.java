@@ -48,6 +48,7 @@ public final class SightingExaminer {
   private final SlotReplays replays;
   private final Consumer<Candidate> outbox;
   private int replayedCount;
+  private int recurringCount;
   private long settingsChangeNanos;
 
   public SightingExaminer(Triage triage, SlotReplays replays, Consumer<Candidate> outbox) {
@@ -57,7 +58,12 @@ public final class SightingExaminer {
     settingsChangeNanos = replays.getNanos();
   }
 
-  /** Returns the number of sightings whose slices have been replayed. */
+  /** Returns the number of sightings whose first replay was that of their run on a waived build. */
+  public int getRecurringCount() {
+    return recurringCount;
+  }
+
+  /** Returns the number of sightings whose first replay was that of their slices. */
   public int getReplayedCount() {
     return replayedCount;
   }
@@ -131,7 +137,8 @@ public final class SightingExaminer {
     long startNanos = replays.getNanos();
     replays.startBudget(Long.MAX_VALUE);
     try {
-      run.removeRecurring(replays, waivedId, triage);
+      run.removeRecurring(
+          replays, waivedId, triage, each -> recurringCount += countFirstReplay(each));
     } catch (InterruptedException | RuntimeException e) {
       if (Thread.interrupted() || e instanceof InterruptedException) {
         triage.queueRun(run);
@@ -145,6 +152,10 @@ public final class SightingExaminer {
       triage.addTime(Stage.CONTROL, nanos);
       triage.addComparisonTime(nanos);
     }
+  }
+
+  private static int countFirstReplay(QueuedSighting queued) {
+    return queued.wasReplayed.getAndSet(true) ? 0 : 1;
   }
 
   private boolean hasPoolSettings(QueuedSighting queued) {
@@ -207,7 +218,7 @@ public final class SightingExaminer {
   private Stage findSlice(QueuedSighting queued) throws InterruptedException {
     Optional<Counterexample> slice =
         replays.createShrinker(ShrinkListener.NONE).findFailingSlice(queued.schedule, 0);
-    replayedCount += queued.stage == Stage.SLICING ? 1 : 0;
+    replayedCount += countFirstReplay(queued);
     queued.hasSlice = slice.isPresent();
     slice.ifPresent(each -> queued.schedule = each);
     return slice.isPresent() ? Stage.CONTROL : Stage.UNEXPLAINED;
