@@ -9,6 +9,8 @@ import isofarm.history.finding.ReplayCounts;
 import isofarm.history.proof.TargetFailure;
 import isofarm.history.run.ReplayMode;
 import isofarm.history.step.Action;
+import isofarm.history.step.Step;
+import isofarm.history.step.Verb;
 import isofarm.shrinker.cause.CauseClassifier;
 import isofarm.shrinker.publication.ProgressTracker;
 import isofarm.shrinker.publication.Publisher;
@@ -21,6 +23,7 @@ import isofarm.shrinker.reduction.Reduction;
 import isofarm.shrinker.reduction.SearchContext;
 import isofarm.shrinker.reduction.SeedRemoval;
 import isofarm.shrinker.reduction.Stabilizer;
+import isofarm.shrinker.retest.VisibilityTimeout;
 import isofarm.shrinker.schedule.Recording;
 import isofarm.shrinker.schedule.ScheduleOrder;
 import isofarm.shrinker.slice.FailingSlice;
@@ -50,6 +53,9 @@ import org.jspecify.annotations.Nullable;
 public final class Shrinker {
   /** The attempts of {@link #shrinkFinding} at each job. */
   private static final int ATTEMPT_COUNT = 3;
+
+  /** A case that fails in a quarter of its replays misses so many with probability 0.1. */
+  private static final int LOSS_ATTEMPT_COUNT = 8;
 
   private final ConsistencyModel model;
   private final TargetInfo target;
@@ -230,6 +236,48 @@ public final class Shrinker {
    * @param effort the number of earlier attempts
    */
   public Optional<MinimalCase> publishCase(
+      Counterexample finding,
+      ReducedFinding reduced,
+      @Nullable Counterexample checkpoint,
+      int effort)
+      throws InterruptedException {
+    LateWriteCheck check = new LateWriteCheck(evaluator, model);
+    LateWriteCheck.Result result = check.checkFailure(reduced.counterexample(), 1);
+    if (result != LateWriteCheck.Result.LATE) {
+      Optional<MinimalCase> published = publishReduction(finding, reduced, checkpoint, effort);
+      if (published.isEmpty()) {
+        return published;
+      }
+      Counterexample minimal = published.get().schedule().counterexample();
+      if ((result == LateWriteCheck.Result.CONFIRMED
+              && listVerbs(minimal).equals(listVerbs(reduced.counterexample())))
+          || check.checkFailure(minimal, LOSS_ATTEMPT_COUNT) == LateWriteCheck.Result.CONFIRMED) {
+        return published;
+      }
+    }
+    // The target lags. Only now is the whole timeout spent on each replay that lacks a write.
+    Counterexample extended = VisibilityTimeout.forEvaluator(evaluator).extendQuietPeriods(finding);
+    evaluator.setNeedsWaits(replay -> !check.listReadersOfLosses(replay.steps()).isEmpty());
+    try {
+      Optional<ReducedFinding> lost = reduceFinding(extended, effort + 1);
+      if (lost.isEmpty()) {
+        return Optional.empty();
+      }
+      progress.reportReducedFinding(lost.get().counterexample());
+      return publishReduction(extended, lost.get(), null, effort);
+    } finally {
+      evaluator.setNeedsWaits(replay -> false);
+    }
+  }
+
+  private static List<Verb> listVerbs(Counterexample failure) {
+    return failure.steps().stream()
+        .filter(Step::isRequest)
+        .map(step -> step.request().verb())
+        .toList();
+  }
+
+  private Optional<MinimalCase> publishReduction(
       Counterexample finding,
       ReducedFinding reduced,
       @Nullable Counterexample checkpoint,

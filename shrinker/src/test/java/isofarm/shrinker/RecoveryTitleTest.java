@@ -196,6 +196,7 @@ class RecoveryTitleTest {
     "2147483647, true, lost commit; needs a kill",
     "0, false, stale read; needs a kill",
     "1000, false, stale read; needs a kill",
+    "4000, false, stale read; needs a kill",
     "5000, true, stale read; needs a kill"
   })
   void onlyAPermanentLossIsALostCommit(int lagMillis, boolean hidesLaterWrites, String expected)

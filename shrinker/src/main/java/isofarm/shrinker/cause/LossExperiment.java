@@ -15,6 +15,7 @@ import isofarm.shrinker.phenomenon.Access;
 import isofarm.shrinker.phenomenon.Occurrence;
 import isofarm.shrinker.phenomenon.Trace;
 import isofarm.shrinker.reduction.SearchContext;
+import isofarm.shrinker.retest.VisibilityTimeout;
 import isofarm.shrinker.schedule.LossEvidence;
 import isofarm.shrinker.schedule.Schedule;
 import isofarm.shrinker.trial.Oracle;
@@ -22,6 +23,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -29,10 +31,6 @@ import java.util.stream.Stream;
  * read is already an anomaly, so no minimal case has the steps that prove a loss.
  */
 final class LossExperiment {
-  /** The first period costs no time. The last proves a loss even if later writes are lost too. */
-  private static final List<Integer> QUIET_MILLIS =
-      List.of(0, LossEvidence.QUIET_MILLIS, Action.Quiesce.MAXIMUM_LAG_MILLIS);
-
   private static final int ATTEMPT_COUNT = 3;
 
   private final SearchContext context;
@@ -56,7 +54,12 @@ final class LossExperiment {
 
   /** Returns the weakest model that the loss violates, or nothing if no replay proves a loss. */
   Optional<ConsistencyModel> proveLoss() throws InterruptedException {
-    for (int millis : QUIET_MILLIS) {
+    int timeoutMillis = VisibilityTimeout.forEvaluator(context.evaluator()).getMillis();
+    // The first period costs no time. The last proves a loss even if later writes are lost too.
+    for (int millis :
+        IntStream.of(0, timeoutMillis, Math.max(timeoutMillis, Action.Quiesce.MAXIMUM_LAG_MILLIS))
+            .distinct()
+            .toArray()) {
       Optional<List<Step>> steps = replayStaleRead(millis);
       isDecided = steps.isPresent();
       if (steps.isEmpty() || !isStillMissing(steps.get()) || !isProvable(steps.get())) {

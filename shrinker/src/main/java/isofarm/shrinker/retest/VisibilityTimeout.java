@@ -1,10 +1,12 @@
 package isofarm.shrinker.retest;
 
+import isofarm.config.TargetSpec;
 import isofarm.history.finding.Counterexample;
 import isofarm.history.proof.Anomaly;
 import isofarm.history.step.Action;
 import isofarm.history.step.Step;
 import isofarm.shrinker.schedule.Recording;
+import isofarm.shrinker.trial.ReplayEvaluator;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
@@ -13,8 +15,17 @@ import org.jspecify.annotations.Nullable;
  * before it records a proof, but the recorded quiet period is shorter.
  */
 public record VisibilityTimeout(Duration statementTimeout) {
+  /** Returns the timeout of the evaluator's target, or the default if it has no target. */
+  public static VisibilityTimeout forEvaluator(ReplayEvaluator evaluator) {
+    TargetSpec target = evaluator.getTargetSpec();
+    return new VisibilityTimeout(
+        target == null
+            ? Duration.ofMillis(Action.Quiesce.MAXIMUM_LAG_MILLIS)
+            : target.statementTimeout());
+  }
+
   /** Returns whether {@code failure} may rest on a write that is only late. */
-  boolean needsConfirmation(@Nullable Counterexample failure) {
+  public boolean needsConfirmation(@Nullable Counterexample failure) {
     return failure != null
         && failure.failure() instanceof Anomaly anomaly
         && anomaly.adyaClass().equals("recovery")
@@ -40,7 +51,7 @@ public record VisibilityTimeout(Duration statementTimeout) {
     return step.action() instanceof Action.Quiesce period && period.millis() < getMillis();
   }
 
-  private int getMillis() {
+  public int getMillis() {
     return (int) Math.min(Integer.MAX_VALUE, statementTimeout.toMillis());
   }
 }

@@ -15,7 +15,7 @@ import java.util.List;
  */
 public final class LossEvidence {
   /** The quiet period of a campaign with the default {@code statement_timeout}. */
-  public static final int QUIET_MILLIS = 2_000;
+  static final int QUIET_MILLIS = 2_000;
 
   private static final String MARKER_KEY = "~audit";
 
@@ -32,9 +32,13 @@ public final class LossEvidence {
     beginTransaction(writerNode);
     addStep(new Request(Verb.PUT, MARKER_KEY, "1"), Reply.OK);
     addStep(Request.COMMIT, Reply.OK);
-    steps.add(new Step(0, new Action.Quiesce(quietMillis), Reply.OK, 0));
+    addQuietPeriod(quietMillis);
     beginTransaction(readerNode);
     addStep(new Request(Verb.GET, MARKER_KEY, ""), new Reply.Value("1"));
+  }
+
+  public void addQuietPeriod(int millis) {
+    steps.add(new Step(0, new Action.Quiesce(millis), Reply.OK, 0));
   }
 
   /** Begins a transaction in a new session, to which {@link #addStep} then adds. */

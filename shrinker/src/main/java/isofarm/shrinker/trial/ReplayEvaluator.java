@@ -62,6 +62,7 @@ public final class ReplayEvaluator {
   private ReplayCost cost = ReplayCost.ZERO;
   private @Nullable Schedule latestSingleSchedule;
   private boolean skipsQuietPeriods;
+  private Predicate<Replay> needsWaits = replay -> false;
   private int statementsPerLockWait;
   private long costLimit = Long.MAX_VALUE;
 
@@ -88,6 +89,14 @@ public final class ReplayEvaluator {
   /** Makes fresh replays skip quiet periods, as accelerated ones do. They then support no claim. */
   public void setSkipsQuietPeriods(boolean skips) {
     skipsQuietPeriods = skips;
+  }
+
+  /**
+   * Replaces each replay that skipped a quiet period and passes {@code predicate} by a fresh one
+   * that waits.
+   */
+  public void setNeedsWaits(Predicate<Replay> predicate) {
+    needsWaits = predicate;
   }
 
   /** {@code listener} receives each fresh replay that has skipped no quiet period. */
@@ -376,10 +385,15 @@ public final class ReplayEvaluator {
       } catch (CompletionException e) {
         throw e.getCause() instanceof RuntimeException cause ? cause : e;
       }
+      Schedule schedule = owner instanceof Trial trial ? trial.getSchedule() : (Schedule) owner;
+      if (!Neighborhood.hasMembers(schedule)
+          && (mode == ReplayMode.ACCELERATED || skipsQuietPeriods)
+          && needsWaits.test(replay)) {
+        replay = runReplayWithWaits(schedule);
+      }
       if (owner instanceof Trial trial && trial.usesCache()) {
         cache.addReplay(trial.getSchedule(), mode, replay);
       }
-      Schedule schedule = owner instanceof Trial trial ? trial.getSchedule() : (Schedule) owner;
       if (mode == ReplayMode.FRESH && !skipsWaitsOf(schedule)) {
         freshReplayListener.accept(schedule, replay);
       }
