@@ -3,6 +3,7 @@
 #include <dirent.h>
 #include <sched.h>
 #include <sys/epoll.h>
+#include <sys/file.h>
 #include <sys/inotify.h>
 #include <sys/ioctl.h>
 #include <sys/sendfile.h>
@@ -216,4 +217,28 @@ CASE(special_files_are_distinct) {
   SHOW(is_same_file(first[0], second[0]));
   SHOW(is_same_file(first[0], first[1]));
   SHOW(system("echo text | grep x"));
+}
+
+static void *lock_mapped_file(void *argument) { return (void *)(long)flock(open("locked", O_RDWR), LOCK_EX); }
+
+CASE(munmap_releases_the_flock_of_a_closed_descriptor) {
+  int descriptor = open("locked", O_RDWR | O_CREAT, 0600);
+  void *mapping = mmap(NULL, 4096, PROT_READ, MAP_SHARED, descriptor, 0);
+  flock(descriptor, LOCK_EX);
+  close(descriptor);
+  pthread_t thread = start_thread(lock_mapped_file, NULL);
+  usleep(20000);
+  munmap(mapping, 4096);
+  SHOW(join_thread(thread));
+}
+
+CASE(store_to_a_mapping_has_the_time_of_its_sync) {
+  int descriptor = open("mapped", O_RDWR | O_CREAT, 0600);
+  ftruncate(descriptor, 4096);
+  char *mapping = mmap(NULL, 4096, PROT_READ | PROT_WRITE, MAP_SHARED, descriptor, 0);
+  usleep(30000);
+  *mapping = 1;
+  msync(mapping, 1, MS_SYNC);
+  long time = separate_times();
+  SHOW(get_modification_time("mapped") < time);
 }

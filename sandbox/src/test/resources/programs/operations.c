@@ -7,11 +7,15 @@
 #include <string.h>
 #include <stdlib.h>
 #include <sys/mman.h>
+
+#include <sys/sem.h>
+#include <sys/shm.h>
 #include <sys/stat.h>
 #include <sys/uio.h>
 #include <sys/vfs.h>
 #include <sys/wait.h>
 #include <sys/xattr.h>
+#include <time.h>
 #include <unistd.h>
 
 static char names[64][64];
@@ -84,6 +88,8 @@ static long execute_operation(const char *text) {
   if (IS("set-flags")) return fcntl(find_file(name), F_SETFL, strtol(word, NULL, 16));
   if (IS("set-attribute")) return fsetxattr(find_file(name), "user.test", word, strlen(word), 0);
   if (IS("remove-attribute")) return removexattr(name, "user.test");
+  if (IS("create-segment")) return shmget(atoi(name), 4096, IPC_CREAT | IPC_EXCL | 0600);
+  if (IS("create-semaphore")) return semget(atoi(name), 1, IPC_CREAT | IPC_EXCL | 0600);
   if (IS("touch")) return futimens(find_file(name), NULL);
   if (IS("close")) return close(find_file(name));
   if (IS("link-descriptor")) {
@@ -116,6 +122,11 @@ static long execute_operation(const char *text) {
     struct statx status;
     if (statx(AT_FDCWD, name, 0, STATX_BTIME | STATX_MTIME, &status)) return -1;
     return printf("%lld%09u %lld%09u\n", status.stx_btime.tv_sec, status.stx_btime.tv_nsec, status.stx_mtime.tv_sec, status.stx_mtime.tv_nsec);
+  }
+  if (IS("print-clocks")) {
+    struct timespec uptime;
+    clock_gettime(CLOCK_MONOTONIC, &uptime);
+    return printf("%ld %ld\n", uptime.tv_sec, time(NULL));
   }
   if (IS("print-type")) {
     struct statfs status;

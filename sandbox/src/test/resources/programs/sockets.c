@@ -372,3 +372,17 @@ CASE(socket_pairs_of_each_type) {
   SHOW(read(pair[1], buffer, 1));
   SHOW(read(pair[1], buffer, 1));
 }
+
+static int get_tcp_state(int descriptor) {
+  struct tcp_info information;
+  return getsockopt(descriptor, SOL_TCP, TCP_INFO, &information, &(socklen_t){sizeof information}) ?: information.tcpi_state;
+}
+
+CASE(tcp_info_shows_the_state) {
+  connect_pair("127.0.0.1");
+  SHOW(get_tcp_state(listener));
+  SHOW(get_tcp_state(server));
+  close(client);
+  wait_for_events(server, POLLIN);
+  SHOW(get_tcp_state(server));
+}

@@ -135,3 +135,42 @@ CASE(time_stamp_counter_advances_in_a_spin_loop) {
   join_thread(thread);
   SHOW(is_ordered && latest > start);
 }
+
+static volatile int handler_overrun_count;
+
+static void record_overruns(int signal, siginfo_t *information, void *context) {
+  handler_overrun_count += information->si_overrun;
+}
+
+CASE(posix_timers_count_overruns) {
+  sigset_t set = block_signal(SIGUSR1);
+  struct itimerspec period = create_period(MILLISECOND, MILLISECOND);
+  siginfo_t information;
+  timer_t timer;
+  timer_create(CLOCK_MONOTONIC, &(struct sigevent){{0}, SIGUSR1, SIGEV_SIGNAL}, &timer);
+  timer_settime(timer, 0, &period, NULL);
+  SHOW(timer_getoverrun(timer));
+  usleep(30000);
+  sigwaitinfo(&set, &information);
+  SHOW(information.si_overrun >= 20 && information.si_overrun == timer_getoverrun(timer));
+  sigaction(SIGUSR1, &(struct sigaction){.sa_sigaction = record_overruns, .sa_flags = SA_SIGINFO}, NULL);
+  usleep(30000);
+  sigsuspend(&(sigset_t){0});
+  SHOW(handler_overrun_count >= 20);
+}
+
+CASE(cpu_clocks_stop_during_a_sleep) {
+  clockid_t clocks[3] = {CLOCK_PROCESS_CPUTIME_ID, CLOCK_THREAD_CPUTIME_ID};
+  pthread_getcpuclockid(pthread_self(), clocks + 2);
+  for (int index = 0; index < 3; index++) {
+    for (long start = get_time(clocks[index]); get_time(clocks[index]) < start + MILLISECOND;) continue;
+  }
+  /* A hundredth of the sleep would exceed the limit, which any of three attempts may meet. */
+  int is_stopped = 0;
+  for (int attempt = 0; attempt < 3 && !is_stopped; attempt++) {
+    long start = get_time(CLOCK_PROCESS_CPUTIME_ID);
+    usleep(900000);
+    is_stopped = get_time(CLOCK_PROCESS_CPUTIME_ID) - start < 8 * MILLISECOND;
+  }
+  SHOW(is_stopped);
+}

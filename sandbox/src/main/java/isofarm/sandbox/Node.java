@@ -47,6 +47,10 @@ public final class Node {
     if (guest.disk != null) {
 
       guest.disk.recoverFiles();
+      if (guest.rebootCount != guest.disk.getLossCount()) {
+        guest.rebootCount = guest.disk.getLossCount();
+        tracerThread.runAction(() -> supervisor.machine.rebootNode(guest));
+      }
     }
     tracerThread.runAction(() -> supervisor.startNode(guest, options));
   }

@@ -125,6 +125,7 @@ final class Supervisor implements AutoCloseable {
   }
 
   private void killProcesses(GuestNode node) {
+    dispatcher.finishChanges();
     while (!node.processes.isEmpty()) {
       machine.processes.killProcess(node.processes.get(node.processes.size() - 1));
     }

@@ -226,6 +226,34 @@ class PowerLossTest {
   }
 
   @Test
+  void powerLossRestartsTheUptime() throws Exception {
+    DiskScript script =
+        new DiskScript(
+            sandbox,
+            program,
+            "sleep 5; print-clocks; print-file /proc/uptime; print-file /proc/stat");
+
+    assertThat(script.runScript())
+        .startsWith("1000 1900001000; 1000.00 ")
+        .contains("btime 1900000000");
+    script.losePower(LossPattern.ALL);
+    assertThat(script.runScript()).startsWith("30 1900001060; 30.00 ").contains("btime 1900001030");
+  }
+
+  @Test
+  void powerLossRemovesTheSharedMemoryOfItsNode() throws Exception {
+    String text = "create-segment N; create-semaphore N; mkdir /dev/shm/N; create /dev/shm/N/file";
+    DiskScript first = runScript(text.replace("N", "1"));
+    DiskScript second = runScript(text.replace("N", "2"));
+    first.losePower(LossPattern.ALL);
+
+    assertThat(first.runScript()).isEmpty();
+    assertThat(second.runScript())
+        .isEqualTo(
+            "create-segment 2: EEXIST; create-semaphore 2: EEXIST; mkdir /dev/shm/2: EEXIST");
+  }
+
+  @Test
   void powerLossKeepsBirthAndModificationTimes() throws Exception {
     DiskScript script =
         new DiskScript(

@@ -138,6 +138,8 @@ public final class CallDispatcher {
     }
     if (!thread.isRetry) {
       machine.clock.advanceTime(CALL_DURATION);
+      thread.cpuTime += CALL_DURATION;
+      thread.process.cpuTime += CALL_DURATION;
     }
     long result;
     int signal = 0;

@@ -56,6 +56,7 @@ import isofarm.sandbox.file.WatchFile;
 import isofarm.sandbox.guest.GuestThread;
 import isofarm.sandbox.guest.Machine;
 import isofarm.sandbox.linux.Libc;
+import isofarm.sandbox.linux.ProcFiles;
 import isofarm.sandbox.linux.Syscall;
 import isofarm.sandbox.namespace.HostOverlays;
 import isofarm.sandbox.namespace.PrivateMounts;
@@ -63,6 +64,7 @@ import isofarm.sandbox.network.Address;
 import isofarm.sandbox.network.Socket;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -76,6 +78,8 @@ final class FileChanges {
   private static final int TMPFS_ALLOCATION_MODES = 3;
 
   private static final int O_TMPFILE = 0x410000;
+
+  private static final Path SHARED_MEMORY_DIRECTORY = Path.of("/dev/shm");
 
   private final Machine machine;
   private final FileTimes times;
@@ -92,8 +96,9 @@ final class FileChanges {
 
   void prepareChanges(GuestThread thread, Syscall call) {
     switch (call) {
-      case WRITE, WRITEV, PWRITE64, PWRITEV, PWRITEV2, FTRUNCATE, SENDFILE ->
+      case WRITE, WRITEV, PWRITE64, PWRITEV, PWRITEV2, FTRUNCATE, SENDFILE, FSYNC, FDATASYNC ->
           prepareWrite(thread, 0);
+      case MSYNC -> prepareMappingSync(thread);
       case FALLOCATE -> prepareAllocation(thread);
       case COPY_FILE_RANGE, SPLICE -> prepareWrite(thread, 2);
       case OPEN -> prepareOpen(thread, 1);
@@ -153,6 +158,18 @@ final class FileChanges {
     }
   }
 
+  /** A store to a mapping is no call, so its time is that of the next sync. */
+  private void prepareMappingSync(GuestThread thread) {
+    for (ProcFiles.Mapping mapping : thread.process.listSharedMappings()) {
+      if (mapping.containsAddress(thread.getArgument(0))) {
+        new PathArgument(PathArgument.AT_FDCWD, mapping.path())
+            .findHostPath(thread)
+            .ifPresent(namedFiles::add);
+        changeTime = FileTimes.getWallTime(thread);
+      }
+    }
+  }
+
   private void prepareAllocation(GuestThread thread) {
     if ((thread.getIntArgument(1) & ~TMPFS_ALLOCATION_MODES) != 0) {
       machine.refusals.recordRefusal(thread, "a mode of fallocate that tmpfs lacks");
@@ -190,7 +207,12 @@ final class FileChanges {
   }
 
   private void preparePath(GuestThread thread, PathArgument argument) {
-    if (!makeWritable(thread, argument)) {
+    Path path = argument.findGuestPath(thread).orElse(PrivateMounts.DATA_ROOT);
+    if (SHARED_MEMORY_DIRECTORY.equals(path.getParent())
+        && !Files.exists(machine.init.getHostPath(path), LinkOption.NOFOLLOW_LINKS)) {
+      machine.ipcObjects.fileCreators.put(path, thread.process.node.number);
+    }
+    if (!makeWritable(thread, argument, path)) {
       machine.refusals.recordRefusal(
           thread, "a change of a file of the host that has no private copy");
     }
@@ -201,8 +223,14 @@ final class FileChanges {
     changeTime = FileTimes.getWallTime(thread);
   }
 
-  private boolean makeWritable(GuestThread thread, PathArgument argument) {
-    Path path = argument.findGuestPath(thread).orElse(PrivateMounts.DATA_ROOT);
+  private void makeWritable(GuestThread thread, PathArgument argument) {
+    var unused =
+        makeWritable(
+            thread, argument, argument.findGuestPath(thread).orElse(PrivateMounts.DATA_ROOT));
+  }
+
+  /** {@code path} is the guest path of {@code argument}. */
+  private boolean makeWritable(GuestThread thread, PathArgument argument, Path path) {
     if (path.startsWith(PrivateMounts.DATA_ROOT)
         || HostFiles.isHostState(path.toString())
         || path.startsWith("/dev/fd")) {

@@ -19,6 +19,7 @@ import isofarm.sandbox.guest.GuestThread;
 import isofarm.sandbox.guest.Machine;
 import isofarm.sandbox.linux.FileStatus;
 import isofarm.sandbox.linux.Libc;
+import isofarm.sandbox.time.Nanos;
 import java.nio.ByteBuffer;
 import java.util.HashSet;
 import java.util.Set;
@@ -40,7 +41,10 @@ final class LockCalls {
   private static final int SEMBUF_SIZE = 6;
   private static final int MAX_OPERATION_COUNT = 500;
 
+  private static final long POLL_PERIOD = 10 * Nanos.MILLISECOND;
+
   private final Machine machine;
+  private boolean hasPollTimer;
 
   LockCalls(Machine machine) {
     this.machine = machine;
@@ -53,7 +57,11 @@ final class LockCalls {
     table.addHandler(
         thread -> {
           machine.ipcObjects.hasSemaphores = true;
-          return PASS_THROUGH;
+          long id = thread.executeCall();
+          if (id >= 0) {
+            machine.ipcObjects.semaphoreCreators.putIfAbsent((int) id, thread.process.node.number);
+          }
+          return id;
         },
         SEMGET);
   }
@@ -82,7 +90,9 @@ final class LockCalls {
         return -EDEADLK;
       }
     }
-    return finishAttempt(thread, result, true);
+    return command == F_SETLKW
+        ? finishAttempt(thread, result, true)
+        : finishFileAttempt(thread, result, true);
   }
 
   private int findLockOwner(GuestThread thread) {
@@ -125,7 +135,27 @@ final class LockCalls {
       machine.processes.lockWaiters.wakeTasks();
     }
     long result = thread.executeCall(FLOCK, thread.getArgument(0), operation | LOCK_NB);
-    return finishAttempt(thread, result, (operation & LOCK_NB) == 0);
+    return finishFileAttempt(thread, result, (operation & LOCK_NB) == 0);
+  }
+
+  /** The munmap of a file's last reference releases its lock, and is not traced. */
+  private long finishFileAttempt(GuestThread thread, long result, boolean mayBlock) {
+    if (result == -EAGAIN
+        && mayBlock
+        && !hasPollTimer
+        && FileStatus.findStatus(PathArgument.fromDescriptor(thread, 0).getBaseLink(thread))
+            .filter(file -> machine.mappedInodes.contains(file.inode()))
+            .isPresent()) {
+      hasPollTimer = true;
+      machine.clock.addTimer(
+          thread.getTime() + POLL_PERIOD,
+          /* isActivity= */ false,
+          () -> {
+            hasPollTimer = false;
+            machine.processes.lockWaiters.wakeTasks();
+          });
+    }
+    return finishAttempt(thread, result, mayBlock);
   }
 
   private long changeSemaphores(GuestThread thread) {

@@ -26,6 +26,7 @@ import static isofarm.sandbox.time.Nanos.SECOND;
 
 import isofarm.sandbox.guest.GuestThread;
 import isofarm.sandbox.guest.Machine;
+import isofarm.sandbox.guest.SharedPage;
 import isofarm.sandbox.linux.Libc;
 import isofarm.sandbox.linux.Tracer;
 import isofarm.sandbox.namespace.InitProcess;
@@ -69,13 +70,25 @@ final class MachineCalls {
     table.addHandler(thread -> exchangeLimit(thread, thread.getIntArgument(1)), PRLIMIT64);
   }
 
-  /** The sandbox has lowered two hard limits, so raising those succeeds without an effect. */
+  /**
+   * The sandbox has lowered two hard limits, so a call that exceeds them sets the highest limits
+   * that it can, and succeeds.
+   */
   private static long exchangeLimit(GuestThread thread, int resource) {
     long result = thread.executeCall();
-    return result == -EPERM
-            && (resource == InitProcess.RLIMIT_CORE || resource == InitProcess.RLIMIT_NOFILE)
-        ? 0
-        : result;
+    if (result != -EPERM
+        || (resource != InitProcess.RLIMIT_CORE && resource != InitProcess.RLIMIT_NOFILE)) {
+      return result;
+    }
+    boolean hasPid = thread.isInCall(PRLIMIT64);
+    long pid = hasPid ? thread.getArgument(0) : 0;
+    long softLimit = thread.memory.readLong(thread.getArgument(hasPid ? 2 : 1));
+    long address = SharedPage.SCRATCH_ADDRESS;
+    thread.executeCall(PRLIMIT64, pid, resource, 0, address);
+    long hardLimit = thread.memory.readLong(address + Long.BYTES);
+    thread.memory.writeLongs(address, softLimit < 0 ? hardLimit : Math.min(softLimit, hardLimit));
+    return thread.executeCall(
+        PRLIMIT64, pid, resource, address, hasPid ? thread.getArgument(3) : 0);
   }
 
   private static long getRandomBytes(GuestThread thread) {
@@ -94,7 +107,8 @@ final class MachineCalls {
 
   private static long getSystemInformation(GuestThread thread) {
     ByteBuffer information =
-        Libc.createStructure(SYSINFO_SIZE).putLong(0, thread.getTime() / SECOND);
+        Libc.createStructure(SYSINFO_SIZE)
+            .putLong(0, thread.process.node.clock.getUptime() / SECOND);
     information.putLong(32, MEMORY_SIZE).putLong(40, MEMORY_SIZE / 2).putInt(104, 1);
     thread.memory.writeBytes(thread.getArgument(0), Libc.getBytes(information));
     return 0;

@@ -7,7 +7,6 @@ import isofarm.sandbox.guest.GuestProcess;
 import isofarm.sandbox.guest.GuestThread;
 import isofarm.sandbox.guest.Machine;
 import isofarm.sandbox.linux.ProcFiles;
-import isofarm.sandbox.time.NodeClock;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.UUID;
@@ -115,8 +114,8 @@ final class ProcContents {
           "cpu  1 0 1 1 0 0 0 0 0 0\n%sctxt 0\nbtime %d\nprocesses 1\nprocs_running 1\nprocs_blocked 0\n"
               .formatted(
                   formatProcessors(machine, "cpu%d 1 0 1 1 0 0 0 0 0 0\n"),
-                  NodeClock.BOOT_WALL_TIME / SECOND);
-      case "/proc/uptime" -> caller.getTime() / SECOND + ".00 0.00\n";
+                  caller.process.node.clock.getBootWallTime() / SECOND);
+      case "/proc/uptime" -> caller.process.node.clock.getUptime() / SECOND + ".00 0.00\n";
       case "/proc/loadavg" -> "0.00 0.00 0.00 1/1 1\n";
       case "/proc/version" -> "Linux version 5.12.0\n";
       case "/proc/sys/kernel/osrelease" -> "5.12.0\n";
@@ -140,9 +139,9 @@ final class ProcContents {
   }
 
   private static UUID createBootId(GuestNode node) {
-    int rebootCount = node.disk == null ? 0 : node.disk.getLossCount();
+
     return UUID.nameUUIDFromBytes(
-        (node.number + " " + rebootCount).getBytes(StandardCharsets.US_ASCII));
+        (node.number + " " + node.rebootCount).getBytes(StandardCharsets.US_ASCII));
   }
 
   private static String formatProcessors(Machine machine, String template) {

@@ -1,5 +1,6 @@
 package isofarm.sandbox.call;
 
+import static isofarm.sandbox.guest.IpcObjects.IPC_RMID;
 import static isofarm.sandbox.linux.Syscall.SHMCTL;
 import static isofarm.sandbox.linux.Syscall.SHMDT;
 import static isofarm.sandbox.linux.Syscall.SHMGET;
@@ -10,7 +11,6 @@ import isofarm.sandbox.guest.Machine;
 
 /** System V shared memory, whose ids must repeat after the restore of a snapshot. */
 final class SegmentCalls {
-  private static final int IPC_RMID = 0;
 
   private final Machine machine;
   private final IpcObjects objects;
@@ -33,7 +33,10 @@ final class SegmentCalls {
       objects.segments.put(
           (int) id,
           new IpcObjects.Segment(
-              thread.getArgument(0), thread.getArgument(1), thread.getArgument(2)));
+              thread.getArgument(0),
+              thread.getArgument(1),
+              thread.getArgument(2),
+              thread.process.node.number));
       objects.nextSegmentId = (int) id + 1;
     }
     return id;

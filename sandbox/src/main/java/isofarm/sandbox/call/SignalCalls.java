@@ -27,7 +27,9 @@ import isofarm.sandbox.guest.Machine;
 import isofarm.sandbox.guest.ProcessSignals;
 import isofarm.sandbox.guest.ProcessTable;
 import isofarm.sandbox.guest.SignalFile;
+import isofarm.sandbox.guest.TimerSignal;
 import isofarm.sandbox.linux.ErrnoException;
+import isofarm.sandbox.linux.Libc;
 import isofarm.sandbox.linux.Signals;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -143,6 +145,12 @@ final class SignalCalls {
       long signal = thread.executeCall();
       if (signal > 0) {
         signals.recordRemoval(thread, (int) signal);
+        long address = thread.getArgument(1);
+        if (address != 0) {
+          ByteBuffer information = thread.memory.readStructure(address, TimerSignal.SIGINFO_SIZE);
+          TimerSignal.putOverrunCount(thread.process, information);
+          thread.memory.writeBytes(address, Libc.getBytes(information));
+        }
       }
       return signal;
     } else if (thread.isTimedOut()) {

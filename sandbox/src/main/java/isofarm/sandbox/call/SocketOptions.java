@@ -21,6 +21,8 @@ final class SocketOptions {
   private static final int SO_RCVTIMEO = 20;
   private static final int SO_SNDTIMEO = 21;
   private static final int SO_ACCEPTCONN = 30;
+  private static final int SOL_TCP = 6;
+  private static final int TCP_INFO = 11;
   private static final int SOL_IPV6 = 41;
   private static final int IPV6_V6ONLY = 26;
 
@@ -62,6 +64,14 @@ final class SocketOptions {
         && socket.family == Address.AF_UNIX) {
       return writeInts(
           thread, stream.getPeerPid(), InitProcess.GUEST_USER_ID, InitProcess.GUEST_USER_ID);
+    } else if (thread.getIntArgument(1) == SOL_TCP
+        && thread.getIntArgument(2) == TCP_INFO
+        && socket instanceof StreamSocket stream) {
+      long result = thread.executeCall();
+      if (result == 0 && thread.memory.readInt(thread.getArgument(4)) > 0) {
+        thread.memory.writeBytes(thread.getArgument(3), new byte[] {(byte) stream.getTcpState()});
+      }
+      return result;
     }
     return PASS_THROUGH;
   }

@@ -53,6 +53,7 @@ final class TimeCalls {
   private static final int TIMER_ABSTIME = 1;
   private static final int TFD_TIMER_CANCEL_ON_SET = 2;
   private static final int ITIMER_REAL = 0;
+  private static final int CPUCLOCK_PERTHREAD_MASK = 4;
   private static final int SIGEV_NONE = 1;
   private static final int SIGEV_THREAD_ID = 4;
 
@@ -73,15 +74,13 @@ final class TimeCalls {
   }
 
   void registerHandlers(CallTable table) {
-    table.addHandler(
-        thread -> writeClock(thread, TimeFormat.TIMESPEC, thread.getIntArgument(0), 1),
-        CLOCK_GETTIME);
+    table.addHandler(this::readClock, CLOCK_GETTIME);
     table.addHandler(
         thread -> writeClock(thread, TimeFormat.TIMEVAL, NodeClock.CLOCK_REALTIME, 0),
         GETTIMEOFDAY);
     table.addHandler(TimeCalls::getSeconds, TIME);
     table.addHandler(TimeCalls::getResolution, CLOCK_GETRES);
-    table.addHandler(this::getClockTicks, TIMES);
+    table.addHandler(TimeCalls::getClockTicks, TIMES);
     table.addHandler(thread -> -EPERM, CLOCK_SETTIME, SETTIMEOFDAY);
     table.addHandler(thread -> getClockState(thread, thread.getArgument(0)), ADJTIMEX);
     table.addHandler(thread -> getClockState(thread, thread.getArgument(1)), CLOCK_ADJTIME);
@@ -106,9 +105,7 @@ final class TimeCalls {
     table.addHandler(this::createTimer, TIMER_CREATE);
     table.addHandler(thread -> setTime(thread, getTimer(thread)), TIMER_SETTIME);
     table.addHandler(thread -> getTime(thread, getTimer(thread)), TIMER_GETTIME);
-    table.addHandler(
-        thread -> thread.process.timers.containsKey(thread.getIntArgument(0)) ? 0 : -EINVAL,
-        TIMER_GETOVERRUN);
+    table.addHandler(TimeCalls::getOverrunCount, TIMER_GETOVERRUN);
     table.addHandler(TimeCalls::deleteTimer, TIMER_DELETE);
     table.addHandler(TimeCalls::createTimerFile, TIMERFD_CREATE);
     table.addHandler(TimeCalls::setTimerFile, TIMERFD_SETTIME);
@@ -118,6 +115,32 @@ final class TimeCalls {
                 ? getTime(thread, file.timer)
                 : PASS_THROUGH,
         TIMERFD_GETTIME);
+  }
+
+  private long readClock(GuestThread thread) {
+    int clockId = thread.getIntArgument(0);
+    if (!NodeClock.isCpuClock(clockId)) {
+      return writeClock(thread, TimeFormat.TIMESPEC, clockId, 1);
+    }
+    // A negative id has the complement of a thread's or process's id above three bits of its kind.
+    int id = clockId < 0 ? ~(clockId >> 3) : 0;
+    boolean isThreadClock =
+        clockId < 0
+            ? (clockId & CPUCLOCK_PERTHREAD_MASK) != 0
+            : clockId == NodeClock.CLOCK_THREAD_CPUTIME_ID;
+    long cpuTime;
+    if (isThreadClock) {
+      GuestThread owner = id == 0 ? thread : machine.processes.findThread(id);
+      cpuTime = owner == null ? -1 : owner.cpuTime;
+    } else {
+      GuestProcess owner = id == 0 ? thread.process : machine.processes.findProcess(id);
+      cpuTime = owner == null ? -1 : owner.cpuTime;
+    }
+    if (cpuTime < 0) {
+      return -EINVAL;
+    }
+    TimeFormat.TIMESPEC.writeNanos(thread, thread.getArgument(1), cpuTime);
+    return 0;
   }
 
   private static long writeClock(
@@ -154,7 +177,7 @@ final class TimeCalls {
   }
 
   /** Timer calibration loops call times(2) until its result changes, so it takes 1 ms. */
-  private long getClockTicks(GuestThread thread) {
+  private static long getClockTicks(GuestThread thread) {
     if (!thread.isRetry) {
       thread.setTimeout(MILLISECOND);
     }
@@ -162,7 +185,7 @@ final class TimeCalls {
       return BUSY;
     }
     thread.memory.writeZeros(thread.getArgument(0), 32);
-    return machine.clock.getTime() / CLOCK_TICK;
+    return thread.process.node.clock.getUptime() / CLOCK_TICK;
   }
 
   private static long sleepThread(GuestThread thread, int clockId, int flags, int requestIndex) {
@@ -250,12 +273,14 @@ final class TimeCalls {
     } else if (signal == SIGKILL || signal == SIGSTOP) {
       throw new UnsupportedTargetException("a timer with signal " + signal);
     }
-    Runnable action =
-        kind == SIGEV_NONE
-            ? () -> {}
-            : new TimerSignal(machine.tracer, process, receiver, signal, id, event.getLong(0))
-                ::queueSignal;
     thread.memory.writeInt(thread.getArgument(2), id);
+    Runnable action = () -> {};
+    if (kind != SIGEV_NONE) {
+      TimerSignal timerSignal =
+          new TimerSignal(machine.tracer, process, receiver, signal, id, event.getLong(0));
+      process.timerSignals.put(id, timerSignal);
+      action = timerSignal::queueSignal;
+    }
     process.timers.put(id, new IntervalTimer(process.node.clock, thread.getIntArgument(0), action));
     process.timerCount++;
     return 0;
@@ -269,9 +294,16 @@ final class TimeCalls {
     return timer;
   }
 
+  private static long getOverrunCount(GuestThread thread) {
+    var unused = getTimer(thread);
+    TimerSignal signal = thread.process.timerSignals.get(thread.getIntArgument(0));
+    return signal == null ? 0 : signal.getOverrunCount();
+  }
+
   private static long deleteTimer(GuestThread thread) {
     getTimer(thread).disarmTimer();
     thread.process.timers.remove(thread.getIntArgument(0));
+    thread.process.timerSignals.remove(thread.getIntArgument(0));
     return 0;
   }
 

@@ -128,8 +128,9 @@ public final class InstructionTraps {
   /** The counter runs at 1 GHz. */
   private static void readTimeStamp(GuestThread thread) {
     thread.process.node.clock.monotonic.advanceTime(TIME_STAMP_DURATION);
-    thread.tracee.registers.setValue(RAX, thread.getTime() & 0xffffffffL);
-    thread.tracee.registers.setValue(RDX, thread.getTime() >>> 32);
+    long uptime = thread.process.node.clock.getUptime();
+    thread.tracee.registers.setValue(RAX, uptime & 0xffffffffL);
+    thread.tracee.registers.setValue(RDX, uptime >>> 32);
   }
 
   private static void readRandomValue(GuestThread thread, Instruction instruction) {
@@ -181,6 +182,7 @@ public final class InstructionTraps {
         result[2] &= ~(1L << 22); // RDPID
       }
       case 0xb, 0x1f, 0x80000026 -> result[3] = 0; // The x2APIC id
+      case 0x15, 0x16, 0x40000010 -> Arrays.fill(result, 0); // The frequencies are not enumerated.
       case 0x8000001e -> Arrays.fill(result, 0); // AMD's ids of the core
       default -> {}
     }

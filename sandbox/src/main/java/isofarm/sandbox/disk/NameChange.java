@@ -1,5 +1,6 @@
 package isofarm.sandbox.disk;
 
+import static isofarm.sandbox.linux.FileTrees.deleteTree;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import isofarm.sandbox.linux.FileAttributes;
@@ -7,7 +8,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -80,6 +80,7 @@ record NameChange(
     if (removed instanceof ExchangedEntry exchanged) {
       Files.move(exchanged.otherPath, exchanged.temporaryPath, StandardCopyOption.ATOMIC_MOVE);
     }
+    // A name can also have been taken by something that is not logged, such as a Unix socket.
     if (source != null) {
       deleteTree(source);
       // The deletion of a directory outside the data directory is not logged.
@@ -91,18 +92,5 @@ record NameChange(
     if (removed != null) {
       removed.restoreEntry(path);
     }
-  }
-
-  /** A name can also have been taken by something that is not logged, such as a Unix socket. */
-  private static void deleteTree(Path root) throws IOException {
-    if (Files.isDirectory(root, NOFOLLOW_LINKS)) {
-      Files.setAttribute(root, "unix:mode", 0700);
-      try (Stream<Path> paths = Files.list(root)) {
-        for (Path path : paths.toList()) {
-          deleteTree(path);
-        }
-      }
-    }
-    Files.deleteIfExists(root);
   }
 }

@@ -36,6 +36,9 @@ public final class GuestNode {
   /** Null if no fault needs a model of the node's data directory. */
   public @Nullable Disk disk;
 
+  /** How many power losses the node has restarted from. */
+  public int rebootCount;
+
   public GuestNode(Machine machine, int number) {
     this.number = number;
     clock = new NodeClock(machine.clock);

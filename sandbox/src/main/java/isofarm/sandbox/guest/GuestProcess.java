@@ -46,6 +46,12 @@ public final class GuestProcess {
   /** The timers of timer_create, by id. */
   public final Map<Integer, IntervalTimer> timers = new TreeMap<>();
 
+  /** The signals of those {@link #timers} that have one, by id. */
+  public final Map<Integer, TimerSignal> timerSignals = new TreeMap<>();
+
+  /** The sum of {@link GuestThread#cpuTime}, with that of the threads that have exited. */
+  public long cpuTime;
+
   /** The byte that each breakpoint has replaced, by address. */
   public final Map<Long, Integer> breakpoints = new HashMap<>();
 
@@ -162,6 +168,7 @@ public final class GuestProcess {
   void deleteTimers() {
     timers.values().forEach(IntervalTimer::disarmTimer);
     timers.clear();
+    timerSignals.clear();
   }
 
   void releaseVforkParent() {

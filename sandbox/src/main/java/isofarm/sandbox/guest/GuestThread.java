@@ -59,6 +59,9 @@ public final class GuestThread extends Task {
   /** Whether the loop of {@link #spinStates} is known to be no computation. */
   public boolean isInEndlessLoop;
 
+  /** The virtual duration of the thread's intercepted calls. Waiting does not count. */
+  public long cpuTime;
+
   public boolean hasReadFromClient;
 
   /** The word whose stores stop this thread; 0 for none. */

@@ -6,6 +6,7 @@ import isofarm.sandbox.namespace.InitProcess;
 import isofarm.sandbox.network.Network;
 import isofarm.sandbox.schedule.Choices;
 import isofarm.sandbox.schedule.Scheduler;
+import isofarm.sandbox.time.Nanos;
 import isofarm.sandbox.time.VirtualClock;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -20,6 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The state of one instance. */
 public final class Machine {
+  private static final long REBOOT_DOWNTIME = 60 * Nanos.SECOND;
+
   public final Tracer tracer;
   public final InitProcess init;
   public final SharedPage sharedPage;
@@ -69,6 +72,13 @@ public final class Machine {
     futexes = new FutexTable(sharedPage);
     processes = new ProcessTable(scheduler, futexes);
     socketBuffer = new SocketBuffer(sharedPage, trace);
+  }
+
+  /** Discards what a power loss of {@code node} does not keep, apart from its files on disks. */
+  public void rebootNode(GuestNode node) throws IOException {
+    ipcObjects.removeObjects(init, node.number);
+    // Among several nodes, the downtime would be a skew of their clocks.
+    node.clock.rebootMachine(nodes.size() == 1 ? REBOOT_DOWNTIME : 0);
   }
 
   /** Releases the supervisor's mappings, which would keep the instance's tmpfs in memory. */

@@ -16,6 +16,7 @@ import isofarm.sandbox.linux.Signals;
 import isofarm.sandbox.linux.WaitStatus;
 import isofarm.sandbox.namespace.InitProcess;
 import isofarm.sandbox.schedule.WaitQueue;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -53,7 +54,7 @@ public final class ProcessSignals {
   final List<SignalFile> files = new ArrayList<>();
   private final GuestProcess process;
   private final Action[] actions = new Action[SIGRTMAX + 1];
-  private final long[] removalCounts = new long[SIGRTMAX + 1];
+
   private long pendingSignals;
 
   /** The siginfo_t of a pending SIGCHLD for a restored child. Only the kernel can queue one. */
@@ -131,7 +132,7 @@ public final class ProcessSignals {
 
   /** Records that the kernel has removed {@code signal} from the queues of {@code thread}. */
   public void recordRemoval(GuestThread thread, int signal) {
-    removalCounts[signal]++;
+    process.timerSignals.values().forEach(timer -> timer.recordRemoval(signal));
     childInformation = signal == SIGCHLD ? null : childInformation;
     if (signal >= SIGRTMIN) {
       // Several instances of a real-time signal may be queued.
@@ -144,16 +145,17 @@ public final class ProcessSignals {
     }
   }
 
-  long getRemovalCount(int signal) {
-    return removalCounts[signal];
-  }
-
   /** Records a signal-delivery stop. */
   public void recordDelivery(GuestThread thread, int signal) {
     if (signal == SIGCHLD && childInformation != null) {
       thread.tracee.setSignalInformation(childInformation);
     }
     recordRemoval(thread, signal);
+    if (process.timerSignals.values().stream().anyMatch(timer -> timer.getOverrunCount() > 0)) {
+      ByteBuffer information = thread.tracee.readSignalInformation();
+      TimerSignal.putOverrunCount(process, information);
+      thread.tracee.setSignalInformation(Libc.getBytes(information));
+    }
     if (Signals.isMemoryFault(signal)) {
       thread.faultSignal = signal;
     }

@@ -118,6 +118,9 @@ public final class SharedPage {
   private final MappedFile file;
   final ByteBuffer mapping;
 
+  /** The time of the instance at which the published uptime was 0. */
+  private long bootTime;
+
   SharedPage(InitProcess init) throws IOException {
     if (Libc.getauxval(AT_SYSINFO_EHDR) == 0) {
       throw new SandboxUnavailableException("the sandbox needs a kernel that provides a vDSO");
@@ -243,20 +246,21 @@ public final class SharedPage {
 
   /** Publishes the clock of the node whose thread runs next. */
   public void storeTime(NodeClock clock) {
+    bootTime = clock.monotonic.getTime() - clock.getUptime();
     mapping
-        .putLong(TIME_OFFSET, clock.monotonic.getTime())
-        .putLong(WALL_OFFSET, clock.getWallOffset())
+        .putLong(TIME_OFFSET, clock.getUptime())
+        .putLong(WALL_OFFSET, clock.getBootWallTime())
         .putLong(BUDGET_OFFSET, READ_BUDGET);
   }
 
   /** Changes the time of the thread that is running, without renewing its budget of reads. */
   public void updateTime(long time) {
-    mapping.putLong(TIME_OFFSET, time);
+    mapping.putLong(TIME_OFFSET, time - bootTime);
   }
 
   /** Returns the time, which each clock read of a guest has advanced. */
   public long loadTime() {
-    return mapping.getLong(TIME_OFFSET);
+    return mapping.getLong(TIME_OFFSET) + bootTime;
   }
 
   /** No method may be called afterwards. */

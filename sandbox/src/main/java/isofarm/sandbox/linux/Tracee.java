@@ -34,6 +34,7 @@ public final class Tracee {
   private static final int PTRACE_GETFPREGS = 14;
   private static final int PTRACE_SYSCALL = 24;
   private static final int PTRACE_GETEVENTMSG = 0x4201;
+  private static final int PTRACE_GETSIGINFO = 0x4202;
   private static final int PTRACE_SETSIGINFO = 0x4203;
   private static final int PTRACE_SEIZE = 0x4206;
   private static final int PTRACE_INTERRUPT = 0x4207;
@@ -242,6 +243,14 @@ public final class Tracee {
   }
 
   /** At a signal-delivery stop, replaces the signal's siginfo_t. */
+  /** Returns the siginfo_t at a signal-delivery stop. */
+  public ByteBuffer readSignalInformation() {
+    ByteBuffer information = Libc.createStructure(128);
+    callPtrace(PTRACE_GETSIGINFO, 0, tracer.controlAddress);
+    tracer.control.get(0, Libc.getBytes(information));
+    return information;
+  }
+
   public void setSignalInformation(byte[] information) {
     tracer.control.put(0, information);
     callPtrace(PTRACE_SETSIGINFO, 0, tracer.controlAddress);

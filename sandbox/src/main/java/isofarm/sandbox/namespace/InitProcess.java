@@ -193,6 +193,11 @@ public final class InitProcess {
     return init.requireCall(call, arguments);
   }
 
+  /** Makes init execute {@code call}, and returns its result or the negated errno. */
+  public long attemptCall(Syscall call, long... arguments) {
+    return init.attemptCall(call, arguments);
+  }
+
   public Memory getMemory() {
     return init.tracee.memory;
   }

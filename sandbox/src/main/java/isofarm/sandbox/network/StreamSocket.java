@@ -32,6 +32,13 @@ public final class StreamSocket extends Socket {
 
   private static final int UNIX_CAPACITY = 212_992;
 
+  private static final int TCP_ESTABLISHED = 1;
+  private static final int TCP_SYN_SENT = 2;
+  private static final int TCP_FIN_WAIT2 = 5;
+  private static final int TCP_CLOSE = 7;
+  private static final int TCP_CLOSE_WAIT = 8;
+  private static final int TCP_LISTEN = 10;
+
   private enum State {
     UNCONNECTED,
     LISTENING,
@@ -110,6 +117,19 @@ public final class StreamSocket extends Socket {
 
   public long getWritableByteCount() {
     return getCapacity() - unreadByteCount;
+  }
+
+  /** Returns tcpi_state. */
+  public int getTcpState() {
+    return switch (state) {
+      case UNCONNECTED, RESET -> TCP_CLOSE;
+      case LISTENING -> TCP_LISTEN;
+      case CONNECTING -> TCP_SYN_SENT;
+      case CONNECTED ->
+          hasEndOfStream
+              ? (isOutputShutDown ? TCP_CLOSE : TCP_CLOSE_WAIT)
+              : (isOutputShutDown ? TCP_FIN_WAIT2 : TCP_ESTABLISHED);
+    };
   }
 
   public int getPeerPid() {

@@ -1,5 +1,6 @@
 package isofarm.sandbox.snapshot;
 
+import static isofarm.sandbox.guest.IpcObjects.IPC_RMID;
 import static isofarm.sandbox.linux.Syscall.SHMAT;
 import static isofarm.sandbox.linux.Syscall.SHMCTL;
 import static isofarm.sandbox.linux.Syscall.SHMDT;
@@ -14,7 +15,6 @@ import java.util.BitSet;
 
 /** A System V segment. It is recreated with its id, because a restarted server may remove it. */
 record SegmentImage(int id, IpcObjects.Segment segment, SharedMemoryImage content) {
-  private static final int IPC_RMID = 0;
 
   static SegmentImage saveSegment(
       InitProcess init, PageStore store, int id, IpcObjects.Segment segment) {

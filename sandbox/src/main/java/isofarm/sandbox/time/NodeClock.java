@@ -8,7 +8,10 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 
-/** The clocks of clock_gettime(2) on one node. Only its wall clock differs from other nodes'. */
+/**
+ * The clocks of clock_gettime(2) on one node. Its wall clock and its uptime can differ from other
+ * nodes'.
+ */
 public final class NodeClock {
   public static final int CLOCK_REALTIME = 0;
   public static final int CLOCK_MONOTONIC = 1;
@@ -17,13 +20,13 @@ public final class NodeClock {
   /** The wall clock at uptime 0: a time in March 2030. */
   public static final long BOOT_WALL_TIME = 1_900_000_000L * SECOND;
 
-  private static final int CLOCK_THREAD_CPUTIME_ID = 3;
+  public static final int CLOCK_THREAD_CPUTIME_ID = 3;
   private static final int CLOCK_REALTIME_COARSE = 5;
   private static final int CLOCK_REALTIME_ALARM = 8;
   private static final int CLOCK_TAI = 11;
 
-  /** A CPU time clock runs this many times slower than the monotonic clock. */
-  private static final int CPU_TIME_DIVISOR = 100;
+  /** The uptime at which a node starts after a power loss. */
+  private static final long REBOOT_UPTIME = 30 * SECOND;
 
   public final VirtualClock monotonic;
 
@@ -31,6 +34,12 @@ public final class NodeClock {
   final Set<IntervalTimer> wallTimers = new LinkedHashSet<>();
 
   private long wallOffset = BOOT_WALL_TIME;
+
+  /** The time of {@link #monotonic} at which the node's uptime was 0. */
+  private long bootTime;
+
+  /** How long the node's machine has been off, which only its wall clock shows. */
+  private long downtime;
 
   public NodeClock(VirtualClock monotonic) {
     this.monotonic = monotonic;
@@ -47,16 +56,30 @@ public final class NodeClock {
     return clockId < 0 || clockId == CLOCK_PROCESS_CPUTIME_ID || clockId == CLOCK_THREAD_CPUTIME_ID;
   }
 
+  /** Returns the uptime for a CPU time clock, which belongs to a thread or a process. */
   public long getValue(int clockId) {
     if (clockId > CLOCK_TAI) {
       throw new ErrnoException(EINVAL);
-    } else if (isCpuClock(clockId)) {
-      return (monotonic.getTime() - VirtualClock.START_TIME) / CPU_TIME_DIVISOR;
     }
-    return monotonic.getTime() + (isWallClock(clockId) ? wallOffset : 0);
+    return monotonic.getTime() + (isWallClock(clockId) ? wallOffset + downtime : -bootTime);
   }
 
-  /** Returns the difference between the wall clock and the monotonic clock. */
+  public long getUptime() {
+    return getValue(CLOCK_MONOTONIC);
+  }
+
+  /** Returns the value of the wall clock at uptime 0. */
+  public long getBootWallTime() {
+    return getValue(CLOCK_REALTIME) - getUptime();
+  }
+
+  /** Restarts the uptime after the machine has been off for {@code duration}. */
+  public void rebootMachine(long duration) {
+    bootTime = monotonic.getTime() - REBOOT_UPTIME;
+    downtime += duration;
+  }
+
+  /** Returns {@link #BOOT_WALL_TIME} plus the sum of the wall clock's steps. */
   public long getWallOffset() {
     return wallOffset;
   }
