@@ -1,6 +1,5 @@
 package isofarm.search;
 
-import isofarm.base.EnumNames;
 import isofarm.config.Campaign;
 import isofarm.config.ExtraSessions;
 import isofarm.config.Protocol;
@@ -341,13 +340,9 @@ final class RunGenerator implements PlanListener {
       tasks.add(random.drawElement(info.forms().schemaTasks()));
       features.add(Feature.MAINTAIN);
     }
-    features.removeIf(
-        feature -> campaign.search().disabledFeatures().contains(EnumNames.formatName(feature)));
+    TargetInfo.removeDisabledFeatures(features, campaign.search().disabledFeatures());
     if (tasks.isEmpty()) {
       features.remove(Feature.MAINTAIN);
-    }
-    if (!features.contains(Feature.DELETE)) {
-      features.remove(Feature.DELETE_RANGE);
     }
     if (!strategy.isScheduled()) {
       features.remove(Feature.YIELD);

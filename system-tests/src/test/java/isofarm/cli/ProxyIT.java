@@ -138,6 +138,24 @@ class ProxyIT {
   }
 
   @Test
+  void featuresOmitWhatTheCampaignDisablesAndTheProxyCannotServe() throws Exception {
+    Path campaign =
+        writeStandinCampaign(
+            directory,
+            "--engine locking",
+            "serializable",
+            "disabled_features: [delete]",
+            createShellClient(
+                "redis-cli -p $0 FEATURES > '" + directory.resolve("features") + "'"));
+
+    runIsofarm(directory, "proxy", campaign, "--out", "out");
+
+    assertThat(Files.readAllLines(directory.resolve("features")))
+        .contains("append", "scan")
+        .doesNotContain("delete", "delete-range", "batch", "waits", "reset");
+  }
+
+  @Test
   void redisCliProcessesAreInterleavedAndADisconnectionRollsBack() throws Exception {
     String client =
         createShellClient(

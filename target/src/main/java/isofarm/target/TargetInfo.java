@@ -1,6 +1,8 @@
 package isofarm.target;
 
+import isofarm.base.EnumNames;
 import isofarm.shim.Feature;
+import java.util.Collection;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
@@ -21,5 +23,14 @@ public record TargetInfo(
     Set<Feature> remaining = EnumSet.complementOf(EnumSet.of(feature));
     remaining.retainAll(features);
     return new TargetInfo(build, remaining, tasks, forms);
+  }
+
+  /** Removes from {@code features} those of {@code disabledNames}, and those that need them. */
+  public static void removeDisabledFeatures(
+      Set<Feature> features, Collection<String> disabledNames) {
+    features.removeIf(feature -> disabledNames.contains(EnumNames.formatName(feature)));
+    if (!features.contains(Feature.DELETE)) {
+      features.remove(Feature.DELETE_RANGE);
+    }
   }
 }

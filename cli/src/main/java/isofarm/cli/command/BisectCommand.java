@@ -17,6 +17,7 @@ import isofarm.history.proof.Anomaly;
 import isofarm.report.table.Formats;
 import isofarm.shrinker.retest.ReplaySeries;
 import isofarm.shrinker.retest.RetestResult;
+import isofarm.target.Targets;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -71,7 +72,7 @@ public final class BisectCommand implements Callable<Integer> {
       if (!Files.exists(campaignFile)) {
         return reportVerdict("abort", "--campaign " + campaignFile + " does not exist", ABORT);
       }
-      Campaign campaign = CampaignFile.readCampaign(campaignFile);
+      Campaign campaign = CampaignFile.readCampaign(campaignFile, Targets::querySetting);
       Terminal.warnOfChangedModel(List.of(stored), campaign);
       TargetSpec spec = campaign.target().withListedSettingsOf(stored.origin().target());
       try (LocalTarget target = LocalTarget.openTemporary(spec, slots.count, 0);

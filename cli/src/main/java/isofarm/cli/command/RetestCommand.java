@@ -80,7 +80,7 @@ public final class RetestCommand implements Callable<Integer> {
       // After an early exit, a CI server must not read the results of an earlier build.
       Files.deleteIfExists(junitFile);
     }
-    Campaign campaign = CampaignFile.readCampaign(campaignFile);
+    Campaign campaign = CampaignFile.readCampaign(campaignFile, Targets::querySetting);
     TargetSpec spec = campaign.target();
     TargetSpec controlSpec = controlOption.readTarget();
     ReportCases.Content report = ReportCases.readDirectory(reportDirectory);

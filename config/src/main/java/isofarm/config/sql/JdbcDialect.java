@@ -11,9 +11,13 @@ import java.util.TreeMap;
  *
  * @param statements the templates by name; an empty one turns its feature off
  * @param abortErrors a regular expression for the SQLSTATE and message of a conflict
+ * @param properties the defaults of the connection properties
  */
 public record JdbcDialect(
-    Map<String, String> statements, String abortErrors, List<String> javaOptions) {
+    Map<String, String> statements,
+    String abortErrors,
+    List<String> javaOptions,
+    Map<String, String> properties) {
   /** Some engines skip an update that changes nothing, so write_id makes equal values differ. */
   private static final String CREATE =
       "CREATE TABLE isofarm_kv (k VARCHAR(1024) PRIMARY KEY, v %s, write_id INTEGER)";
@@ -47,6 +51,7 @@ public record JdbcDialect(
     Map<String, String> engineSettings = new TreeMap<>();
     String abortErrors = STANDARD_ABORT_ERRORS;
     List<String> javaOptions = List.of();
+    Map<String, String> properties = Map.of();
     switch (spec.url().split(":", 3)[1]) {
       case "derby" -> {
         // By default Derby looks for a deadlock after 20 s, and ends a lock wait after 60 s.
@@ -64,12 +69,15 @@ public record JdbcDialect(
                 // Otherwise each interrupt logs all threads.
                 "-Dderby.stream.error.logSeverityLevel=50000");
       }
-      // An interrupt is what cancels the blocked statement of a disconnected client.
-      case "hsqldb" ->
-          engineSettings.put(
-              "create",
-              "SET DATABASE TRANSACTION ROLLBACK ON INTERRUPT TRUE"
-                  + (isDurable ? "; SET FILES WRITE DELAY FALSE" : ""));
+      case "hsqldb" -> {
+        // An interrupt is what cancels the blocked statement of a disconnected client.
+        engineSettings.put(
+            "create",
+            "SET DATABASE TRANSACTION ROLLBACK ON INTERRUPT TRUE"
+                + (isDurable ? "; SET FILES WRITE DELAY FALSE" : ""));
+        // HSQLDB refuses its files for 10 s after a kill, because their owner might still run.
+        properties = Map.of("hsqldb.lock_file", "false");
+      }
       // H2 retries an insert of an uncommitted key in a busy loop, until its lock timeout.
       case "h2" -> {
         engineSettings.put(
@@ -92,6 +100,7 @@ public record JdbcDialect(
     return new JdbcDialect(
         statements,
         abortErrors + (spec.abortErrors() == null ? "" : "|" + spec.abortErrors()),
-        javaOptions);
+        javaOptions,
+        properties);
   }
 }

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -239,6 +240,11 @@ public final class RecoveryGate {
     if (!reports.containsKey(selfId)) {
       return Optional.of("loading its log");
     }
+    if (forced && findNewestOutsider().isPresent()) {
+      return Optional.of(
+          "%s has the newest log, but is not among that log's members %s; use those ids in init, or stop it to discard the log"
+              .formatted(findNewestOutsider().orElseThrow(), new TreeSet<>(getMemberIds())));
+    }
     if (!listSilentMembers().isEmpty()) {
       return Optional.of(
           "waiting for a majority of open peers, or for a cold start with all members; no reply from "
@@ -307,11 +313,24 @@ public final class RecoveryGate {
     }
     List<String> silentIds = listSilentMembers();
     if (forced) {
-      return unreachableIds.containsAll(silentIds)
+      return findNewestOutsider().isEmpty()
+          && unreachableIds.containsAll(silentIds)
           && Collections.disjoint(runningIds, silentIds)
           && isMajority(listMemberReports().size());
     }
     return silentIds.isEmpty() && !isMajority(listMembersWithDataLoss().size());
+  }
+
+  /**
+   * Returns the id of a replica that is no member, but has entries that no reporting member has.
+   */
+  private Optional<String> findNewestOutsider() {
+    return findNewestReport()
+        .filter(
+            newest ->
+                listMemberReports().stream()
+                    .allMatch(member -> member.lastEntry().compareTo(newest.lastEntry()) < 0))
+        .map(ReplicaReport::id);
   }
 
   private boolean hasOpenMajority() {

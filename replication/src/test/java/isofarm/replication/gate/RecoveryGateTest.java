@@ -123,6 +123,22 @@ class RecoveryGateTest {
     assertThat(gate.getState()).isEqualTo(GateState.RESTRICTED);
   }
 
+  /** d runs on a copy of the directory of c. */
+  @Test
+  void forcedColdStartDoesNotDiscardTheNewestLogOfARunningReplicaWithAnotherId() {
+    gate.forceColdStart();
+    recordReport("d", GateState.CLOSED, 2, NEW);
+    recordReport("a", GateState.CLOSED, 0, LogPosition.EMPTY);
+    recordReport("b", GateState.CLOSED, 0, LogPosition.EMPTY);
+    gate.recordUnreachable("c");
+
+    assertThat(gate.getState()).isEqualTo(GateState.CLOSED);
+    assertThat(gate.describeObstacle()).get().asString().contains("d has the newest", "[a, b, c]");
+
+    gate.recordUnreachable("d");
+    assertThat(gate.getState()).isEqualTo(GateState.RESTRICTED);
+  }
+
   @Test
   void bypassedMemberIsPolledUntilItReplies() {
     gate.forceColdStart();

@@ -27,8 +27,8 @@ final class ReproductionCriteria {
 
   /**
    * Returns the steps whose results imply the anomaly: the cited reads, and the writes and outcomes
-   * of the cited transactions. Transactions that delete count too, since a delete that took effect
-   * could explain an absent key.
+   * of the cited transactions. Transactions that delete or write conditionally count too, since
+   * another result of theirs could explain an absent key or a value.
    */
   static Set<Integer> findDecisiveSteps(Counterexample counterexample) {
     if (!(counterexample.failure() instanceof Anomaly)) {
@@ -45,10 +45,8 @@ final class ReproductionCriteria {
     for (Transaction transaction : transactions.listTransactions()) {
       if (citedIds.contains((long) transaction.id())
           || transaction.operations().stream()
-              .anyMatch(
-                  each ->
-                      each.request().verb() == Verb.DELETE
-                          || each.request().verb() == Verb.DELETERANGE)) {
+              .map(each -> each.request().verb())
+              .anyMatch(verb -> verb.isWrite() && verb != Verb.PUT && verb != Verb.APPEND)) {
         transaction
             .stepIndexes()
             .intStream()

@@ -24,13 +24,13 @@ import sys
 import time
 import traceback
 from dataclasses import dataclass
-from typing import List, Union
+from typing import Dict, List, Union
 
 from server import Server
 
 # A reply is None (nil), bytes (bulk string), int, a list, or a str that starts with + or -.
 Reply = Union[None, bytes, int, str, List["Reply"]]
-Rows = dict[bytes, bytes]
+Rows = Dict[bytes, bytes]
 CLOSED = "-CLOSED"
 READ_VERBS = ("GET", "GETFORUPDATE", "SCAN")
 VALUE_VERBS = ("PUT", "APPEND", "PUTIF")

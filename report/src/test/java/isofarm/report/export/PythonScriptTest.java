@@ -116,6 +116,22 @@ class PythonScriptTest {
   }
 
   @Test
+  void valueOfAConditionalPutThatNowSucceedsIsNoGarbage() throws Exception {
+    Path script =
+        exportScript(
+            Cases.parseSteps(
+                formatTransaction("PUT x 1")
+                    + formatTransaction("PUTIF x 1 2 -> 0")
+                    + formatTransaction("GET x -> 2")));
+
+    Result result = runScript(script, buildCommand("--engine snapshot"));
+
+    // The proof cites too few of the case's operations for the script to show absence.
+    assertThat(result.exitCode()).as(result.output()).isEqualTo(3);
+    assertThat(result.output()).contains("merely raised a threshold");
+  }
+
+  @Test
   void buildWithoutPausePointsIsInconclusive() throws Exception {
     String arguments = "--engine snapshot --bug publish-before-install";
     Path script = exportScript(recordSchedule(buildCommand(arguments), PAUSED_COMMIT));
@@ -280,9 +296,17 @@ class PythonScriptTest {
         Stream.concat(Stream.of(script.toString(), "--"), serverCommand.stream()).toList());
   }
 
+  /** CI installs the oldest version that the scripts support. */
+  private static Path findOldestPython() {
+    Path oldest = Path.of("/opt/isofarm-databases/python-3.8/bin/python3.8");
+    return Files.exists(oldest) || Boolean.parseBoolean(System.getenv("CI"))
+        ? oldest
+        : Programs.requireProgram("python3");
+  }
+
   private Result runPython(List<String> arguments) throws Exception {
     List<String> command = new ArrayList<>(arguments);
-    command.add(0, Programs.requireProgram("python3").toString());
+    command.add(0, findOldestPython().toString());
     Path output = directory.resolve("output.txt");
     ProcessBuilder builder =
         new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(output.toFile());

@@ -58,7 +58,7 @@ public final class ProxySource implements StatementSource, AutoCloseable {
       throws IOException {
     this.instance = instance;
     this.settings = settings;
-    router = new RequestRouter(instance.getInfo(), campaign.isolation());
+    router = new RequestRouter(instance.getInfo(), campaign);
     barrier = new ArrivalBarrier(settings);
     scheduler = new ClientScheduler(StrategyName.parseName(campaign.search().strategy()), seed);
     listener = new ClientListener(settings.port());

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import isofarm.base.EnumNames;
 import isofarm.base.InvalidInputException;
+import isofarm.config.Campaign;
 import isofarm.config.IsolationLevel;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
@@ -29,8 +30,12 @@ import org.slf4j.LoggerFactory;
 final class RequestRouter {
   private static final Logger LOGGER = LoggerFactory.getLogger(RequestRouter.class);
 
-  /** The proxy's clients see no lock waits, and removing keys would invalidate the history. */
-  private static final Set<Feature> HIDDEN_FEATURES = EnumSet.of(Feature.WAITS, Feature.RESET);
+  /**
+   * The proxy's clients see no lock waits and cannot send batches, and removing keys would
+   * invalidate the history.
+   */
+  private static final Set<Feature> HIDDEN_FEATURES =
+      EnumSet.of(Feature.WAITS, Feature.BATCH, Feature.RESET);
 
   private static final Reply IDLE_ABORT =
       new Reply.Failure("ABORTED idle for statement_timeout while other statements were blocked");
@@ -38,11 +43,15 @@ final class RequestRouter {
   private final RespEncoder encoder = new RespEncoder();
   private final TargetInfo info;
   private final IsolationLevel isolation;
+  private final Set<Feature> features = EnumSet.noneOf(Feature.class);
   private boolean hasReportedLevel;
 
-  RequestRouter(TargetInfo info, IsolationLevel isolation) {
+  RequestRouter(TargetInfo info, Campaign campaign) {
     this.info = info;
-    this.isolation = isolation;
+    isolation = campaign.isolation();
+    features.addAll(info.features());
+    features.removeAll(HIDDEN_FEATURES);
+    TargetInfo.removeDisabledFeatures(features, campaign.search().disabledFeatures());
   }
 
   /** Handles the input of {@code client} up to its next statement. */
@@ -137,13 +146,7 @@ final class RequestRouter {
     return switch (command) {
       case "PING" -> new Reply.Status("PONG");
       case "BUILD" -> new Reply.Value(new String(info.build().getBytes(UTF_8), ISO_8859_1));
-      case "FEATURES" ->
-          new Reply.Rows(
-              info.features().stream()
-                  .filter(feature -> !HIDDEN_FEATURES.contains(feature))
-                  .sorted()
-                  .map(EnumNames::formatName)
-                  .toList());
+      case "FEATURES" -> new Reply.Rows(features.stream().map(EnumNames::formatName).toList());
       case "TASKS" -> new Reply.Rows(info.tasks());
       case "QUIT" -> Reply.OK;
       case "CLIENT" -> {
@@ -165,7 +168,7 @@ final class RequestRouter {
     } else if (verb == Verb.RESUME || verb == Verb.ROLLBACK) {
       return null;
     } else if (verb == Verb.YIELDS) {
-      return request.first().equalsIgnoreCase("ON") && info.features().contains(Feature.YIELD)
+      return request.first().equalsIgnoreCase("ON") && features.contains(Feature.YIELD)
           ? null
           : "expected YIELDS ON on a target with the yield feature";
     } else if (client.state.isInTransaction() == (verb == Verb.BEGIN || verb == Verb.MAINTAIN)) {

@@ -6,12 +6,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import isofarm.config.Campaign;
 import isofarm.config.CampaignFile;
+import isofarm.config.ExecutionMode;
+import isofarm.config.TargetSpec;
 import isofarm.execution.replay.ReplayObserver;
 import isofarm.execution.replay.ScheduleReplay;
 import isofarm.history.step.Action;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Step;
 import isofarm.report.export.ExportFormat;
+import isofarm.sandbox.Sandbox;
 import isofarm.target.Instance;
 import isofarm.target.Target;
 import isofarm.target.Targets;
@@ -78,6 +81,40 @@ class JdbcTargetIT {
     assertThat(steps.get(8).isBlocked()).isTrue();
     assertThat(steps.get(9).reply()).isEqualTo(new Reply.Failure("ABORTED deadlock victim"));
     assertThat(steps.get(12).reply()).isEqualTo(new Reply.Rows(List.of("x", "3", "y", "5")));
+  }
+
+  @Test
+  void hsqldbRestartsAtOnceAfterAKill() throws Exception {
+    SqlExample.HSQLDB.requireFile();
+    Path file =
+        Files.writeString(
+            directory.resolve("c.yaml"),
+            """
+            target:
+              protocol: jdbc
+              driver: /opt/isofarm-databases/jdbc/hsqldb.jar
+              url: "jdbc:hsqldb:file:{data_dir}/kv"
+            isolation: serializable
+            faults: [kill]
+            """);
+    List<Step> schedule =
+        new ArrayList<>(Schedules.parseSteps("1 BEGIN serializable\n1 PUT x 1\n1 COMMIT"));
+    for (Action action :
+        List.of(new Action.Kill(1), new Action.Start(1), new Action.AwaitRecovery(1, 60_000))) {
+      schedule.add(new Step(0, action, Reply.OK, 0));
+    }
+    schedule.addAll(Schedules.parseSteps("2 BEGIN serializable\n2 GET x"));
+    TargetSpec spec = CampaignFile.readCampaign(file).target();
+    try (Target target =
+            Targets.openTemporaryTarget(
+                Sandbox.findUnavailabilityCause().isEmpty()
+                    ? spec.withExecution(ExecutionMode.SANDBOX)
+                    : spec);
+        Instance instance = target.startInstance()) {
+      assertThat(ScheduleReplay.replaySchedule(instance, schedule, ReplayObserver.NONE).steps())
+          .extracting(Step::reply)
+          .contains(new Reply.Value("1"));
+    }
   }
 
   @ParameterizedTest

@@ -146,6 +146,25 @@ class SqlSettingsIT {
     assertThat(CampaignFile.readCampaign(file, Targets::querySetting).model()).hasToString(model);
   }
 
+  /**
+   * The case is a failure only under snapshot isolation. Whether it recurs depends on the server.
+   */
+  @ParameterizedTest
+  @ValueSource(strings = {"retest suite", "bisect suite/case.json", "replay suite/case.json"})
+  void caseIsJudgedByTheModelThatMariadbItselfDecides(String command) throws Exception {
+    writeCampaign(SqlExample.MARIADB, "loose_innodb_snapshot_isolation: ON");
+    Files.copy(
+        Path.of("src/test/resources/mariadb-case.json"),
+        Files.createDirectory(directory.resolve("suite")).resolve("case.json"));
+
+    IsofarmProcess.Result result =
+        IsofarmProcess.runIsofarm(
+            directory, (Object[]) (command + " --campaign c.yaml").split(" "));
+
+    assertThat(result.exitCode()).as(result.toString()).isBetween(0, 1);
+    assertThat(result.toString()).doesNotContain("read-committed");
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"IMMEDIATE", "DEFERRED"})
   void corruptionErrorOfAWriteOrACommitIsAFailure(String triggerTime) throws Exception {

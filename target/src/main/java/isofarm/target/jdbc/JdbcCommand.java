@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 
 /** Builds the command that serves a JDBC database over the target protocol. */
 public final class JdbcCommand {
@@ -41,10 +42,12 @@ public final class JdbcCommand {
   private static JdbcOptions createOptions(TargetSpec target) {
     JdbcSpec jdbc = requireNonNull(target.jdbc());
     JdbcDialect dialect = JdbcDialect.forSpec(jdbc, target.listInjectedFaults());
+    Map<String, String> settings = new TreeMap<>(dialect.properties());
+    settings.putAll(target.settings());
     return new JdbcOptions(
         "{port}",
         renamePort(jdbc.url()),
-        target.settings(),
+        settings,
         dialect.statements(),
         dialect.abortErrors(),
         target.substituteSettings().stream().map(JdbcCommand::renamePort).toList());
