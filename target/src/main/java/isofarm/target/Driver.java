@@ -94,4 +94,9 @@ public interface Driver extends AutoCloseable {
   /** Closes every connection. */
   @Override
   void close();
+
+  /** Returns null unless the target speaks the target protocol. Of several nodes, one answers. */
+  default @Nullable RawCommandSupport findRawCommandSupport() {
+    return null;
+  }
 }

@@ -14,7 +14,6 @@ import isofarm.config.FaultType;
 import isofarm.history.step.Reply;
 import isofarm.shim.Feature;
 import isofarm.target.Instance;
-import isofarm.target.RawCommandSupport;
 import isofarm.target.Target;
 import isofarm.target.TargetFailureException;
 import isofarm.target.TargetInfo;
@@ -82,7 +81,7 @@ public final class Doctor {
 
       checkRules(RequiredRules.listTransactionRules(sessionCount));
       boolean runsTransactions = checks.stream().allMatch(check -> check.problem() == null);
-      if (first.getDriver() instanceof RawCommandSupport) {
+      if (first.getDriver().findRawCommandSupport() != null) {
         checkRules(RequiredRules.listWireRules(campaign.target().limits()));
       }
       checkRules(info.features().stream().sorted().map(FeatureRules::getRule).toList());

@@ -7,9 +7,9 @@ import isofarm.config.Limit;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
 import isofarm.history.step.Verb;
-import isofarm.target.RawCommandSupport;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /** The rules for the required commands. */
 final class RequiredRules {
@@ -118,10 +118,15 @@ final class RequiredRules {
     client.expectError(session, Request.COMMIT);
   }
 
+  private static Reply callRawCommand(ScriptClient client, String name)
+      throws InterruptedException {
+    return Objects.requireNonNull(client.getInstance().getDriver().findRawCommandSupport())
+        .callRawCommand(List.of(name));
+  }
+
   private static void checkLetterCase(ScriptClient client)
       throws RuleViolation, InterruptedException {
-    Reply reply =
-        ((RawCommandSupport) client.getInstance().getDriver()).callRawCommand(List.of("pInG"));
+    Reply reply = callRawCommand(client, "pInG");
     if (!reply.equals(new Reply.Status("PONG"))) {
       throw new RuleViolation(
           "pInG returned " + ScriptClient.describeReply(reply) + "; expected +PONG", false);
@@ -130,9 +135,7 @@ final class RequiredRules {
 
   private static void checkUnknownCommand(ScriptClient client)
       throws RuleViolation, InterruptedException {
-    Reply reply =
-        ((RawCommandSupport) client.getInstance().getDriver())
-            .callRawCommand(List.of("NOSUCHCOMMAND"));
+    Reply reply = callRawCommand(client, "NOSUCHCOMMAND");
     if (!(reply instanceof Reply.Failure failure && failure.text().startsWith("ERR"))) {
       throw new RuleViolation(
           "NOSUCHCOMMAND returned " + ScriptClient.describeReply(reply) + "; expected -ERR", false);

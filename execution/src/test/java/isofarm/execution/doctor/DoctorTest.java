@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import isofarm.config.Campaign;
 import isofarm.config.CampaignFile;
 import isofarm.config.ConsistencyModel;
+import isofarm.config.FaultType;
 import isofarm.config.IsolationLevel;
 import isofarm.config.TargetSpec;
 import isofarm.execution.TestTargets;
@@ -81,6 +82,17 @@ class DoctorTest {
     assertThat(examineTarget(CampaignFile.readCampaign(file).target(), "returns").checks())
         .filteredOn(check -> check.rule().startsWith("SCAN") && check.problem() != null)
         .hasSize(isSkipped ? 0 : 1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"empty value", "case-insensitive", "outside a transaction returns -ERR"})
+  void wireRulesAreCheckedOnATargetWithFaults(String checkText) throws Exception {
+    TargetSpec spec =
+        TestTargets.createThreadedSpec(LONG_TIMEOUT).withNodesAndFaults(1, List.of(FaultType.KILL));
+
+    assertThat(examineTarget(spec, checkText).checks())
+        .singleElement()
+        .matches(check -> check.problem() == null);
   }
 
   @Test

@@ -259,6 +259,11 @@ final class RespDriver implements Driver, RawCommandSupport {
   }
 
   @Override
+  public RawCommandSupport findRawCommandSupport() {
+    return this;
+  }
+
+  @Override
   public Reply callRawCommand(List<String> words) throws InterruptedException {
     return control.callCommand(words);
   }

@@ -16,6 +16,7 @@ import isofarm.shim.Feature;
 import isofarm.target.Deployment;
 import isofarm.target.Driver;
 import isofarm.target.NodeState;
+import isofarm.target.RawCommandSupport;
 import isofarm.target.ReplyConsumer;
 import isofarm.target.ServerConnector;
 import isofarm.target.SessionState;
@@ -562,6 +563,12 @@ public final class RoutingDriver implements Driver {
       route.state.acceptReply(Reply.CLOSED);
       route.client.closeSession(session);
     }
+  }
+
+  @Override
+  public @Nullable RawCommandSupport findRawCommandSupport() {
+    Driver driver = clients.get(0).findReadyDriver();
+    return driver == null ? null : driver.findRawCommandSupport();
   }
 
   @Override
