@@ -6,10 +6,13 @@ import isofarm.base.InvalidInputException;
 import isofarm.base.Json;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BinaryOperator;
 import java.util.function.UnaryOperator;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
@@ -33,8 +36,16 @@ public final class Secrets {
   private static final Pattern ONLY_PLACEHOLDERS = Pattern.compile("(?:" + PLACEHOLDER + ")*");
   private static final String NUMBERED_PREFIX = "ISOFARM_CREDENTIAL_";
   private static final String CREDENTIAL_WORD =
-      "(?:password|passwd|passphrase|pwd|secret|token|credentials?|(?:access|api|crypt|encryption|license|master|private|secret)[-_]?key)";
+      "(?:password|passwd|passphrase|pwd|secret|token|credentials?|key|(?<!by)pass|masterauth)";
   private static final Pattern CREDENTIAL_NAME = Pattern.compile("(?i)[\\w.-]*" + CREDENTIAL_WORD);
+
+  /** The end of a name such as {@code --sort-key}, which need not be that of a credential. */
+  private static final Pattern AMBIGUOUS_NAME =
+      Pattern.compile(
+          "(?is)(?!.*(access|api|auth|crypt|encryption|license|master|private|secret|signing)[-_]?(key|token)\\W*$).*(key|token)\\W*");
+
+  /** One short word or number, which has too few values to be a key or a token. */
+  private static final Pattern MODE_VALUE = Pattern.compile("[A-Za-z][A-Za-z_-]{0,9}\\d?|\\d{1,4}");
 
   /** Each alternative has the value in its only group. */
   private static final Pattern EMBEDDED_CREDENTIAL =
@@ -108,6 +119,12 @@ public final class Secrets {
   /** By variable name, the literal values that have been replaced so far. */
   private final Map<String, String> values = new LinkedHashMap<>();
 
+  /** The variables whose value selects a mode, as in {@code --fencing-token=off}. */
+  private final Set<String> modeVariables = new HashSet<>();
+
+  /** The numbered references that an earlier replacement has left, whose numbers are taken. */
+  private int keptReferenceCount;
+
   /**
    * One text of a target. {@code name} is its key, or the option that precedes it in the command.
    */
@@ -128,7 +145,7 @@ public final class Secrets {
 
   /** Returns {@code spec} with references instead of its credentials and all values of its env. */
   public static TargetSpec hideSecrets(TargetSpec spec) {
-    return mapFields(spec, new Secrets("")::hideField);
+    return mapUnlistedFields(spec, new Secrets("")::hideField);
   }
 
   /**
@@ -138,9 +155,36 @@ public final class Secrets {
   public static TargetSpec moveCredentials(
       TargetSpec spec, String variablePrefix, Map<String, String> environment) {
     Secrets secrets = new Secrets(variablePrefix);
-    TargetSpec hidden = mapFields(spec, secrets::hideCredentials);
+    TargetSpec hidden = mapUnlistedFields(spec, secrets::hideCredentials);
     environment.putAll(secrets.values);
     return hidden;
+  }
+
+  /**
+   * Returns {@code spec} with references instead of its credentials. A value that selects a mode
+   * stays, because it is needed to start the build again.
+   *
+   * @param defineVariable takes a variable's proposed name and its value, and returns its name
+   */
+  public static TargetSpec moveCredentials(
+      TargetSpec spec, String variablePrefix, BinaryOperator<String> defineVariable) {
+    Secrets secrets = new Secrets(variablePrefix);
+    TargetSpec hidden = mapUnlistedFields(spec, secrets::hideCredentials);
+    Map<String, String> texts = new HashMap<>();
+    secrets.values.forEach(
+        (name, value) -> {
+          String reference = "{secret:" + defineVariable.apply(name, value) + "}";
+          texts.put(name, secrets.modeVariables.contains(name) ? value : reference);
+        });
+    return mapFields(
+        hidden,
+        field ->
+            REFERENCE
+                .matcher(field.text())
+                .replaceAll(
+                    match ->
+                        Matcher.quoteReplacement(
+                            texts.getOrDefault(match.group(1), match.group()))));
   }
 
   /** Returns {@code campaign} without the secrets of its target, baseline and client command. */
@@ -170,11 +214,11 @@ public final class Secrets {
     return new Secrets("").hideCredentials(new Field("url", "", url));
   }
 
-  /**
-   * Returns whether {@link #hideSecrets} would change {@code value} of the setting {@code name}.
-   */
+  /** Returns whether {@code value} of the setting {@code name} has a credential. */
   static boolean hasCredential(String name, String value) {
-    return !new Secrets("").hideCredentials(new Field("settings", name, value)).equals(value);
+    Secrets secrets = new Secrets("");
+    var unused = secrets.hideCredentials(new Field("settings", name, value));
+    return !secrets.modeVariables.containsAll(secrets.values.keySet());
   }
 
   /** Replaces the references in {@code spec}. The result must only be used to start the target. */
@@ -218,7 +262,7 @@ public final class Secrets {
               replacements.put(
                   field.name() + "=" + field.text(), "%1$s={secret:%1$s}".formatted(field.name()));
             } else {
-              secrets.putIfAbsent(field.name(), field.text());
+              secrets.putIfAbsent(field.name(), spec.env().getOrDefault(field.name(), ""));
             }
           }
           return field.text();
@@ -263,10 +307,19 @@ public final class Secrets {
     new TreeMap<>(replacements)
         .forEach((value, reference) -> addEncodings(replacements, value, reference));
     replacements.remove("");
+    replacements.keySet().removeAll(listFlagValues(spec));
     if (replacements.isEmpty()) {
       return UnaryOperator.identity();
     }
     return new LogMask(replacements);
+  }
+
+  /** Returns the modes, such as {@code on} or {@code 1}, that logs use as ordinary words. */
+  private static List<String> listFlagValues(TargetSpec spec) {
+    Secrets secrets = new Secrets("");
+    var unused = mapFields(spec, secrets::hideCredentials);
+    secrets.values.keySet().retainAll(secrets.modeVariables);
+    return secrets.values.values().stream().filter(FLAG_VALUE.asMatchPredicate()).toList();
   }
 
   static int findMatchedGroup(MatchResult match) {
@@ -306,7 +359,7 @@ public final class Secrets {
 
   private String hideField(Field field) {
     return field.section().equals("env")
-        ? createReference(field.name(), field.text())
+        ? createReference(field.name(), field.name(), field.text())
         : hideCredentials(field);
   }
 
@@ -314,13 +367,13 @@ public final class Secrets {
     if (CREDENTIAL_NAME.matcher(field.name()).matches()) {
       return field.section().equals("env") && !REFERENCE.matcher(field.text()).find()
           ? hideField(field)
-          : createNumberedReference(field.text());
+          : createNumberedReference(field.name(), field.text());
     }
     Matcher option = CREDENTIAL_OPTION.matcher(field.text());
     if (field.section().equals("command")
         && !field.name().matches("-[a-z]*c")
         && option.matches()) {
-      return option.group(1) + createNumberedReference(option.group(2));
+      return option.group(1) + createNumberedReference(option.group(1), option.group(2));
     }
     return hideEmbeddedCredentials(field, QUOTED_OR_EMBEDDED_CREDENTIAL);
   }
@@ -337,9 +390,10 @@ public final class Secrets {
         .replaceAll(
             match -> {
               int group = findMatchedGroup(match);
+              String label = field.text().substring(match.start(), match.start(group));
               return Matcher.quoteReplacement(
-                  field.text().substring(match.start(), match.start(group))
-                      + createNumberedReference(match.group(group))
+                  label
+                      + createNumberedReference(label, match.group(group))
                       + field.text().substring(match.end(group), match.end()));
             });
   }
@@ -347,27 +401,43 @@ public final class Secrets {
   /**
    * Placeholders and references in {@code value} stay, because a variable's value is not expanded.
    */
-  private String createNumberedReference(String value) {
+  private String createNumberedReference(String label, String value) {
     StringBuilder text = new StringBuilder();
     int offset = 0;
     for (MatchResult placeholder : PLACEHOLDER.matcher(value).results().toList()) {
-      text.append(hideLiteral(value.substring(offset, placeholder.start())))
+      text.append(hideLiteral(label, value.substring(offset, placeholder.start())))
           .append(placeholder.group());
       offset = placeholder.end();
+      keptReferenceCount += placeholder.group().contains(NUMBERED_PREFIX) ? 1 : 0;
     }
-    return text + hideLiteral(value.substring(offset));
+    return text + hideLiteral(label, value.substring(offset));
   }
 
-  private String hideLiteral(String value) {
-    return createReference(NUMBERED_PREFIX + (values.size() + 1), value);
+  private String hideLiteral(String label, String value) {
+    return createReference(
+        NUMBERED_PREFIX + (values.size() + keptReferenceCount + 1), label, value);
   }
 
-  private String createReference(String name, String value) {
+  /** {@code label} is the key of {@code value}, or the text that precedes it. */
+  private String createReference(String name, String label, String value) {
     if (ONLY_PLACEHOLDERS.matcher(value).matches()) {
       return value;
     }
     values.put(variablePrefix + name, value);
+    if (AMBIGUOUS_NAME.matcher(label).matches() && MODE_VALUE.matcher(value).matches()) {
+      modeVariables.add(variablePrefix + name);
+    }
     return "{secret:" + variablePrefix + name + "}";
+  }
+
+  /** The drawn value of a setting with alternatives selects one of them, and is no credential. */
+  private static TargetSpec mapUnlistedFields(TargetSpec spec, FieldMapping mapping) {
+    return mapFields(
+        spec,
+        field ->
+            field.section().equals("settings") && spec.alternatives().containsKey(field.name())
+                ? field.text()
+                : mapping.mapField(field));
   }
 
   /** Maps {@code env} last, so that it does not affect the numbers of the other credentials. */

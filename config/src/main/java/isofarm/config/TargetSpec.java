@@ -333,15 +333,22 @@ public record TargetSpec(
     return withSettings(values, allAlternatives).withExecution(recorded.execution);
   }
 
-  /** Returns this target without the settings for which {@code other} has no placeholder. */
-  public TargetSpec omitSettingsUnknownTo(TargetSpec other) {
-    Map<String, String> knownSettings = new TreeMap<>(settings);
-    Map<String, List<String>> knownAlternatives = new TreeMap<>(alternatives);
-    if (other.protocol == Protocol.RESP) {
-      knownSettings.keySet().removeIf(name -> !other.hasPlaceholder(name));
-      knownAlternatives.keySet().retainAll(knownSettings.keySet());
-    }
-    return withSettings(knownSettings, knownAlternatives);
+  /**
+   * Returns this target with only the values of settings that the build {@code other} has. Another
+   * value becomes the one at its index in the list of {@code other}, or else the last.
+   */
+  public TargetSpec restrictSettingsTo(TargetSpec other) {
+    Map<String, String> knownSettings = new TreeMap<>();
+    other.settings.forEach(
+        (name, first) -> {
+          List<String> values = other.alternatives.getOrDefault(name, List.of(first));
+          String value = settings.getOrDefault(name, first);
+          int index = Math.max(0, alternatives.getOrDefault(name, List.of()).indexOf(value));
+          knownSettings.put(
+              name,
+              values.contains(value) ? value : values.get(Math.min(index, values.size() - 1)));
+        });
+    return withSettings(knownSettings, other.alternatives);
   }
 
   /**

@@ -51,6 +51,19 @@ class AlternativeSettingsTest {
   }
 
   @Test
+  void storedBuildRunsOnlyWithItsOwnValues() throws IOException {
+    TargetSpec recorded =
+        readCampaign("protocol: h2, settings: {a: [1, 2], b: 1, c: 4, e: [1, 2], f: [4, 3]}")
+            .target();
+    TargetSpec stored =
+        readCampaign("protocol: h2, settings: {a: 3, b: [3, 4], c: [3, 4], d: [3, 4], f: [3, 4]}")
+            .target();
+
+    assertThat(stored.withSettingsOf(recorded.restrictSettingsTo(stored)).settings())
+        .isEqualTo(Map.of("a", "3", "b", "3", "c", "4", "d", "3", "f", "4"));
+  }
+
+  @Test
   void defaultModelHoldsUnderEachValue() throws IOException {
     assertThat(
             readCampaign("protocol: mariadb, settings: {innodb_snapshot_isolation: [ON, OFF]}")

@@ -58,6 +58,40 @@ class SecretsTest {
     assertThat(Secrets.hideSecrets(hidden)).isEqualTo(hidden);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "--auth-key",
+        "--signing-key",
+        "--requirepass",
+        "--key",
+        "--aes-key",
+        "--hmac_key",
+        "--pass",
+        "--jwtKey",
+        "--masterauth"
+      })
+  void valueOfAnyKeyOrPasswordIsHidden(String option) {
+    for (List<String> words : List.of(List.of(option, "hidden"), List.of(option + "=hidden"))) {
+      TargetSpec target = TargetSpec.forCommand(words);
+
+      assertThat(Secrets.hideSecrets(target).toString()).doesNotContain("hidden");
+      assertThat(Secrets.createLogMask(target, Map.of()).apply("got hidden"))
+          .doesNotContain("hidden");
+    }
+  }
+
+  @Test
+  void modeThatIsNamedLikeAKeyGarblesNoLogAndMayHaveAlternatives() {
+    TargetSpec target = TargetSpec.forCommand(List.of("--foreign-key=on", "--bypass=cache"));
+
+    assertThat(Secrets.createLogMask(target, Map.of()).apply("cache on disk"))
+        .isEqualTo("cache on disk");
+    assertThat(Secrets.hasCredential("sort_key", "name")).isFalse();
+    assertThat(Secrets.hasCredential("sort_key", "5f1c9a7e33b04d62")).isTrue();
+    assertThat(Secrets.hasCredential("api_key", "name")).isTrue();
+  }
+
   @Test
   void movedCredentialsResolveToTheSameTarget() {
     TargetSpec expected = Secrets.resolveReferences(spec, environment);

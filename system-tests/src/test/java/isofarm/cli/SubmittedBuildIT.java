@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import isofarm.api.CoordinatorClient;
+import isofarm.api.report.CaseSummary;
 import isofarm.api.status.Member;
 import isofarm.coordinator.Coordinator;
 import isofarm.coordinator.CoordinatorSettings;
@@ -69,6 +70,12 @@ class SubmittedBuildIT {
 
     try (IsofarmProcess unused = startWorker()) {
       assertExitCode(expectedExitCode);
+    }
+    for (CaseSummary stored : client.getReport("c1").cases().stream().limit(1).toList()) {
+      assertThat(
+              IsofarmProcess.runIsofarm(root, "replay", stored.id(), "--config", cluster.path())
+                  .exitCode())
+          .isOne();
     }
   }
 

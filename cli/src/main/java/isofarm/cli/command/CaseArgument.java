@@ -1,8 +1,10 @@
 package isofarm.cli.command;
 
+import isofarm.api.ApiException;
 import isofarm.api.CoordinatorClient;
 import isofarm.api.campaign.CampaignDefinition;
 import isofarm.api.report.CaseSummary;
+import isofarm.base.InconclusiveException;
 import isofarm.base.InvalidInputException;
 import isofarm.cli.replay.CaseFiles;
 import isofarm.cli.replay.ReportCases;
@@ -11,7 +13,10 @@ import isofarm.coordinator.setup.Role;
 import isofarm.history.finding.Case;
 import isofarm.history.finding.Counterexample;
 import isofarm.history.format.FindingFormat;
+import isofarm.target.InstanceLimit;
 import isofarm.target.bundle.BundleUnpacker;
+import isofarm.target.capture.ChangeDetector;
+import isofarm.target.capture.RestoredBuild;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -58,19 +63,41 @@ final class CaseArgument {
   }
 
   /**
-   * Returns the target that was submitted with the id's campaign; in place without {@code bundle}.
+   * Returns the target that was submitted with the id's campaign. Without {@code bundle}, it runs
+   * in place if the files are equal, or if the stored ones are not available.
    */
   TargetSpec fetchTarget(Path bundleDirectory) throws IOException, InterruptedException {
     CoordinatorClient client = cluster.openClient(Role.READ);
     CampaignDefinition definition = client.getDefinition(text.substring(0, text.indexOf('-')));
-    if (definition.bundleHash() == null || definition.campaign().target().bundle() == null) {
-      return definition.campaign().target();
+    TargetSpec spec = definition.campaign().target();
+    String hash = definition.bundleHash();
+    if (hash == null) {
+      return spec;
+    } else if (spec.bundle() != null) {
+      return spec.withUnpackedBundle(downloadBundle(hash, bundleDirectory));
     }
+    try {
+      Path content = downloadBundle(hash, bundleDirectory);
+      return ChangeDetector.forOriginal(spec, content).hasChangedFiles()
+          ? RestoredBuild.restoreBuild(
+              spec,
+              content,
+              Files.createDirectory(bundleDirectory.resolve("copy")),
+              new InstanceLimit(1))
+          : spec;
+    } catch (InvalidInputException | InconclusiveException | ApiException e) {
+      System.err.println("note: starting the present files, since " + e.getMessage());
+      return spec;
+    }
+  }
+
+  private Path downloadBundle(String hash, Path bundleDirectory)
+      throws IOException, InterruptedException {
     Path archive = bundleDirectory.resolve("bundle.tar.zst");
-    openBundleClient().downloadBundle(definition.bundleHash(), archive);
+    openBundleClient().downloadBundle(hash, archive);
     Path content = archive.resolveSibling("content");
-    BundleUnpacker.unpackDownload(archive, definition.bundleHash(), content);
-    return definition.campaign().target().withUnpackedBundle(content);
+    BundleUnpacker.unpackDownload(archive, hash, content);
+    return content;
   }
 
   private CoordinatorClient openBundleClient() throws IOException {

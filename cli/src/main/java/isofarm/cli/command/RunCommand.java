@@ -10,13 +10,12 @@ import isofarm.base.DurableFiles;
 import isofarm.cli.Installation;
 import isofarm.cli.campaign.BundleUpload;
 import isofarm.cli.campaign.CampaignFollower;
+import isofarm.cli.campaign.CredentialVariables;
 import isofarm.cli.campaign.Demonstration;
 import isofarm.cli.campaign.LocalCluster;
 import isofarm.cli.campaign.LocalReport;
 import isofarm.cli.campaign.WorkerLayout;
 import isofarm.config.Campaign;
-import isofarm.config.Secrets;
-import isofarm.config.TargetSpec;
 import isofarm.report.ReportWriter;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -24,10 +23,8 @@ import java.nio.file.Path;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.time.format.DateTimeFormatter;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Future;
@@ -84,9 +81,7 @@ public final class RunCommand implements Callable<Integer> {
     ReportWriter.checkDirectory(outputDirectory);
     Installation.warnOfUnusableClassArchives();
     Path file = campaignFile != null ? campaignFile : Demonstration.writeCampaign(outputDirectory);
-    Map<String, String> secrets = new HashMap<>();
     Campaign original = campaignOptions.readCampaign(file);
-    Campaign campaign = moveCredentials(original, secrets);
     int coreCount =
         Math.min(
             Runtime.getRuntime().availableProcessors(),
@@ -97,6 +92,8 @@ public final class RunCommand implements Callable<Integer> {
         BundleUpload build = new BundleUpload(original.target(), omittedPaths);
         BundleUpload baseline = new BundleUpload(original.baseline(), omittedPaths)) {
       Future<?> packing = BundleUpload.startPacking(List.of(build, baseline));
+      CredentialVariables credentials = new CredentialVariables(report.getStateDirectory());
+      Campaign campaign = credentials.moveCredentials(original);
       report.saveOptions(file, failOn.getRules());
       CampaignFollower follower =
           new CampaignFollower(cluster.startReplicas(campaign.webhook()), cluster);
@@ -104,7 +101,7 @@ public final class RunCommand implements Callable<Integer> {
           WorkerLayout.chooseLayout(
               workerCount, slotCount, coreCount, campaign.target().maxInstances() != null),
           campaign.duration(),
-          secrets);
+          credentials.getEnvironment());
       System.err.println("cluster: --config " + cluster.getConfigDirectory());
       BundleUpload.awaitPacking(packing);
       Submission submission =
@@ -119,15 +116,6 @@ public final class RunCommand implements Callable<Integer> {
       }
       return exitCode;
     }
-  }
-
-  /** The cluster's state is in the output directory, which is often published. */
-  private static Campaign moveCredentials(Campaign campaign, Map<String, String> environment) {
-    TargetSpec baseline = campaign.baseline();
-    return Secrets.moveClientCredentials(campaign, environment)
-        .withTarget(Secrets.moveCredentials(campaign.target(), "", environment))
-        .withBaseline(
-            baseline == null ? null : Secrets.moveCredentials(baseline, "BASELINE_", environment));
   }
 
   /**

@@ -177,7 +177,7 @@ public final class Build {
     return isStored
         ? target
             .withFaultsOf(recorded)
-            .withSettingsOf(recorded.omitSettingsUnknownTo(target.getSpec()))
+            .withSettingsOf(recorded.restrictSettingsTo(target.getSpec()))
         : target.withSettingsOf(recorded);
   }
 

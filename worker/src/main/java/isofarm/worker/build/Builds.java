@@ -44,7 +44,7 @@ public final class Builds implements AutoCloseable {
    * Names an open build.
    *
    * @param isStored whether another campaign compares with it. It then runs from its stored files,
-   *     and ignores the settings that it lacks
+   *     and only with its own values of settings
    */
   record Key(String qualifiedId, boolean isStored) {}
 

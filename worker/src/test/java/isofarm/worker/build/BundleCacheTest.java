@@ -1,12 +1,22 @@
 package isofarm.worker.build;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import com.sun.net.httpserver.HttpServer;
 import isofarm.api.ReplicaAccess;
+import isofarm.target.bundle.BundlePacker;
 import isofarm.transfer.BundleTransfer;
+import isofarm.transfer.ChunkIndex;
+import isofarm.transfer.ChunkRange;
+import java.net.InetSocketAddress;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -18,6 +28,57 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(60)
 class BundleCacheTest {
   @TempDir Path directory;
+
+  @Test
+  void failedUnpackLeavesNothingAndEvictsTheUnusedBundles(@TempDir Path source) throws Exception {
+    for (String hash : List.of("held", "unused")) {
+      Files.writeString(
+          Files.createDirectory(directory.resolve(hash)).resolve("server"), "content");
+    }
+    Path content = Files.createDirectory(source.resolve("content"));
+    byte[] bytes = new byte[4 << 20];
+    new Random(1).nextBytes(bytes);
+    Files.write(content.resolve("server"), bytes);
+    Path archive = source.resolve("bundle.tar.zst");
+    BundlePacker.packDirectory(content, archive, path -> false);
+    byte[] truncated = Arrays.copyOf(Files.readAllBytes(archive), bytes.length / 2);
+    Files.write(archive, truncated);
+    ChunkIndex index = ChunkIndex.computeIndex(archive, MessageDigest.getInstance("SHA-256"));
+    HttpServer replica = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
+    replica.createContext(
+        "/",
+        exchange -> {
+          String name = exchange.getRequestURI().getPath().replaceFirst(".*/", "");
+          byte[] reply = index.encodeIndex();
+          if (!name.equals("index")) {
+            ChunkRange range = ChunkRange.parseRange(name, index);
+            reply =
+                Arrays.copyOfRange(
+                    truncated,
+                    (int) index.getOffset(range.start()),
+                    (int) index.getOffset(range.end()));
+          }
+          try (exchange) {
+            exchange.sendResponseHeaders(200, reply.length);
+            exchange.getResponseBody().write(reply);
+          }
+        });
+    replica.start();
+    URI endpoint = URI.create("http://127.0.0.1:" + replica.getAddress().getPort());
+    try (BundleTransfer transfer =
+        new BundleTransfer(() -> new ReplicaAccess(List.of(endpoint), "", null), null)) {
+      BundleCache cache = new BundleCache(directory, transfer, Long.MAX_VALUE);
+      cache.acquireBundle("held");
+
+      assertThatIOException()
+          .isThrownBy(() -> cache.acquireBundle(BundlePacker.hashArchive(archive)));
+    } finally {
+      replica.stop(0);
+    }
+
+    assertThat(directory.toFile().list()).containsExactlyInAnyOrder("held", "partial");
+    assertThat(directory.resolve("partial")).isEmptyDirectory();
+  }
 
   @Test
   void downloadRemovesOnlyUnusedBundlesAndBlocksNoCachedOne() throws Exception {
