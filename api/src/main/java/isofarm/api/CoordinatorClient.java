@@ -252,6 +252,11 @@ public final class CoordinatorClient implements WorkerApi, ReportSource {
     return List.of(get("/v1/campaigns", CampaignSummary[].class));
   }
 
+  /** Returns those of {@link #listCampaigns} that were submitted with this client's token. */
+  public List<CampaignSummary> listOwnCampaigns() throws InterruptedException {
+    return List.of(get("/v1/campaigns?own=true", CampaignSummary[].class));
+  }
+
   /** Returns the report of the campaign with this id, or of the newest one with this name. */
   @Override
   public CampaignReport getReport(String campaignId) throws InterruptedException {

@@ -68,6 +68,7 @@ final class RacePolicy {
   private long preemptionRunCount;
   private boolean hasAuditedRun;
   private long auditedOperationCount;
+  private boolean isStopped;
   private boolean hasKnownRace;
   private boolean hasKnownPlainBug;
 
@@ -138,6 +139,10 @@ final class RacePolicy {
     auditedOperationCount += operationCount;
   }
 
+  void stopDefaultRaces() {
+    isStopped = requestedShare == null;
+  }
+
   void recordKnownPlainBug() {
     hasKnownPlainBug = true;
   }
@@ -152,6 +157,9 @@ final class RacePolicy {
    * @param continuesTurn whether the run does not count toward the shares of native races
    */
   RaceMode chooseMode(long seed, boolean hasSandbox, boolean continuesTurn) {
+    if (isStopped) {
+      return RaceMode.NONE;
+    }
     double preemptionShare = choosePreemptionShare(hasSandbox);
     boolean canPreempt = hasSandbox || isAlwaysSandboxed;
     // A lone run has no position in a campaign.

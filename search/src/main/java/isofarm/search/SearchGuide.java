@@ -162,6 +162,11 @@ public final class SearchGuide {
     racePolicy.timeShare.advanceClock(nanos);
   }
 
+  /** Makes every further run an ordinary one, unless the campaign sets {@code race_share}. */
+  public void stopDefaultRaces() {
+    racePolicy.stopDefaultRaces();
+  }
+
   /** Reports that a sighting has been reduced to a case that needs a preemption. */
   public void recordKnownRace() {
     racePolicy.recordKnownRace();

@@ -108,6 +108,36 @@ class SubmitIT {
   }
 
   @Test
+  void submissionJoinsOnlyAnEqualCampaignOfItsTokenThatCanPass() throws Exception {
+    ClusterInitializer.writeHostDirectories(cluster);
+    client.listCampaigns();
+    writeLargeBuild();
+    Path admin = cluster.path();
+
+    assertThat(submitFile(admin.resolve("submit"))).isEqualTo("c1");
+    assertThat(submitFile(admin.resolve("submit"))).isEqualTo("c1");
+    assertThat(submitFile(admin)).isEqualTo("c2");
+    assertThat(submitFile(admin, "--priority=2")).isEqualTo("c3");
+    Files.writeString(
+        campaignFile, "duration: 10m\ndeadline: 2100-01-01T00:00:00Z\n", StandardOpenOption.APPEND);
+    assertThat(submitFile(admin)).isEqualTo("c4");
+    assertThat(submitFile(admin)).isEqualTo("c4");
+
+    Path backup = root.resolve("backup.zip");
+    client.downloadBackup(backup);
+    stopReplica();
+    startEmptyReplica();
+    client.restoreBackup(backup);
+    assertThat(submitFile(admin)).isEqualTo("c5");
+  }
+
+  private String submitFile(Path config, String... options) throws Exception {
+    List<Object> arguments = new ArrayList<>(List.of("submit", campaignFile, "--config", config));
+    arguments.addAll(List.of(options));
+    return IsofarmProcess.runIsofarm(root, arguments.toArray()).stdout().strip();
+  }
+
+  @Test
   void nameAndPriorityOverrideTheFile() throws Exception {
     client.listCampaigns();
 

@@ -10,7 +10,6 @@ import isofarm.cli.IsofarmProcess.Result;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -44,10 +43,7 @@ class UnknownOutcomeIT {
     Path undeclared = writeCampaign("undeclared", "limit_writes 1", "");
     Path declared = writeCampaign("declared", "limit_writes 1", "limits: {transaction_writes: 30}");
 
-    // Only ordinary runs have large transactions. Three of them get dozens of these errors.
-    Files.writeString(undeclared, "race_share: 0\n", StandardOpenOption.APPEND);
-
-    assertThat(runCommand(2, "run", undeclared, "--seeds=3", "--slots=2", "--out=out").stdout())
+    assertThat(runCommand(2, "run", undeclared, "--duration=8s", "--slots=2", "--out=out").stdout())
         .contains("-ERR transaction too large, but target.limits declares no size");
     runCommand(0, "run", declared, "--duration=8s", "--slots=2", "--out=out");
   }

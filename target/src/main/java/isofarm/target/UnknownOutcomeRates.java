@@ -24,6 +24,9 @@ public final class UnknownOutcomeRates {
   /** Low enough for a test that is repeated at each outcome of a night. */
   private static final double ERROR_PROBABILITY = 1e-9;
 
+  /** A rate that is excessive at this level calls for more statements. */
+  private static final double SUSPICION_PROBABILITY = 0.05;
+
   /** The statements of transactions, all of which an unreliable transport affects alike. */
   private static final List<Verb> REFERENCE_VERBS =
       Stream.of(Verb.values())
@@ -56,25 +59,45 @@ public final class UnknownOutcomeRates {
    * significantly more frequent than tolerated.
    */
   public boolean isExcessive(Verb verb, boolean isClosed) {
+    return isExcessive(verb, isClosed, ERROR_PROBABILITY);
+  }
+
+  /** Returns whether a rate seems higher than tolerated, although that is not yet significant. */
+  public boolean isUndecided() {
+    return hasExcessiveRate(SUSPICION_PROBABILITY) && !hasExcessiveRate(ERROR_PROBABILITY);
+  }
+
+  private boolean hasExcessiveRate(double probability) {
+    return isExcessive(Verb.COMMIT, /* isClosed= */ false, probability)
+        || Stream.of(Verb.values())
+            .anyMatch(verb -> isExcessive(verb, /* isClosed= */ true, probability));
+  }
+
+  private boolean isExcessive(Verb verb, boolean isClosed, double probability) {
     long statementCount = statementCounts[verb.ordinal()].sum();
     if (!isClosed) {
-      return exceedsRate(unknownCommitCount.sum(), statementCount, MAX_UNKNOWN_COMMIT_RATE);
+      return exceedsRate(
+          unknownCommitCount.sum(), statementCount, MAX_UNKNOWN_COMMIT_RATE, probability);
     }
     long closedCount = closedCounts[verb.ordinal()].sum();
-    return exceedsRate(closedCount, statementCount, MAX_CLOSE_RATE)
-        || (exceedsRate(closedCount, statementCount, NEGLIGIBLE_CLOSE_RATE)
+    return exceedsRate(closedCount, statementCount, MAX_CLOSE_RATE, probability)
+        || (exceedsRate(closedCount, statementCount, NEGLIGIBLE_CLOSE_RATE, probability)
             && REFERENCE_VERBS.stream()
                 .anyMatch(
-                    other -> other != verb && exceedsVerb(closedCount, statementCount, other)));
+                    other ->
+                        other != verb
+                            && exceedsVerb(closedCount, statementCount, other, probability)));
   }
 
   /** Given their sum, the closed connections of two verbs divide binomially. */
-  private boolean exceedsVerb(long closedCount, long statementCount, Verb other) {
+  private boolean exceedsVerb(
+      long closedCount, long statementCount, Verb other, double probability) {
     double weight = MAX_CLOSE_RATE_RATIO * statementCount;
     return exceedsRate(
         closedCount,
         closedCount + closedCounts[other.ordinal()].sum(),
-        weight / (weight + statementCounts[other.ordinal()].sum()));
+        weight / (weight + statementCounts[other.ordinal()].sum()),
+        probability);
   }
 
   /**
@@ -82,6 +105,11 @@ public final class UnknownOutcomeRates {
    * hit with a probability of at most {@code rate}.
    */
   public static boolean exceedsRate(long hitCount, long trialCount, double rate) {
+    return exceedsRate(hitCount, trialCount, rate, ERROR_PROBABILITY);
+  }
+
+  private static boolean exceedsRate(
+      long hitCount, long trialCount, double rate, double probability) {
     if (hitCount <= rate * trialCount) {
       return false;
     }
@@ -89,6 +117,6 @@ public final class UnknownOutcomeRates {
     double logLikelihoodRatio =
         hitCount * Math.log(hitCount / (rate * trialCount))
             + (missCount <= 0 ? 0 : missCount * Math.log(missCount / ((1 - rate) * trialCount)));
-    return logLikelihoodRatio > -Math.log(ERROR_PROBABILITY);
+    return logLikelihoodRatio > -Math.log(probability);
   }
 }

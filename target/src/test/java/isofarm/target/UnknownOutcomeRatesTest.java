@@ -13,6 +13,23 @@ class UnknownOutcomeRatesTest {
       List.of(Verb.BEGIN, Verb.GET, Verb.GET, Verb.GET, Verb.PUT, Verb.DELETE, Verb.COMMIT);
 
   @ParameterizedTest
+  @CsvSource({"0, 126, false", "7, 126, true", "2, 126, true", "1, 1000, false", "40, 126, false"})
+  void rateIsUndecidedBetweenSuspicionAndSignificance(
+      int closedCount, int deleteCount, boolean isUndecided) {
+    UnknownOutcomeRates rates = new UnknownOutcomeRates();
+    for (int index = 0; index < 3000; index++) {
+      rates.countStatement(Verb.GET);
+      if (index < deleteCount) {
+        rates.countStatement(Verb.DELETE);
+      }
+      if (index < closedCount) {
+        rates.countOutcome(Verb.DELETE, true);
+      }
+    }
+    assertThat(rates.isUndecided()).isEqualTo(isUndecided);
+  }
+
+  @ParameterizedTest
   @CsvSource({
     "0.0005, 0, true",
     "0.005, 0.001, true",

@@ -143,11 +143,12 @@ public final class SubmitCommand implements Callable<Integer> {
     boolean isBuildKnown =
         bundleHash != null && (campaign.baseline() == null || baselineHash != null);
     if (idempotencyKey == null && !campaignOptions.hasSeed() && isBuildKnown) {
-      for (CampaignSummary running : client.listCampaigns()) {
+      for (CampaignSummary running : client.listOwnCampaigns()) {
         if (!running.state().hasEnded()
+            && running.restoreCount() == 0
             && Objects.equals(running.bundleHash(), bundleHash)
             && hasSameDuration(running, campaign)
-            && client.getDefinition(running.id()).campaign().hasSameSubject(campaign)
+            && hasSameSettings(client.getDefinition(running.id()).campaign(), campaign)
             && (baselineHash == null
                 || baselineHash.equals(
                     client
@@ -177,10 +178,16 @@ public final class SubmitCommand implements Callable<Integer> {
             campaignOptions.followsBaseline()));
   }
 
+  private static boolean hasSameSettings(Campaign running, Campaign campaign) {
+    return running.hasSameSubject(campaign)
+        && running.priority() == campaign.priority()
+        && Objects.equals(running.deadline(), campaign.deadline())
+        && running.drainTimeout().equals(campaign.drainTimeout());
+  }
+
   private static boolean hasSameDuration(CampaignSummary running, Campaign campaign) {
     return running.duration().equals(campaign.duration())
-        || (Objects.equals(running.deadline(), campaign.deadline())
-            && campaign.fuzzesUntilDeadline(Instant.now())
+        || (campaign.fuzzesUntilDeadline(Instant.now())
             && campaign
                 .withDuration(running.duration())
                 .fuzzesUntilDeadline(running.submittedAt()));

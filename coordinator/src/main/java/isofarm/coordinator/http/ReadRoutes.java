@@ -7,6 +7,7 @@ import io.javalin.http.Context;
 import isofarm.api.ApiException;
 import isofarm.api.ErrorCode;
 import isofarm.api.report.CampaignReport;
+import isofarm.api.report.CampaignSummary;
 import isofarm.coordinator.command.Command;
 import isofarm.coordinator.leader.ScheduleStore;
 import isofarm.coordinator.leader.Services;
@@ -15,6 +16,7 @@ import isofarm.coordinator.state.ReportView;
 import isofarm.replication.ReplicaStatus;
 import java.io.IOException;
 import java.time.Instant;
+import java.util.List;
 import java.util.Set;
 import java.util.function.BiFunction;
 
@@ -38,11 +40,7 @@ final class ReadRoutes {
   }
 
   void addRoutes(Metrics metrics) {
-    addReadRoute(
-        "/v1/campaigns",
-        READERS,
-        reads,
-        unused -> services.state().readLocal(view -> view.getReports().listCampaigns()));
+    addReadRoute("/v1/campaigns", READERS, reads, this::listCampaigns);
     addReportRoute(
         "/v1/campaigns/{id}/report",
         (reports, context) -> {
@@ -196,5 +194,23 @@ final class ReadRoutes {
 
   private static boolean isStaleRead(Context context) {
     return "true".equals(context.queryParam("stale"));
+  }
+
+  private List<CampaignSummary> listCampaigns(Context context) {
+    boolean listsAll = !"true".equals(context.queryParam("own"));
+    Role role = Authenticator.getRole(context);
+    return services
+        .state()
+        .readLocal(
+            view ->
+                view.getReports().listCampaigns().stream()
+                    .filter(
+                        campaign ->
+                            listsAll
+                                || role
+                                    == (view.isRestricted(campaign.id())
+                                        ? Role.SUBMIT
+                                        : Role.ADMIN))
+                    .toList());
   }
 }

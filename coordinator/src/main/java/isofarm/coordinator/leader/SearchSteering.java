@@ -47,7 +47,9 @@ public final class SearchSteering {
   /** Returns the parameters of a campaign's next new seed. */
   synchronized RunParameters chooseParameters(String campaignId, boolean hasSandbox) {
     Steering steering = campaigns.computeIfAbsent(campaignId, this::createSteering);
-
+    if (state.readLocal(view -> view.isExtended(campaignId))) {
+      steering.guide.stopDefaultRaces();
+    }
     steering.guide.advanceClock(TimeSource.SYSTEM.getNanos());
     return steering.guide.chooseParameters(
         steering.nextSeed++, steering.fatalGroups.values(), hasSandbox);

@@ -39,7 +39,19 @@ final class CampaignCounters {
   @JsonInclude(JsonInclude.Include.NON_EMPTY)
   final NavigableSet<String> otherBuildReplies = new TreeSet<>();
 
-  /** Whether a worker ran other files than the implicit bundle has, so the build is unknown. */
+  /** The first reply under each of some drawn settings; see {@link BuildReplies}. */
+  @JsonInclude(JsonInclude.Include.NON_EMPTY)
+  final NavigableMap<String, String> repliesBySettings = new TreeMap<>();
+
+  /** Whether two runs had the same reply. False before format 6. */
+  @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+  boolean hasRepeatedReply;
+
+  /** Empty unless a campaign with an equal bundle had other replies; see {@link BuildReplies}. */
+  @JsonInclude(JsonInclude.Include.NON_EMPTY)
+  String variantId = "";
+
+  /** Whether a worker before format 6 ran other files than were stored, so the build is unknown. */
   @JsonInclude(JsonInclude.Include.NON_DEFAULT)
   boolean hasChangedFiles;
 

@@ -16,6 +16,7 @@ import isofarm.api.report.TargetFailureSummary;
 import isofarm.api.work.Task;
 import isofarm.api.work.TaskResult;
 import isofarm.config.Campaign;
+import isofarm.config.Secrets;
 import isofarm.coordinator.command.ArchiveRef;
 import isofarm.coordinator.command.Command;
 import isofarm.coordinator.queue.CoreUsage;
@@ -284,7 +285,9 @@ final class CampaignRecord {
     if (buildId == null || counters.hasChangedFiles) {
       buildId = new BuildId(Definitions.describeCampaign(this).computeBuildId());
     }
-    return buildId;
+    return counters.variantId.isEmpty()
+        ? buildId
+        : new BuildId(buildId.digest() + "-" + counters.variantId);
   }
 
   /** Returns the hash of the bundle that holds the tested files, or null if they are unknown. */
@@ -311,8 +314,17 @@ final class CampaignRecord {
     return header.submission().campaign();
   }
 
-  BuildSummary getBuild() {
+  /** A hash of a secret would confirm a guess, so such a build has its first campaign's id. */
+  BuildSummary describeBuild(FarmState farm) {
     String id = findBundleHash() == null || hasChangedBehavior ? getId() : getBuildId().digest();
+    if (!Secrets.hideSecrets(getCampaign().target()).equals(getCampaign().target())) {
+      id =
+          farm.campaigns.stream()
+              .filter(each -> each.getBuildId().equals(getBuildId()))
+              .findFirst()
+              .orElse(this)
+              .getId();
+    }
     return new BuildSummary(id, counters.build, getId());
   }
 

@@ -97,7 +97,7 @@ final class GroupView {
         record == null ? "" : record.note,
         series.getCampaign(members.get(0)).getId(),
         findBuild(range.lastGoodIndex()),
-        state.campaigns.get(range.firstBadIndex()).getBuild(),
+        state.campaigns.get(range.firstBadIndex()).describeBuild(state),
         findBuild(fixedIndex),
         fixedIndex != null && wasFixReported(members, fixedIndex),
         Math.round(sightingCounts.getOrDefault(group.id(), 0.0)),
@@ -109,7 +109,7 @@ final class GroupView {
   }
 
   private @Nullable BuildSummary findBuild(@Nullable Integer campaignIndex) {
-    return campaignIndex == null ? null : state.campaigns.get(campaignIndex).getBuild();
+    return campaignIndex == null ? null : state.campaigns.get(campaignIndex).describeBuild(state);
   }
 
   /** Returns whether an earlier verdict has followed the first controlled absence of the fix. */

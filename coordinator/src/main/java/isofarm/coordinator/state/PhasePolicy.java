@@ -184,7 +184,7 @@ final class PhasePolicy {
     long fuzzEndMillis =
         campaign.counters.failsInEveryRun()
                 || campaign.hasIssuedAllSeeds()
-                || ExtensionPolicy.isExtensionComplete(campaign)
+                || ExtensionPolicy.isExtensionComplete(state, campaign)
             ? now
             : Math.min(durationEndMillis, deadlineMillis - reserveMillis);
     if (campaign.state == CampaignState.FUZZING) {

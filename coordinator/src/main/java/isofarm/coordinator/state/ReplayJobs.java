@@ -9,6 +9,7 @@ import isofarm.coordinator.queue.JobClass;
 import isofarm.coordinator.queue.Urgency;
 import isofarm.history.finding.Cause;
 import isofarm.history.finding.ReplayCounts;
+import isofarm.history.finding.RunOrigin;
 import isofarm.verdict.BuildId;
 import isofarm.verdict.ExitStatus;
 import isofarm.verdict.FailOn;
@@ -228,10 +229,11 @@ final class ReplayJobs {
    * Returns a campaign's {@code BUILD} reply under the settings of {@code member}, if it is known.
    */
   private static Optional<String> findBuildReply(CampaignCounters control, GroupMember member) {
-    return Optional.of(
-            control.otherBuildReplies.isEmpty()
-                ? control.build
-                : member.finding().upload.origin().build())
-        .filter(reply -> !reply.isEmpty() && control.hasBuildReply(reply));
+    RunOrigin origin = member.finding().upload.origin();
+    return BuildReplies.findReply(control, origin.target())
+        .or(
+            () ->
+                Optional.of(control.otherBuildReplies.isEmpty() ? control.build : origin.build())
+                    .filter(reply -> !reply.isEmpty() && control.hasBuildReply(reply)));
   }
 }

@@ -110,7 +110,7 @@ public final class ReportView {
         settings.name(),
         campaign.state,
         campaign.counters.build,
-        campaign.getBuild().id(),
+        campaign.describeBuild(state).id(),
         campaign.header.submission().bundleHash(),
         settings.isolation(),
         settings.model(),

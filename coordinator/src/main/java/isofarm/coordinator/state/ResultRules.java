@@ -8,6 +8,7 @@ import isofarm.api.work.ResultStatus;
 import isofarm.api.work.Task;
 import isofarm.api.work.TaskResult;
 import isofarm.api.work.Verdict;
+import isofarm.config.TargetSpec;
 import isofarm.coordinator.command.Command;
 import isofarm.coordinator.command.Outcome;
 import isofarm.history.finding.ReplayCounts;
@@ -52,7 +53,8 @@ final class ResultRules {
     RangeSet counted =
         campaign.seeds.offlineNumbers.computeIfAbsent(result.workerId(), unused -> new RangeSet());
     if (counted.addValue(result.sequenceNumber())) {
-      countSeed(state, campaign, state.workers.get(result.workerId()), result.outcome());
+      countSeed(
+          state, campaign, state.workers.get(result.workerId()), result.seed(), result.outcome());
     }
     return ResultStatus.RECORDED;
   }
@@ -128,13 +130,15 @@ final class ResultRules {
   private static void recordCompletion(
       FarmState state, Lease lease, Outcome outcome, @Nullable TaskResult plain) {
     Task task = lease.getTask();
-    if (task instanceof Task.Fuzz && outcome instanceof Outcome.Seed seed) {
+    if (task instanceof Task.Fuzz fuzz && outcome instanceof Outcome.Seed seed) {
       CampaignRecord campaign = state.getCampaign(task.campaignId());
       WorkerRecord worker = state.getHolder(lease);
       campaign.seeds.completedCount++;
       campaign.work.recordCompletedRun(state, lease);
       worker.fuzzMillis += state.getNow() - lease.startMillis;
-      countSeed(state, campaign, worker, seed);
+      campaign.work.recordEvidence(
+          state, lease.getWorkerId(), fuzz.parameters().races(), seed.statistics());
+      countSeed(state, campaign, worker, fuzz.seed(), seed);
     } else if (task instanceof Task.Reduce reduce && outcome instanceof Outcome.Reduced reduced) {
 
       FindingRules.recordReduction(state, reduce, reduced);
@@ -163,7 +167,7 @@ final class ResultRules {
 
   /**
    * Returns whether the first two runs agree on a reply to BUILD that an earlier campaign of this
-   * build did not have. The target then runs code that its bundle lacks.
+   * build did not have. This is the rule of format 5.
    */
   private static boolean contradictsEarlierReply(
       FarmState state, CampaignRecord campaign, Outcome.Seed outcome) {
@@ -183,11 +187,17 @@ final class ResultRules {
       FarmState state,
       CampaignRecord campaign,
       @Nullable WorkerRecord worker,
+      long seed,
       Outcome.Seed outcome) {
     boolean isFirstBuildReply = campaign.counters.build.isEmpty();
     boolean hadChangedFiles = campaign.counters.hasChangedFiles;
     List<String> uncomparedIds = campaign.counters.listUncomparedIds();
-    if (!state.isEntryBeforeFormat5() && contradictsEarlierReply(state, campaign, outcome)) {
+    if (!state.isEntryBeforeFormat6()) {
+      TargetSpec drawn = campaign.getCampaign().target().drawSettings(seed);
+      if (BuildReplies.recordReply(state, campaign, drawn, outcome.build())) {
+        state.invalidateViews();
+      }
+    } else if (!state.isEntryBeforeFormat5() && contradictsEarlierReply(state, campaign, outcome)) {
       campaign.counters.hasChangedFiles = true;
     }
     campaign.counters.addSeed(outcome);

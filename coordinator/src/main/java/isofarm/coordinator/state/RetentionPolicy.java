@@ -12,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Chooses the bundles to delete. An instance serves one leader's term. */
 final class RetentionPolicy {
@@ -41,6 +42,11 @@ final class RetentionPolicy {
     lastCheck = now;
     Map<String, Instant> expired = new LinkedHashMap<>(state.bundles);
     expired.values().removeIf(now.minus(period)::isBefore);
+    for (CampaignRecord campaign : state.campaigns) {
+      if (campaign.endedAt != null && now.minus(period).isBefore(campaign.endedAt)) {
+        listUsedBundles(state, campaign).forEach(expired::remove);
+      }
+    }
     if (expired.isEmpty()) {
       return List.of();
     }
@@ -61,6 +67,17 @@ final class RetentionPolicy {
     return List.copyOf(expired.keySet());
   }
 
+  /** Returns the bundles that {@code campaign} has tested, or has replayed a schedule on. */
+  private static Set<String> listUsedBundles(FarmState state, CampaignRecord campaign) {
+    Set<String> hashes = new HashSet<>(Definitions.listBundleHashes(state, campaign));
+    campaign.replays.stream()
+        .map(ReplayRecord::definitionId)
+        .distinct()
+        .flatMap(id -> Stream.ofNullable(Definitions.getDefinition(state, id).bundleHash()))
+        .forEach(hashes::add);
+    return hashes;
+  }
+
   private Set<BuildId> listNeededBuilds(CampaignGate result, Instant now) {
     CampaignSeries series = result.series;
     Set<BuildId> builds = new HashSet<>();
@@ -75,11 +92,12 @@ final class RetentionPolicy {
         .reduce((earlier, later) -> later)
         .ifPresent(waiver -> builds.add(series.evidence.getBuild(waiver.campaignId())));
     for (GroupVerdict group : result.listGroups()) {
+      boolean hasOpenMember = false;
       for (FindingVerdict verdict : group.verdicts()) {
         if (verdict.status().compareTo(FindingStatus.FIXED) < 0) {
           GroupMember member = result.getMember(verdict);
+          hasOpenMember |= verdict.status().compareTo(FindingStatus.ABSENT) < 0;
           if (member.isCase()) {
-            // The command `replay` starts the build that showed a case.
             builds.add(series.getCampaign(member).getBuildId());
           }
           Set<BuildId> failingBuilds = series.evidence.listFailingBuilds(member);
@@ -91,7 +109,40 @@ final class RetentionPolicy {
               .ifPresent(builds::add);
         }
       }
+      if (hasOpenMember) {
+        addBuildsOfCases(result, group.id(), builds);
+      }
     }
     return builds;
+  }
+
+  /**
+   * The command {@code replay} starts the build that showed a case. Only a sample of a group's
+   * cases is retested, and archiving leaves only a sample in memory, so every other case counts as
+   * unfixed while its group is.
+   */
+  private static void addBuildsOfCases(CampaignGate result, String groupId, Set<BuildId> builds) {
+    CampaignSeries series = result.series;
+    int firstIndex = Integer.MAX_VALUE;
+    for (GroupMember member : series.listMembers(groupId)) {
+      FindingStatus status =
+          result
+              .gate
+              .findVerdict(member.getId())
+              .map(FindingVerdict::status)
+              .orElse(FindingStatus.REPRESENTED);
+      if (member.isCase()
+          && (status.compareTo(FindingStatus.ABSENT) < 0 || status == FindingStatus.REPRESENTED)) {
+        builds.add(series.getCampaign(member).getBuildId());
+        firstIndex = Math.min(firstIndex, series.getCampaign(member).header.index());
+      }
+    }
+    for (CampaignRecord campaign : series.campaigns) {
+      if (campaign.header.index() > firstIndex
+          && campaign.archive != null
+          && campaign.archive.summary().caseCount() > campaign.caseIds.size()) {
+        builds.add(campaign.getBuildId());
+      }
+    }
   }
 }

@@ -206,6 +206,16 @@ public final class StateView {
     return examples.get(offset).id;
   }
 
+  /** Returns whether a campaign fuzzes beyond its duration for lack of evidence. */
+  public boolean isExtended(String campaignId) {
+    return state.getCampaign(campaignId).extensionCount > 0;
+  }
+
+  /** Returns whether a campaign came with the submit token. */
+  public boolean isRestricted(String reference) {
+    return state.getCampaign(reference).header.submission().restricted();
+  }
+
   /** Returns the id of a campaign that came with the submit token, and throws for any other. */
   public String requireRestrictedCampaign(String reference) {
     CampaignRecord campaign = state.getCampaign(reference);

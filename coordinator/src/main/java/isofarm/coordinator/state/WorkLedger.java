@@ -1,7 +1,13 @@
 package isofarm.coordinator.state;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import isofarm.api.campaign.CampaignState;
+import isofarm.history.run.Excuse;
+import isofarm.history.run.RaceMode;
+import isofarm.history.run.RunStatistics;
 import java.time.Instant;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** The facts about a campaign's work that its other records lack. Empty before format 5. */
@@ -21,6 +27,14 @@ final class WorkLedger {
 
   int restoreCount;
 
+  /** The operations of the runs with races or preemptions. 0 before format 6. */
+  @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+  long raceOperationCount;
+
+  /** The workers whose latest run has ended with {@link Excuse#UNDECIDED_RATE}. */
+  @JsonInclude(JsonInclude.Include.NON_EMPTY)
+  final NavigableSet<String> suspiciousWorkerIds = new TreeSet<>();
+
   void recordLostRun(FarmState state, Lease lease) {
     if (!state.isEntryBeforeFormat5()) {
       discountLease(state, lease, lease.startMillis);
@@ -35,6 +49,20 @@ final class WorkLedger {
       if (state.getCampaign(lease.getTask().campaignId()).state == CampaignState.DRAINING) {
         shortenedRunCount++;
       }
+    }
+  }
+
+  void recordEvidence(FarmState state, String workerId, RaceMode races, RunStatistics statistics) {
+    if (state.isEntryBeforeFormat6()) {
+      return;
+    }
+    if (races != RaceMode.NONE && races != RaceMode.DISCONNECTS) {
+      raceOperationCount += statistics.operationCount();
+    }
+    if (statistics.excuseCounts().containsKey(Excuse.UNDECIDED_RATE)) {
+      suspiciousWorkerIds.add(workerId);
+    } else {
+      suspiciousWorkerIds.remove(workerId);
     }
   }
 

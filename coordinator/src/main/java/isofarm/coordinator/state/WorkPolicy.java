@@ -61,18 +61,22 @@ final class WorkPolicy {
    * a pass.
    */
   static boolean isExtensionFutile(FarmState state, CampaignRecord campaign) {
-    List<FailOn> failOn = campaign.header.submission().failOn();
     return campaign.getCampaign().seedCount() == null
         && state.getNow()
             >= campaign.computeDurationEndMillis()
                 + campaign.getCampaign().drainTimeout().toMillis()
-        && new GroupView(state, campaign)
-            .listGroups().stream()
-                .flatMap(group -> group.decisions().stream())
-                .anyMatch(
-                    decision ->
-                        decision.status() == ExitStatus.FAILED
-                            && (failOn.isEmpty() || failOn.contains(decision.failOn())));
+        && hasFailed(state, campaign);
+  }
+
+  static boolean hasFailed(FarmState state, CampaignRecord campaign) {
+    List<FailOn> failOn = campaign.header.submission().failOn();
+    return new GroupView(state, campaign)
+        .listGroups().stream()
+            .flatMap(group -> group.decisions().stream())
+            .anyMatch(
+                decision ->
+                    decision.status() == ExitStatus.FAILED
+                        && (failOn.isEmpty() || failOn.contains(decision.failOn())));
   }
 
   static boolean issuesSeeds(FarmState state, CampaignRecord campaign) {
@@ -94,7 +98,8 @@ final class WorkPolicy {
                 countUnfinishedSeeds(campaign),
                 List.copyOf(campaign.spoolingWorkerIds),
                 campaign.work.restoreCount,
-                LostWorkers.hasLostMajority(state, campaign)));
+                LostWorkers.hasLostMajority(state, campaign)))
+        .or(() -> ExtensionPolicy.findShortfall(state, campaign));
   }
 
   /** Returns the time limit of a run that starts now. */

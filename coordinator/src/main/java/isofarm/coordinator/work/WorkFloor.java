@@ -34,7 +34,9 @@ public record WorkFloor(long slotMillis, long seedCount, boolean needsMostWorker
     long runMillis = (long) (DURATION_SHARE * campaign.duration().toMillis());
     if (campaign.deadline() != null) {
       long availableMillis = Duration.between(submissionTime, campaign.deadline()).toMillis();
-      runMillis = Math.min(runMillis, (long) (DEADLINE_SHARE * availableMillis));
+      // A late start does not lower the floor.
+      long plannedMillis = Math.max(availableMillis, campaign.duration().toMillis());
+      runMillis = Math.min(runMillis, (long) (DEADLINE_SHARE * plannedMillis));
     }
     return new WorkFloor(runMillis * campaign.target().getCoreCount(), 0, true);
   }

@@ -16,7 +16,7 @@
  * starts and their triage. Ten slots that fuzz for an hour give ten hours. Shrinks and retests do
  * not count. Neither do lost runs, or the seeds that workers draw themselves during a coordinator
  * outage. With a {@code deadline}, the default floor is at most half of the time from the
- * submission to that deadline.
+ * submission to that deadline, but at least half of {@code duration}.
  *
  * <p>The default floor only catches a campaign that got almost nothing. On a large farm, set {@code
  * core_time} to most of what a good night gets. The report shows the slot time beside that of the
@@ -26,9 +26,9 @@
  * <p>A campaign that is below its floor after its {@code duration} goes on fuzzing. That happens
  * when it shares the workers with other campaigns. It gives up at its deadline, and then exits with
  * 3. Without a deadline, it gives up when no worker has taken any task for a minute. A campaign
- * that has already failed is extended for at most its {@code drain_timeout}. A very short campaign
- * is also extended, up to three times, if slow starts left it too few operations for a verdict or a
- * listed fault uninjected.
+ * that has already failed is extended for at most its {@code drain_timeout}. Without {@code seeds},
+ * a campaign is also extended if slow starts or a busy machine left it too few operations for a
+ * verdict, a listed fault uninjected, or a rate of unknown outcomes undecided.
  *
  * <h2>The end of a campaign</h2>
  *

@@ -2,8 +2,11 @@ package isofarm.coordinator.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import isofarm.api.work.TaskResult;
 import isofarm.api.work.Verdict;
+import isofarm.base.Json;
+import isofarm.config.TargetSpec;
 import isofarm.history.finding.Label;
 import isofarm.verdict.FailOn;
 import java.util.ArrayList;
@@ -12,6 +15,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BuildIdentityTest {
   private final NightDriver nights = new NightDriver();
@@ -38,6 +42,48 @@ class BuildIdentityTest {
     nights.recordSeed(1, Map.of());
 
     assertThat(nights.getReport().summary().buildId().equals(firstId)).isEqualTo(expectsSameBuild);
+  }
+
+  @Test
+  void reportedIdTellsSecretsApartWithoutDependingOnTheirValues() {
+    String bundleHash = nights.farm.createHash();
+    List<String> ids = new ArrayList<>();
+
+    for (String password : List.of("first", "second", "first")) {
+      nights.campaign =
+          nights.campaign.withTarget(
+              TargetSpec.forCommand(List.of("server", "{port}", "--password=" + password)));
+      nights.startNight(bundleHash);
+      ids.add(nights.getReport().summary().buildId());
+    }
+
+    assertThat(ids).containsExactly("c1", "c2", "c1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void eachReplyOfAnEqualBundleIsAStoredBuildOfItsOwn(boolean hasAlternatives) {
+    if (hasAlternatives) {
+      ObjectNode target = Json.MAPPER.valueToTree(nights.campaign.target());
+      target.putObject("settings").put("cache", "1");
+      target.putObject("alternatives").putArray("cache").add("1").add("2");
+      nights.campaign =
+          nights.campaign.withTarget(Json.MAPPER.convertValue(target, TargetSpec.class));
+    }
+    String bundleHash = nights.farm.createHash();
+    List<String> ids = new ArrayList<>();
+
+    for (String reply : List.of("library-1", "library-2", "library-2", "library-1")) {
+      nights.build = reply;
+      nights.startCampaign(bundleHash);
+      nights.recordSeed(1, Map.of());
+      nights.finishNight();
+      nights.acceptBuild();
+      ids.add(nights.getReport().summary().buildId());
+    }
+
+    assertThat(ids).containsExactly(ids.get(0), ids.get(1), ids.get(1), ids.get(0));
+    assertThat(ids.get(1)).isNotEqualTo(ids.get(0));
   }
 
   @ParameterizedTest

@@ -10,10 +10,13 @@ import isofarm.config.Campaign;
 import isofarm.config.FaultType;
 import isofarm.coordinator.Samples;
 import isofarm.coordinator.command.Outcome;
+import isofarm.history.run.Excuse;
+import isofarm.history.run.RaceMode;
 import isofarm.history.run.RunEvidence;
 import isofarm.history.run.RunStatistics;
 import isofarm.history.step.Verb;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -27,19 +30,78 @@ class FuzzingExtensionTest {
     runSeed(12, createOutcome(20, 3));
 
     assertThat(farm.getSummary(id).state()).isEqualTo(CampaignState.FUZZING);
-    assertThat(runSeed(2, createOutcome(400, 100)).timeLimit())
+    assertThat(runSeed(2, createOutcome(10_000, 2500)).timeLimit())
         .isGreaterThan(Duration.ofSeconds(8));
     assertThat(farm.getSummary(id).state()).isEqualTo(CampaignState.FINISHED);
   }
 
+  /** Each run of 30 s is mostly a start, or has statements of 100 ms. */
   @Test
-  void smallSampleOfOnlyFirstRunsGetsOneFurtherRun() {
-    String id = farm.submitCampaign(Duration.ofSeconds(8));
-    runSeed(12, createOutcome(200, 50));
-    assertThat(farm.getSummary(id).state()).isEqualTo(CampaignState.FUZZING);
+  void slowTargetIsExtendedUntilItHasTheRequiredOperations() {
+    String id = submitWithoutCoreTime(null);
+    for (int runIndex = 0; runIndex < 12; runIndex++) {
+      runSeed(30, createOutcome(200, 50));
+      assertThat(farm.getSummary(id).state()).isEqualTo(CampaignState.FUZZING);
+    }
 
-    runSeed(2, createOutcome(1000, 250));
+    runSeed(30, createOutcome(200, 50));
+
     assertThat(farm.getSummary(id).state()).isEqualTo(CampaignState.FINISHED);
+    assertThat(farm.getSummary(id).shortfall()).isNull();
+  }
+
+  @Test
+  void fewOperationsAtTheDeadlineAreAShortfall() {
+    String id = submitWithoutCoreTime(FarmDriver.START.plusSeconds(30));
+
+    runSeed(20, createOutcome(400, 100));
+
+    assertThat(farm.getSummary(id).shortfall()).contains("400 operations, below the floor");
+  }
+
+  @Test
+  void operationsOfRaceRunsDoNotCount() {
+    String id = submitWithoutCoreTime(null);
+    CampaignRecord campaign = farm.machine.readState(view -> view.state.getCampaign(id));
+    Outcome.Seed outcome = createOutcome(100_000, 25_000);
+    farm.machine.readState(
+        view -> {
+          campaign.work.recordEvidence(view.state, "a", RaceMode.SCENARIOS, outcome.statistics());
+          return true;
+        });
+
+    runSeed(12, outcome);
+
+    assertThat(farm.getSummary(id).state()).isEqualTo(CampaignState.FUZZING);
+  }
+
+  @Test
+  void suspiciousRateIsExtendedUntilItIsDecided() {
+    String id = submitWithoutCoreTime(null);
+    RunStatistics statistics = createOutcome(100_000, 25_000).statistics();
+    Outcome suspicious =
+        new Outcome.Seed(
+            "build-1",
+            statistics.addExcuses(Map.of(Excuse.UNDECIDED_RATE, 1L)),
+            Map.of(),
+            false,
+            0);
+    for (int runIndex = 0; runIndex < 5; runIndex++) {
+      runSeed(310, suspicious);
+      assertThat(farm.getSummary(id).state()).isEqualTo(CampaignState.FUZZING);
+    }
+
+    runSeed(2, createOutcome(100_000, 25_000));
+
+    assertThat(farm.getSummary(id).state()).isEqualTo(CampaignState.FINISHED);
+    assertThat(farm.getSummary(id).shortfall()).isNull();
+  }
+
+  private String submitWithoutCoreTime(Instant deadline) {
+    return farm.submitCampaign(
+        Samples.createCampaign(Duration.ofSeconds(8), deadline, null).withFloor(null, null),
+        null,
+        false);
   }
 
   @Test
@@ -121,11 +183,11 @@ class FuzzingExtensionTest {
     return task;
   }
 
-  private static Outcome createOutcome(long operationCount, long effectiveCount) {
+  private static Outcome.Seed createOutcome(long operationCount, long effectiveCount) {
     return createOutcome(operationCount, effectiveCount, Map.of());
   }
 
-  private static Outcome createOutcome(
+  private static Outcome.Seed createOutcome(
       long operationCount, long effectiveCount, Map<String, Long> faultCounts) {
     RunStatistics statistics =
         new RunStatistics(

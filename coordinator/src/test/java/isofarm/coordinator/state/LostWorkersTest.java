@@ -315,7 +315,7 @@ class LostWorkersTest {
 
   private String submitCampaignWithDeadlineIn200Seconds() {
     return farm.submitCampaign(
-        Samples.createCampaign(Duration.ofHours(1), FarmDriver.START.plusSeconds(200), null)
+        Samples.createCampaign(Duration.ofSeconds(200), FarmDriver.START.plusSeconds(200), null)
             .withFloor(null, null),
         null,
         false);

@@ -36,8 +36,8 @@ class WorkPolicyTest {
       new Outcome.Seed(
           "build-1",
           new RunStatistics(
+              16_000,
               8000,
-              4000,
               2000,
               2000,
               0,
@@ -88,6 +88,15 @@ class WorkPolicyTest {
     runWorkers(101, "a");
 
     assertVerdict(id, 3, "below the floor of 5m");
+  }
+
+  @Test
+  void campaignThatIsSubmittedShortlyBeforeItsDeadlineIsInconclusive() {
+    String id = submitCampaign(createCampaign(8 * 3600, 25));
+
+    runWorkers(26, "a");
+
+    assertVerdict(id, 3, "below the floor of 4h");
   }
 
   @ParameterizedTest

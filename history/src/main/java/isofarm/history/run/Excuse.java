@@ -14,6 +14,8 @@ public enum Excuse {
   ERROR_BEYOND_LIMIT("error beyond a declared limit"),
   REFUSED_LEVEL("refused isolation level"),
   RARE_UNKNOWN_OUTCOME("rare or idle closed connection or unknown commit"),
+  UNDECIDED_RATE(
+      "run that ended while the rate of unknown outcomes was suspicious, but not yet significant"),
   CANCELLED_WAIT("statement cancelled in a possible deadlock"),
   REFUSAL_AFTER_FAULT("refused connection soon after a fault"),
   EXIT_AFTER_DISK_ERROR("deliberate exit after a disk error"),

@@ -238,10 +238,13 @@ final class FuzzRun implements RunListener {
       RunResult run, int replayedSightingCount, List<String> missingBuildIds) {
     build.checkFiles();
     RunOrigin origin = getAttempt().origin;
+    boolean isUndecided = getAttempt().instance.getUnknownOutcomeRates().isUndecided();
     SandboxCheck.Problem problem = build.getModes().getProblem();
     return new TaskResult.Fuzzed(
         origin.build(),
-        run.statistics().addExcuses(build.getExcuses().takeCounts()),
+        run.statistics()
+            .addExcuses(build.getExcuses().takeCounts())
+            .addExcuses(isUndecided ? Map.of(Excuse.UNDECIDED_RATE, 1L) : Map.of()),
         run.feedback(),
         sightingCounts,
         // A run continues after a report, and only isofarm decides how often it pauses a node.
