@@ -1,0 +1,12 @@
+# A bundle had the plain hash of a secret file
+
+- **Found by:** A model review of the journal and the manual.
+- **Symptom:** The manifest had the SHA-256 of each file that was left out as a secret, so a holder of the bundle could test billions of guesses a
+  second.
+- **Cause:** A build's id and a worker's check both need a function of the content.
+- **Fix:** Such a file now has a PBKDF2 with 100,000 iterations, salted with its path. That does not close the leak for a weak password. A worker must
+  recompute the function from the file and the bundle alone, so any holder of the bundle can recompute it for a guess. A key for it would have to
+  reach every submitter and worker, and outlive each rotation, and `run` has no place for one outside `--out`. Leaving the file out of the id would be
+  a false pass. Files named like keys or passwords have no hash at all, and `{secret:NAME}` avoids the file.
+- **Test:** `ImplicitBundleTest.manifestLacksThePlainHashOfASecretFile`.
+- **Cost:** About 0.1 s for each such file, at the recording and when a worker opens the build.

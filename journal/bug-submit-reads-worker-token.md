@@ -1,0 +1,13 @@
+# A campaign of the submit token can read the worker token
+
+- **Found by:** A model review of the journal and the manual.
+- **Symptom:** The changelog said that the submit token cannot affect other campaigns, and the manual that it cannot read secrets. Its commands run
+  under the worker's account.
+- **Cause:** A target needs no less than that account has. It can read the token file, the `{secret:NAME}` variables and the cached builds, and can
+  signal other campaigns' targets.
+- **Fix:** None is possible inside an unprivileged worker. Deleting the file after the start leaves the process's memory, the cache and the signals. A
+  mount or user namespace would hide some of them, but native runs exist for the machines that refuse namespaces. A second account needs root. The
+  claims were wrong, so the manual and the changelog now say what the token is: a guard against mistakes, and a login to the workers. Untrusted code
+  needs a cluster of its own.
+- **Test:** None. `SubmitTokenTest` covers what the API refuses.
+- **Cost:** None.
