@@ -198,6 +198,21 @@ class SubmitIT {
   }
 
   @Test
+  void archiveOfTheProjectIsUploadedWithoutTheCampaignFile() throws Exception {
+    Campaign campaign = writeLargeBuild();
+    String expectedHash = BundleUpload.uploadBundle(client, campaign.target());
+    Files.writeString(
+        campaignFile, Files.readString(campaignFile).replace("build}", "build.tar.zst}"));
+    Files.copy(campaignFile, root.resolve("build/nightly.yaml"));
+    BundlePacker.packDirectory(root.resolve("build"), root.resolve("build.tar.zst"), path -> false);
+
+    assertThat(
+            BundleUpload.uploadBundle(
+                client, CampaignFile.readCampaign(campaignFile).target(), campaignFile))
+        .isEqualTo(expectedHash);
+  }
+
+  @Test
   void similarBuildIsUploadedAsADelta() throws Exception {
     Campaign campaign = writeLargeBuild();
     String firstHash = BundleUpload.uploadBundle(client, campaign.target());

@@ -44,8 +44,9 @@ public sealed interface TaskResult {
    *     replayed
    * @param missingBuildIds the waived builds that the worker could not start, and so did not
    *     compare the run's sightings with
-   * @param hasChangedFiles whether the target ran from other files than its implicit bundle has
+   * @param hasChangedFiles whether a worker of format 5 ran other files than were stored
    * @param sandbox whether the run was sandboxed, and why the worker's runs cannot be
+   * @param openMillis the time that the task waited for builds to be downloaded and unpacked
    */
   @JsonIgnoreProperties({"lacks_baseline", "program_digest"}) // Spooled by format 4.
   record Fuzzed(
@@ -57,11 +58,35 @@ public sealed interface TaskResult {
       int replayedSightingCount,
       @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> missingBuildIds,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean hasChangedFiles,
-      SandboxUse sandbox)
+      SandboxUse sandbox,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) long openMillis)
       implements TaskResult {
     public Fuzzed {
       missingBuildIds = Objects.requireNonNullElse(missingBuildIds, List.of());
       sandbox = Objects.requireNonNullElse(sandbox, SandboxUse.NONE);
+    }
+
+    public Fuzzed(
+        String build,
+        RunStatistics statistics,
+        RunFeedback feedback,
+        Map<String, Integer> sightingCounts,
+        boolean endedByFailure,
+        int replayedSightingCount,
+        List<String> missingBuildIds,
+        boolean hasChangedFiles,
+        SandboxUse sandbox) {
+      this(
+          build,
+          statistics,
+          feedback,
+          sightingCounts,
+          endedByFailure,
+          replayedSightingCount,
+          missingBuildIds,
+          hasChangedFiles,
+          sandbox,
+          0);
     }
 
     public Fuzzed(
@@ -81,6 +106,20 @@ public sealed interface TaskResult {
           List.of(),
           false,
           SandboxUse.NONE);
+    }
+
+    public Fuzzed withOpenMillis(long millis) {
+      return new Fuzzed(
+          build,
+          statistics,
+          feedback,
+          sightingCounts,
+          endedByFailure,
+          replayedSightingCount,
+          missingBuildIds,
+          hasChangedFiles,
+          sandbox,
+          millis);
     }
   }
 

@@ -87,7 +87,8 @@ public final class BundleUpload implements AutoCloseable {
     } else {
       BundleUnpacker.unpackCampaignBundle(Path.of(bundle), content);
     }
-    BundlePacker.packDirectory(content, archive, this::isOmitted);
+    BundlePacker.packDirectory(
+        content, archive, path -> isOmitted(path) || (bundle != null && isCopyOfOmittedFile(path)));
     hash = BundlePacker.hashArchive(archive);
   }
 
@@ -146,6 +147,17 @@ public final class BundleUpload implements AutoCloseable {
     return omittedPaths.contains(resolveLinks(path))
         || LocalCluster.isStateDirectory(path)
         || ClusterDirectory.isSecretFile(resolveLinks(path));
+  }
+
+  /** An archive of the project holds the campaign file under another path. */
+  private boolean isCopyOfOmittedFile(Path path) {
+    return Files.isRegularFile(path)
+        && omittedPaths.stream()
+            .filter(Files::isRegularFile)
+            .anyMatch(
+                omitted ->
+                    omitted.toFile().length() == path.toFile().length()
+                        && Uncheck.get(() -> Files.mismatch(omitted, path)) < 0);
   }
 
   private static Path resolveLinks(Path path) {

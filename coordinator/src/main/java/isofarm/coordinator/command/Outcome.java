@@ -33,11 +33,33 @@ public sealed interface Outcome {
       int replayedSightingCount,
       @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> missingBuildIds,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean hasChangedFiles,
-      SandboxUse sandbox)
+      SandboxUse sandbox,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) long openMillis)
       implements Outcome {
     public Seed {
       missingBuildIds = Objects.requireNonNullElse(missingBuildIds, List.of());
       sandbox = Objects.requireNonNullElse(sandbox, SandboxUse.NONE);
+    }
+
+    public Seed(
+        String build,
+        RunStatistics statistics,
+        Map<String, Integer> sightingCounts,
+        boolean endedByFailure,
+        int replayedSightingCount,
+        List<String> missingBuildIds,
+        boolean hasChangedFiles,
+        SandboxUse sandbox) {
+      this(
+          build,
+          statistics,
+          sightingCounts,
+          endedByFailure,
+          replayedSightingCount,
+          missingBuildIds,
+          hasChangedFiles,
+          sandbox,
+          0);
     }
 
     public Seed(

@@ -133,7 +133,8 @@ public final class ResultIntake {
         result.hasChangedFiles(),
         new SandboxUse(
             result.sandbox().isSandboxed(),
-            problem == null ? null : Inputs.keepHead(problem, Inputs.MAX_TEXT_LENGTH)));
+            problem == null ? null : Inputs.keepHead(problem, Inputs.MAX_TEXT_LENGTH)),
+        Math.max(0, result.openMillis()));
   }
 
   /** Appends the blobs that it stages to {@code blobs}. */

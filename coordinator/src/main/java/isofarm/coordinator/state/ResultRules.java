@@ -134,7 +134,7 @@ final class ResultRules {
       CampaignRecord campaign = state.getCampaign(task.campaignId());
       WorkerRecord worker = state.getHolder(lease);
       campaign.seeds.completedCount++;
-      campaign.work.recordCompletedRun(state, lease);
+      campaign.work.recordCompletedRun(state, lease, seed.openMillis());
       worker.fuzzMillis += state.getNow() - lease.startMillis;
       campaign.work.recordEvidence(
           state, lease.getWorkerId(), fuzz.parameters().races(), seed.statistics());

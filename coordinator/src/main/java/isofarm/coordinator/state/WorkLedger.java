@@ -42,10 +42,15 @@ final class WorkLedger {
     }
   }
 
-  /** A result can wait for its delivery while the slot runs its next task. */
-  void recordCompletedRun(FarmState state, Lease lease) {
+  /**
+   * A result can wait for its delivery while the slot runs its next task, and a run for the
+   * download of a build, which has taken {@code openMillis}.
+   */
+  void recordCompletedRun(FarmState state, Lease lease, long openMillis) {
     if (!state.isEntryBeforeFormat5()) {
-      state.findNextLease(lease).ifPresent(next -> discountLease(state, lease, next.startMillis));
+      long endMillis =
+          state.findNextLease(lease).map(next -> next.startMillis).orElse(state.getNow());
+      discountLease(state, lease, endMillis - Math.min(openMillis, endMillis - lease.startMillis));
       if (state.getCampaign(lease.getTask().campaignId()).state == CampaignState.DRAINING) {
         shortenedRunCount++;
       }

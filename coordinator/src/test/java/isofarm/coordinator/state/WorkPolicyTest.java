@@ -8,6 +8,7 @@ import isofarm.api.campaign.GroupEdit;
 import isofarm.api.campaign.Identifier;
 import isofarm.api.report.CampaignSummary;
 import isofarm.api.work.LeaseRequest;
+import isofarm.api.work.SandboxUse;
 import isofarm.api.work.Task;
 import isofarm.config.Campaign;
 import isofarm.coordinator.Samples;
@@ -269,6 +270,29 @@ class WorkPolicyTest {
     farm.coordinator.deregisterWorker("a");
 
     assertThat(farm.getSummary(id).totals().fuzzingSlotSeconds()).isEqualTo(3);
+  }
+
+  @Test
+  void downloadOfTheBuildIsNoSlotTime() {
+    String id = submitCampaign(createCampaign(600, null));
+    Task task = farm.leaseTask("a");
+    farm.advanceSeconds(30, "a");
+
+    farm.reportOutcome(
+        "a",
+        task,
+        new Outcome.Seed(
+            "build-1",
+            Samples.STATISTICS,
+            Map.of(),
+            false,
+            0,
+            List.of(),
+            false,
+            SandboxUse.NONE,
+            28_000));
+
+    assertThat(farm.getSummary(id).totals().fuzzingSlotSeconds()).isEqualTo(2);
   }
 
   @Test

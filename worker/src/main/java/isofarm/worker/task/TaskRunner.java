@@ -92,9 +92,10 @@ public record TaskRunner(
   /** Runs a seed, and then examines the worker's queued sightings on the run's instance. */
   public TaskResult.Fuzzed runSeed(Task.Fuzz task, HeldTask held)
       throws IOException, InterruptedException {
-
+    long leaseNanos = clock.getNanos();
     SlotInstances instances = builds.getInstances(task.campaignId());
     long startNanos = clock.getNanos();
+    Duration openTime = Duration.ofNanos(startNanos - leaseNanos);
     Triage triage = instances.getBuild().getTriage(task.parameters().races());
     Duration startAge = triage.measureAge(startNanos);
     FuzzRun run = new FuzzRun(this, task, held, instances);
@@ -110,11 +111,14 @@ public record TaskRunner(
         task.parameters().races());
     List<Triage> triages = held.isDraining() ? instances.getBuild().listTriages() : List.of(triage);
     if ((held.isEnding() && !held.isDraining()) || triages.stream().noneMatch(Triage::hasWork)) {
-      return run.createResult(result, 0, instances.getBuild().listSuspendedIds(clock));
+      return run.createResult(result, 0, instances.getBuild().listSuspendedIds(clock))
+          .withOpenMillis(openTime.toMillis());
     }
+    long triageNanos = clock.getNanos();
     SlotReplays replays =
         new SlotReplays(
             instances, builds.openWaivedBuilds(instances, clock), clock, held::recordProgress);
+    openTime = openTime.plusNanos(clock.getNanos() - triageNanos);
     Consumer<Candidate> sender =
         candidate -> outbox.addCandidate(builds.qualifyId(task.campaignId()), candidate);
     SightingExaminer examiner = new SightingExaminer(triage, replays, sender);
@@ -135,9 +139,10 @@ public record TaskRunner(
           });
     }
     return run.createResult(
-        result,
-        examiner.getReplayedCount() + examiner.getRecurringCount(),
-        replays.listMissingIds());
+            result,
+            examiner.getReplayedCount() + examiner.getRecurringCount(),
+            replays.listMissingIds())
+        .withOpenMillis(openTime.toMillis());
   }
 
   /** Returns how long the last sightings may be compared with waived builds during the drain. */
