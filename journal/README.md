@@ -28,6 +28,7 @@ of its writing; [the manual](../README.md#manual) describes the product as it is
 - [deadline-clock](deadline-clock.md): Whose clock decides a deadline
 - [delayed-fault-effects](delayed-fault-effects.md): A node can react to a fault after its end
 - [drain](drain.md): The drain
+- [evidence-floor](evidence-floor.md): A pass counts operations, and not only time
 - [evidence-in-the-coordinator](evidence-in-the-coordinator.md): The coordinator's side of the gate
 - [evidence-of-absence](evidence-of-absence.md): Evidence of absence
 - [exit-codes](exit-codes.md): When a campaign may exit 0
@@ -103,6 +104,7 @@ of its writing; [the manual](../README.md#manual) describes the product as it is
 - [search-rounds](search-rounds.md): What a round is made of
 - [search-stars-and-density](search-stars-and-density.md): Stars, and how often cheap features are drawn
 - [search-yardstick](search-yardstick.md): Tuning the search on mutants
+- [secrets-in-build-ids](secrets-in-build-ids.md): Secrets and the identity of a build
 - [secrets](secrets.md): Secrets of a target
 - [session-limit-probe](session-limit-probe.md): Extra sessions on targets with a connection limit
 - [shim-libraries-native](shim-libraries-native.md): Shim libraries for C, Go and Rust
@@ -133,6 +135,7 @@ of its writing; [the manual](../README.md#manual) describes the product as it is
 - [target-limits](target-limits.md): Limits of a correct target
 - [test-stability](test-stability.md): Tests that failed by chance
 - [test-tiers](test-tiers.md): Test tiers and the parallel runner
+- [tested-build](tested-build.md): A worker tests the stored build
 - [time-account](time-account.md): Where the time of a night goes
 - [triage-and-bisection](triage-and-bisection.md): From the morning's report to the commit
 - [triage-by-cost](triage-by-cost.md): Where a campaign with several bugs spends its triage
