@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import isofarm.api.ApiException;
+import isofarm.api.ErrorCode;
 import isofarm.api.ReplicaAccess;
 import isofarm.coordinator.setup.ClusterConfig;
 import isofarm.replication.BlobHash;
 import isofarm.transfer.BundleTransfer;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -85,6 +87,33 @@ class BundleDownloadTest {
               ApiException.class, error -> assertThat(error.isBlobLost()).isTrue());
       assertThatThrownBy(() -> downloadBundle(cluster, "0".repeat(64), "third"))
           .hasMessageContaining("unknown bundle");
+    }
+  }
+
+  @Test
+  void refusedTokenEndsTheDownloadOnlyIfNoReplicaServesIt() throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 1, false);
+        TestCluster rotated = new TestCluster(directory.resolve("rotated"), 1, false)) {
+      String hash = uploadBundle(cluster);
+      ReplicaAccess access = cluster.worker.getReplicaAccess();
+      URI refusing = rotated.worker.getReplicaAccess().endpoints().get(0);
+      ReplicaAccess both =
+          new ReplicaAccess(
+              List.of(refusing, access.endpoints().get(0)), access.authorization(), null);
+
+      for (int index = 0; index < 4; index++) {
+        assertThat(downloadArchive(both, hash, "copy" + index))
+            .hasSameBinaryContentAs(directory.resolve("bundle"));
+      }
+      assertThatThrownBy(
+              () ->
+                  downloadArchive(
+                      new ReplicaAccess(List.of(refusing), access.authorization(), null),
+                      hash,
+                      "refused"))
+          .isInstanceOfSatisfying(
+              ApiException.class,
+              error -> assertThat(error.getCode()).isEqualTo(ErrorCode.UNAUTHENTICATED));
     }
   }
 

@@ -26,6 +26,9 @@ public record ReplicaStatus(
   /** The error that {@link #waitingFor} gives for a peer that replies without a report. */
   public static final String LOG_NOT_LOADED = "its log is not loaded";
 
+  /** The part of {@link #waitingFor} for a log that a forced cold start would discard. */
+  public static final String LOG_OF_OUTSIDER = "has the newest log, but is not among its members";
+
   /** The Raft role. */
   public enum Role {
     LEADER,

@@ -45,6 +45,9 @@ class LanguagePreemptionTest {
     String go = "GOCACHE=$PWD/cache CGO_ENABLED=0 GOFLAGS= go build ";
     runShell("g++ -O2 -g -pthread -o cc races.cc");
     runShell(go + "-o go races.go && " + go + "-ldflags '-s -w' -o stripped-go races.go");
+    runShell(
+        go.replace("CGO_ENABLED=0", "CGO_ENABLED=1")
+            + "-buildmode=pie -ldflags=-linkmode=external -o external-pie races.go");
     assertThat(
             ToolProvider.getSystemJavaCompiler()
                 .run(
@@ -102,6 +105,7 @@ class LanguagePreemptionTest {
     "go, mutex, main.storeCounter, 20",
     "go, channel, main.incrementWithChannel, 34",
     "go, atomic, main.incrementWithAtomic, 39",
+    "external-pie, mutex, main.storeCounter, 20",
     "stripped-go, channel, main.incrementWithChannel, 34"
   })
   void otherGoroutineRunsDuringASuspension(String file, String caseName, String function, int line)

@@ -15,6 +15,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,6 +31,21 @@ class AdministrationIT {
   private static final Duration TIMEOUT = Duration.ofMinutes(3);
 
   @TempDir Path directory;
+
+  @Test
+  void onlyItsOwnerCanReadTheDataOfAReplica() throws Exception {
+    runIsofarm(directory, "init", "--replicas", 1);
+    Path data = Files.createDirectory(directory.resolve("data"));
+    try (IsofarmProcess replica =
+        startIsofarm(directory, "coordinator", "--id=r1", "--data=data")) {
+      assertThat(openClient().listCampaigns()).as(replica.readStderr()).isEmpty();
+
+      for (String name : List.of("raft", "blobs")) {
+        assertThat(Files.getPosixFilePermissions(data.resolve(name)))
+            .isEqualTo(PosixFilePermissions.fromString("rwx------"));
+      }
+    }
+  }
 
   @Test
   @Tag("smoke")

@@ -3,6 +3,7 @@ package isofarm.transfer;
 import static java.util.Objects.requireNonNull;
 
 import isofarm.api.ApiException;
+import isofarm.api.ErrorCode;
 import isofarm.api.ReplicaAccess;
 import java.io.IOException;
 import java.io.InputStream;
@@ -53,6 +54,10 @@ final class BundleDownload {
   private final CompletableFuture<PartialArchive> archive = new CompletableFuture<>();
   private final CompletableFuture<Boolean> completion = new CompletableFuture<>();
   private final Set<URI> startedReplicas = new HashSet<>();
+
+  /** The replicas whose latest request has failed. */
+  private final Set<ChunkSource> failedReplicas = ConcurrentHashMap.newKeySet();
+
   private final Set<URI> activePeers = ConcurrentHashMap.newKeySet();
   private final Map<URI, Long> peerRetryNanos = new ConcurrentHashMap<>();
   private final AtomicLong replicaByteCount = new AtomicLong();
@@ -152,8 +157,10 @@ final class BundleDownload {
           sleepRandomly(MAX_IDLE_DELAY_MILLIS);
         }
         delayMillis = MIN_DELAY_MILLIS;
+        failedReplicas.remove(source);
       } catch (IOException | ApiException e) {
-        if (e instanceof ApiException refusal && !refusal.getCode().isRetryable()) {
+        failedReplicas.add(source);
+        if (e instanceof ApiException refusal && isFinal(refusal)) {
           throw refusal;
         }
         if (e instanceof IOException && !hasWarned && !completion.isDone()) {
@@ -164,6 +171,13 @@ final class BundleDownload {
         sleepRandomly(delayMillis);
       }
     }
+  }
+
+  /** While a token is being rotated, some replicas refuse it and others still accept it. */
+  private boolean isFinal(ApiException refusal) {
+    return refusal.getCode() == ErrorCode.UNAUTHENTICATED
+        ? failedReplicas.size() >= replicas.get().endpoints().size()
+        : !refusal.getCode().isRetryable();
   }
 
   private void awaitArchive(long timeoutMillis) {

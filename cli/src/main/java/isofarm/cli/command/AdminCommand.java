@@ -118,7 +118,7 @@ public final class AdminCommand {
               + " empty disk and only a missing replica has the newer data; pass --accept-data-loss to proceed");
     }
     CoordinatorClient client = cluster.openClient(Role.ADMIN);
-    requireConnectedReplicas(client);
+    requireAllLogs(client);
     List<ReplicaSummary> replicas = client.forceColdStart();
     int reachedCount = 0;
     for (ReplicaSummary replica : replicas) {
@@ -146,13 +146,15 @@ public final class AdminCommand {
     }
   }
 
-  /** A forced replica skips the peers that it cannot reach, even one that has the only log. */
-  private static void requireConnectedReplicas(CoordinatorClient client)
-      throws InterruptedException {
+  /**
+   * A forced replica skips the peers that it cannot reach, even one that has the only log, and does
+   * not open beside a newer log that it cannot use.
+   */
+  private static void requireAllLogs(CoordinatorClient client) throws InterruptedException {
     long deadlineNanos = System.nanoTime() + PEER_CONNECTION_TIMEOUT.toNanos();
-    for (Optional<String> failure = findFailedConnection(client.probeReplicas());
+    for (Optional<String> failure = findIgnoredLog(client.probeReplicas());
         failure.isPresent();
-        failure = findFailedConnection(client.probeReplicas())) {
+        failure = findIgnoredLog(client.probeReplicas())) {
       if (System.nanoTime() - deadlineNanos > 0) {
         throw new InconclusiveException(failure.get());
       }
@@ -160,12 +162,16 @@ public final class AdminCommand {
     }
   }
 
-  private static Optional<String> findFailedConnection(List<ReplicaSummary> replicas) {
+  private static Optional<String> findIgnoredLog(List<ReplicaSummary> replicas) {
     List<ReplicaSummary> running =
         replicas.stream()
             .filter(replica -> replica.state() != ReplicaSummary.State.UNREACHABLE)
             .toList();
     for (ReplicaSummary replica : running) {
+      String obstacle = replica.waitingFor();
+      if (obstacle != null && obstacle.contains(ReplicaStatus.LOG_OF_OUTSIDER)) {
+        return Optional.of(obstacle);
+      }
       for (ReplicaSummary peer : running) {
         if (ReplicaStatus.namesUnreachablePeer(replica.waitingFor(), peer.id())) {
           return Optional.of(

@@ -159,7 +159,10 @@ public final class ReplayCaseCommand implements Callable<Integer> {
             ? new ObservedReplayer(
                 target, isStepping ? new StepPrompt() : ReplayObserver.NONE, cores)
             : target.getReplayer();
-    Campaign campaign = campaignFile == null ? null : CampaignFile.readCampaign(campaignFile);
+    Campaign campaign =
+        campaignFile == null
+            ? null
+            : CampaignFile.readCampaign(campaignFile, Targets::querySetting);
     if (!isRepeatable()) {
       TargetSpec spec = campaign == null ? stored.origin().target() : campaign.target();
       Finding finding =

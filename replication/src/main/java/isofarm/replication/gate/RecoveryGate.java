@@ -1,5 +1,6 @@
 package isofarm.replication.gate;
 
+import isofarm.replication.ReplicaStatus;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.Comparator;
@@ -240,10 +241,13 @@ public final class RecoveryGate {
     if (!reports.containsKey(selfId)) {
       return Optional.of("loading its log");
     }
-    if (forced && findNewestOutsider().isPresent()) {
+    if (findNewestOutsider().isPresent() && (forced || !listMembersWithDataLoss().isEmpty())) {
       return Optional.of(
-          "%s has the newest log, but is not among that log's members %s; use those ids in init, or stop it to discard the log"
-              .formatted(findNewestOutsider().orElseThrow(), new TreeSet<>(getMemberIds())));
+          "%s %s %s; give init those ids, or stop %1$s to discard that log"
+              .formatted(
+                  findNewestOutsider().orElseThrow(),
+                  ReplicaStatus.LOG_OF_OUTSIDER,
+                  new TreeSet<>(getMemberIds())));
     }
     if (!listSilentMembers().isEmpty()) {
       return Optional.of(

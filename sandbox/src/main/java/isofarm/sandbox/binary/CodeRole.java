@@ -41,8 +41,13 @@ public enum CodeRole {
   private static final Pattern GO_LIBRARY_FUNCTIONS =
       Pattern.compile(
           "(bufio|bytes|compress|context|crypto|encoding|errors|fmt|hash|internal|io|log|math|net|os"
-              + "|path|reflect|regexp|runtime|sort|strconv|strings|sync|syscall|time|unicode"
-              + "|golang\\.org/x/(sys|net))[./].*");
+              + "|path|reflect|regexp|runtime|sort|strconv|strings|sync|syscall|time|unicode)[./].*");
+
+  /** An import path that starts with a host name, which no standard package has. */
+  private static final Pattern GO_MODULE_FUNCTIONS = Pattern.compile("[\\w-]+(\\.[\\w-]+)+/.*");
+
+  private static final Pattern GO_LIBRARY_MODULE_FUNCTIONS =
+      Pattern.compile("golang\\.org/x/(sys|net)[./].*");
 
   /** The library functions whose atomic instructions are sites. */
   static final Pattern SYNCHRONIZATION_FUNCTIONS =
@@ -61,7 +66,9 @@ public enum CodeRole {
   }
 
   static CodeRole classifyGoFunction(String name) {
-    if (GO_RUNTIME_FUNCTIONS.matcher(name).matches()) {
+    if (GO_MODULE_FUNCTIONS.matcher(name).matches()) {
+      return GO_LIBRARY_MODULE_FUNCTIONS.matcher(name).matches() ? LIBRARY : APPLICATION;
+    } else if (GO_RUNTIME_FUNCTIONS.matcher(name).matches()) {
       return GO_CHANNEL_FUNCTIONS.matcher(name).matches() ? LIBRARY : RUNTIME;
     }
     return GO_LIBRARY_FUNCTIONS.matcher(name).matches() ? LIBRARY : APPLICATION;

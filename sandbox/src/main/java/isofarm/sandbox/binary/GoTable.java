@@ -11,6 +11,9 @@ final class GoTable implements FunctionTable {
   private static final int GO_1_18_MAGIC = 0xfffffff0;
   private static final int GO_1_20_MAGIC = 0xfffffff1;
 
+  /** The bytes after the magic: two zeros, the least size of an instruction, and a pointer's. */
+  private static final int X86_64_SIZES = 0x0801_0000;
+
   // The fields of the header
   private static final int FUNCTION_COUNT = 8;
   private static final int TEXT_START = 24;
@@ -37,18 +40,36 @@ final class GoTable implements FunctionTable {
 
   /** Returns null if {@code file} has no such table, or if its base address is unknown. */
   static @Nullable GoTable readTable(ElfFile file, ElfFile.Section text, SymbolTable symbols) {
-    ElfFile.Section section = file.findSection(".*\\.gopclntab");
-    int magic = section == null ? 0 : file.bytes.getInt(section.offset());
-    if (section == null || (magic != GO_1_18_MAGIC && magic != GO_1_20_MAGIC)) {
+    ByteBuffer table = findTable(file);
+    if (table == null) {
       return null;
     }
-    ByteBuffer table = file.copyBytes(section.offset(), section.size());
     long start = table.getLong(TEXT_START);
     if (!text.containsCode(start, 0)) {
       // Only an external linker puts other code first, and that code has an unwind table.
       start = file.listFunctions().isEmpty() ? text.address() : symbols.findAddress("runtime.text");
     }
     return text.containsCode(start, 0) ? new GoTable(table, (int) start) : null;
+  }
+
+  /** In a position-independent program, an external linker merges the table into other data. */
+  private static @Nullable ByteBuffer findTable(ElfFile file) {
+    ElfFile.Section section = file.findSection(".*\\.gopclntab");
+    if (section == null && file.findSection("\\.go\\.buildinfo") != null) {
+      section = file.findSection("\\.data\\.rel\\.ro");
+    }
+    if (section == null) {
+      return null;
+    }
+    int end = section.offset() + section.size();
+    for (int offset = section.offset(); offset + Long.BYTES <= end; offset += Long.BYTES) {
+      int magic = file.bytes.getInt(offset);
+      if ((magic == GO_1_18_MAGIC || magic == GO_1_20_MAGIC)
+          && file.bytes.getInt(offset + Integer.BYTES) == X86_64_SIZES) {
+        return file.copyBytes(offset, end - offset);
+      }
+    }
+    return null;
   }
 
   @Override
