@@ -5,6 +5,7 @@ Usage: error_server.py PORT MODE
 The modes "close VERB,... RATE" and "unknown COMMIT RATE" fail that share of the statements. With a FILE
 in which to count the starts, that count is their seed.
 The mode "report" takes a FILE to print at the first DELETE, and an EXIT_CODE, or 0 to go on.
+With a further path, it redirects its standard error there.
 """
 
 import itertools
@@ -26,8 +27,14 @@ REPLIES = {
     "SESSION": ":1",
     "WAITS": "*0",
 }
+if MODE == "report" and len(sys.argv) > 5:
+    os.dup2(os.open(sys.argv[5], os.O_WRONLY | os.O_CREAT), sys.stderr.fileno())
 if MODE.endswith("-with-waits"):
     REPLIES["FEATURES"] = "*1\r\n$5\r\nwaits"
+if MODE == "close-with-reset":
+    REPLIES["FEATURES"] = "*1\r\n$5\r\nreset"
+if MODE.startswith("DELETERANGE"):
+    REPLIES["FEATURES"] = "*2\r\n$6\r\ndelete\r\n$12\r\ndelete-range"
 commit_numbers = itertools.count(1)
 delete_numbers = itertools.count()
 valid_threads = set()
@@ -76,6 +83,8 @@ def answer_request(verb, key, write_count):
             valid_threads.add(threading.get_ident())
         if verb == "PUT" and threading.get_ident() not in valid_threads:
             return None
+    if MODE == "close-with-reset" and commit_number == 1:
+        return None
     if MODE == "five-writes" and verb == "PUT" and write_count > 5:
         return "-ERR too large"
     if MODE == "return-secret" and verb in ("GET", "SCAN"):

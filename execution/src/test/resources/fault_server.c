@@ -9,6 +9,7 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/random.h>
 #include <sys/uio.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -32,6 +33,8 @@ static void handle_fault(int signal_number) {
 
 static void end_process(const char *key) {
   if (!strcmp(key, "exit")) _exit(1);
+  if (!strcmp(key, "abort")) abort();
+  if (!strcmp(key, "bind")) fputs("bind: Address already in use\n", stderr), abort();
   if (!strcmp(key, "unsupported")) read_own_memory();
   if (!strcmp(key, "panic")) {
     fputs("panic: runtime error: invalid memory address or nil pointer dereference\n\n"
@@ -58,11 +61,19 @@ static void *serve_client(void *client) {
   return NULL;
 }
 
+/* The first start fails if the environment names a marker file, and else a third of all starts. */
+static int draw_start_failure(void) {
+  unsigned char random_byte;
+  getrandom(&random_byte, 1, 0);
+  return getenv("MARKER") ? open(getenv("MARKER"), O_CREAT | O_EXCL, 0600) >= 0 : random_byte % 3 == 0;
+}
+
 int main(int count, char **arguments) {
   pthread_t thread;
   behavior = arguments[3];
   if (has_behavior("background") && fork()) return 0;
-  if (!has_behavior("background") && !has_behavior("plain")) signal(SIGSEGV, handle_fault);
+  if (!has_behavior("background") && !has_behavior("plain") && strncmp(behavior, "start-", 6)) signal(SIGSEGV, handle_fault);
+  if (!strncmp(behavior, "start-", 6) && draw_start_failure()) end_process(behavior + 6);
   log_descriptor = openat(open(arguments[2], O_RDONLY), "log", O_WRONLY | O_CREAT, 0600);
   int listener = socket(AF_INET, SOCK_STREAM, 0);
   setsockopt(listener, SOL_SOCKET, SO_REUSEADDR, &(int){1}, sizeof(int));

@@ -155,6 +155,8 @@ class ClientHandler(socketserver.StreamRequestHandler):
             except OSError:
                 os._exit(5)
             return encode_bulk(None)
+        elif verb == "GET" and key == "failing":
+            return "-ERR read failed"
         elif verb == "GET" and "exit-at-get" in options:
             os._exit(6)
         elif verb == "WAITS":

@@ -3,6 +3,8 @@
 Arguments: port, then an option. With "timeouts", it refuses old transactions and closes idle
 connections, which is correct. With "purge", it forgets conflicts after half an hour, which is not.
 With "lease", it exits after a pause of half a minute, which is correct.
+With "watchdog", it exits after a pause of 200 ms. "watchdog-forgetful" also drops transactions without a read,
+"watchdog-faulty" also exits at its tenth commit, and "fill-disk" exits when it has filled its disk.
 With "socket-option", it exits if its listener has an option that only an earlier process has set.
 With "garbage", its first GET returns "real", and from the tenth on "restored" if the listener has that option.
 """
@@ -10,6 +12,7 @@ import os
 import socket
 import socketserver
 import sys
+import tempfile
 import threading
 import time
 
@@ -54,10 +57,12 @@ class Handler(socketserver.StreamRequestHandler):
             self.snapshot, self.begin_time = commit_count, time.time()
             self.writes: dict[str, str] = {}
             self.keys: set[str] = set()
+            self.has_read = False
         elif verb in ("GET", "PUT", "COMMIT") and option == "timeouts" and time.time() - self.begin_time > 20:
             return "-ERR no such transaction"
         elif verb == "GET":
             self.keys.add(key)
+            self.has_read = True
             visible = [text for number, _, text in versions.get(key, []) if number <= self.snapshot]
             text = self.writes.get(key, visible[-1] if visible else None)
             return "$-1" if text is None else f"${len(text)}\r\n{text}"
@@ -75,6 +80,12 @@ class Handler(socketserver.StreamRequestHandler):
             if any(number > self.snapshot and at > oldest_time for number, at, _ in versions.get(key, [])):
                 return "-ABORTED conflict"
         commit_count += 1
+        if option == "watchdog-faulty" and commit_count == 10:
+            os._exit(1)
+        if option == "fill-disk" and commit_count == 20:
+            fill_disk()
+        if option == "watchdog-forgetful" and not self.has_read:
+            return "+OK"
         for key, value in self.writes.items():
             versions.setdefault(key, []).append((commit_count, time.time(), value))
         return "+OK"
@@ -95,16 +106,31 @@ def enable_keepalive() -> bool:
     return is_expected
 
 
-def renew_lease() -> None:
+def fill_disk() -> None:
+    """Frees the space again before the exit, as the stop of another instance would."""
+    try:
+        with tempfile.TemporaryFile(buffering=0) as file:
+            try:
+                while True:
+                    file.write(bytes(1 << 20))
+            finally:
+                time.sleep(1)
+    finally:
+        os._exit(1)
+
+
+def renew_lease(interval_seconds: float, lease_seconds: float) -> None:
     renewal_time = time.monotonic()
     while True:
-        time.sleep(5)
+        time.sleep(interval_seconds)
         previous_time, renewal_time = renewal_time, time.monotonic()
-        if renewal_time - previous_time > 30:
+        if renewal_time - previous_time > lease_seconds:
             os._exit(1)
 
 
 if option == "lease":
-    threading.Thread(target=renew_lease, daemon=True).start()
+    threading.Thread(target=renew_lease, args=(5, 30), daemon=True).start()
+elif option.startswith("watchdog"):
+    threading.Thread(target=renew_lease, args=(0.05, 0.2), daemon=True).start()
 server = Server(("127.0.0.1", int(port)), Handler)
 server.serve_forever(poll_interval=600)

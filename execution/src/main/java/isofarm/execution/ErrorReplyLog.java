@@ -152,7 +152,7 @@ final class ErrorReplyLog {
       }
       limitTextsByOutcome.put(failure, text);
     } else if (isNew) {
-      instance.checkDiskSpace(error.text());
+      instance.checkDiskSpace();
       failuresWithinLimits.add(failure);
     }
     if (isOutcome) {
@@ -215,11 +215,16 @@ final class ErrorReplyLog {
     return unknownOutcomes.listOutcomes();
   }
 
-  /** A dying process can close a connection and still answer the next health check. */
-  void removeClosedConnections() {
+  /**
+   * A dying process can close a connection and still answer the next health check. The failures of
+   * the first {@code keptStepCount} steps stay.
+   */
+  void removeClosedConnections(int keptStepCount) {
     unknownOutcomes.listOutcomes().stream()
         .filter(UnknownOutcome::isClosed)
-        .forEach(outcome -> stepCountsByFailure.remove(outcome.failure()));
+        .map(UnknownOutcome::failure)
+        .filter(failure -> stepCountsByFailure.getOrDefault(failure, 0) > keptStepCount)
+        .forEach(stepCountsByFailure::remove);
   }
 
   @Nullable String getUndeclaredLimit() {

@@ -81,6 +81,9 @@ public final class Executor {
   private int consecutiveStallCount;
   private int sanitizerReportCount;
 
+  /** The index of the latest step that paused a node or suspended a thread. */
+  private int latestDelayIndex;
+
   private boolean isFinished;
 
   /** The crash that ended the run after a long suspension, and so may be a watchdog's exit. */
@@ -173,11 +176,10 @@ public final class Executor {
         faults.checkSuspensions();
       }
     }
-    instance.checkDiskSpace(exception.getFailure().cause());
+    instance.checkDiskSpace();
     instance.checkInterruptions();
     terminalFailure = exception.getFailure();
     if (terminalFailure instanceof TargetFailure.Crash crash) {
-      errorReplies.removeClosedConnections();
       boolean mayBeWatchdog = !crash.hasMemoryFault() && !instance.hasMemoryFault();
       if (mayBeWatchdog && faults != null && faults.isExitAfterPause()) {
         terminalFailure = crash.markAfterPause();
@@ -185,6 +187,8 @@ public final class Executor {
         delayedCrash = new DelayedFailure(crash, Excuse.EXIT_AFTER_SUSPENSION, 0, steps.getSize());
         terminalFailure = null;
       }
+      // What a watchdog's exit excuses began with the pause or suspension.
+      errorReplies.removeClosedConnections(crash.equals(terminalFailure) ? 0 : latestDelayIndex);
     }
     isFinished = true;
   }
@@ -249,6 +253,11 @@ public final class Executor {
     } catch (TargetFailureException e) {
       recordTerminalFailure(e);
     }
+  }
+
+  /** Returns whether {@link #checkRefusedCommits} has a key to check. */
+  public boolean hasRefusedCommit() {
+    return faults != null && !RefusedKey.findRefusedKeys(getSteps()).isEmpty();
   }
 
   /** Returns the sessions with an open transaction, or an outstanding or paused statement. */
@@ -402,6 +411,11 @@ public final class Executor {
     return terminalFailure != null || delayedCrash != null;
   }
 
+  /** Returns whether the run ended with an exit that no control has confirmed as a failure. */
+  public boolean hasExcusedExit() {
+    return delayedCrash != null && terminalFailure == null;
+  }
+
   /** Returns whether the run ended in a batch, of whose steps any prefix may have executed. */
   public boolean hasUnansweredBatch() {
     return batches.isUnanswered();
@@ -513,6 +527,9 @@ public final class Executor {
     int stepIndex = steps.getSize();
     steps.reserveStep();
     steps.setStep(stepIndex, new Step(session, action, Reply.OK, 0));
+    if (action instanceof Action.Pause || action instanceof Action.Preempt) {
+      latestDelayIndex = stepIndex;
+    }
     if (action instanceof Action.Preempt) {
       return; // The source has armed it for the preceding step.
     }
@@ -692,8 +709,8 @@ public final class Executor {
     if (preemptions != null && session.request.verb() == Verb.COMMIT && reply.equals(Reply.OK)) {
       preemptions.recordSurvival(session.releaseNanos);
     }
-    if (faults != null && faults.explainsError(session, reply)) {
-      instance.getExcuses().countExcuse(Excuse.ERROR_DURING_FAULT);
+    if (faults != null && faults.explainsLateError(session, reply)) {
+      instance.getExcuses().countExcuse(Excuse.STALE_CONNECTION);
     } else {
       errorReplies.recordReply(session, reply, steps.getSize());
     }

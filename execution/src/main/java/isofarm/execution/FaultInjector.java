@@ -212,6 +212,9 @@ final class FaultInjector implements FaultState {
     if (nextState != state) {
       recordDisruption();
       recordReachedKills();
+      if (state == NodeState.KILLED) {
+        staleConnectionCounts[action.node()] = 0; // A new process has no connection yet.
+      }
       pauses.recordState(action.node(), nextState);
       driver.changeNodeState(action.node(), nextState);
       sessions
@@ -475,14 +478,17 @@ final class FaultInjector implements FaultState {
     }
   }
 
-  /** Returns whether {@code reply} is an error that a fault can have caused. */
-  boolean explainsError(Session session, Reply reply) {
+  /**
+   * Returns whether {@code reply} is an error that a stale connection to a peer can have caused.
+   */
+  boolean explainsLateError(Session session, Reply reply) {
     if (!(reply instanceof Reply.Failure error)
         || ErrorReplyLog.isTransactionOutcome(session.state.getStatementVerb(), error)) {
       return false;
     }
-    return session.overlapsFault
-        || (session.isRequestValid && staleConnectionCounts[driver.getNode(session.number)]-- > 0);
+    return !session.overlapsFault
+        && session.isRequestValid
+        && staleConnectionCounts[driver.getNode(session.number)]-- > 0;
   }
 
   /** A disrupted target need not answer, but the exit of a node ends the run. */

@@ -109,30 +109,49 @@ final class LimitCheck {
             && mayHaveMoreRows(statement, rowLimit))
         || operations.stream()
             .filter(each -> each.verb() == Verb.DELETERANGE)
-            .anyMatch(each -> mayExceedWriteLimit(each, operations.size(), limits))
+            .anyMatch(each -> mayExceedWriteLimit(each, operations, limits))
         || (valueLimit != null && appendedKeys.anyMatch(key -> mayHaveMoreBytes(key, valueLimit)));
   }
 
   /** A target may count each row that {@code rangeDelete} removes as a write, with its bytes. */
   private boolean mayExceedWriteLimit(
-      Request rangeDelete, int operationCount, Map<Limit, Long> limits) {
-    return limits.containsKey(Limit.TRANSACTION_BYTES)
+      Request rangeDelete, List<Request> operations, Map<Limit, Long> limits) {
+    Long byteLimit = limits.get(Limit.TRANSACTION_BYTES);
+    return (byteLimit != null && mayHaveMoreBytes(operations, byteLimit))
         || Stream.of(Limit.TRANSACTION_OPERATIONS, Limit.TRANSACTION_WRITES, Limit.SCAN_ROWS)
             .map(limits::get)
             .filter(Objects::nonNull)
             .anyMatch(
-                limit -> mayHaveMoreRows(rangeDelete, Math.max(0, limit / operationCount - 1)));
+                limit -> mayHaveMoreRows(rangeDelete, Math.max(0, limit / operations.size() - 1)));
   }
 
   /** A refused scan does not tell its rows, so every key that was written in its range counts. */
   private boolean mayHaveMoreRows(Request scan, long rowLimit) {
     return streamWritesBackwards()
         .map(Request::first)
-        .filter(key -> key.compareTo(scan.first()) >= 0 && key.compareTo(scan.second()) < 0)
+        .filter(key -> isInRange(key, scan))
         .distinct()
         .skip(rowLimit)
         .findAny()
         .isPresent();
+  }
+
+  private static boolean isInRange(String key, Request range) {
+    return key.compareTo(range.first()) >= 0 && key.compareTo(range.second()) < 0;
+  }
+
+  /** Counts every write in a range that one of {@code operations} deletes as removed by it. */
+  private boolean mayHaveMoreBytes(List<Request> operations, long byteLimit) {
+    TransactionSize size = new TransactionSize();
+    for (Request operation : operations) {
+      size.addOperation(operation);
+      if (operation.verb() == Verb.DELETERANGE) {
+        streamWritesBackwards()
+            .filter(write -> isInRange(write.first(), operation))
+            .forEach(size::addOperation);
+      }
+    }
+    return size.exceedsAnyLimit(Map.of(Limit.TRANSACTION_BYTES, byteLimit));
   }
 
   private boolean mayHaveMoreBytes(String key, long byteLimit) {

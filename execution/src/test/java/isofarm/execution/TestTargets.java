@@ -167,6 +167,7 @@ public final class TestTargets {
       case "stall" -> new Action.Stall(Integer.parseInt(first), Integer.parseInt(second), 0);
       case "heal" -> new Action.Heal(Integer.parseInt(first), Integer.parseInt(second));
       case "reset" -> new Action.Reset(Integer.parseInt(first), Integer.parseInt(second));
+      case "clear" -> new Action.Clear();
       case "disconnect" -> new Action.Disconnect();
       case "BEGIN" -> new Request(Verb.BEGIN, first.isEmpty() ? "serializable" : first, "");
       default -> new Request(Verb.valueOf(name), first, second);

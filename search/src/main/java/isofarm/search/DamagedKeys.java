@@ -1,6 +1,8 @@
 package isofarm.search;
 
 import isofarm.history.proof.Observation;
+import isofarm.history.run.Excuse;
+import isofarm.target.ExcuseCounter;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -17,7 +19,7 @@ final class DamagedKeys {
   private final Set<String> keys = new HashSet<>();
 
   /** Returns those of {@code sightings} whose keys no earlier one has cited, earliest first. */
-  List<Sighting> selectFirstSightings(List<Sighting> sightings) {
+  List<Sighting> selectFirstSightings(List<Sighting> sightings, ExcuseCounter excuses) {
     List<Sighting> selected = new ArrayList<>();
     for (Sighting sighting :
         sightings.stream().sorted(Comparator.comparingInt(Sighting::stepCount)).toList()) {
@@ -26,6 +28,8 @@ final class DamagedKeys {
       if (Collections.disjoint(keys, cited)) {
         keys.addAll(cited);
         selected.add(sighting);
+      } else {
+        excuses.countExcuse(Excuse.DAMAGED_KEY);
       }
     }
     return selected;

@@ -30,7 +30,6 @@ import isofarm.search.plan.RoundPlan;
 import isofarm.search.preempt.PreemptionSource;
 import isofarm.search.preempt.ScenarioSource;
 import isofarm.search.preempt.TriedLocations;
-import isofarm.search.proxy.ProxySource;
 import isofarm.search.strategy.StrategyName;
 import isofarm.search.swarm.Parameter;
 import isofarm.search.swarm.SeededRandom;
@@ -80,6 +79,10 @@ final class RunGenerator implements PlanListener {
   private final RunTally tally;
   private final @Nullable PreemptionSource preemptions;
   private final @Nullable ScenarioSource scenarios;
+
+  /** The source inside {@link #tally} that suspends threads. */
+  private final @Nullable StatementSource armingSource;
+
   private Supplier<List<Step>> history = List::of;
   private LongConsumer sleeper = millis -> {};
   private @Nullable ExactSource exactSource;
@@ -118,6 +121,7 @@ final class RunGenerator implements PlanListener {
       scenarios =
           new ScenarioSource(workload, sampler, campaign.target(), limits, this, seed, triedFilter);
       tally = new RunTally(LimitGuard.guardSource(scenarios, campaign.target().limits()), coverage);
+      armingSource = scenarios;
       dispatcher = null;
       lookahead = null;
       faults = null;
@@ -125,6 +129,7 @@ final class RunGenerator implements PlanListener {
       return;
     }
     scenarios = null;
+    armingSource = null;
     Plan plan =
         strategy.usesRounds()
             ? new RoundPlan(
@@ -177,13 +182,14 @@ final class RunGenerator implements PlanListener {
     preemptions = preempts ? new PreemptionSource(tally, dispatcher, seed, triedFilter) : null;
   }
 
-  /** Creates a run whose statements come from external clients. */
-  RunGenerator(ProxySource proxy) {
+  /** Creates a run whose steps come from external clients, or from a recording. */
+  RunGenerator(StatementSource source) {
     dispatcher = null;
     lookahead = null;
     faults = null;
-    tally = new RunTally(proxy, coverage);
+    tally = new RunTally(source, coverage);
     scenarios = null;
+    armingSource = source.hasPreemptions() ? source : null;
     preemptions = null;
   }
 
@@ -264,7 +270,7 @@ final class RunGenerator implements PlanListener {
   /** Returns the source to execute instead of {@link #getSource} on a sandbox with {@code seed}. */
   ExactSource createExactSource(Action.Seed seed) {
     StatementSource source = preemptions == null ? tally : preemptions;
-    exactSource = new ExactSource(source, scenarios == null ? source : scenarios, seed);
+    exactSource = new ExactSource(source, armingSource == null ? source : armingSource, seed);
     return exactSource;
   }
 

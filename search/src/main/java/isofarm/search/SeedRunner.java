@@ -13,6 +13,7 @@ import isofarm.config.TargetSpec;
 import isofarm.execution.Executor;
 import isofarm.execution.replay.DelayControl;
 import isofarm.execution.replay.SandboxControl;
+import isofarm.execution.replay.ScheduleReplay;
 import isofarm.execution.replay.UnknownOutcomeCheck;
 import isofarm.history.proof.Anomaly;
 import isofarm.history.proof.Failure;
@@ -43,6 +44,7 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -203,6 +205,7 @@ public final class SeedRunner {
       auditWrites(checked);
       executor.checkRefusedCommits();
       DelayControl.checkRun(instance, executor, this::reportProgress);
+      auditBeforeExit(checked);
       UnknownOutcomeCheck.checkRun(instance, executor, this::reportProgress);
       reportTargetFailures(executor.getSteps());
     } catch (InconclusiveException | InvalidInputException e) {
@@ -284,15 +287,8 @@ public final class SeedRunner {
     if (executor.hasTerminalFailure() || (!reportedSightings.isEmpty() && !isFurtherProofDue)) {
       return;
     }
-    Set<String> citedKeys = new HashSet<>();
-    for (Anomaly anomaly : run.anomalies()) {
-      anomaly.proof().listEvidence().forEach(cited -> citedKeys.add(cited.key()));
-    }
-    citedKeys.addAll(ClearedSegments.listResetKeys(executor.getSteps()));
-    List<MissingWrite> missingWrites =
-        LostWrites.findMissingWrites(run.history(), key -> !citedKeys.contains(key));
-    List<SuspectedWrite> suspectedWrites =
-        SuspectedWrite.findSuspectedWrites(run.history(), key -> !citedKeys.contains(key));
+    List<MissingWrite> missingWrites = listMissingWrites(run);
+    List<SuspectedWrite> suspectedWrites = listSuspectedWrites(run);
     if (missingWrites.isEmpty() && suspectedWrites.isEmpty()) {
       return;
     }
@@ -305,10 +301,58 @@ public final class SeedRunner {
             executor.listActiveSessions(),
             lastSession::incrementAndGet));
     executor.reopenRun();
+    executeProof();
+  }
+
+  /** To stop at the end of the campaign could turn a lost write into exit code 0. */
+  private void executeProof() throws InterruptedException {
     while (executor.executeSteps(Integer.MAX_VALUE, PROGRESS_INTERVAL)) {
-      // To stop at the end of the campaign could turn a lost write into exit code 0.
-      var unused = listener.acceptProgress(generator.summarizeCounts());
+      reportProgress();
     }
+  }
+
+  /**
+   * A watchdog's exit, which is excused or muted, can end every run of a build. The writes that it
+   * leaves in doubt are therefore audited on another instance, which repeats the steps before it.
+   */
+  private void auditBeforeExit(CheckedPrefix run) throws InterruptedException {
+    boolean isAfterPause =
+        executor.getFailure() instanceof TargetFailure.Crash crash && crash.isAfterPause();
+    if (!(isAfterPause || executor.hasExcusedExit())
+        || !run.anomalies().isEmpty()
+        || (listMissingWrites(run).isEmpty()
+            && listSuspectedWrites(run).isEmpty()
+            && !executor.hasRefusedCommit())) {
+      return;
+    }
+    try (Instance repeated = instance.startEqualInstance()) {
+      RunGenerator prefix =
+          new RunGenerator(
+              ScheduleReplay.createSourceBeforeDelay(executor.getSteps(), isAfterPause));
+      SeedRunner runner = new SeedRunner(model, prefix, repeated, listener);
+      runner.executeProof();
+      runner.auditWrites(runner.checkPrefix(runner.executor.getSteps()));
+      runner.executor.checkRefusedCommits();
+      runner.checkPrefix(runner.executor.getSteps());
+      reportedSightings.addAll(runner.reportedSightings);
+      violatedModels.addAll(runner.violatedModels);
+    }
+  }
+
+  private List<MissingWrite> listMissingWrites(CheckedPrefix run) {
+    return LostWrites.findMissingWrites(run.history(), selectAuditedKeys(run));
+  }
+
+  private List<SuspectedWrite> listSuspectedWrites(CheckedPrefix run) {
+    return SuspectedWrite.findSuspectedWrites(run.history(), selectAuditedKeys(run));
+  }
+
+  private Predicate<String> selectAuditedKeys(CheckedPrefix run) {
+    Set<String> citedKeys = new HashSet<>(ClearedSegments.listResetKeys(executor.getSteps()));
+    for (Anomaly anomaly : run.anomalies()) {
+      anomaly.proof().listEvidence().forEach(cited -> citedKeys.add(cited.key()));
+    }
+    return key -> !citedKeys.contains(key);
   }
 
   private static int computeNextCheckStepCount(int stepCount) {
@@ -393,7 +437,7 @@ public final class SeedRunner {
             .toList();
     // A native sighting may not replay, so a later one of the same keys is a further chance.
     if (generator.hasOutages() && instance.getSeed().isPresent()) {
-      sightings = damagedKeys.selectFirstSightings(sightings);
+      sightings = damagedKeys.selectFirstSightings(sightings, instance.getExcuses());
     }
     if (!sightings.isEmpty()) {
       listener.acceptSightings(described, sightings);

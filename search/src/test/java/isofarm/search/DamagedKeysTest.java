@@ -8,7 +8,9 @@ import isofarm.history.proof.Anomaly;
 import isofarm.history.proof.Observation;
 import isofarm.history.proof.Proof;
 import isofarm.history.proof.TargetFailure;
+import isofarm.history.run.Excuse;
 import isofarm.history.step.Verb;
+import isofarm.target.ExcuseCounter;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -28,13 +30,16 @@ class DamagedKeysTest {
   @Test
   void keepsTheEarliestSightingOfEachKey() {
     DamagedKeys keys = new DamagedKeys();
+    ExcuseCounter excuses = new ExcuseCounter();
     Sighting first = createSighting(10, "x");
     Sighting otherKey = createSighting(40, "y");
     Sighting crash = new Sighting(new TargetFailure.Crash("exit"), first.fingerprint(), 50);
 
-    assertThat(keys.selectFirstSightings(List.of(createSighting(20, "x", "y"), first)))
+    assertThat(keys.selectFirstSightings(List.of(createSighting(20, "x", "y"), first), excuses))
         .containsExactly(first);
-    assertThat(keys.selectFirstSightings(List.of(createSighting(30, "x"), otherKey, crash)))
+    assertThat(
+            keys.selectFirstSightings(List.of(createSighting(30, "x"), otherKey, crash), excuses))
         .containsExactly(otherKey, crash);
+    assertThat(excuses.takeCounts()).containsEntry(Excuse.DAMAGED_KEY, 2L);
   }
 }

@@ -96,7 +96,10 @@ public interface Deployment extends FaultController, AutoCloseable {
   <T> @Nullable T reconnectNode(int node, ServerConnector<T> connector, Duration timeout)
       throws InterruptedException;
 
-  boolean hasRestarted();
+  /**
+   * Returns whether the host lacked space for the nodes' files. An injected error does not count.
+   */
+  boolean hadFullDisk();
 
   /** Returns the time since the latest start of {@code node}. */
   Duration getUptime(int node);

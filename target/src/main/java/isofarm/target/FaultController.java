@@ -34,11 +34,6 @@ public interface FaultController {
 
   long countDiskWrites();
 
-  /** Returns whether a fault has filled the disk of any node, even if it is repaired by now. */
-  default boolean hasInjectedFullDisk() {
-    return false;
-  }
-
   /** Returns whether a node can write in a way that only the sandbox counts. */
   default boolean hasUncountedWrites() {
     return false;

@@ -6,32 +6,22 @@ import isofarm.base.InconclusiveException;
 import isofarm.base.InvalidInputException;
 import isofarm.config.Limit;
 import isofarm.history.proof.TargetFailure;
+import isofarm.history.run.Excuse;
 import isofarm.history.step.Action;
 import isofarm.sandbox.core.CoreFile;
 import isofarm.target.routing.RoutingDriver;
 import isofarm.target.thread.NativeThreadScheduler;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.function.IntUnaryOperator;
-import java.util.function.UnaryOperator;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One running database: its sessions and its nodes. One thread uses an instance at a time. */
 public final class Instance implements AutoCloseable {
-  /** A file system refuses small writes shortly before its free space reaches 0. */
-  private static final long MIN_USABLE_BYTES = 1 << 20;
-
-  /** The messages of ENOSPC and EDQUOT. */
-  private static final Pattern DISK_FULL =
-      Pattern.compile("(?i)no space left on device|disk quota exceeded");
-
   private final Driver driver;
   private final @Nullable Deployment deployment;
   private final ExcuseCounter excuses;
@@ -39,8 +29,11 @@ public final class Instance implements AutoCloseable {
   private boolean isResetForbidden;
   private UnknownOutcomeRates unknownOutcomeRates = new UnknownOutcomeRates();
 
-  /** The target became ready despite these lines, so they explain no failure. */
-  private final List<String> harmlessLogLines;
+  /** The earlier attempts at this instance's start that crashed. */
+  private List<StartCrashException> startCrashes = List.of();
+
+  /** The seed that was asked for, if its start crashed and another one has replaced it. */
+  private OptionalInt requestedSeed = OptionalInt.empty();
 
   /** Creates an instance of a database whose processes isofarm does not control. */
   public Instance(Driver driver) {
@@ -51,7 +44,6 @@ public final class Instance implements AutoCloseable {
     this.driver = driver;
     this.deployment = deployment;
     excuses = deployment == null ? new ExcuseCounter() : deployment.getExcuses();
-    harmlessLogLines = findDiskFullLines(readLog());
   }
 
   /**
@@ -106,7 +98,9 @@ public final class Instance implements AutoCloseable {
     return deployment == null || getSeed().isEmpty()
         ? null
         : new Action.Seed(
-            getSeed().getAsInt(), deployment.listYieldPoints(), deployment.skipsProbes());
+            requestedSeed.orElse(getSeed().getAsInt()),
+            deployment.listYieldPoints(),
+            deployment.skipsProbes());
   }
 
   /**
@@ -179,6 +173,14 @@ public final class Instance implements AutoCloseable {
     unknownOutcomeRates = rates;
   }
 
+  void addStartCrashes(List<StartCrashException> crashes) {
+    startCrashes = Stream.concat(startCrashes.stream(), crashes.stream()).toList();
+  }
+
+  void setRequestedSeed(int seed) {
+    requestedSeed = OptionalInt.of(seed);
+  }
+
   public RefusedFeatures getRefusedFeatures() {
     return deployment == null ? RefusedFeatures.NONE : deployment.getRefusedFeatures();
   }
@@ -209,7 +211,11 @@ public final class Instance implements AutoCloseable {
 
   /** Returns the log for steps whose node i is node {@code nodeMapping(i)} of this instance. */
   public String readLog(IntUnaryOperator nodeMapping) {
-    return deployment == null ? "" : deployment.readLog(nodeMapping);
+    StringBuilder log =
+        new StringBuilder(deployment == null ? "" : deployment.readLog(nodeMapping));
+    startCrashes.forEach(
+        crash -> log.append("\n[an earlier start]\n").append(crash.getMessage()).append('\n'));
+    return log.toString();
   }
 
   public ReplyMask getReplyMask() {
@@ -224,11 +230,14 @@ public final class Instance implements AutoCloseable {
   }
 
   /**
-   * Returns the reports that sanitizers have printed. A process prints each only once, so an
-   * instance with one must not be reused.
+   * Returns the reports that sanitizers have printed, and the crashes of this instance's earlier
+   * starts. Each occurs only once, so an instance with one must not be reused.
    */
   public List<TargetFailure.Crash> listSanitizerReports() {
-    List<TargetFailure.Crash> reports = List.of();
+    List<TargetFailure.Crash> reports =
+        startCrashes.isEmpty()
+            ? List.of()
+            : startCrashes.stream().map(StartCrashException::getCrash).toList();
     for (int node = 1; deployment != null && node <= deployment.getNodeCount(); node++) {
       List<TargetFailure.Crash> added = deployment.getSanitizerReports(node);
       reports =
@@ -252,44 +261,13 @@ public final class Instance implements AutoCloseable {
     return deployment == null ? Map.of() : deployment.getSpec().limits();
   }
 
-  /**
-   * Throws {@link InconclusiveException} if a full disk explains the failure with {@code
-   * errorText}. The text and the log count too, because other instances may have freed space since,
-   * unless a fault has injected that error.
-   */
-  public void checkDiskSpace(String errorText) {
-    Path directory = getDataDirectory();
-    if (deployment == null || directory == null) {
-      return;
-    }
-    if (requireNonNull(directory.getParent()).toFile().getUsableSpace() < MIN_USABLE_BYTES
-        || (!deployment.hasInjectedFullDisk()
-            && (DISK_FULL.matcher(errorText).find() || hasNewDiskFullLine()))) {
+  /** Throws {@link InconclusiveException} if a full disk can explain a failure. */
+  public void checkDiskSpace() {
+    if (deployment != null && deployment.hadFullDisk()) {
+      excuses.countExcuse(Excuse.FULL_DISK);
       throw new InconclusiveException(
-          "the target failed with no space left on the disk of " + directory);
+          "the target failed with no space left on the disk of " + getDataDirectory());
     }
-  }
-
-  private static List<String> findDiskFullLines(String log) {
-    return log.lines().filter(DISK_FULL.asPredicate()).toList();
-  }
-
-  private boolean hasNewDiskFullLine() {
-    // A restart repeats the harmless lines, with other times and process identifiers. Its note may
-    // have left the log's tail.
-    UnaryOperator<String> normalizer =
-        deployment != null && deployment.hasRestarted()
-            ? line -> line.replaceAll("\\s*\\b(?=\\w*\\d)\\w+", "")
-            : UnaryOperator.identity();
-    return Arrays.stream(readLog().split(Pattern.quote(Deployment.RESTART_NOTE), -1))
-        .anyMatch(log -> hasNewDiskFullLine(log, normalizer));
-  }
-
-  private boolean hasNewDiskFullLine(String log, UnaryOperator<String> normalizer) {
-    List<String> lines = new ArrayList<>(findDiskFullLines(log));
-    lines.replaceAll(normalizer);
-    harmlessLogLines.stream().map(normalizer).forEach(lines::remove);
-    return !lines.isEmpty();
   }
 
   /** Throws {@link InconclusiveException} if intercepted system calls can explain a failure. */

@@ -1,12 +1,17 @@
 package isofarm.target;
 
 import isofarm.base.InconclusiveException;
+import isofarm.history.proof.TargetFailure;
 import isofarm.history.run.Excuse;
+import isofarm.history.step.SandboxSteps;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Repeats a failed start of a target. */
+/** Repeats a failed start of a target. The instance that starts reports the crashes before it. */
 final class StartRetries {
   private static final Logger LOGGER = LoggerFactory.getLogger(StartRetries.class);
 
@@ -29,10 +34,14 @@ final class StartRetries {
       return target.startInstance(seed);
     }
     long startNanos = System.nanoTime();
+    List<StartCrashException> crashes = new ArrayList<>();
     for (int attemptCount = 1; ; attemptCount++) {
       try {
-        return seed == null ? target.startInstance() : target.startInstance(seed);
+        Instance instance = seed == null ? target.startInstance() : target.startInstance(seed);
+        instance.addStartCrashes(crashes);
+        return instance;
       } catch (InconclusiveException e) {
+        findCrash(e).ifPresent(crashes::add);
         boolean isTimedOut =
             System.nanoTime() - startNanos > target.getSpec().startTimeout().toNanos();
         if (attemptCount >= getAttemptLimit(target, isTimedOut)) {
@@ -45,6 +54,44 @@ final class StartRetries {
         LOGGER.warn("repeating a failed start of the target: {}", e.getMessage());
       }
     }
+  }
+
+  /**
+   * Starts a sandbox. If that crashes while other start seeds do not, the crash is the target's,
+   * and an instance with another start seed stands in for {@code seed}. Each replay does the same.
+   */
+  static Instance startSandbox(InstanceFactory factory, StartSeed seed)
+      throws InterruptedException {
+    try {
+      return factory.startInstance(seed);
+    } catch (InconclusiveException e) {
+      StartCrashException crash = findCrash(e).orElseThrow(() -> e);
+      int startSeed = SandboxSteps.getStartSeed(seed.value());
+      for (int offset = 1; offset <= FIRST_START_ATTEMPT_COUNT; offset++) {
+        int otherSeed = SandboxSteps.varyStartSeed(startSeed, startSeed + offset);
+        try {
+          Instance instance =
+              factory.startInstance(
+                  seed.withValue(SandboxSteps.combineSeeds(otherSeed, seed.value())));
+          instance.setRequestedSeed(seed.value());
+          instance.addStartCrashes(List.of(crash));
+          return instance;
+        } catch (InconclusiveException other) {
+          e.addSuppressed(other);
+        }
+      }
+      throw e;
+    }
+  }
+
+  /** The nodes of a cluster can also crash in the commits that end its start. */
+  private static Optional<StartCrashException> findCrash(InconclusiveException error) {
+    if (error instanceof TargetFailureException failed
+        && failed.getFailure() instanceof TargetFailure.Crash crash
+        && crash.isAbnormalExit()) {
+      return Optional.of(new StartCrashException(crash.cause(), crash));
+    }
+    return error instanceof StartCrashException crash ? Optional.of(crash) : Optional.empty();
   }
 
   private static int getAttemptLimit(Target target, boolean isTimedOut) {

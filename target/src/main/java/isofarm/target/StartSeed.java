@@ -27,6 +27,10 @@ public record StartSeed(
     this(value, yieldPoints, skipsProbes, false, false);
   }
 
+  StartSeed withValue(int newValue) {
+    return new StartSeed(newValue, yieldPoints, skipsProbes, needsRealStart, omitsDiskFaults);
+  }
+
   public StartSeed withRealStart(boolean isNeeded) {
     return new StartSeed(value, yieldPoints, skipsProbes, isNeeded, omitsDiskFaults);
   }

@@ -176,7 +176,9 @@ public final class Target implements AutoCloseable {
 
   public Instance startInstance(StartSeed seed) throws InterruptedException {
     long startNanos = System.nanoTime();
-    Instance instance = factories.apply(spec).startInstance(seed);
+    InstanceFactory factory = factories.apply(spec);
+    Instance instance =
+        spec.usesSandbox() ? StartRetries.startSandbox(factory, seed) : factory.startInstance(seed);
     startTimes.put(spec.usesSandbox(), Duration.ofNanos(System.nanoTime() - startNanos));
     instance.setTarget(this, unknownOutcomeRates);
     return instance;

@@ -18,6 +18,7 @@ import isofarm.target.Target;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
@@ -241,6 +242,14 @@ public final class DelayControl {
       controls.add(control);
     }
     return controls;
+  }
+
+  /** Returns the index of the step that began the last long suspension, or else the last one. */
+  static int findSuspensionStart(List<Step> steps) {
+    return Optional.ofNullable(findLastLongSuspension(steps, 0))
+        .or(() -> Suspension.listSuspensions(steps).stream().reduce((first, second) -> second))
+        .map(Suspension::originIndex)
+        .orElse(0);
   }
 
   private static @Nullable Suspension findLastLongSuspension(List<Step> steps, int startIndex) {

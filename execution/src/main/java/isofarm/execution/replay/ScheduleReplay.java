@@ -2,6 +2,7 @@ package isofarm.execution.replay;
 
 import isofarm.execution.AdaptiveTimeout;
 import isofarm.execution.Executor;
+import isofarm.execution.StatementSource;
 import isofarm.execution.UnplannedReleaseException;
 import isofarm.history.proof.TargetFailure;
 import isofarm.history.step.Action;
@@ -102,6 +103,31 @@ public final class ScheduleReplay {
   static boolean isExact(Instance instance, List<Step> schedule) {
     return instance.getSeed().isPresent()
         && instance.getSeed().equals(SandboxSteps.findSeed(schedule));
+  }
+
+  /**
+   * Returns a source of the steps of a run up to the pause or suspension that preceded its exit,
+   * without the seed.
+   */
+  public static StatementSource createSourceBeforeDelay(List<Step> steps, boolean isPause) {
+    int endIndex = isPause ? findLastPause(steps) : DelayControl.findSuspensionStart(steps);
+    return new ScheduleSource(
+        steps.subList(0, endIndex).stream()
+            .filter(step -> !(step.action() instanceof Action.Seed))
+            .toList(),
+        ReplayObserver.NONE,
+        false);
+  }
+
+  /** Several nodes are paused in successive steps. */
+  private static int findLastPause(List<Step> steps) {
+    int index = steps.size() - 1;
+    while (index > 0
+        && (!(steps.get(index).action() instanceof Action.Pause)
+            || steps.get(index - 1).action() instanceof Action.Pause)) {
+      index--;
+    }
+    return index;
   }
 
   static boolean needsBatches(List<Step> schedule) {

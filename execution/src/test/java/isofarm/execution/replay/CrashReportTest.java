@@ -29,11 +29,12 @@ class CrashReportTest {
   private LocalReplayer replayer;
 
   /** The server prints {@code reportName} at its first DELETE, and exits unless the code is 0. */
-  private void openServer(String reportName, int exitCode) throws Exception {
+  private void openServer(String reportName, int exitCode, String... logPaths) throws Exception {
     Path script = Path.of(getClass().getResource("/error_server.py").toURI());
     String text =
-        "target: {command: [python3, -S, '%s', '{port}', report, '%s', '%d']}\nisolation: serializable"
-            .formatted(script, REPORTS.resolve(reportName + ".txt"), exitCode);
+        "target: {command: [python3, -S, '%s', '{port}', report, '%s', '%d', %s]}\nisolation: serializable"
+            .formatted(
+                script, REPORTS.resolve(reportName + ".txt"), exitCode, String.join("", logPaths));
     target =
         Targets.openTarget(
             CampaignFile.readCampaign(Files.writeString(directory.resolve("c.yaml"), text))
@@ -69,6 +70,14 @@ class CrashReportTest {
       assertThat(replay.isComplete()).isTrue();
       assertThat(replay.targetLog()).contains("WARNING: DATA RACE");
     }
+  }
+
+  @Test
+  void reportInARedirectedStandardErrorIsFailure() throws Exception {
+    openServer("go-race-1", 0, "'{data_dir}/server.log'");
+
+    assertThat(replaySteps("1 BEGIN\n1 PUT x 1\n1 COMMIT").failures()).isEmpty();
+    assertThat(replaySteps(DELETION).failures()).singleElement().asString().contains("data race");
   }
 
   @Test

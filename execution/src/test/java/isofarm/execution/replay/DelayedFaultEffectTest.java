@@ -82,6 +82,14 @@ class DelayedFaultEffectTest {
         .containsExactly(TargetFailureException.REFUSED_CONNECTION);
   }
 
+  @ParameterizedTest
+  @CsvSource({"50000, 0", "70000, 1"})
+  void portMayCloseOnlySoonAfterARecovery(int sleepMillis, int failureCount) throws Exception {
+    String steps = "0 sleep %d; 1 BEGIN; 1 GET close20000".formatted(sleepMillis);
+
+    assertThat(replaySteps(RECOVERED_FAULT + steps, "exit").failures()).hasSize(failureCount);
+  }
+
   @Test
   void portThatClosesWithoutAFaultIsCrash() throws Exception {
     assertThat(replaySteps("1 BEGIN; 1 GET close300", "exit").failures())

@@ -1,9 +1,7 @@
 package isofarm.execution.replay;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import isofarm.base.InconclusiveException;
 import isofarm.config.CampaignFile;
 import isofarm.config.Limit;
 import isofarm.execution.Executor;
@@ -11,6 +9,7 @@ import isofarm.execution.LimitGuard;
 import isofarm.execution.StatementSource;
 import isofarm.execution.TestTargets;
 import isofarm.history.proof.TargetFailure;
+import isofarm.history.run.Excuse;
 import isofarm.history.step.Action;
 import isofarm.history.step.RaceBlock;
 import isofarm.history.step.Reply;
@@ -134,6 +133,23 @@ class ErrorClassificationTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"2, 1", "50, 0"})
+  void byteLimitExcusesOnlyARangeDeleteThatCanExceedIt(int rowCount, int failureCount)
+      throws Exception {
+    startServer("DELETERANGE -ERR 2101", "limits: {transaction_bytes: 200}");
+    String inserts =
+        IntStream.range(0, rowCount)
+            .mapToObj("1 BEGIN\n1 PUT k%d 1\n1 COMMIT\n"::formatted)
+            .collect(Collectors.joining());
+
+    Executor executor = executeRun(inserts + "1 BEGIN\n1 DELETERANGE a z", Map.of());
+
+    assertThat(executor.listFailures()).hasSize(failureCount);
+    assertThat(instance.getExcuses().takeCounts().containsKey(Excuse.ERROR_BEYOND_LIMIT))
+        .isEqualTo(failureCount == 0);
+  }
+
+  @ParameterizedTest
   @CsvSource({
     "SCAN -ERR 2104, scan_rows: 2, SCAN a z",
     "PUT -ERR key too large, '', PUT aKeyThatHasMoreThanThirtyTwoBytesInAll 1"
@@ -228,11 +244,9 @@ class ErrorClassificationTest {
   @ParameterizedTest
   @ValueSource(
       strings = {"full-disk", "full-disk-after-warning", "PUT -ERR No space left on device"})
-  void fullDiskIsInconclusive(String mode) throws Exception {
+  void messageOfAFullDiskExplainsNoFailure(String mode) throws Exception {
     startServer(mode, "");
-    assertThatThrownBy(() -> executeRun(TWO_COMMITS, Map.of()))
-        .isExactlyInstanceOf(InconclusiveException.class)
-        .hasMessageContaining("no space left");
+    assertThat(executeRun(TWO_COMMITS, Map.of()).listFailures()).hasSize(1);
   }
 
   private static String formatTransaction(String write, int writeCount) {
@@ -321,6 +335,16 @@ class ErrorClassificationTest {
             ScheduleReplay.replaySchedule(instance, block.toSchedule(), ReplayObserver.NONE)
                 .failures())
         .contains(TargetFailure.ErrorReply.forClosedConnection(Verb.DELETE));
+  }
+
+  @Test
+  void sessionsKeepTheirConnectionsAfterARefusedReset() throws Exception {
+    startServer("close-with-reset", "", "faults: [kill]");
+
+    Executor executor =
+        executeRun("1 BEGIN\n2 BEGIN\n2 ROLLBACK\n1 PUT x 1\n1 COMMIT\n0 clear\n2 BEGIN", Map.of());
+
+    assertThat(executor.getErrorCounts()).containsOnlyKeys("CLOSED at COMMIT");
   }
 
   @Test

@@ -207,6 +207,17 @@ class FaultReplayTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, 1, 1", "2, 1, 0", "2, 2, 1"})
+  void onlyAPeerOfARestartedNodeMayFailOneStatement(
+      int killedNode, int errorCount, int failureCount) throws Exception {
+    String steps =
+        "0 kill %1$d; 0 start %1$d; 0 await 1; 0 await 2".formatted(killedNode)
+            + "; 1 BEGIN; 1 GET failing -> -ERR read failed; 1 ROLLBACK".repeat(errorCount);
+
+    assertThat(replaySteps(createSpec(2, ""), parseSteps(steps)).failures()).hasSize(failureCount);
+  }
+
   @Test
   void exitDuringFaultOfAnotherNodeIsCrash() throws Exception {
     assertThat(

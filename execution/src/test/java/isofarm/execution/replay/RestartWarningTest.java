@@ -1,9 +1,7 @@
 package isofarm.execution.replay;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import isofarm.base.InconclusiveException;
 import isofarm.config.FaultType;
 import isofarm.config.TargetSpec;
 import isofarm.execution.TestTargets;
@@ -57,9 +55,8 @@ class RestartWarningTest {
   }
 
   @Test
-  void fullDiskBesideTheWarningIsInconclusive() {
-    assertThatThrownBy(() -> replayRestart("write: No space left on device"))
-        .isInstanceOf(InconclusiveException.class)
-        .hasMessageContaining("no space left");
+  void newMessageOfAFullDiskDoesNotExplainACrash() throws Exception {
+    assertThat(replayRestart("write: No space left on device").failures())
+        .containsExactly(new TargetFailure.Crash("the target exited with code 7"));
   }
 }

@@ -50,6 +50,8 @@ public sealed interface TargetFailure extends Failure {
     private static final String CALLER_PREFIX = ", called from ";
     private static final String PAUSE_SUFFIX = " after a pause";
 
+    private static final String START_SUFFIX = " during its start";
+
     /** SIGILL, SIGBUS, SIGFPE and SIGSEGV. */
     private static final Pattern FAULT_EVENT = Pattern.compile("\\(signal (4|7|8|11)\\)");
 
@@ -93,14 +95,28 @@ public sealed interface TargetFailure extends Failure {
           || FAULT_SUMMARY.matcher(findSummary().orElse("")).lookingAt();
     }
 
-    /** Returns whether a signal or a crash report ended the target, and no orderly exit. */
+    /** Returns whether a fault, an abort or a crash report ended the target. */
     public boolean isAbnormalExit() {
-      return getEvent().contains("(signal ") || findSummary().isPresent();
+      return hasMemoryFault() || getEvent().contains("(signal 6)") || findSummary().isPresent();
     }
 
     /** Returns this exit as one that followed a pause of its node, as a watchdog's would. */
     public Crash markAfterPause() {
-      return new Crash(getEvent() + PAUSE_SUFFIX + cause.substring(getEvent().length()));
+      return extendEvent(PAUSE_SUFFIX);
+    }
+
+    /** Returns this crash as that of a start which was then repeated. */
+    public Crash markDuringStart() {
+      return extendEvent(START_SUFFIX);
+    }
+
+    private Crash extendEvent(String suffix) {
+      return new Crash(getEvent() + suffix + cause.substring(getEvent().length()));
+    }
+
+    /** Returns whether this crash occurred after a pause or during a start. */
+    public boolean hasOccasion() {
+      return isAfterPause() || getEvent().endsWith(START_SUFFIX);
     }
 
     public boolean isAfterPause() {
@@ -109,7 +125,7 @@ public sealed interface TargetFailure extends Failure {
 
     /** Returns whether the cause says more about the bug than that the target has ended. */
     public boolean isIdentified() {
-      return isAfterPause() || findSummary().isPresent();
+      return hasOccasion() || findSummary().isPresent();
     }
 
     /**

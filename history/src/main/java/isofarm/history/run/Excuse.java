@@ -9,6 +9,7 @@ import isofarm.base.EnumNames;
  */
 public enum Excuse {
   ERROR_DURING_FAULT("error or missing reply during a fault"),
+  STALE_CONNECTION("first error after a fault at a node's peer"),
   ERROR_AFTER_SLEEP("error after a long sleep"),
   ERROR_DURING_SUSPENSION("error while a thread was suspended"),
   ERROR_BEYOND_LIMIT("error beyond a declared limit"),
@@ -20,11 +21,11 @@ public enum Excuse {
   REFUSAL_AFTER_FAULT("refused connection soon after a fault"),
   EXIT_AFTER_DISK_ERROR("deliberate exit after a disk error"),
   EXIT_AFTER_SUSPENSION("exit that only a long suspension caused"),
+  DAMAGED_KEY("anomaly on a key that an earlier one of its run cites"),
   FAILED_START("start repeated after a failure"),
   PORT_CONFLICT("start repeated because a port was taken"),
   FULL_DISK("run discarded because the host's disk was full"),
   HOST_SUSPENSION("run discarded because isofarm was suspended"),
-  INTERRUPTED_CALL("run discarded because isofarm interrupted a system call"),
   SNAPSHOT_FAILURE("run repeated because only its snapshot failed"),
   SANDBOX_ERROR("run repeated natively because the sandbox could not serve it");
 

@@ -144,7 +144,7 @@ public final class CauseFormatter {
 
   /** Returns the start of a title, which ends at the first semicolon. */
   private static String nameFailure(Failure failure) {
-    if (failure instanceof TargetFailure.Crash crash && crash.isAfterPause()) {
+    if (failure instanceof TargetFailure.Crash crash && crash.hasOccasion()) {
       return crash.getEvent()
           + crash.findSummary().map(summary -> ": " + summary.replace(';', ',')).orElse("");
     } else if (failure instanceof TargetFailure.Crash crash && crash.findSummary().isPresent()) {
@@ -166,8 +166,9 @@ public final class CauseFormatter {
           + Integer.toHexString(VERB_NAME.matcher(error.cause()).replaceAll("").hashCode());
     }
     Optional<String> summary = findCrashSummary(failure);
-    if (failure instanceof TargetFailure.Crash crash && crash.isAfterPause()) {
-      return "exit-after-pause:"
+    if (failure instanceof TargetFailure.Crash crash && crash.hasOccasion()) {
+      return crash.anomaly()
+          + ":"
           + Integer.toHexString((crash.getEvent() + summary.orElse("")).hashCode());
     } else if (summary.isPresent()) {
       return failure.anomaly() + ":" + Integer.toHexString(summary.get().hashCode());

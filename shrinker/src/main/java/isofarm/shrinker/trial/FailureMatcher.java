@@ -124,7 +124,7 @@ public record FailureMatcher(ConsistencyModel model, Recording reference, Criter
           (failure instanceof TargetFailure.ErrorReply
                   || (failure instanceof TargetFailure.Crash crash && crash.isIdentified())
                   || (reference.failure() instanceof TargetFailure.Crash stored
-                      && stored.isAfterPause()))
+                      && stored.hasOccasion()))
               ? hasReferenceSignature(failure)
               : failure.getClass() == reference.failure().getClass();
       case ANY -> true;

@@ -32,6 +32,10 @@ final class BindErrors {
     return repeats;
   }
 
+  static boolean hasBindError(String log) {
+    return MESSAGE.matcher(log).find();
+  }
+
   /** Without one of {@code ports}, the message may be about the target's own stale socket file. */
   private static boolean hasMessage(String log, List<Integer> ports) {
     return log.substring(Math.max(0, log.lastIndexOf(Deployment.RESTART_NOTE)))

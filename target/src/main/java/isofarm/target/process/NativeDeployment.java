@@ -15,12 +15,14 @@ import isofarm.target.Deployment;
 import isofarm.target.ExcuseCounter;
 import isofarm.target.NodeState;
 import isofarm.target.ServerConnector;
+import isofarm.target.StartCrashException;
 import isofarm.target.TargetClock;
 import isofarm.target.disk.Disk;
 import isofarm.target.host.NativeClock;
 import isofarm.target.network.ConnectionRedirector;
 import isofarm.target.network.Network;
 import isofarm.target.thread.NativeCores;
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -53,6 +55,7 @@ public final class NativeDeployment implements Deployment {
   private static final int MAX_EXIT_POLL_COUNT = 100;
 
   private final TargetSpec spec;
+  private final DiskSpaceMonitor diskSpace;
   private final ExcuseCounter excuses = new ExcuseCounter();
   private final List<TargetProcess> processes;
 
@@ -60,7 +63,8 @@ public final class NativeDeployment implements Deployment {
   private @Nullable PeerAddresses proxies;
   private boolean namesOnlyProxies;
 
-  NativeDeployment(TargetSpec spec, List<TargetProcess> processes) {
+  NativeDeployment(TargetSpec spec, List<TargetProcess> processes, File workDirectory) {
+    diskSpace = new DiskSpaceMonitor(workDirectory::getUsableSpace);
     this.spec = spec;
     this.processes = processes;
   }
@@ -78,6 +82,7 @@ public final class NativeDeployment implements Deployment {
       boolean alwaysRedirects,
       boolean omitsDiskFaults)
       throws IOException, InterruptedException {
+    diskSpace.pollSpace();
     List<String> names =
         Placeholders.listNames(
             Stream.of(command, spec.env().values(), environment.values())
@@ -185,7 +190,7 @@ public final class NativeDeployment implements Deployment {
     processes.forEach(process -> process.getDisk().markDurable());
   }
 
-  private void checkStart(ServerStartup awaited) {
+  private void checkStart(ServerStartup awaited) throws InterruptedException {
     checkInterception();
     for (int index = 0; index < processes.size(); index++) {
       if (!processes.get(index).isRunning()) {
@@ -197,12 +202,25 @@ public final class NativeDeployment implements Deployment {
     }
   }
 
-  private InconclusiveException createStartFailure(ServerStartup failed) {
-    return new InconclusiveException(
+  private InconclusiveException createStartFailure(ServerStartup failed)
+      throws InterruptedException {
+    String message =
         "the target did not start: "
             + (getNodeCount() == 1 ? "it " : "node " + (startups.indexOf(failed) + 1) + " ")
             + failed.describeFailure(spec.startTimeout())
-            + describeCommandsAndLogs());
+            + describeCommandsAndLogs();
+    TargetProcess process = processes.get(startups.indexOf(failed));
+    if (process.isRunning() || hadFullDisk()) {
+      return new InconclusiveException(message);
+    }
+    TargetFailure.Crash crash = process.explainExit();
+    // Many servers abort if they cannot bind a port, which another program may have held briefly.
+    return crash.hasMemoryFault()
+            || (crash.isAbnormalExit()
+                && !hasLostPort()
+                && !BindErrors.hasBindError(process.readLog()))
+        ? new StartCrashException(message, crash)
+        : new InconclusiveException(message);
   }
 
   @Override
@@ -273,8 +291,8 @@ public final class NativeDeployment implements Deployment {
   }
 
   @Override
-  public boolean hasRestarted() {
-    return processes.stream().anyMatch(TargetProcess::hasRestarted);
+  public boolean hadFullDisk() {
+    return processes.stream().anyMatch(process -> process.hadFullDisk(diskSpace));
   }
 
   @Override
@@ -528,6 +546,7 @@ public final class NativeDeployment implements Deployment {
   /** Stops all nodes at once, so that their {@code stop_timeout}s overlap. */
   @Override
   public void close() {
+    diskSpace.close();
     List<CompletableFuture<?>> stops = new ArrayList<>();
     for (TargetProcess process : processes.subList(1, processes.size())) {
       stops.add(

@@ -5,6 +5,7 @@ import isofarm.base.InvalidInputException;
 import isofarm.config.FaultType;
 import isofarm.config.Secrets;
 import isofarm.config.TargetSpec;
+import isofarm.history.run.Excuse;
 import isofarm.target.DeploymentConnector;
 import isofarm.target.Launcher;
 import isofarm.target.StartSeed;
@@ -207,12 +208,16 @@ public final class ProcessLauncher implements Launcher, AutoCloseable {
       DeploymentConnector<T> connector)
       throws InterruptedException {
     int foreignListenerCount = 0;
+    long lostPortCount = 0;
     for (int attempt = 1; ; attempt++) {
       List<TargetProcess> processes = new ArrayList<>();
       while (processes.size() < spec.nodes()) {
         processes.add(createProcess(initializer));
       }
-      NativeDeployment deployment = new NativeDeployment(spec, processes);
+      NativeDeployment deployment = new NativeDeployment(spec, processes, directory.toFile());
+      deployment
+          .getExcuses()
+          .addCounts(lostPortCount == 0 ? Map.of() : Map.of(Excuse.PORT_CONFLICT, lostPortCount));
       try {
         deployment.startCommands(command, environment, alwaysRedirects, omitsDiskFaults);
         checkOpen();
@@ -239,6 +244,7 @@ public final class ProcessLauncher implements Launcher, AutoCloseable {
         if (attempt >= MAX_START_ATTEMPTS || !hasLostPort) {
           throw e;
         }
+        lostPortCount++;
       } catch (InterruptedException | RuntimeException e) {
         deployment.close();
         throw e;

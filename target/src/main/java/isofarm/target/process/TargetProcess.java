@@ -58,6 +58,7 @@ public final class TargetProcess implements Server, AutoCloseable {
   /** A dying process closes its sockets shortly before its exit code is available. */
   private static final Duration EXIT_DELAY = Duration.ofSeconds(1);
 
+  private static final long REPORT_POLL_MILLIS = 500;
   private static final long PORT_POLL_MILLIS = 5;
   private static final ScheduledExecutorService MONITOR =
       Executors.newSingleThreadScheduledExecutor(new DaemonThreadFactory("target-monitor"));
@@ -70,6 +71,7 @@ public final class TargetProcess implements Server, AutoCloseable {
   private final DirectoryInitializer initializer;
   private final ProcessBuilder builder = new ProcessBuilder(SETSID, "--");
   private final LogTail log = new LogTail(this::maskSecrets);
+  private final RedirectedOutput redirectedOutput;
   private final TemporaryDirectory temporaryDirectory;
   private final PortHolder portHolder = new PortHolder();
   private final SharedMemory sharedMemory = new SharedMemory();
@@ -104,6 +106,7 @@ public final class TargetProcess implements Server, AutoCloseable {
     this.launcher = launcher;
     this.directory = directory;
     this.marker = marker;
+    redirectedOutput = new RedirectedOutput(directory, log);
     temporaryDirectory = new TemporaryDirectory(directory.resolve("tmp"));
   }
 
@@ -233,6 +236,7 @@ public final class TargetProcess implements Server, AutoCloseable {
     }
     wasReady = false;
     isRestart = true;
+    var unused = redirectedOutput.copyNewOutput();
     log.awaitOutput(false);
     log.discardExitReport();
     log.appendNote(Deployment.RESTART_NOTE);
@@ -304,12 +308,15 @@ public final class TargetProcess implements Server, AutoCloseable {
     isStarting = false;
   }
 
-  boolean hasRestarted() {
-    return isRestart;
+  /** Returns whether a write of this process can have failed for a lack of space. */
+  boolean hadFullDisk(DiskSpaceMonitor monitor) {
+    return monitor.wasFull(directory);
   }
 
   void markReady() {
     wasReady = true;
+    redirectedOutput.findFiles(knownProcesses);
+    var unused = redirectedOutput.copyNewOutput();
     log.discardExitReport();
     finishStart();
   }
@@ -392,6 +399,10 @@ public final class TargetProcess implements Server, AutoCloseable {
   }
 
   void awaitOutput() throws InterruptedException {
+    // A sanitizer writes its report in several parts.
+    while (redirectedOutput.copyNewOutput() && log.isInSanitizerReport()) {
+      Thread.sleep(REPORT_POLL_MILLIS);
+    }
     log.awaitOutput(state == NodeState.RUNNING);
   }
 
@@ -418,11 +429,17 @@ public final class TargetProcess implements Server, AutoCloseable {
     if (exitCode.isPresent() && STOP_EXIT_CODES.contains(exitCode.getAsInt())) {
       launcher.awaitOwnStop();
     }
-    TargetFailure.Crash crash =
+    return new TargetFailureException(
         exitCode.isPresent()
-            ? new TargetFailure.Crash("the target " + describeExit())
-            : TargetFailureException.REFUSED_CONNECTION;
-    return new TargetFailureException(log.explainCrash(crash, exitCode.orElse(-1)));
+            ? explainExit()
+            : log.explainCrash(TargetFailureException.REFUSED_CONNECTION, -1));
+  }
+
+  /** Requires that the command has exited. */
+  TargetFailure.Crash explainExit() throws InterruptedException {
+    var unused = redirectedOutput.copyNewOutput();
+    return log.explainCrash(
+        new TargetFailure.Crash("the target " + describeExit()), getProcess().exitValue());
   }
 
   String describeExit() {

@@ -84,6 +84,11 @@ public final class RoutingDriver implements Driver {
    */
   private boolean hasEverHadFault;
 
+  /** The first commit of a probe after the latest fault had ended. */
+  private long recoveryNanos;
+
+  private boolean awaitsRecovery;
+
   private boolean hasLackedLeader;
   private boolean hasFoundLeader;
 
@@ -158,7 +163,7 @@ public final class RoutingDriver implements Driver {
    * until it has rejoined. Throws {@code failure} unless it can be such a refusal.
    */
   private void requireLateRefusal(TargetFailureException failure) throws InterruptedException {
-    if (!hasEverHadFault || !(failure.getFailure() instanceof TargetFailure.Crash)) {
+    if (!mayRefuseClients() || !(failure.getFailure() instanceof TargetFailure.Crash)) {
       throw failure;
     }
     deployment.checkProcesses();
@@ -166,8 +171,14 @@ public final class RoutingDriver implements Driver {
     refusalListener.run();
   }
 
+  private boolean mayRefuseClients() {
+    return hasEverHadFault
+        && (awaitsRecovery || clock.getNanos() - recoveryNanos <= recoveryTimeout.toNanos());
+  }
+
   /**
-   * After a fault, a node may refuse clients for {@code timeout}, and {@code listener} then runs.
+   * Within {@code timeout} of a recovery, a node may begin to refuse clients for {@code timeout},
+   * and {@code listener} then runs.
    */
   public void tolerateLateRefusals(Duration timeout, Runnable listener) {
     recoveryTimeout = timeout;
@@ -252,6 +263,7 @@ public final class RoutingDriver implements Driver {
     redirects.forgetReadRefusals();
     hasHadFault = true;
     hasEverHadFault = true;
+    awaitsRecovery = true;
   }
 
   /** Returns whether {@code node} runs and answers requests within {@code timeout}. */
@@ -295,7 +307,13 @@ public final class RoutingDriver implements Driver {
                         each.verb().isWrite() && !each.first().startsWith(RecoveryProbe.KEY_PREFIX))
             ? Request.ROLLBACK
             : Request.COMMIT;
-    return probe.awaitCommit(this, node, operations, end, clock.getNanos() + timeout.toNanos());
+    boolean isServing =
+        probe.awaitCommit(this, node, operations, end, clock.getNanos() + timeout.toNanos());
+    if (isServing && awaitsRecovery && !deployment.hasActiveFault()) {
+      awaitsRecovery = false;
+      recoveryNanos = clock.getNanos();
+    }
+    return isServing;
   }
 
   /** Returns whether {@code write}, which no step records, commits within {@code timeout}. */
@@ -585,6 +603,7 @@ public final class RoutingDriver implements Driver {
   /** Each refused attempt takes the time for which a dying node's exit is awaited. */
   private void checkNodeHealth(NodeClient client, Driver driver) throws InterruptedException {
     long startNanos = clock.getNanos();
+    boolean isRefusing = false;
     while (true) {
       try {
         driver.checkHealth();
@@ -601,7 +620,11 @@ public final class RoutingDriver implements Driver {
         } else if (clock.getNanos() - startNanos >= recoveryTimeout.toNanos()) {
           throw e;
         }
-        requireLateRefusal(e);
+        if (!isRefusing || !(e.getFailure() instanceof TargetFailure.Crash)) {
+          requireLateRefusal(e);
+        }
+        deployment.checkProcesses();
+        isRefusing = true;
       }
     }
   }

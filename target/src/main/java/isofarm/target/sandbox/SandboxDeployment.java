@@ -17,9 +17,11 @@ import isofarm.target.NodeState;
 import isofarm.target.Preemptor;
 import isofarm.target.RefusedFeatures;
 import isofarm.target.ServerConnector;
+import isofarm.target.StartCrashException;
 import isofarm.target.StartSeed;
 import isofarm.target.TargetClock;
 import isofarm.target.TargetFailureException;
+import isofarm.target.process.DiskSpaceMonitor;
 import isofarm.target.process.ProcessLauncher;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -63,7 +65,6 @@ final class SandboxDeployment implements Deployment {
 
   private final List<SandboxNode> nodes = new ArrayList<>();
   private final SandboxLinks links;
-  private boolean hasRestarted;
   private boolean isClosed;
   private String latestError = "";
 
@@ -212,7 +213,7 @@ final class SandboxDeployment implements Deployment {
     SandboxNode failed =
         nodes.stream().filter(SandboxNode::hasExited).findFirst().orElse(getNode(node));
     RefusedFeatures refused = getRefusedFeatures();
-    throw new InconclusiveException(
+    String message =
         "the target did not start in the sandbox: "
             + (nodes.size() == 1 ? "it " : "node " + (nodes.indexOf(failed) + 1) + " ")
             + (failed.hasExited()
@@ -222,7 +223,11 @@ final class SandboxDeployment implements Deployment {
                     + " (start_timeout): "
                     + latestError)
             + (refused.hasUnprovenFeature() ? refused.describeSuspects() : "")
-            + describeCommandsAndLogs());
+            + describeCommandsAndLogs();
+    if (failed.hasExited() && (failed.hasMemoryFault() || failed.explainExit().isAbnormalExit())) {
+      throw new StartCrashException(message, failed.explainExit());
+    }
+    throw new InconclusiveException(message);
   }
 
   @Override
@@ -277,9 +282,12 @@ final class SandboxDeployment implements Deployment {
     }
   }
 
+  /** No other instance shares the file system, so one sample suffices. */
   @Override
-  public boolean hasRestarted() {
-    return hasRestarted;
+  public boolean hadFullDisk() {
+    Path directory = getDataDirectory(1).resolve("..");
+    return Files.isDirectory(directory)
+        && DiskSpaceMonitor.lacksSpace(directory.toFile().getUsableSpace(), directory);
   }
 
   @Override
@@ -414,7 +422,6 @@ final class SandboxDeployment implements Deployment {
 
   @Override
   public void changeNodeState(int node, NodeState state) throws InterruptedException {
-    hasRestarted |= getNodeState(node) == NodeState.KILLED;
     if (state == NodeState.KILLED && getNode(node).hasExitedAfterDiskError()) {
       excuses.countExcuse(Excuse.EXIT_AFTER_DISK_ERROR);
     }
@@ -439,13 +446,6 @@ final class SandboxDeployment implements Deployment {
   @Override
   public boolean hasClockOffset(int node) {
     return getNode(node).hasClockOffset();
-  }
-
-  @Override
-  public boolean hasInjectedFullDisk() {
-    return nodes.stream()
-        .map(SandboxNode::getDisk)
-        .anyMatch(disk -> disk != null && disk.hasBeenFilled());
   }
 
   @Override

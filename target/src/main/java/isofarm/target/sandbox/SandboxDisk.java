@@ -16,7 +16,6 @@ final class SandboxDisk implements NodeDisk {
   private final Disk disk;
   private Consumer<String> effects = effect -> {};
   private boolean isHolding;
-  private boolean hasBeenFilled;
 
   SandboxDisk(Disk disk) {
     this.disk = disk;
@@ -50,7 +49,6 @@ final class SandboxDisk implements NodeDisk {
           case FAIL_WRITEBACK -> DiskFault.Kind.WRITEBACK_ERROR;
         };
     disk.setFault(new DiskFault(faultKind, passCount, failureCount, effects));
-    hasBeenFilled |= kind == Action.DiskError.Kind.FILL_DISK;
     isHolding = false;
   }
 
@@ -84,10 +82,6 @@ final class SandboxDisk implements NodeDisk {
   @Override
   public boolean hasFailedCall() {
     return disk.hasFailedCall();
-  }
-
-  boolean hasBeenFilled() {
-    return hasBeenFilled;
   }
 
   /** Takes effect at the node's next start. */

@@ -247,11 +247,12 @@ final class FuzzRun implements RunListener {
             .addExcuses(isUndecided ? Map.of(Excuse.UNDECIDED_RATE, 1L) : Map.of()),
         run.feedback(),
         sightingCounts,
-        // A run continues after a report, and only isofarm decides how often it pauses a node.
+        // A run continues after a report or a failed start, and isofarm decides how often it
+        // pauses.
         run.failure() != null
             && TargetFailure.FATAL_NAMES.contains(run.failure().anomaly())
             && !(run.failure() instanceof TargetFailure.Crash crash
-                && (crash.hasSanitizerReport() || crash.isAfterPause())),
+                && (crash.hasSanitizerReport() || crash.hasOccasion())),
         replayedSightingCount,
         missingBuildIds,
         /* hasChangedFiles= */ false,
