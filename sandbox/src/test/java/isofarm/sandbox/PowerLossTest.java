@@ -20,7 +20,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The states that a power loss leaves. See {@link DiskScript} for the notation. */
 @Timeout(300)
@@ -102,6 +101,17 @@ class PowerLossTest {
           create $TMP/c; truncate $TMP/c 9; map $TMP/c 9; store c x 5 0; rename $TMP/c c; fsync . | a=a b=b c=_9
           create $TMP/c; truncate $TMP/c 9; map $TMP/c 9; store c x 5 0; msync c 9 0; rename $TMP/c c; store c y 1 0; fsync . | a=a b=b c=x5,_4
           create $TMP/c; truncate $TMP/c 9; map $TMP/c 9; store c x 5 0; rename $TMP/c c; store c y 1 0; msync c 9 0 | a=a b=b c=y1,x4,_4
+          create $TMP/c; append $TMP/c x 5; fsync $TMP/c; write $TMP/c y 9 2; rename $TMP/c c; fsync . | a=a b=b c=x5
+          create $TMP/c; append $TMP/c x 5; fsync $TMP/c; write $TMP/c y 1 0; fsync $TMP/c; rename $TMP/c c; fsync . | a=a b=b c=y1,x4
+          create $TMP/c; append $TMP/c x 5; fsync $TMP/c; write $TMP/c y 1 0; rename $TMP/c c; fdatasync c | a=a b=b c=y1,x4
+          create $TMP/c; append $TMP/c x 5; fsync $TMP/c; rename $TMP/c c; fsync $TMP | a=a b=b c=x5
+          # Files that move to another directory.
+          unlink b; rename a $TMP/c                                | a=a b=b
+          rename a $TMP/c; unlink $TMP/c                           | a=a b=b
+          rename a $TMP/c; rename $TMP/c d                         | a=a b=b
+          rename a $TMP/c; fsync .                                 | b=b
+          rename a $TMP/c; fsync $TMP                              | b=b
+          rename a $TMP/c; fsync $TMP/c                            | b=b
           # Files with a further name in another directory.
           create $TMP/c; append $TMP/c x 5; link $TMP/c c; fsync . | a=a b=b c=
           create $TMP/c; append $TMP/c x 5; link $TMP/c c; unlink $TMP/c; fsync . | a=a b=b c=
@@ -118,10 +128,11 @@ class PowerLossTest {
           truncate a 10; append a x 5                              | a=a b=b
           create a; append a x 5                                   | a=a b=b
           truncate-path a 10; fdatasync a                          | a=a10 b=b
-          write a x 20 0; truncate a 10; truncate a 30; mkdir d; fsync . | a=a10,_20 b=b d/
+          write a x 20 0; truncate a 10; truncate a 30; mkdir d; fsync . | a=x10,_20 b=b d/
           fallocate a 0 8192 0                                     | a=a b=b
           fallocate a 3 100 10                                     | a=a b=b
-          write a x 200 0; fallocate a 3 100 10; fsync b; mkdir d; fsync d | a=a10,_100,a3986 b=b d/
+          write a x 200 0; fallocate a 3 100 10; fsync b; mkdir d; fsync d | a=x10,_100,x90,a3896 b=b d/
+          append a x 8192; fsync a; write a y 12288 0; fallocate a 3 4096 4096; mkdir d; fsync d | a=a4096,_4096,x4096 b=b d/
           # Directory operations.
           unlink a; create c; mkdir d; symlink b s; link b l       | a=a b=b
           rename a b                                               | a=a b=b
@@ -282,7 +293,6 @@ class PowerLossTest {
   }
 
   @Test
-  @ExpectedToFail(value = "sandbox-outside-writes", withExceptions = AssertionError.class)
   void fileFromAnotherDirectoryLosesItsUnsyncedOverwrite() throws Exception {
     DiskScript script =
         runScript(

@@ -93,7 +93,7 @@ final class SyncCalls {
   private static void recordOutsideSync(DiskCall call) throws IOException {
     Path link = call.findDescriptorLink(0);
     if (link != null) {
-      call.disk.outsideFiles.recordSync(link);
+      call.disk.recordOutsideSync(link);
     }
   }
 
@@ -122,7 +122,9 @@ final class SyncCalls {
     long start = call.thread.getArgument(0);
     long end = start + call.thread.getArgument(1);
     List<ProcFiles.Mapping> shared = call.listSharedMappings(start, end);
-    shared.forEach(call.disk::recordOutsideSync);
+    for (ProcFiles.Mapping mapping : shared) {
+      call.disk.recordOutsideSync(mapping);
+    }
     List<ProcFiles.Mapping> mappings = shared.stream().filter(call.disk::containsMapping).toList();
     if (mappings.isEmpty()) {
       return result;
@@ -158,7 +160,9 @@ final class SyncCalls {
     long start = call.thread.getArgument(1);
     long length = call.thread.getArgument(2);
     if (result == 0 && (call.thread.getIntArgument(3) & SYNC_FILE_RANGE_WAITS) != 0) {
-      recordOutsideSync(call);
+      if (call.findOpenFile(0) == null) {
+        recordOutsideSync(call);
+      }
       startFileSync(call, 0, start, length == 0 ? Long.MAX_VALUE : start + length, true)
           .forEach(Sync::finishWriteback);
     }

@@ -61,11 +61,11 @@ final class WriteCalls {
     DiskFile file = call.findOpenFile(index);
     Path link = file == null ? call.findDescriptorLink(index) : null;
     if (link != null && Files.isRegularFile(link)) {
-      WriteArguments write = WriteArguments.readArguments(call.thread, 0);
+      WriteArguments write = WriteArguments.readArguments(call.thread, Files.size(link));
       if (write.syncsData() || write.isDirect()) {
-        call.disk.outsideFiles.recordSync(link);
+        call.disk.recordOutsideSync(link);
       } else {
-        call.disk.outsideFiles.recordWrite(link);
+        call.disk.outsideFiles.recordWrite(link, write.offset(), write.length());
       }
     }
     return holdCall(call, index, file, WriteCalls::writeFile);

@@ -103,20 +103,14 @@ final class ContentChange implements Change {
     return oldSize < Math.min(size, newSize);
   }
 
-  /** Makes the undoing of this change preserve the later {@code resize}, which is durable. */
+  /**
+   * Makes the undoing of this change preserve the later {@code resize}, which is durable. A page
+   * that it has zeroed in part has been written back whole.
+   */
   void applyResize(ContentChange resize) {
-    oldSectors
-        .subMap(resize.start & -SECTOR_SIZE, resize.end)
-        .replaceAll(
-            (offset, sector) -> {
-              byte[] zeroed = sector.clone();
-              Arrays.fill(
-                  zeroed,
-                  (int) Math.max(0, resize.start - offset),
-                  (int) Math.min(SECTOR_SIZE, resize.end - offset),
-                  (byte) 0);
-              return zeroed;
-            });
+    if (resize.start < Math.min(resize.end, resize.oldSize)) {
+      oldSectors.subMap(roundDownToPage(resize.start), roundUpToPage(resize.end)).clear();
+    }
     if (resize.newSize != resize.oldSize) {
       oldSectors.tailMap(resize.newSize).clear();
       oldSize = resize.newSize;

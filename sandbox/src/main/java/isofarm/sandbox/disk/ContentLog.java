@@ -67,10 +67,18 @@ public final class ContentLog {
 
   /**
    * Logs the bytes of {@code file} from {@code durableSize} on as unsynced: as writes over zeros up
-   * to {@code resizedSize}, and beyond that as one append.
+   * to {@code resizedSize}, and beyond that as one append. Before them come the overwrites of
+   * {@code oldPages}.
    */
-  void logGrowth(DiskFile file, long durableSize, long resizedSize) throws IOException {
+  void logGrowth(
+      DiskFile file, long durableSize, long resizedSize, NavigableMap<Long, byte[]> oldPages)
+      throws IOException {
     DiskFile resized = withSize(file, resizedSize);
+    for (long offset : oldPages.keySet()) {
+      log.addChange(
+          createWrite(
+              Kind.WRITE, resized, offset, Math.min(offset + PAGE_SIZE, durableSize), oldPages));
+    }
     for (long offset : readPages(file, durableSize, resizedSize).keySet()) {
       long start = Math.max(offset, durableSize);
       long end = Math.min(offset + PAGE_SIZE, resizedSize);

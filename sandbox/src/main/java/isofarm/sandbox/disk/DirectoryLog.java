@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import isofarm.sandbox.disk.NameChange.EmptyDirectory;
 import isofarm.sandbox.disk.NameChange.Entry;
 import isofarm.sandbox.disk.NameChange.ExchangedEntry;
+import isofarm.sandbox.disk.NameChange.MovedFile;
 import isofarm.sandbox.disk.NameChange.RetainedFile;
 import isofarm.sandbox.linux.FileAttributes;
 import java.io.IOException;
@@ -23,6 +24,9 @@ public final class DirectoryLog {
   private final ContentLog contents;
   private final OutsideFiles outsideFiles;
   private int retainedCount;
+
+  /** The latest rename from or to another directory. */
+  private long outsideSequence;
 
   DirectoryLog(ChangeLog log, InodeTable inodes, ContentLog contents, OutsideFiles outsideFiles) {
     this.contents = contents;
@@ -81,6 +85,8 @@ public final class DirectoryLog {
     DiskFile replaced = inodes.findEntry(target);
     if (!inodes.containsPath(source) && !isExchange) {
       return moveEntryIn(source, target, replaced, call);
+    } else if (!inodes.containsPath(target) && !isExchange && moved != null && !moved.isDirectory) {
+      return moveFileOut(source, target, moved, call);
     } else if (!inodes.containsPath(source) || !inodes.containsPath(target)) {
       // The model cannot undo this, so the journal happens to be committed after it.
       long result = call.executeCall();
@@ -119,6 +125,33 @@ public final class DirectoryLog {
     return result;
   }
 
+  /**
+   * A rename between file systems fails, so a sync in the other directory uses the same journal.
+   */
+  void commitOutsideChanges() throws IOException {
+    log.commitJournal(outsideSequence);
+  }
+
+  private long moveFileOut(Path source, Path target, DiskFile moved, KernelCall call)
+      throws IOException {
+    Entry retained = retainEntry(moved);
+    long result = call.executeCall();
+    if (inodes.findEntry(source) != null) {
+      retained.releaseEntry();
+      return result;
+    }
+    outsideSequence = log.allocateSequence();
+    moved.inode.syncSequence = outsideSequence;
+    moved.inode.hasOutsideName = true;
+    addChange(
+        outsideSequence,
+        "the renaming of %s to %s".formatted(moved.name, target),
+        source,
+        null,
+        new MovedFile(retained, inodes.getHostPath(target).normalize()));
+    return result;
+  }
+
   private long moveEntryIn(Path source, Path target, @Nullable DiskFile replaced, KernelCall call)
       throws IOException {
     Entry removed = replaced == null ? null : retainEntry(replaced);
@@ -138,6 +171,7 @@ public final class DirectoryLog {
       }
     }
     long sequence = log.allocateSequence();
+    outsideSequence = sequence;
     // The creation was not logged, so any sync of the file commits its new name.
     moved.inode.recordMetadataChange(sequence);
     moved.inode.path = moved.hostPath;

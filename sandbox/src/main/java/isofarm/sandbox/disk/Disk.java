@@ -90,8 +90,17 @@ public final class Disk {
   }
 
   /** Called for an msync of {@code mapping}. Does nothing if its file is in the data directory. */
-  public void recordOutsideSync(ProcFiles.Mapping mapping) {
+  public void recordOutsideSync(ProcFiles.Mapping mapping) throws IOException {
+    if (!containsMapping(mapping)) {
+      directories.commitOutsideChanges();
+    }
     outsideFiles.recordMappingSync(parseInodeNumber(mapping));
+  }
+
+  /** Called for a sync through {@code link}, whose file is not on this disk. */
+  public void recordOutsideSync(Path link) throws IOException {
+    directories.commitOutsideChanges();
+    outsideFiles.recordSync(link);
   }
 
   /**

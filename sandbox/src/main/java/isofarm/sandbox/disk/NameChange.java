@@ -4,6 +4,7 @@ import static isofarm.sandbox.linux.FileTrees.deleteTree;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import isofarm.sandbox.linux.FileAttributes;
+import isofarm.sandbox.linux.FileStatus;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -41,6 +42,24 @@ record NameChange(
       inode.isDeleted = Files.getAttribute(link, "unix:nlink", NOFOLLOW_LINKS).equals(1);
       inode.retainedLinkCount--;
       Files.delete(link);
+    }
+  }
+
+  /** A file that has been renamed to {@code outsidePath}, where later changes are not logged. */
+  record MovedFile(Entry retained, Path outsidePath) implements Entry {
+    @Override
+    public void restoreEntry(Path path) throws IOException {
+      retained.restoreEntry(path);
+      if (FileStatus.findEntryStatus(outsidePath)
+          .map(FileStatus::inode)
+          .equals(FileStatus.findEntryStatus(path).map(FileStatus::inode))) {
+        Files.delete(outsidePath);
+      }
+    }
+
+    @Override
+    public void releaseEntry() throws IOException {
+      retained.releaseEntry();
     }
   }
 

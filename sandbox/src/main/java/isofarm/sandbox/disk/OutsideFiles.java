@@ -1,17 +1,24 @@
 package isofarm.sandbox.disk;
 
+import static isofarm.sandbox.disk.HostFile.PAGE_SIZE;
+import static isofarm.sandbox.disk.HostFile.ZERO_PAGE;
+import static isofarm.sandbox.disk.HostFile.roundDownToPage;
+
 import isofarm.sandbox.linux.FileStatus;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The unsynced growth of files outside the data directory. It is at risk only once a rename or a
- * hard link gives its file a name in that directory. Overwrites of synced bytes count as durable.
+ * The unsynced writes to files outside the data directory. They are at risk only once a rename or a
+ * hard link gives their file a name in that directory. Stores to a mapping of synced bytes count as
+ * durable.
  *
  * <p>Each {@code link} is that of an open descriptor in /proc.
  */
@@ -21,8 +28,10 @@ public final class OutsideFiles {
    *
    * @param durableSize how many of its first bytes are durable
    * @param resizedSize the size from its last ftruncate or fallocate, which the journal has
+   * @param oldPages the synced content of the overwritten pages below {@code durableSize}, by
+   *     offset
    */
-  private record Growth(long durableSize, long resizedSize) {}
+  private record Growth(long durableSize, long resizedSize, NavigableMap<Long, byte[]> oldPages) {}
 
   private record Key(long device, long inode) {
     static Key ofFile(FileStatus file) {
@@ -30,31 +39,54 @@ public final class OutsideFiles {
     }
   }
 
+  /** The overwrites of a file's further pages count as durable. */
+  private static final int MAX_PAGE_COUNT = 256;
+
   private final Map<Key, Growth> growthsByKey = new HashMap<>();
   private final Set<Key> mappedKeys = new HashSet<>();
 
   OutsideFiles() {}
 
-  /** Called before a write. */
-  public void recordWrite(Path link) {
+  /** Called before a write of {@code length} bytes at {@code start}. */
+  public void recordWrite(Path link, long start, long length) throws IOException {
     FileStatus file = findRegularFile(link);
-    if (file != null) {
-      growthsByKey.put(Key.ofFile(file), getGrowth(file));
+    if (file == null) {
+      return;
+    }
+    Growth growth = getGrowth(file);
+    growthsByKey.put(Key.ofFile(file), growth);
+    if (start < 0 || start >= growth.durableSize || length <= 0) {
+      return;
+    }
+    long end = start + Math.min(length, growth.durableSize - start);
+    for (long offset = roundDownToPage(start); offset < end; offset += PAGE_SIZE) {
+      if (growth.oldPages.size() == MAX_PAGE_COUNT) {
+        break;
+      } else if (!growth.oldPages.containsKey(offset)) {
+        try (HostFile content = new HostFile(link)) {
+          growth.oldPages.put(
+              offset, content.readPages(offset, offset + 1).getOrDefault(offset, ZERO_PAGE));
+        }
+      }
     }
   }
 
-  /** {@code call} may change the size of the file. */
+  /**
+   * {@code call} may change the size of the file or zero a range. Earlier overwrites become
+   * durable.
+   */
   public long resizeFile(Path link, KernelCall call) throws IOException {
-    recordWrite(link);
+    recordWrite(link, /* start= */ 0, /* length= */ 0);
     long result = call.executeCall();
     FileStatus file = findRegularFile(link);
     if (file != null) {
-      growthsByKey.put(Key.ofFile(file), new Growth(getGrowth(file).durableSize, file.size()));
+      growthsByKey.put(
+          Key.ofFile(file), new Growth(getGrowth(file).durableSize, file.size(), new TreeMap<>()));
     }
     return result;
   }
 
-  public void recordSync(Path link) {
+  void recordSync(Path link) {
     FileStatus file = findRegularFile(link);
     if (file != null) {
       growthsByKey.remove(Key.ofFile(file));
@@ -96,7 +128,11 @@ public final class OutsideFiles {
     }
     Growth growth = getGrowth(status);
     growthsByKey.remove(Key.ofFile(status));
-    contents.logGrowth(file, growth.durableSize, Math.max(growth.durableSize, growth.resizedSize));
+    contents.logGrowth(
+        file,
+        growth.durableSize,
+        Math.max(growth.durableSize, growth.resizedSize),
+        growth.oldPages);
     if (mappedKeys.remove(Key.ofFile(status))) {
       contents.recordMapping(file);
     }
@@ -104,9 +140,13 @@ public final class OutsideFiles {
 
   /** Neither size of the result exceeds that of {@code file}, which may have been truncated. */
   private Growth getGrowth(FileStatus file) {
-    Growth growth = growthsByKey.getOrDefault(Key.ofFile(file), new Growth(file.size(), 0));
-    return new Growth(
-        Math.min(growth.durableSize, file.size()), Math.min(growth.resizedSize, file.size()));
+    Growth growth = growthsByKey.get(Key.ofFile(file));
+    if (growth == null) {
+      return new Growth(file.size(), 0, new TreeMap<>());
+    }
+    long durableSize = Math.min(growth.durableSize, file.size());
+    growth.oldPages.tailMap(durableSize).clear();
+    return new Growth(durableSize, Math.min(growth.resizedSize, file.size()), growth.oldPages);
   }
 
   /** Also returns null if the descriptor is not open. */
