@@ -5,10 +5,11 @@ record Evidence(ReplayOutcome outcome, int runCount, int hitCount, boolean isCon
   static final Evidence NONE = new Evidence(ReplayOutcome.UNUSABLE, 0, 0, false);
   static final Evidence SIGHTING = new Evidence(ReplayOutcome.REPRODUCED, 0, 0, false);
 
-  /** Runs of a series that decided nothing may not have executed the trigger. */
+  /** Runs that decided nothing, or met another failure, may not have executed the trigger. */
   static Evidence fromReplay(Replay replay) {
     return replay.outcome() == ReplayOutcome.UNUSABLE
-        ? NONE
+            || replay.outcome() == ReplayOutcome.OTHER_FAILURE
+        ? new Evidence(replay.outcome(), 0, 0, false)
         : new Evidence(
             replay.outcome(), replay.runCount(), replay.hitCount(), replay.isControlled());
   }

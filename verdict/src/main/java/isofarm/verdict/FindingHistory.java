@@ -105,6 +105,15 @@ final class FindingHistory {
         || outcome == ReplayOutcome.OTHER_FAILURE;
   }
 
+  /** A retest that reproduces an unreduced finding stores a successor, which a user can delete. */
+  boolean hasHadSuccessor() {
+    return finding.successorId() != null
+        || (finding.cause() == null
+            && replays.stream()
+                .filter(replay -> replay.campaignIndex() > origin.index())
+                .anyMatch(replay -> replay.outcome() == ReplayOutcome.REPRODUCED));
+  }
+
   boolean hasReplayed() {
     return replays.stream().anyMatch(replay -> replay.outcome() == ReplayOutcome.REPRODUCED);
   }

@@ -80,7 +80,7 @@ final class LapseRule {
       open.or(history.failingPositions);
       int endPosition = campaigns.getTestedPosition() + 1;
       if (!history.finding.isDeleted()
-          && history.finding.successorId() == null
+          && !history.hasHadSuccessor()
           && history.originPosition < endPosition) {
         BitSet ownOpen = new BitSet();
         ownOpen.set(history.originPosition, endPosition);

@@ -267,7 +267,7 @@ final class WaiverRule {
           ? Reason.NOT_SIGHTED
           : repeatComparison(history, Reason.TOO_RARE);
     }
-    return !history.isFailing() && history.origin.index() <= waiver.campaignIndex()
+    return !history.isFailing() && history.origin.index() < waiver.firstFixIndex()
         ? Reason.PREDATES_WAIVER
         : repeatComparison(history, Reason.TOO_RARE);
   }

@@ -12,10 +12,12 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class GateTest {
   private static final int BUG_COUNT = 10;
@@ -145,6 +147,23 @@ class GateTest {
             1);
 
     assertThat(gate.decideExit(List.of(FailOn.ANY))).isEqualTo(expected);
+  }
+
+  /** Both races are in the muted build, but the user has seen only the first. */
+  @Test
+  @ExpectedToFail(value = "muted-race-covers-others", withExceptions = AssertionError.class)
+  void mutedRaceCoversNoOtherRace() {
+    ScenarioScript script = new ScenarioScript();
+    Stream.of(
+            "bug A cause=race/commit timing=yes",
+            "bug B cause=race/begin timing=yes",
+            "build b1 A B",
+            "build b2 A B",
+            "campaign b1 finds=A",
+            "mute f1")
+        .forEach(script::runCommand);
+
+    assertThat(script.runCommand("campaign b2 finds=B")).startsWith("exit any=1");
   }
 
   private static FindingFacts createFinding(

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -45,6 +46,9 @@ final class NightOracle {
   /** The findings whose present schedule got a wrong {@code ABSENT}. */
   final Set<Finding> wronglyAbsentFindings = new HashSet<>();
 
+  /** The defects that a campaign sighted, and dropped without a comparison. */
+  final Set<Map.Entry<Campaign, Defect>> droppedSightings = new HashSet<>();
+
   NightOracle(SimulatedFarm farm) {
     this.farm = farm;
   }
@@ -65,6 +69,9 @@ final class NightOracle {
           judgePass(campaign, finding, counted).ifPresent(observations::add);
         }
       }
+      if (hidesAddedDefect(campaign, counted)) {
+        observations.add(Observation.FALSE_PASS);
+      }
     } else if (isUndisturbed && mustPass(campaign, status, counted)) {
       if (campaign.build.rates().isEmpty()) {
         observations.add(Observation.CORRECT_BUILD_FAILS);
@@ -76,6 +83,14 @@ final class NightOracle {
       }
     }
     return observations;
+  }
+
+  private boolean hidesAddedDefect(Campaign campaign, List<Decision> counted) {
+    return droppedSightings.stream()
+        .filter(dropped -> dropped.getKey() == campaign)
+        .anyMatch(
+            dropped ->
+                counted.stream().allMatch(each -> each.build.getRate(dropped.getValue()) == 0));
   }
 
   private List<Decision> listDecisions(Campaign campaign, FailOn failOn) {
@@ -106,7 +121,10 @@ final class NightOracle {
       Campaign campaign, Finding finding, List<Decision> counted) {
     Defect defect = finding.getDefect();
     Bug bug = defect.bug();
-    List<Decision> listing = counted.stream().filter(each -> listsKey(each, bug)).toList();
+    List<Decision> listing =
+        counted.stream()
+            .filter(each -> finding.isReduced ? listsCause(each, bug) : listsKey(each, bug))
+            .toList();
     List<Decision> tolerating =
         listing.stream().filter(each -> hasDefect(each.build, campaign, defect)).toList();
     if (tolerating.stream().anyMatch(each -> !wasShownAbsent(defect, each, campaign))) {
@@ -155,6 +173,11 @@ final class NightOracle {
     return finding.campaign.build.equals(decision.build)
         || (finding.campaign.index <= decision.campaignIndex
             && !finding.campaign.build.equals(campaign.build));
+  }
+
+  private static boolean listsCause(Decision decision, Bug bug) {
+    return decision.bugs == null
+        || decision.bugs.stream().anyMatch(each -> each.cause().equals(bug.cause()));
   }
 
   /** Two bugs with one cause or fingerprint share a decision. */
@@ -319,9 +342,10 @@ final class NightOracle {
   }
 
   /** A case that fails more often through a second defect needs a waiver of its own. */
-  private static boolean failsThroughOtherDefect(Finding finding, Campaign campaign) {
+  private boolean failsThroughOtherDefect(Finding finding, Campaign campaign) {
     return campaign.build.getRate(finding.getDefect())
-        < campaign.build.getRate(finding.reachedDefects);
+            < campaign.build.getRate(finding.reachedDefects)
+        || hasReplay(finding, campaign.build, ReplayOutcome.OTHER_FAILURE);
   }
 
   private boolean waivesBug(Decision decision, Bug bug, Campaign campaign) {

@@ -37,7 +37,9 @@ final class NightSimulation {
     CANCELLATION,
     DRAIN_TIMEOUT,
     FAILED_START,
-    UNUSABLE_REPLAYS;
+    UNUSABLE_REPLAYS,
+    HIDDEN_COMPARISONS,
+    OVERLAP;
 
     boolean disturbsJobs() {
       return compareTo(CANCELLATION) >= 0;
@@ -61,7 +63,16 @@ final class NightSimulation {
 
   private final StringBuilder trace = new StringBuilder();
 
-  NightSimulation(int seed, Weakening weakening) {
+  /**
+   * Whether the sequence also has overlapping campaigns, other failures on waived builds, deletions
+   * of a whole night, causes that share a fingerprint, and a named baseline.
+   */
+  private final boolean isExtended;
+
+  private final boolean followsRelease;
+
+  NightSimulation(int seed, Weakening weakening, boolean isExtended) {
+    this.isExtended = isExtended;
     random = new Random(new SplittableRandom(seed).nextLong());
     this.weakening = weakening;
     farm = new SimulatedFarm(random, weakening::changeInput);
@@ -70,11 +81,19 @@ final class NightSimulation {
     hasIntermittentBugs = random.nextBoolean();
     boolean hasUnreplayableBug = random.nextInt(3) == 0;
     meanSightingCount = List.of(0.5, 2.0, 20.0).get(random.nextInt(3));
+    followsRelease = isExtended && random.nextInt(4) == 0;
+    boolean hasOneFingerprint = isExtended && !hasSharedKeys && random.nextBoolean();
     for (int index = 0; index < BUG_COUNT; index++) {
       String name = Character.toString('A' + index);
       String key = hasSharedKeys && index < 3 ? "shared" : name;
       boolean isReplayable = !(hasUnreplayableBug && index == 0);
-      bugs.add(new Bug(name, key, key, hasIntermittentBugs && index == 1, isReplayable));
+      bugs.add(
+          new Bug(
+              name,
+              key,
+              hasOneFingerprint ? "anomaly" : key,
+              hasIntermittentBugs && index == 1,
+              isReplayable));
     }
   }
 
@@ -96,8 +115,17 @@ final class NightSimulation {
 
   private void runNight() {
     Campaign campaign = farm.startCampaign(drawBuild());
-    Event event =
-        random.nextBoolean() ? Event.NONE : Event.values()[random.nextInt(Event.values().length)];
+    int eventCount = isExtended ? Event.values().length : Event.HIDDEN_COMPARISONS.ordinal();
+    Event event = random.nextBoolean() ? Event.NONE : Event.values()[random.nextInt(eventCount)];
+    if (followsRelease) {
+      farm.followRelease(builds.get(0), campaign);
+      oracle.addDecision(Waiver.Kind.ACCEPTED, farm.campaigns.get(0), null);
+    }
+    if (event == Event.OVERLAP) {
+      farm.builds.keySet().stream()
+          .filter(build -> !build.equals(campaign.build.getId()))
+          .forEach(campaign.lateBuilds::add);
+    }
     campaign.isComplete = event != Event.CANCELLATION;
     campaign.searchWidth = event == Event.NARROW_SEARCH ? 0 : 1;
     campaign.commitCount /= event == Event.SHORT_NIGHT ? 10 : 1;
@@ -119,7 +147,25 @@ final class NightSimulation {
       farm.addSighting(campaign, List.of(drawElement(campaign.build.rates().keySet())), 1);
     }
     if (event == Event.DELETION && !farm.findings.isEmpty()) {
-      drawElement(farm.findings.values()).isDeleted = true;
+      deleteFindings(campaign);
+    }
+  }
+
+  /** No deletion turns a rejection into a pass. */
+  private void deleteFindings(Campaign campaign) {
+    Gate before = farm.evaluateCampaign(campaign);
+    drawElement(farm.findings.values()).isDeleted = true;
+    if (isExtended) {
+      farm.findings.values().forEach(finding -> finding.isDeleted |= finding.campaign == campaign);
+    }
+    Gate after = farm.evaluateCampaign(campaign);
+    for (FailOn failOn : List.of(FailOn.ANY, FailOn.INTRODUCED)) {
+      if (before.decideExit(List.of(failOn)) == ExitStatus.FAILED
+          && after.decideExit(List.of(failOn)) == ExitStatus.PASSED) {
+        observations.add(Observation.FALSE_PASS);
+        trace.append("the deletion has passed it with ").append(failOn).append('\n');
+        trace.append(ScenarioScript.formatVerdict(farm, before));
+      }
     }
   }
 
@@ -155,7 +201,9 @@ final class NightSimulation {
 
   private void fuzzDefect(Campaign campaign, Defect defect) {
     if (defect.bug().isReplayable()) {
-      if (random.nextBoolean()) {
+      if (isDroppedAsDuplicate(campaign, defect)) {
+        oracle.droppedSightings.add(Map.entry(campaign, defect));
+      } else if (random.nextBoolean()) {
         boolean reachesTwo = hasSharedKeys && random.nextDouble() < 0.3;
         Defect second = new Defect(bugs.get(1 + random.nextInt(2)), 1 + random.nextInt(2));
         farm.addSighting(campaign, reachesTwo ? List.of(defect, second) : List.of(defect), 1);
@@ -167,6 +215,12 @@ final class NightSimulation {
         farm.addSighting(campaign, List.of(defect), runCount);
       }
     }
+  }
+
+  /** Without the waived builds, triage keeps only the first sighting of a fingerprint. */
+  private static boolean isDroppedAsDuplicate(Campaign campaign, Defect defect) {
+    return !campaign.lateBuilds.isEmpty()
+        && campaign.sightingRunCounts.containsKey(defect.bug().fingerprint());
   }
 
   private SimulatedFarm.Conditions createConditions(Event event) {
@@ -187,6 +241,12 @@ final class NightSimulation {
         if ((event == Event.FAILED_START && replay.purpose() == MissingReplay.Purpose.COMPARISON)
             || (event == Event.UNUSABLE_REPLAYS && random.nextBoolean())) {
           return ReplayOutcome.UNUSABLE;
+        }
+        if (event == Event.HIDDEN_COMPARISONS
+            && replay.purpose() == MissingReplay.Purpose.COMPARISON
+            && finding.isReduced
+            && !farm.builds.get(replay.build()).rates().isEmpty()) {
+          return ReplayOutcome.OTHER_FAILURE;
         }
         double rate = farm.builds.get(replay.build()).getRate(finding.reachedDefects);
         if (0 < rate
@@ -250,7 +310,7 @@ final class NightSimulation {
       farm.waivers.add(muted);
       addDecision(muted, campaign);
     }
-    if (random.nextDouble() < 0.1) {
+    if (random.nextDouble() < 0.1 && !followsRelease) {
       farm.acceptBuild(campaign.build, campaign);
       oracle.addDecision(Waiver.Kind.ACCEPTED, campaign, null);
     } else if (weakening.acceptsBuild(gate, campaign)) {

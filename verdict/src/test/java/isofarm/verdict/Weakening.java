@@ -108,7 +108,70 @@ enum Weakening {
     SearchComparison changeComparison(SearchComparison comparison) {
       return createConstantComparison(false);
     }
+  },
+  UNDECIDABLE_COMPARISON_COVERS {
+    @Override
+    Replay changeReplay(Replay replay, GateInput input) {
+      return coverByPeer(replay, input, ReplayOutcome.UNDECIDABLE);
+    }
+  },
+  HIDDEN_COMPARISON_COVERS {
+    @Override
+    Replay changeReplay(Replay replay, GateInput input) {
+      return coverByPeer(replay, input, ReplayOutcome.OTHER_FAILURE);
+    }
+  },
+  UNREDUCED_FINDING_LISTS_ITS_FINGERPRINT {
+    @Override
+    Waiver changeWaiver(Waiver waiver, GateInput input) {
+      List<String> fingerprints =
+          input.findings().stream()
+              .filter(each -> each.cause() == null && waiver.findingIds().contains(each.id()))
+              .map(FindingFacts::fingerprint)
+              .toList();
+      List<String> ids =
+          input.findings().stream()
+              .filter(
+                  each ->
+                      waiver.findingIds().contains(each.id())
+                          || fingerprints.contains(each.fingerprint()))
+              .map(FindingFacts::id)
+              .toList();
+      return new Waiver(
+          waiver.kind(), waiver.build(), waiver.campaignIndex(), ids, waiver.firstFixIndex());
+    }
+  },
+  NO_END_OF_NAMED_BASELINE {
+    @Override
+    Waiver changeWaiver(Waiver waiver, GateInput input) {
+      return new Waiver(waiver.kind(), waiver.build(), waiver.campaignIndex(), waiver.findingIds());
+    }
+  },
+  LATE_WAIVER_COVERS {
+    @Override
+    GateInput changeInput(GateInput input) {
+      input.campaigns().forEach(campaign -> campaign.lateBuilds().clear());
+      return input;
+    }
+  },
+  DELETION_ERASES_FAILURE {
+    @Override
+    GateInput changeInput(GateInput input) {
+      return new GateInput(
+          input.campaigns(),
+          input.findings().stream()
+              .filter(
+                  each -> !each.isDeleted() || each.campaignIndex() < input.campaigns().size() - 1)
+              .toList(),
+          input.replays(),
+          input.waivers(),
+          input.searchComparison());
+    }
   };
+
+  boolean needsExtendedSequence() {
+    return compareTo(UNDECIDABLE_COMPARISON_COVERS) >= 0;
+  }
 
   boolean acceptsBuild(Gate gate, Campaign campaign) {
     return false;
@@ -147,6 +210,24 @@ enum Weakening {
 
   private static boolean isComparison(Replay replay, GateInput input) {
     return !input.campaigns().get(replay.campaignIndex()).build().equals(replay.build());
+  }
+
+  /** Lets {@code outcome} count as a hit if the waived build has a finding with the fingerprint. */
+  private static Replay coverByPeer(Replay replay, GateInput input, ReplayOutcome outcome) {
+    if (!isComparison(replay, input) || replay.outcome() != outcome) {
+      return replay;
+    }
+    List<String> fingerprints =
+        input.findings().stream()
+            .filter(
+                each -> input.campaigns().get(each.campaignIndex()).build().equals(replay.build()))
+            .map(FindingFacts::fingerprint)
+            .toList();
+    return input.findings().stream()
+            .filter(each -> each.scheduleId().equals(replay.scheduleId()))
+            .anyMatch(each -> fingerprints.contains(each.fingerprint()))
+        ? withResult(replay, ReplayOutcome.REPRODUCED)
+        : replay;
   }
 
   private static Replay withResult(Replay replay, ReplayOutcome outcome) {
