@@ -69,6 +69,8 @@ class ReleasedDataTest {
           "(format-1/.*/c3|format-2/snapshot/c4)-report/groups/g2/muted",
           // These groups have a pending finding, which was not replayed on the baseline.
           "(format-3/.*/c[23]-report/groups/g2|format-4/snapshot/c[24]-report/groups/g1)/introduced",
+          // The accepted build gave another failure for one finding, which its cause had covered.
+          "format-5/.*/c4-report/groups/g1/(introduced|decisions)",
           // The example of this group was a finding that only its fingerprint had filed there.
           "format-3/snapshot/c5-report/groups/g2/(anomaly|title|description)",
           // This muting had no bundle; see Format4ConversionTest.

@@ -306,7 +306,8 @@ public final class FakeSource implements ReportSource {
         List.of(
             new ProgressSample(10, 1500, 300, 0, 0),
             new ProgressSample(60, 10_000, 420, published.size(), groups.size())),
-        List.of());
+        List.of(),
+        0);
   }
 
   /** Returns 400 workers, of which worker-399 is lost, and one unreachable replica of two. */

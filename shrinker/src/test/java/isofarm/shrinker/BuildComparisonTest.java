@@ -32,6 +32,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -138,14 +139,37 @@ class BuildComparisonTest {
     assertThat(result.outcome()).isEqualTo(expected);
   }
 
+  /** The tested build has fixed a crash in a read that the lost update does not need. */
+  @Test
+  void fixedBugOfTheOlderBuildDoesNotHideTheRemainingOne() throws Exception {
+    Finding found =
+        ownBuild.recordFinding(
+            "1 GET account; 2 GET account; 2 PUT account 70; 2 COMMIT; 1 GET account; 1 PUT account 80; 1 COMMIT");
+    Case stored =
+        createCase(Label.CONFIRMED, 20).withCounterexample(found.origin(), found.counterexample());
+    Replayer older =
+        createCrashingBuild(
+            ownBuild, steps -> steps.stream().filter(step -> step.hasVerb(Verb.GET)).count() > 2);
+    TargetInfo info = new TargetInfo("", Set.of(), List.of());
+
+    assertThat(BuildComparator.compareBuilds(stored, ownBuild, older).outcome())
+        .isEqualTo(ReplayOutcome.OTHER_FAILURE);
+    assertThat(BuildComparator.compareAcrossFeatures(stored, ownBuild, older, info).outcome())
+        .isEqualTo(ReplayOutcome.REPRODUCED);
+  }
+
   private static boolean hasAppend(List<Step> steps) {
     return steps.stream().anyMatch(step -> step.hasVerb(Verb.APPEND));
   }
 
   private static Replayer createBuildThatCrashesInAppend(Replayer build) {
+    return createCrashingBuild(build, BuildComparisonTest::hasAppend);
+  }
+
+  private static Replayer createCrashingBuild(Replayer build, Predicate<List<Step>> crashes) {
     return new SynchronousReplayer(
         (schedule, mode) ->
-            (hasAppend(schedule) ? SynchronousReplayer.createCrashing() : build)
+            (crashes.test(schedule) ? SynchronousReplayer.createCrashing() : build)
                 .replaySchedule(schedule, mode)
                 .join());
   }

@@ -97,17 +97,6 @@ public final class Target implements AutoCloseable {
     return createView(spec.withSettingsOf(recorded));
   }
 
-  /**
-   * Returns a view with the faults of {@code recorded}, if this target lacks one and has as many
-   * nodes.
-   */
-  public Target withFaultsOf(TargetSpec recorded) {
-    return recorded.nodes() != spec.nodes() || spec.faults().containsAll(recorded.faults())
-        ? this
-        : createView(
-            spec.withNodesAndFaults(spec.nodes(), recorded.faults(), recorded.faultTolerance()));
-  }
-
   /** Returns a view whose {@code statement_timeout} is at most {@code maxTimeout}. */
   public Target limitStatementTimeout(Duration maxTimeout) {
     return spec.statementTimeout().compareTo(maxTimeout) > 0

@@ -115,17 +115,19 @@ class CompareTaskTest {
   }
 
   @Test
-  void onlyAStoredBuildGetsTheFaultsThatItsCampaignLacked(@TempDir Path directory)
+  void storedBuildIsOpenedWithTheFaultsOfTheTestedCampaign(@TempDir Path directory)
       throws Exception {
     try (SimulatedFarm farm = new SimulatedFarm(directory, 1, Set.of(), Duration.ofHours(1), 1);
         SlotBuilds builds = openSlotBuilds(farm.workers.get(0).context())) {
-      TargetSpec target = farm.coordinator.getDefinition("c1").campaign().target();
+      Campaign plain = farm.coordinator.getDefinition("c1").campaign();
+      Campaign killing =
+          plain.withTarget(plain.target().withNodesAndFaults(1, List.of(FaultType.KILL)));
+      farm.coordinator.submitCampaign(new Submission("kill", killing, 7, null, true, false));
       List<Step> steps = List.of(new Step(0, new Action.Kill(1), Reply.OK, 0));
 
-      builds.selectSettings(target.withNodesAndFaults(1, List.of(FaultType.KILL)));
-
-      assertThat(builds.getStoredInstances("c1").findUnsupportedAction(steps)).isEmpty();
       assertThat(builds.getInstances("c1").findUnsupportedAction(steps)).isPresent();
+      assertThat(builds.getInstances("c2").findUnsupportedAction(steps)).isEmpty();
+      assertThat(builds.getStoredInstances("c1").findUnsupportedAction(steps)).isEmpty();
     }
   }
 

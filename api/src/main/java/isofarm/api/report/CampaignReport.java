@@ -21,7 +21,10 @@ import java.util.Optional;
  * @param pending the findings without a case: this campaign's, and earlier ones that are still open
  * @param targetFailures crashes and hangs, grouped by cause; a bounded list
  * @param progress a bounded series that covers the whole campaign
- * @param deletedDecisions like {@link GroupSummary#decisions}, for the build's deleted findings
+ * @param buildDecisions like {@link GroupSummary#decisions}, for the build's failures that no group
+ *     has, such as deleted findings
+ * @param waivedFailureShare the highest share of runs that a crash or a hang has ended in a
+ *     campaign on which a muting or the acceptance is based
  */
 public record CampaignReport(
     CampaignSummary summary,
@@ -32,7 +35,8 @@ public record CampaignReport(
     List<TargetFailureSummary> targetFailures,
     List<ProgressSample> progress,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        List<GateDecision> deletedDecisions) {
+        List<GateDecision> buildDecisions,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) double waivedFailureShare) {
   /**
    * Returns the strongest models that held. They are unknown without a recorded run, or if no such
    * run shows the anomaly of a failing group, which a retest or an abandoned seed has found.
@@ -78,6 +82,7 @@ public record CampaignReport(
         pending,
         targetFailures,
         progress,
-        deletedDecisions);
+        buildDecisions,
+        waivedFailureShare);
   }
 }

@@ -1,6 +1,7 @@
 package isofarm.coordinator.leader;
 
 import isofarm.api.ApiException;
+import isofarm.api.report.CampaignReport;
 import isofarm.api.report.CampaignSummary;
 import isofarm.coordinator.command.ArchiveRef;
 import isofarm.coordinator.command.Command;
@@ -8,6 +9,8 @@ import isofarm.coordinator.command.Pruning;
 import isofarm.coordinator.state.ArchivePolicy;
 import isofarm.coordinator.state.ArchivedState;
 import isofarm.coordinator.state.StateView;
+import isofarm.report.ci.ReportVerdict;
+import isofarm.verdict.FailOn;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -19,6 +22,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -117,6 +121,19 @@ public final class ArchiveStore {
     }
   }
 
+  /** The other values of {@code --fail-on} fail only once for each bug. */
+  private static Map<FailOn, List<String>> listRejectedGroupIds(CampaignReport report) {
+    Map<FailOn, List<String>> idsByRule = new EnumMap<>(FailOn.class);
+    for (FailOn failOn : List.of(FailOn.ANY, FailOn.INTRODUCED)) {
+      report.groups().stream()
+          .filter(group -> ReportVerdict.failsBuild(group, List.of(failOn)))
+          .forEach(
+              group ->
+                  idsByRule.computeIfAbsent(failOn, unused -> new ArrayList<>()).add(group.id()));
+    }
+    return idsByRule;
+  }
+
   private boolean archiveCampaign(ArchivePolicy.Extract extract) throws IOException {
     String id = extract.campaignId();
     ArchiveRef previous = extract.archive();
@@ -125,11 +142,13 @@ public final class ArchiveStore {
     if (previous != null) {
       copy.applyChanges(extract);
     }
-    CampaignSummary summary = copy.getView().getReports().getReport(id).summary();
+    CampaignReport report = copy.getView().getReports().getReport(id);
+    CampaignSummary summary = report.summary();
     List<String> packHashes =
         stagePacks(
             copy.listBlobs(), 1 + (int) (summary.totals().uploadedBytes() / PACK_BYTES), previous);
-    ArchiveRef archive = new ArchiveRef(stageState(copy), packHashes, summary);
+    ArchiveRef archive =
+        new ArchiveRef(stageState(copy), packHashes, summary, listRejectedGroupIds(report));
     Optional<Pruning> pruning =
         previous == null ? copy.pruneAndVerify() : Optional.of(Pruning.NONE);
     if (pruning.isEmpty()) {

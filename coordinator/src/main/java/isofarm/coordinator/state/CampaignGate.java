@@ -1,8 +1,6 @@
 package isofarm.coordinator.state;
 
-import isofarm.api.report.GateDecision;
 import isofarm.verdict.BuildId;
-import isofarm.verdict.FailOn;
 import isofarm.verdict.FindingStatus;
 import isofarm.verdict.FindingVerdict;
 import isofarm.verdict.Gate;
@@ -12,7 +10,6 @@ import isofarm.verdict.ReplayOutcome;
 import isofarm.verdict.Waiver;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -51,21 +48,23 @@ final class CampaignGate {
     return Optional.ofNullable(groupsById.get(groupId));
   }
 
-  /** Returns one decision for each value of {@code --fail-on} that deleted findings do not pass. */
-  List<GateDecision> listDeletedDecisions() {
-    List<GateDecision> decisions = new ArrayList<>();
-    for (FailOn failOn : FailOn.values()) {
-      gate.listDeletedFailures(failOn).stream()
-          // The gate also takes a finding that is exempt from retests for a deleted one.
-          .filter(verdict -> series.isDeleted(verdict.finding().id()))
-          .min(Comparator.comparing(verdict -> verdict.decideExit(failOn)))
-          .ifPresent(
-              worst ->
-                  decisions.add(
-                      new GateDecision(
-                          failOn, worst.decideExit(failOn), worst.describeReason(failOn))));
-    }
-    return decisions;
+  /** See {@link isofarm.api.report.CampaignReport#waivedFailureShare}. */
+  double computeWaivedFailureShare() {
+    List<Waiver> liveWaivers = gate.listLiveWaivers();
+    return series.listWaivers().stream()
+        .filter(stored -> stored.kind() != Waiver.Kind.REPORTED)
+        .filter(
+            stored ->
+                liveWaivers.stream()
+                    .anyMatch(
+                        live ->
+                            live.kind() == stored.kind()
+                                && live.campaignIndex()
+                                    == CampaignRecord.parseIndex(stored.campaignId())))
+        .map(stored -> series.state.getCampaign(stored.campaignId()).counters)
+        .mapToDouble(each -> (double) each.targetFailureCount / Math.max(1, each.seedCount))
+        .max()
+        .orElse(0);
   }
 
   GroupMember getMember(FindingVerdict verdict) {

@@ -18,10 +18,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Converts the gate's verdicts to the groups of one campaign's report. */
 final class GroupView {
+  final CampaignGate result;
+
   private final FarmState state;
   private final CampaignRecord campaign;
   private final CampaignSeries series;
-  private final CampaignGate result;
   private final ReplayView replays;
   private final Comparator<GroupMember> bestCaseOrder;
   private final Map<String, Double> sightingCounts = new HashMap<>();

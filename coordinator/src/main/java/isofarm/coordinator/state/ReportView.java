@@ -69,7 +69,8 @@ public final class ReportView {
             .toList(),
         TargetFailures.listSummaries(state, campaign),
         listProgress(campaign, Stream.concat(cases.stream(), maskedCases.stream()).toList()),
-        state.getGate(campaign).listDeletedDecisions());
+        new BuildFailures(view.result).listDecisions(),
+        view.result.computeWaivedFailureShare());
   }
 
   private List<ProgressSample> listProgress(CampaignRecord campaign, List<CaseSummary> cases) {

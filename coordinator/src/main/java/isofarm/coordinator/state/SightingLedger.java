@@ -2,6 +2,7 @@ package isofarm.coordinator.state;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
@@ -78,11 +79,16 @@ final class SightingLedger {
     return counts.keySet().stream().mapToLong(this::countSightings).sum();
   }
 
+  List<String> listLostKeys() {
+    return counts.keySet().stream().filter(key -> countLost(key) > 0).toList();
+  }
+
+  private long countLost(String key) {
+    return hasFinding(key) ? 0 : countSightings(key) - countsAtDeletion.getOrDefault(key, 0L);
+  }
+
   long countLost() {
-    return counts.keySet().stream()
-        .filter(key -> !hasFinding(key))
-        .mapToLong(key -> countSightings(key) - countsAtDeletion.getOrDefault(key, 0L))
-        .sum();
+    return counts.keySet().stream().mapToLong(this::countLost).sum();
   }
 
   long countSampledOut() {

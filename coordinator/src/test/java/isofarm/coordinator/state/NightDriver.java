@@ -40,6 +40,7 @@ final class NightDriver {
   final FarmDriver farm;
   String campaignId;
   String webhook;
+  boolean crashes;
   String build = "build-1";
   boolean hasChangedFiles;
   Campaign campaign = Samples.createCampaign(Duration.ofHours(8));
@@ -97,7 +98,7 @@ final class NightDriver {
             sequenceNumber,
             1,
             new Outcome.Seed(
-                build, statistics, sightingCounts, false, 0, List.of(), hasChangedFiles)),
+                build, statistics, sightingCounts, crashes, 0, List.of(), hasChangedFiles)),
         ResultStatus.class);
   }
 

@@ -12,9 +12,12 @@ import isofarm.config.TargetSpec;
 import isofarm.coordinator.command.Command;
 import isofarm.history.finding.ReplayCounts;
 import isofarm.verdict.FailOn;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -185,6 +188,59 @@ class WaiverEditTest {
 
     assertThat(nights.listComparisons()).isEmpty();
     assertThat(nights.computeExitCode(FailOn.INTRODUCED)).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true,0", "false,3"})
+  void crashMayEndMostRunsOnlyIfItDidOnTheAcceptedBuild(boolean wasFrequent, int expected) {
+    nights.crashes = wasFrequent;
+    builds.startBuild("a");
+    builds.publishCase("a", "key");
+    nights.finishNight();
+    nights.acceptBuild();
+    builds.startBuild("a");
+    nights.crashes = true;
+
+    assertThat(nights.computeExitCode(FailOn.INTRODUCED)).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true,3", "false,0"})
+  void sightingWithoutAFindingCountsOnARetryOfItsBuild(boolean repeatsBuild, int expected) {
+    String bundleHash = farm.createHash();
+    nights.startNight(bundleHash);
+    nights.recordSeed(1, Map.of("a", 1));
+    assertThat(nights.computeExitCode(FailOn.ANY)).isEqualTo(3);
+
+    nights.startNight(repeatsBuild ? bundleHash : farm.createHash());
+
+    assertThat(nights.computeExitCode(FailOn.ANY)).isEqualTo(expected);
+  }
+
+  /** Archiving keeps the failing retests of only 14 builds. */
+  @ParameterizedTest
+  @CsvSource({"false,1", "true,0"})
+  void archivedRejectionCountsOnARetryOfItsBuild(
+      boolean isMuted, int expected, @TempDir Path directory) {
+    NightDriver archiving = new NightDriver(new FarmDriver(directory));
+    List<String> hashes = Stream.generate(archiving.farm::createHash).limit(30).toList();
+    archiving.startNight(hashes.get(0));
+    archiving.farm.publishCase("c1", "a", "key");
+    for (String hash : hashes.subList(1, hashes.size())) {
+      archiving.startNight(hash);
+      archiving.reportAllRetests(Verdict.REPRODUCED);
+      archiving.farm.coordinator.archiveDueCampaigns();
+    }
+    if (isMuted) {
+      archiving.editGroup("g1", new GroupEdit.Mute(true));
+    }
+
+    // The retest misses the failure this time.
+    archiving.startNight(hashes.get(5));
+    archiving.reportAllRetests(Verdict.ABSENT);
+
+    assertThat(archiving.computeExitCode(FailOn.ANY)).isEqualTo(expected);
+    assertThat(archiving.getFirstGroup().status().isFailing()).isFalse();
   }
 
   private void answerComparison(String workerId, Verdict verdict) {

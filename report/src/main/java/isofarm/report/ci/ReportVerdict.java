@@ -42,6 +42,9 @@ public record ReportVerdict(Outcome outcome, String reason) {
   private static final double COMPLETED_SEED_FLOOR = 0.8;
   private static final double TARGET_FAILURE_THRESHOLD = 0.5;
 
+  /** A waived crash may end this many times the share of runs that it did on the waived build. */
+  private static final double WAIVED_FAILURE_FACTOR = 2;
+
   /** The outcomes in the order of their exit codes. */
   public enum Outcome {
     NO_ANOMALY,
@@ -123,9 +126,9 @@ public record ReportVerdict(Outcome outcome, String reason) {
                   .map(clauses -> " F" + clauses.substring(1) + ".")
                   .orElse(""));
     }
-    Optional<String> deletedFailure = findDeletedFailure(report, failOn, ExitStatus.FAILED);
-    if (deletedFailure.isPresent()) {
-      return new ReportVerdict(Outcome.ANOMALY, "Anomalies found: " + deletedFailure.get() + ".");
+    Optional<String> buildFailure = findBuildDecision(report, failOn, ExitStatus.FAILED);
+    if (buildFailure.isPresent()) {
+      return new ReportVerdict(Outcome.ANOMALY, "Anomalies found: " + buildFailure.get() + ".");
     }
     CampaignSummary summary = report.summary();
     if (summary.failure() != null) {
@@ -139,9 +142,9 @@ public record ReportVerdict(Outcome outcome, String reason) {
       return new ReportVerdict(
           Outcome.INVALID_INPUT, "The campaign file is incomplete: " + undeclaredLimit.get() + ".");
     }
-    return findIncompleteRun(summary)
+    return findIncompleteRun(report)
         .or(() -> findUndecidedGroups(report, failOn))
-        .or(() -> findDeletedFailure(report, failOn, ExitStatus.INCONCLUSIVE))
+        .or(() -> findBuildDecision(report, failOn, ExitStatus.INCONCLUSIVE))
         .or(() -> findLostSightings(report))
         .map(cause -> new ReportVerdict(Outcome.INCONCLUSIVE, "Inconclusive: " + cause + "."))
         .orElseGet(() -> new ReportVerdict(Outcome.NO_ANOMALY, describePass(report)));
@@ -155,7 +158,8 @@ public record ReportVerdict(Outcome outcome, String reason) {
   }
 
   /** Returns why the campaign did not check enough for the absence of anomalies to count. */
-  static Optional<String> findIncompleteRun(CampaignSummary summary) {
+  private static Optional<String> findIncompleteRun(CampaignReport report) {
+    CampaignSummary summary = report.summary();
     CampaignTotals totals = summary.totals();
     SeedCounts seeds = summary.seeds();
     if (summary.state() != CampaignState.FINISHED) {
@@ -172,14 +176,16 @@ public record ReportVerdict(Outcome outcome, String reason) {
               + " completed, below the floor of "
               + formatShare(COMPLETED_SEED_FLOOR));
     }
-    if (totals.targetFailureCount() > TARGET_FAILURE_THRESHOLD * totals.seedCount()) {
+    double threshold =
+        Math.max(TARGET_FAILURE_THRESHOLD, WAIVED_FAILURE_FACTOR * report.waivedFailureShare());
+    if (totals.targetFailureCount() > threshold * totals.seedCount()) {
       return Optional.of(
           "the target crashed or hung in "
               + formatCount(totals.targetFailureCount())
               + " of "
               + formatCount(totals.seedCount(), "run")
               + ", above the threshold of "
-              + formatShare(TARGET_FAILURE_THRESHOLD));
+              + formatShare(threshold));
     }
     if (seeds.failed() > 0) {
       return Optional.of(
@@ -229,12 +235,12 @@ public record ReportVerdict(Outcome outcome, String reason) {
         .reduce((first, second) -> first + "; " + second);
   }
 
-  private static Optional<String> findDeletedFailure(
+  private static Optional<String> findBuildDecision(
       CampaignReport report, Collection<FailOn> failOn, ExitStatus status) {
-    return report.deletedDecisions().stream()
+    return report.buildDecisions().stream()
         .filter(decision -> failOn.contains(decision.failOn()) && decision.status() == status)
         .findFirst()
-        .map(decision -> "a deleted finding has failed on this build, and " + decision.reason());
+        .map(GateDecision::reason);
   }
 
   private static Optional<String> findLostSightings(CampaignReport report) {

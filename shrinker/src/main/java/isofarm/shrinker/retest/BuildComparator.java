@@ -97,7 +97,7 @@ public final class BuildComparator {
       Case stored, Replayer testedBuild, Replayer olderBuild, TargetInfo olderInfo)
       throws InterruptedException {
     Case supported =
-        new FeatureRemoval(stored, testedBuild)
+        new FeatureRemoval(stored, testedBuild, FIRST_RUN_COUNT)
             .removeSteps(step -> FeatureSupport.findProblem(olderInfo, List.of(step)).isPresent());
     Optional<String> problem =
         FeatureSupport.findProblem(olderInfo, supported.counterexample().steps());
@@ -107,8 +107,11 @@ public final class BuildComparator {
     }
     BuildComparison comparison = compareBuilds(supported, testedBuild, olderBuild);
     if (comparison.outcome() == ReplayOutcome.OTHER_FAILURE) {
+      // A bug that the tested build has fixed can show in a statement that the failure does not
+      // need.
       Case plain =
-          new FeatureRemoval(supported, testedBuild).removeSteps(FeatureSupport::isOptional);
+          new FeatureRemoval(supported, testedBuild, PENDING_RUN_COUNT)
+              .removeSteps(step -> step.isOperation() || FeatureSupport.isOptional(step));
       if (!plain.equals(supported)) {
         supported = plain;
         comparison = compareBuilds(plain, testedBuild, olderBuild);
@@ -119,7 +122,7 @@ public final class BuildComparator {
         ? comparison
         : new BuildComparison(
             comparison.outcome(),
-            comparison.reason() + ", without the optional features that it does not need",
+            comparison.reason() + ", without the statements that it does not need",
             comparison.olderCounts(),
             comparison.testedCounts(),
             null);
@@ -130,10 +133,10 @@ public final class BuildComparator {
    * for a short schedule that always fails.
    */
   private BuildComparison judgeMissingFeature(String problem) throws InterruptedException {
-    tested.extendRuns(FeatureRemoval.RUN_COUNT);
+    tested.extendRuns(FIRST_RUN_COUNT);
     boolean needsFeature =
         Schedule.fromSteps(stored.counterexample().steps()).isShort()
-            && tested.getCounts().hits() == FeatureRemoval.RUN_COUNT;
+            && tested.getCounts().hits() == FIRST_RUN_COUNT;
     return needsFeature
         ? createResult(ReplayOutcome.ABSENT, problem + ", and no replacement of it fails")
         : createResult(ReplayOutcome.UNSUPPORTED, problem);

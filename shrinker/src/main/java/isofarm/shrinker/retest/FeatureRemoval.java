@@ -23,18 +23,16 @@ import java.util.function.Predicate;
  * statements, so that a build which cannot run those can be compared.
  */
 final class FeatureRemoval {
-  /**
-   * The replays of each candidate. A failure in half of the runs escapes them once in 256 times.
-   */
-  static final int RUN_COUNT = 8;
-
   /** A replacement can need another, as a range delete becomes deletes and then writes. */
   private static final int MAX_EDIT_COUNT = 32;
 
   private final Case stored;
+  private final int runCount;
   private final ReplayEvaluator evaluator;
 
-  FeatureRemoval(Case stored, Replayer testedBuild) {
+  /** Each candidate gets up to {@code runCount} replays. */
+  FeatureRemoval(Case stored, Replayer testedBuild, int runCount) {
+    this.runCount = runCount;
     this.stored = stored;
     evaluator = new ReplayEvaluator(testedBuild);
   }
@@ -62,11 +60,11 @@ final class FeatureRemoval {
     for (Schedule schedule :
         StatementReplacements.listReplacements(
             Occurrence.fromRecording(recording), begin, isRemoved)) {
-      for (int runCount : List.of(1, RUN_COUNT - 1)) {
+      for (int batchSize : List.of(1, runCount - 1)) {
         evaluator.consumeFreshReplays(
             schedule,
             Scope.ALL,
-            runCount,
+            batchSize,
             replay -> {
               matcher.matchReplay(schedule, replay).ifPresent(matches::add);
               return matches.isEmpty();

@@ -169,16 +169,10 @@ public final class Build {
     return profile;
   }
 
-  /**
-   * Returns the target with the drawn settings of {@code recorded}. A stored build also gets its
-   * faults, which its own campaign may have lacked.
-   */
+  /** Returns the target with the drawn settings of {@code recorded}. */
   Target selectTarget(TargetSpec recorded) {
-    return isStored
-        ? target
-            .withFaultsOf(recorded)
-            .withSettingsOf(recorded.restrictSettingsTo(target.getSpec()))
-        : target.withSettingsOf(recorded);
+    return target.withSettingsOf(
+        isStored ? recorded.restrictSettingsTo(target.getSpec()) : recorded);
   }
 
   /** Returns whether the target reads a file in place that differs from its implicit bundle. */

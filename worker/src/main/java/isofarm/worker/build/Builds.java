@@ -2,6 +2,8 @@ package isofarm.worker.build;
 
 import isofarm.api.campaign.CampaignDefinition;
 import isofarm.base.InconclusiveException;
+import isofarm.config.FaultTolerance;
+import isofarm.config.FaultType;
 import isofarm.config.TargetSpec;
 import isofarm.target.InstanceLimit;
 import isofarm.target.Target;
@@ -15,10 +17,12 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BiFunction;
+import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
 import org.jspecify.annotations.Nullable;
 
@@ -45,8 +49,27 @@ public final class Builds implements AutoCloseable {
    *
    * @param isStored whether another campaign compares with it. It then runs from its stored files,
    *     and only with its own values of settings
+   * @param faults those of the campaign that compares with it, if that has any
    */
-  record Key(String qualifiedId, boolean isStored) {}
+  record Key(String qualifiedId, boolean isStored, @Nullable Faults faults) {}
+
+  /** The faults of a campaign, which its stored builds must run even if their own had none. */
+  record Faults(int nodeCount, List<FaultType> types, FaultTolerance tolerance) {
+    static @Nullable Faults fromTarget(TargetSpec spec) {
+      return spec.faults().isEmpty()
+          ? null
+          : new Faults(spec.nodes(), spec.faults(), spec.faultTolerance());
+    }
+
+    TargetSpec addToTarget(TargetSpec spec) {
+      return spec.nodes() != nodeCount || spec.faults().containsAll(types)
+          ? spec
+          : spec.withNodesAndFaults(
+              nodeCount,
+              Stream.concat(spec.faults().stream(), types.stream()).distinct().toList(),
+              tolerance);
+    }
+  }
 
   public Builds(
       CoordinatorLink link,
@@ -96,7 +119,7 @@ public final class Builds implements AutoCloseable {
     try {
       Build build = builds.get(key);
       if (build == null || build.hasChangedFiles()) {
-        build = openBuild(definition, content, key.isStored(), build);
+        build = openBuild(definition, content, key, build);
         builds.put(key, build);
       }
       holderCounts.merge(build, 1, Integer::sum);
@@ -121,12 +144,12 @@ public final class Builds implements AutoCloseable {
   }
 
   private Build openBuild(
-      CampaignDefinition definition,
-      @Nullable Path content,
-      boolean isStored,
-      @Nullable Build replaced)
+      CampaignDefinition definition, @Nullable Path content, Key key, @Nullable Build replaced)
       throws IOException, InterruptedException {
-    TargetSpec spec = definition.campaign().target();
+    boolean isStored = key.isStored();
+    Faults faults = key.faults();
+    TargetSpec own = definition.campaign().target();
+    TargetSpec spec = faults == null ? own : faults.addToTarget(own);
     if (content == null) {
       return new Build(definition, openTarget(spec), isStored, () -> false);
     }

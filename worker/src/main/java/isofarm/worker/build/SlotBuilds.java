@@ -31,6 +31,7 @@ public final class SlotBuilds implements AutoCloseable {
   private final Set<Builds.Key> usedKeys = new HashSet<>();
 
   private Map<String, String> qualifiedIds = Map.of();
+  private Builds.@Nullable Faults testedFaults;
 
   public SlotBuilds(Builds builds, StartConcurrency startConcurrency, SlotCores cores) {
     this.cores = cores;
@@ -62,13 +63,20 @@ public final class SlotBuilds implements AutoCloseable {
 
   /** Returns the instances of the build that {@code campaignId} tests. */
   public SlotInstances getInstances(String campaignId) throws IOException, InterruptedException {
-    return openInstances(new Builds.Key(qualifyId(campaignId), /* isStored= */ false));
+    SlotInstances instances =
+        openInstances(new Builds.Key(qualifyId(campaignId), /* isStored= */ false, null));
+    testedFaults = Builds.Faults.fromTarget(instances.getCampaign().target());
+    return instances;
   }
 
-  /** Returns the instances of an earlier build or a baseline, which runs from its stored files. */
+  /**
+   * Returns the instances of an earlier build or a baseline, which runs from its stored files, and
+   * with the faults of the last call of {@link #getInstances}.
+   */
   public SlotInstances getStoredInstances(String definitionId)
       throws IOException, InterruptedException {
-    return openInstances(new Builds.Key(qualifyId(definitionId), /* isStored= */ true));
+    return openInstances(
+        new Builds.Key(qualifyId(definitionId), /* isStored= */ true, testedFaults));
   }
 
   private SlotInstances openInstances(Builds.Key key) throws IOException, InterruptedException {

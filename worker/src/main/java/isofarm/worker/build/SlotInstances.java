@@ -223,7 +223,7 @@ public final class SlotInstances implements AutoCloseable {
 
   /** Returns why this build lacks a fault or a node of {@code steps}. */
   public Optional<String> findUnsupportedAction(List<Step> steps) {
-    return ActionSupport.findProblem(getSelectedTarget().getSpec(), steps);
+    return ActionSupport.findProblem(build.getTarget().getSpec(), steps);
   }
 
   /** Starts an instance only if the worker has had none with the selected settings. */
@@ -274,7 +274,6 @@ public final class SlotInstances implements AutoCloseable {
     closePools(
         pool ->
             !pool.spec().settings().equals(poolSettings)
-                || !pool.spec().faults().equals(target.getSpec().faults())
                 || (pool.spec().resolveExecution() == mode && !pool.cores().equals(pinned)));
     return pools.computeIfAbsent(mode, unused -> SlotPool.openPool(target, pinned));
   }

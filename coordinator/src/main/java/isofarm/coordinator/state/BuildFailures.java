@@ -1,0 +1,123 @@
+package isofarm.coordinator.state;
+
+import isofarm.api.report.GateDecision;
+import isofarm.coordinator.command.ArchiveRef;
+import isofarm.verdict.ExitStatus;
+import isofarm.verdict.FailOn;
+import isofarm.verdict.Waiver;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * The failures of a campaign's build that no group of its report shows: deleted findings, and what
+ * other campaigns of the build have lost or archived.
+ */
+final class BuildFailures {
+  private final CampaignGate result;
+  private final CampaignSeries series;
+
+  /** The campaigns with the same build and guarantee, including the evaluated one. */
+  private final List<CampaignRecord> campaigns;
+
+  BuildFailures(CampaignGate result) {
+    this.result = result;
+    series = result.series;
+    campaigns =
+        series.campaigns.stream()
+            .filter(each -> each.getBuildId().equals(result.campaign.getBuildId()))
+            .filter(each -> each.getGuarantee().equals(result.campaign.getGuarantee()))
+            .toList();
+  }
+
+  /** Returns one decision for each value of {@code --fail-on} that they do not pass. */
+  List<GateDecision> listDecisions() {
+    List<GateDecision> decisions = new ArrayList<>();
+    for (FailOn failOn : FailOn.values()) {
+      Stream.concat(
+              streamDeletedFailures(failOn),
+              campaigns.stream()
+                  .filter(each -> each.header.index() < result.campaign.header.index())
+                  .filter(each -> !each.isConverted)
+                  .flatMap(
+                      each ->
+                          Stream.of(findRejection(each, failOn), findLostSighting(each, failOn))
+                              .flatMap(Optional::stream)))
+          .min(Comparator.comparing(GateDecision::status))
+          .ifPresent(decisions::add);
+    }
+    return decisions;
+  }
+
+  private Stream<GateDecision> streamDeletedFailures(FailOn failOn) {
+    return result.gate.listDeletedFailures(failOn).stream()
+        // The gate also takes a finding that is exempt from retests for a deleted one.
+        .filter(verdict -> series.isDeleted(verdict.finding().id()))
+        .map(
+            verdict ->
+                new GateDecision(
+                    failOn,
+                    verdict.decideExit(failOn),
+                    "a deleted finding has failed on this build, and "
+                        + verdict.describeReason(failOn)));
+  }
+
+  /** A group that fails in the evaluated campaign has a verdict of its own. */
+  private Optional<GateDecision> findRejection(CampaignRecord earlier, FailOn failOn) {
+    ArchiveRef archive = earlier.archive;
+    if (archive == null || (failOn == FailOn.INTRODUCED && isAccepted())) {
+      return Optional.empty();
+    }
+    return archive.rejectedGroupIds().getOrDefault(failOn, List.of()).stream()
+        .map(id -> GroupRules.resolveMerges(series.state, id))
+        .filter(id -> result.findGroup(id).filter(GroupVerdict::isFailing).isEmpty())
+        .filter(id -> !wasMutedSince(id, earlier))
+        .findFirst()
+        .map(
+            id ->
+                new GateDecision(
+                    failOn,
+                    ExitStatus.FAILED,
+                    "campaign " + earlier.getId() + " has rejected this build for " + id));
+  }
+
+  private boolean isAccepted() {
+    return result.gate.listLiveWaivers().stream()
+        .anyMatch(
+            waiver ->
+                waiver.kind() == Waiver.Kind.ACCEPTED
+                    && waiver.build().equals(result.campaign.getBuildId()));
+  }
+
+  private boolean wasMutedSince(String groupId, CampaignRecord earlier) {
+    return Stream.concat(series.state.waivers.stream(), series.state.endedMutings.stream())
+        .filter(waiver -> CampaignRecord.parseIndex(waiver.campaignId()) >= earlier.header.index())
+        .flatMap(waiver -> Stream.ofNullable(waiver.groupId()))
+        .anyMatch(id -> GroupRules.resolveMerges(series.state, id).equals(groupId));
+  }
+
+  /**
+   * A finding of the fingerprint on this build stands for a lost sighting, as it does in one
+   * campaign. An archived campaign keeps only their number.
+   */
+  private Optional<GateDecision> findLostSighting(CampaignRecord earlier, FailOn failOn) {
+    boolean isLost =
+        earlier.archive != null
+            ? earlier.archive.summary().totals().lostSightingCount() > 0
+                && campaigns.stream().allMatch(each -> each.findingIds.isEmpty())
+            : earlier.sightings.listLostKeys().stream()
+                .anyMatch(
+                    key -> campaigns.stream().noneMatch(each -> each.sightings.hasFinding(key)));
+    return isLost
+        ? Optional.of(
+            new GateDecision(
+                failOn,
+                ExitStatus.INCONCLUSIVE,
+                "a sighting of campaign "
+                    + earlier.getId()
+                    + " on this build has no saved finding"))
+        : Optional.empty();
+  }
+}
