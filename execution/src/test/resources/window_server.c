@@ -35,6 +35,7 @@ static const char *read_key(long begin_millis) {
   int start_epoch = epoch;
   if (has_behavior("client-race") && reader_count) abort();
   if (has_behavior("client-race-error") && reader_count) return "-ERR timeout";
+  if (has_behavior("wait-timeout") && reader_count && !usleep(20000) && reader_count) return "-ERR failed";
   enter_window();
   count_read();
   if (has_behavior("late-watchdog")) assert(get_millis() - start_millis < 500);

@@ -76,7 +76,7 @@ final class ErrorReplyLog {
 
   private void classifyError(Session session, Reply.Failure error, int stepCount) {
     Verb verb = session.state.getStatementVerb();
-    Excuse delay = findDelay(session, error);
+    Excuse delay = findDelay(session, error, stepCount);
     if (verb == Verb.BEGIN && !acceptedLevels.contains(session.statement.first())) {
       instance.getExcuses().countExcuse(Excuse.REFUSED_LEVEL);
     } else if (delay == null) {
@@ -90,13 +90,13 @@ final class ErrorReplyLog {
   }
 
   /** Returns the delay by isofarm after which a correct target may give {@code error}. */
-  private @Nullable Excuse findDelay(Session session, Reply.Failure error) {
+  private @Nullable Excuse findDelay(Session session, Reply.Failure error, int stepCount) {
     if (preemptions != null
         && (error.equals(Reply.CLOSED)
             ? preemptions.delaysStatement(session)
             : Reply.isUnknown(error)
                 ? preemptions.overlapsSuspension(session)
-                : preemptions.delaysTransaction(session))) {
+                : preemptions.delaysTransaction(session, stepCount))) {
       return Excuse.ERROR_DURING_SUSPENSION;
     }
     return session.followsLongSleep() ? Excuse.ERROR_AFTER_SLEEP : null;

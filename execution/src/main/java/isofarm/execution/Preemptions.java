@@ -251,9 +251,13 @@ final class Preemptions implements ThreadControl {
     return getSuspendedNanos() >= session.releaseNanos + LONG_DELAY_NANOS;
   }
 
-  /** Returns whether a timeout can have expired in the transaction of {@code session}. */
-  boolean delaysTransaction(Session session) {
+  /**
+   * Returns whether a timeout can have expired in the transaction of {@code session}. Even a short
+   * one can if its statement was blocked, and has ended before the suspension.
+   */
+  boolean delaysTransaction(Session session, int stepCount) {
     return delaysStatement(session)
+        || (session.stepIndex < stepCount - 1 && hasSuspendedThread())
         || longSuspendedNanos >= session.beginNanos
         || streamOpenHits().anyMatch(Preemptions::isLong);
   }

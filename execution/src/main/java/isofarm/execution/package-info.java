@@ -73,8 +73,8 @@
  *       timeout: at {@code COMMIT}, an unknown outcome.
  *   <li>an error beyond the target's limits: the transaction is rolled back.
  *   <li>unavailability that a fault explains: none.
- *   <li>a crash, hang or error while the instance's disk is full, or whose text, or a log line
- *       since the target became ready, says so: the run is inconclusive, and its seed runs again.
+ *   <li>a crash, hang or error after the instance's disk was measured to be full: the run is
+ *       inconclusive, and its seed runs again.
  * </ul>
  *
  * <p>The report counts the errors and unknown outcomes outside faults by their text, whether or not
@@ -109,17 +109,15 @@
  *   <li>no reply in such a transaction: blocked, once all processes are idle; {@code -CLOSED} if
  *       nothing else can run for a quarter of {@code statement_timeout}.
  *   <li>after recovery, a node answers one error for each of its peers: no failure, since its
- *       connections may be stale.
+ *       connections may be stale, unless the node has just restarted.
  *   <li>after recovery, a session gets one closed connection or {@code -UNKNOWN} up to its first
  *       commit of writes: no failure, for the same reason.
  *   <li>a connection is refused or unanswered during a disruption: no failure; the session gets
  *       {@code -CLOSED}.
- *   <li>a live node refuses connections after a recovery: no failure if it accepts them again
- *       within the timeout of a recovery; otherwise {@code crash}.
+ *   <li>a live node begins to refuse connections within the timeout of a recovery after one: no
+ *       failure if it accepts them again within as long; otherwise {@code crash}.
  *   <li>a node exits soon after a pause of at least 100 ms, as one with a lease or a watchdog does:
- *       the run ends without a failure. It is a {@code crash} after SIGSEGV, a null pointer, a bad
- *       index and the like, or after an abort, a crash report or a text about a defect whose
- *       message names no lease, watchdog or timeout.
+ *       a {@code crash} whose cause says so, unless it has a memory fault.
  *   <li>a node exits by itself otherwise, also during a restart: {@code crash}; an inconclusive run
  *       if it was not yet ready and another socket had one of its TCP ports. A restart that newly
  *       logs "Address already in use" with one of them is repeated once.

@@ -108,8 +108,6 @@ class DelayedFaultEffectTest {
     "exit, 'fatal: corrupt index'",
     "exit, 'assertion failed: term >= 0'",
     "exit, 'panic: commit index decreased||goroutine 1 [running]:|main.handleTimeout()'",
-    "exit, 'panic: runtime error: index out of range||goroutine 1 [running]:|main.runWatchdog()'",
-    "exit, 'java.lang.NullPointerException: \"this.lease\" is null| at db.Node.tick(Node.java:1)'",
     "exit, 'Traceback (most recent call last):|KeyError: deadline'",
     "raise, ''",
     "SIGABRT, ''",
@@ -128,10 +126,17 @@ class DelayedFaultEffectTest {
     assertThat(replay.isComplete()).isFalse();
   }
 
-  @Test
-  void memoryFaultAfterAPauseIsOrdinaryCrash() throws Exception {
-    assertThat(replaySteps(LONG_PAUSE, "SIGSEGV", "the lease has expired").failures())
-        .containsExactly(new TargetFailure.Crash("the target exited with code 139 (signal 11)"));
+  @ParameterizedTest
+  @CsvSource({
+    "SIGSEGV, 'the lease has expired'",
+    "exit, 'panic: runtime error: index out of range||goroutine 1 [running]:|main.runWatchdog()'",
+    "exit, 'java.lang.NullPointerException: \"this.lease\" is null| at db.Node.tick(Node.java:1)'"
+  })
+  void memoryFaultAfterAPauseIsOrdinaryCrash(String ending, String message) throws Exception {
+    assertThat(replaySteps(LONG_PAUSE, ending, message).failures())
+        .singleElement()
+        .isInstanceOfSatisfying(
+            TargetFailure.Crash.class, crash -> assertThat(crash.isAfterPause()).isFalse());
   }
 
   @ParameterizedTest

@@ -111,6 +111,15 @@ class PreemptionReplayTest {
     assertThat(replay.failures()).hasSize(errorCount);
   }
 
+  @Test
+  void shortTimeoutOfAWaitForASuspendedThreadIsNoFailure() throws Exception {
+    Replay replay =
+        replayWindow("wait-timeout", WINDOW_END, "2 GET x -> -ERR failed ~1; 0 sleep 40");
+
+    assertThat(Traces.hasErrorReply(replay.steps())).isTrue();
+    assertThat(replay.failures()).isEmpty();
+  }
+
   @ParameterizedTest
   @CsvSource({"lifetime-error, 0", "client-race-error, 1"})
   void errorAfterALongSleepIsFailureOnlyIfItNeedsASuspension(String behavior, int errorCount)

@@ -55,10 +55,15 @@ public sealed interface TargetFailure extends Failure {
     /** SIGILL, SIGBUS, SIGFPE and SIGSEGV. */
     private static final Pattern FAULT_EVENT = Pattern.compile("\\(signal (4|7|8|11)\\)");
 
-    /** How the crash reports of Go, the JVM and glibc begin after such a signal or a corruption. */
+    /**
+     * How the crash reports of Go, Rust, the JVM and glibc begin after such a signal, a checked
+     * invalid access or a corruption.
+     */
     private static final Pattern FAULT_SUMMARY =
         Pattern.compile(
             "SIG(ILL|BUS|FPE|SEGV)\\b|invalid memory address|fault\\b|integer divide by zero"
+                + "|(index|slice bounds) out of (range|bounds)|concurrent map|assignment to entry in nil map"
+                + "|(NullPointer|\\w*IndexOutOfBounds)Exception"
                 + "|(free|malloc|realloc|munmap_chunk)\\(\\): |double free|corrupted (size|double-linked)"
                 + "|\\*\\*\\* [a-z ]+ detected");
 

@@ -21,12 +21,12 @@
  *
  * <p>A thread stays suspended for at most 1.25 s of virtual time, or an eighth of {@code
  * statement_timeout}. With several nodes the limit is 50 ms, so that leases hold. A statement that
- * waits for a suspended thread is no hang. If it then fails with a timeout, or with any error after
- * 100 ms, that is no failure either, unless the text reports corruption or a failed assertion.
+ * waits for a suspended thread is no hang.
  *
- * <p>After a suspension of over 100 ms, an exit may be a watchdog's. It is a crash if it has a
- * memory fault or a sanitizer's report, or if it recurs in a replay with shorter suspensions. A
- * target that fails because it sees the breakpoints in its own code is tested natively.
+ * <p>After a suspension of over 100 ms, an exit may be a watchdog's and an error a timeout's. Such
+ * an exit is a crash if it has a memory fault. Otherwise {@link
+ * isofarm.execution.replay.DelayControl} decides. A target that fails because it sees the
+ * breakpoints in its own code is tested natively.
  *
  * <h2>Time</h2>
  *

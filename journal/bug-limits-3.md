@@ -1,0 +1,8 @@
+# limits-3: a build that aborted in 30% of its starts passed
+
+- **Found by:** An independent model tester.
+- **Symptom:** No file of the report mentioned a failed start.
+- **Cause:** `StartRetries` repeated every failed start, and only logged it.
+- **Fix:** The instance that finally starts carries the [crashes before it](excused-failures.md#a-crash-during-a-start), and its run reports them. Every repeated start is counted.
+- **Test:** `StartCrashTest`
+- **Cost:** A start that ends with a plain exit code and no crash report, or that times out, is still only counted.
