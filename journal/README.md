@@ -31,6 +31,7 @@ of its writing; [the manual](../README.md#manual) describes the product as it is
 - [evidence-floor](evidence-floor.md): A pass counts operations, and not only time
 - [evidence-in-the-coordinator](evidence-in-the-coordinator.md): The coordinator's side of the gate
 - [evidence-of-absence](evidence-of-absence.md): Evidence of absence
+- [excused-failures](excused-failures.md): Which failures may be excused
 - [exit-codes](exit-codes.md): When a campaign may exit 0
 - [fair-shares](fair-shares.md): Fair shares
 - [farm-scale](farm-scale.md): From 25 to 1,000 workers

@@ -7,4 +7,4 @@
   named after a watchdog or fencing.
 - **Rejected:** Treating "corrupt" or a failed assertion as a defect in spite of an expiry. Watchdogs say that they exit "to prevent corruption", and some end by an assertion.
   So the assertion about `timeout_count` is still excused.
-- **Test:** `DelayedFaultEffectTest.defectAfterAPauseIsCrash`
+- **Test:** `DelayedFaultEffectTest.exitAfterAPauseIsCrashOfItsOwnKind`, since [every such exit is a crash](bug-silent-exit-after-pause.md).

@@ -17,6 +17,8 @@ statements fit between a recovery and the next timer than natively, so the sandb
 
 ## An exit
 
+[Which failures may be excused](excused-failures.md) has since replaced this rule, and limited the tolerance of a closed port.
+
 A node may end itself when it finds that its lease has expired or its watchdog was not served. The manual told the user to lower `statement_timeout`, which
 does not help if the lease is shorter than any sensible timeout.
 
