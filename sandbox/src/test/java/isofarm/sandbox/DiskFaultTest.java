@@ -67,7 +67,8 @@ class DiskFaultTest {
           WRITEBACK_ERROR | append a x 4; fsync a; syncfs           | fsync a: EIO                | a=a4096,_4
           WRITEBACK_ERROR | append a x 4; fsync a; append a y 1     | fsync a: EIO                | a=a4096,x4,y1
           WRITEBACK_ERROR | append a x 4096; fsync a; append a y 1; fsync a | fsync a: EIO        | a=a4096,_4096,y1
-          WRITEBACK_ERROR | write a x 4 0; fsync a; open a 0; fdatasync a; fsync a | fsync a: EIO; fdatasync a: EIO | a=a
+          WRITEBACK_ERROR | open ./a 0; write a x 4 0; fsync a; fdatasync ./a; fsync ./a | fsync a: EIO; fdatasync ./a: EIO | a=a
+          WRITEBACK_ERROR | write a x 4 0; fsync a; open a 0; fdatasync a | fsync a: EIO      | a=a
           WRITEBACK_ERROR | map a 4096; store a x 4 0; msync a 1 0  | msync a 1 0: EIO            | a=a
           WRITEBACK_ERROR | map a 4096; store a x 4 0; msync a 1 0; msync a 1 0 | msync a 1 0: EIO | a=a
           WRITEBACK_ERROR | write a x 8192 0; map a 4096; msync a 1 0; syncfs | msync a 1 0: EIO | a=x8192

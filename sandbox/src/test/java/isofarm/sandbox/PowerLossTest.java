@@ -85,6 +85,7 @@ class PowerLossTest {
           create-unnamed c; truncate c 9; map c 9; store c x 5 0; msync c 9 0; link-descriptor c c; fsync . | a=a b=b c=x5,_4
           create-unnamed c; truncate c 9; map c 9; store c x 5 0; syncfs; link-descriptor c c; fsync . | a=a b=b c=x5,_4
           create-unnamed c; truncate c 9; map c 9; store c x 5 0; link-descriptor c c; fsync . | a=a b=b c=_9
+          create-unnamed c; append c x 5; link-descriptor c c; fdatasync c | a=a b=b c=x5
           # Files from another directory.
           create $TMP/c; append $TMP/c x 5; rename $TMP/c c; fsync . | a=a b=b c=
           create $TMP/c; append $TMP/c x 5; rename $TMP/c c; fsync c | a=a b=b c=x5

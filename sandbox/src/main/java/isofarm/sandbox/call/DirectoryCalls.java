@@ -68,7 +68,7 @@ final class DirectoryCalls {
 
   /** The first {@code pathArgumentCount} arguments name the file. */
   private static long openFile(DiskCall call, int pathArgumentCount, int flags) throws IOException {
-    if ((flags & (O_CREAT | O_TRUNC | O_DIRECT)) == 0) {
+    if ((flags & (O_CREAT | O_TRUNC | O_DIRECT)) == 0 && !call.disk.hasFailedCall()) {
       return call.passCall();
     }
     PathArgument argument =
@@ -79,9 +79,16 @@ final class DirectoryCalls {
     if (file == null && (flags & O_CREAT) != 0) {
       return createEntry(call, path);
     }
-    return file != null && file.size > 0 && (flags & O_TRUNC) != 0
-        ? WriteCalls.truncateFile(call, file, 0)
-        : call.passCall();
+    boolean isTruncation = file != null && file.size > 0 && (flags & O_TRUNC) != 0;
+    if (file == null || (!isTruncation && !file.hasWritebackError())) {
+      return call.passCall();
+    }
+    long descriptor = isTruncation ? WriteCalls.truncateFile(call, file, 0) : call.executeCall();
+    if (descriptor >= 0) {
+      // A file that is opened after a sync has reported an error does not report it again.
+      file.suppressWritebackError(call.getOwner((int) descriptor));
+    }
+    return descriptor;
   }
 
   private static long truncateFile(DiskCall call) throws IOException {

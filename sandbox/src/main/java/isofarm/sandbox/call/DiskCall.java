@@ -137,4 +137,9 @@ final class DiskCall implements KernelCall {
         ? disk.findOpenFile(thread.tracee.hostTid, descriptor)
         : disk.findEntry(argument.resolvePath(thread, /* followsLink= */ true));
   }
+
+  /** Returns what identifies {@code descriptor} as a receiver of writeback errors. */
+  long getOwner(int descriptor) {
+    return (long) thread.process.pid << Integer.SIZE | Integer.toUnsignedLong(descriptor);
+  }
 }

@@ -203,8 +203,7 @@ final class SyncCalls {
   /** Returns false if a sync has failed. */
   private static boolean finishSyncs(
       DiskCall call, String description, int descriptor, List<Sync> syncs) throws IOException {
-    long owner =
-        (long) call.thread.process.pid << Integer.SIZE | Integer.toUnsignedLong(descriptor);
+    long owner = call.getOwner(descriptor);
     for (Sync sync : syncs) {
       if (sync.canFail()
           && (sync.takeWritebackError(owner)

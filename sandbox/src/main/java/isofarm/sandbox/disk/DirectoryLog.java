@@ -1,5 +1,6 @@
 package isofarm.sandbox.disk;
 
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.util.Objects.requireNonNull;
 
 import isofarm.sandbox.disk.NameChange.EmptyDirectory;
@@ -51,6 +52,10 @@ public final class DirectoryLog {
       // As in moveEntryIn, the creation was not logged.
       file.inode.recordMetadataChange(sequence);
       file.inode.hasOutsideName = true;
+    } else if (isLink
+        && Files.getAttribute(file.hostPath, "unix:nlink", NOFOLLOW_LINKS).equals(1)) {
+      // The first name of an O_TMPFILE counts as its creation.
+      file.inode.recordMetadataChange(sequence);
     } else if (isLink) {
       file.inode.syncSequence = sequence;
     } else {

@@ -41,8 +41,8 @@ public final class DiscardedPages {
     this.contents = contents;
   }
 
-  public boolean hasDiscardedPage(DiskFile file) {
-    return file.inode.errorSequence > 0 && !listOffsets(file, 0, END_OF_FILE).isEmpty();
+  private boolean hasDiscardedPage(DiskFile file) {
+    return file.hasWritebackError() && !listOffsets(file, 0, END_OF_FILE).isEmpty();
   }
 
   private NavigableSet<Long> listOffsets(DiskFile file, long start, long end) {

@@ -36,4 +36,14 @@ public final class DiskFile {
   public boolean isSameFile(DiskFile other) {
     return inode == other.inode;
   }
+
+  /** Returns whether a writeback has failed since the node's start. */
+  public boolean hasWritebackError() {
+    return inode.errorSequence > 0;
+  }
+
+  /** Makes the syncs of {@code owner} ignore the writebacks that have failed so far. */
+  public void suppressWritebackError(long owner) {
+    inode.informedOwners.add(owner);
+  }
 }
