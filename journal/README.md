@@ -24,6 +24,7 @@ of its writing; [the manual](../README.md#manual) describes the product as it is
 - [coordinator-cold-start](coordinator-cold-start.md): A cold leader and 1,000 workers
 - [coordinator-flood-costs](coordinator-flood-costs.md): What a flood costs the leader
 - [core-files](core-files.md): Core files of a replay
+- [coverage-by-replay](coverage-by-replay.md): Only a replay covers a failure
 - [crash-reports](crash-reports.md): Reports that the target prints
 - [deadline-clock](deadline-clock.md): Whose clock decides a deadline
 - [delayed-fault-effects](delayed-fault-effects.md): A node can react to a fault after its end
@@ -48,6 +49,7 @@ of its writing; [the manual](../README.md#manual) describes the product as it is
 - [fault-verdict-check](fault-verdict-check.md): Determinism and false alarms of sandboxed faults, through the command line
 - [final-check](final-check.md): Repeating the check of the guarantees
 - [format-5](format-5.md): Converting stored data to format 5
+- [format-6](format-6.md): The step to format 6
 - [format-migration](format-migration.md): Migrating format 1
 - [gate-figure](gate-figure.md): How often an added bug fails the gate
 - [gate-rules](gate-rules.md): The rules of the nightly gate

@@ -16,16 +16,14 @@
  * <p><b>A waiver covers a failure</b> if all of the following hold:
  *
  * <ol>
- *   <li>The waiver lists a finding with the same cause. Until a finding is reduced, its fingerprint
- *       stands for its cause. A muted race stands for each race with its kind of failure and its
- *       faults, except those that the waived campaign has reported. An accepted build covers every
- *       cause, except one that fuzzing now sights so often that the accepted campaign cannot have
- *       missed it.
+ *   <li>The waiver lists a finding with the same cause. An unreduced failure needs only a listed
+ *       fingerprint, and a listed unreduced finding stands for the cause of its successor. A muted
+ *       race stands for each race with its kind of failure and its faults, except those that the
+ *       waived campaign has reported. An accepted build covers every cause, except one that fuzzing
+ *       now sights so often that the accepted campaign cannot have missed it.
  *   <li>The failure's schedule also fails on the waived build, in the same way and not far less
- *       often. If the failure never replays, fuzzing must have sighted its fingerprint on the
- *       waived build instead. If another failure hides it there, another case of its cause must
- *       fail there. If that build cannot run it, so must a case of its cause that needs everything
- *       that it needs.
+ *       often. A schedule that is too rare, or that this build cannot run or fails in another way,
+ *       is undecided. Only fuzzing of that build without a sighting can then refute the waiver.
  *   <li>No build since the waiver has fixed the bug. A build has fixed it if it passed all retested
  *       schedules with that cause, or this schedule if that always failed before.
  * </ol>
