@@ -85,6 +85,9 @@ public final class Checker {
     for (MalformedScan scan : history.listMalformedScans()) {
       collector.acceptAnomaly(ScanAnomalies.describeScan(scan));
     }
+    new HiddenReadAnomalies(history, inference.getKeyAccesses(), model)
+        .findAnomalies()
+        .forEach(collector::acceptAnomaly);
     if (model.implies(ConsistencyModel.SERIALIZABLE)) {
       collectMixedLevelAnomalies();
     }
@@ -144,7 +147,14 @@ public final class Checker {
 
   /** Equals {@link #checkSteps} of the steps that {@code history} tabulates. */
   public static CheckResult checkRun(History history, ConsistencyModel model) {
-    return checkWithLevels(history, model, RUN_SIGNATURE_LIMIT, 0, Checker::completeRunCheck);
+    return checkRun(history, model, RUN_SIGNATURE_LIMIT);
+  }
+
+  private static CheckResult checkRun(History history, ConsistencyModel model, int signatureLimit) {
+    return Reinsertions.applyExcuses(
+        history,
+        model,
+        () -> checkWithLevels(history, model, signatureLimit, 0, Checker::completeRunCheck));
   }
 
   /**
@@ -300,7 +310,7 @@ public final class Checker {
 
   /** Returns one anomaly of each signature. */
   static List<Anomaly> findAnomalies(History history, ConsistencyModel model) {
-    return checkWithLevels(history, model, 1, 0, Checker::completeRunCheck).anomalies();
+    return checkRun(history, model, 1).anomalies();
   }
 
   private void collectDerivedAnomalies(Set<ConsistencyModel> satisfiedModels) {

@@ -24,7 +24,7 @@ record RefusedKey(String key, int node) {
   static List<RefusedKey> findRefusedKeys(List<Step> steps) {
     Transactions transactions = Transactions.splitSteps(steps);
     FaultLog faults = transactions.getFaults();
-    Effects effects = new Effects(transactions.listTransactions());
+    Effects effects = new Effects(steps, transactions.listTransactions());
     Map<String, Integer> firstIndexesByKey = new HashMap<>();
     Map<String, RefusedKey> refusedKeys = new LinkedHashMap<>();
     for (Transaction transaction : transactions.listTransactions()) {

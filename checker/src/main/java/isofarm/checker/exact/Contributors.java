@@ -88,6 +88,9 @@ final class Contributors {
       }
     }
     if (!Collections.disjoint(writers, deleters)) {
+      if (isForProof() && history.hasOmittedDeletes(key)) {
+        return null;
+      }
       writers.addAll(deleters);
     }
     writes.removeIf(write -> !writers.contains(history.getTransaction(write)));

@@ -87,6 +87,9 @@ public final class ReadSources {
    * model}, in order.
    */
   public IntList listMissingWrites(ConsistencyModel model) {
+    if (history.getValue(read) == NONE && history.hasOmittedDeletes(history.getKey(read))) {
+      return IntList.of();
+    }
     ModelRules rules = ModelRules.forModel(model);
     return listWritesAfterSources((source, write) -> !maySupersede(source, write, rules));
   }

@@ -184,6 +184,7 @@ public final class ProofText {
       case PUT -> "wrote " + key + " = " + value;
       case APPEND -> "appended " + value + " to " + key;
       case DELETE -> "deleted " + key;
+      case PUTIF -> "did not find " + key + " = " + value + " in a PUTIF";
       case SCAN -> "scanned " + key + " = " + value;
       default -> "read " + key + " = " + value;
     };
@@ -211,7 +212,10 @@ public final class ProofText {
           case "aborted-read" -> first + " did not commit, yet its write was read";
           case "intermediate-read" -> "The read shows a state that " + first + " never committed";
           case "dirty-update" -> first + " did not commit, yet a committed append follows its own";
-          case "internal" -> "The read does not reflect the earlier writes of " + first;
+          case "internal" ->
+              anomaly.proof().observations().get(1).verb() == Verb.DELETE
+                  ? "The second delete counted a row that " + first + " had already deleted"
+                  : "The read does not reflect the earlier writes of " + first;
           case "read-after-delete" -> first + " read a value after it deleted the key";
           case "read-after-put" ->
               first + " did not read the value of its own put, which affected no row";

@@ -15,10 +15,12 @@ import java.util.Optional;
 
 /** Decides whether a history proves an anomaly. An instance serves one history in one thread. */
 public final class ProofVerifier {
-  private final KeyIndex keys;
+  private final KeyIndex defaultKeys;
+  private final KeyIndex serializableKeys;
 
   private ProofVerifier(RecordedHistory history) {
-    keys = new KeyIndex(history);
+    defaultKeys = new KeyIndex(history);
+    serializableKeys = new KeyIndex(AssumedHistory.underSerializable(history));
   }
 
   public static ProofVerifier forSteps(List<Step> steps) {
@@ -37,6 +39,7 @@ public final class ProofVerifier {
 
   /** Returns why the proof is rejected, or empty if it shows a violation of {@code model}. */
   public Optional<String> verifyProof(ConsistencyModel model, Anomaly anomaly) {
+    KeyIndex keys = model.implies(ConsistencyModel.SERIALIZABLE) ? serializableKeys : defaultKeys;
     try {
       if (!anomaly.proof().abortCases().isEmpty()) {
         return verifyCases(model, anomaly);
@@ -53,10 +56,12 @@ public final class ProofVerifier {
         new RecoveryVerifier(keys, anomaly).verifyAnomaly(model);
       } else if (anomaly.anomaly().equals(OrderVerifier.NAME)) {
         OrderVerifier.verifyOrders(keys.getHistory(), model, anomaly);
+      } else if (HiddenReadVerifier.isApplicable(keys.getHistory(), anomaly)) {
+        new HiddenReadVerifier(keys.getHistory(), anomaly).verifyAnomaly(model);
       } else {
         new WitnessVerifier(keys, anomaly).verifyWitness(model);
       }
-      verifyEffects(model, anomaly);
+      verifyEffects(keys.getHistory(), model, anomaly);
       return Optional.empty();
     } catch (Rejection rejection) {
       return Optional.ofNullable(rejection.getMessage());
@@ -68,7 +73,7 @@ public final class ProofVerifier {
     List<AbortCase> cases = anomaly.proof().abortCases();
     long id = cases.get(0).transaction();
     Anomaly aborted = cases.get(0).anomaly();
-    RecordedHistory.Summary transaction = keys.getHistory().getTransaction(id);
+    RecordedHistory.Summary transaction = defaultKeys.getHistory().getTransaction(id);
     require(
         transaction.outcome() == Outcome.UNKNOWN && !transaction.hasFailedWrite(),
         "transaction " + id + " does not have the two outcomes of a case analysis");
@@ -83,18 +88,18 @@ public final class ProofVerifier {
   }
 
   private ProofVerifier assumeOutcome(long id, Outcome outcome) {
-    return new ProofVerifier(new AssumedOutcome(keys.getHistory(), id, outcome));
+    return new ProofVerifier(AssumedHistory.withOutcome(defaultKeys.getHistory(), id, outcome));
   }
 
   /** Verifies that no edge or derived order of a verified proof rests on a write without effect. */
-  private void verifyEffects(ConsistencyModel model, Anomaly anomaly) {
+  private static void verifyEffects(
+      RecordedHistory history, ConsistencyModel model, Anomaly anomaly) {
     if (anomaly.proof().cycle().isEmpty()) {
       return;
     }
     for (Observation cited : anomaly.proof().listEvidence()) {
       require(
-          cited.verb() != Verb.DELETE
-              || !LevelVerifier.mayMissDeletedRow(keys.getHistory(), cited, model),
+          cited.verb() != Verb.DELETE || !LevelVerifier.mayMissDeletedRow(history, cited, model),
           "a delete of transaction " + cited.transaction() + " may have found no row");
     }
   }

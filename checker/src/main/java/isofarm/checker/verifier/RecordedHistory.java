@@ -5,6 +5,7 @@ import isofarm.history.proof.Observation;
 import isofarm.history.step.FaultLog;
 import isofarm.history.step.Outcome;
 import isofarm.history.step.Request;
+import isofarm.history.step.Statement;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -71,6 +72,15 @@ interface RecordedHistory {
 
   /** Returns whether an existing transaction requested the level repeatable read. */
   boolean isAtRepeatableRead(long id);
+
+  /**
+   * Returns the operations of an existing transaction. They may be omitted unless one is a hidden
+   * read that disagrees with another.
+   */
+  List<Statement> listStatements(long id);
+
+  /** Returns the own model of an existing transaction in a check of a serializable model. */
+  @Nullable ConsistencyModel findModelUnderSerializable(long id);
 
   @Nullable Summary findTransaction(long id);
 

@@ -2,6 +2,7 @@ package isofarm.checker.verifier;
 
 import isofarm.checker.verifier.RecordedHistory.Scan;
 import isofarm.checker.verifier.RecordedHistory.Summary;
+import isofarm.config.ConsistencyModel;
 import isofarm.history.proof.Observation;
 import isofarm.history.step.FaultLog;
 import isofarm.history.step.OwnModels;
@@ -15,9 +16,11 @@ import isofarm.history.step.Transactions;
 import isofarm.history.step.Verb;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +33,7 @@ final class RecordedSteps implements RecordedHistory {
   /** The transactions with a request to write each key, ascending, apart from range deletes. */
   private final Map<String, List<Transaction>> writersOfKey = new HashMap<>();
 
+  private final Set<String> valueKeys = new HashSet<>();
   private final List<RangeDelete> rangeDeletes = new ArrayList<>();
   private final Map<Long, RecordedTransaction> recordedById = new HashMap<>();
 
@@ -44,6 +48,9 @@ final class RecordedSteps implements RecordedHistory {
         if (operation.request().verb() == Verb.DELETERANGE) {
           rangeDeletes.add(new RangeDelete(transaction, operation.request()));
         } else if (operation.request().verb().isWrite()) {
+          if (operation.request().verb().carriesValue()) {
+            valueKeys.add(operation.request().first());
+          }
           List<Transaction> writers =
               writersOfKey.computeIfAbsent(operation.request().first(), key -> new ArrayList<>());
           if (writers.isEmpty() || writers.get(writers.size() - 1).id() != transaction.id()) {
@@ -79,17 +86,28 @@ final class RecordedSteps implements RecordedHistory {
     return getRecorded(id).listAccesses(key);
   }
 
+  @Override
+  public List<Statement> listStatements(long id) {
+    return transactions.getTransaction(id).operations();
+  }
+
+  @Override
+  public @Nullable ConsistencyModel findModelUnderSerializable(long id) {
+    return ownModels.findModelUnderSerializable(transactions.getTransaction(id));
+  }
+
   private RecordedTransaction getRecorded(long id) {
     return recordedById.computeIfAbsent(
-        id, unused -> new RecordedTransaction(transactions.getTransaction(id)));
+        id, unused -> new RecordedTransaction(id, listStatements(id)));
   }
 
   @Override
   public List<Observation> listWrites(String key) {
+    // A range delete does nothing to a key that never has a row.
     return Stream.concat(
             writersOfKey.getOrDefault(key, List.of()).stream(),
             rangeDeletes.stream()
-                .filter(each -> each.request.coversKey(key))
+                .filter(each -> each.request.coversKey(key) && valueKeys.contains(key))
                 .map(RangeDelete::transaction))
         .map(Transaction::id)
         .distinct()

@@ -2,8 +2,12 @@ package isofarm.checker.verifier;
 
 import isofarm.checker.verifier.RecordedHistory.Scan;
 import isofarm.checker.verifier.RecordedHistory.Summary;
+import isofarm.config.ConsistencyModel;
 import isofarm.history.proof.Observation;
 import isofarm.history.step.FaultLog;
+import isofarm.history.step.Statement;
+import isofarm.history.step.Transaction;
+import isofarm.history.table.HiddenRead;
 import isofarm.history.table.History;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
@@ -85,6 +89,21 @@ final class RecordedTable implements RecordedHistory {
                     && scan.rows().get(0).operation() == operation)
         .map(scan -> new Scan(scan.request(), scan.rows()))
         .findFirst();
+  }
+
+  @Override
+  public List<Statement> listStatements(long id) {
+    return history.listHiddenReads().stream()
+        .map(HiddenRead::transaction)
+        .filter(transaction -> transaction.id() == id)
+        .findFirst()
+        .map(Transaction::operations)
+        .orElse(List.of());
+  }
+
+  @Override
+  public @Nullable ConsistencyModel findModelUnderSerializable(long id) {
+    return history.getModelUnderSerializable(transactionOfId.get(id));
   }
 
   @Override

@@ -5,7 +5,6 @@ import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
 import isofarm.history.step.ScanOptions;
 import isofarm.history.step.Statement;
-import isofarm.history.step.Transaction;
 import isofarm.history.step.Verb;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
@@ -26,9 +25,9 @@ final class RecordedTransaction {
   /** Whether a savepoint statement failed, so that any write may or may not have been undone. */
   private final boolean hasFailedSavepoint;
 
-  RecordedTransaction(Transaction transaction) {
-    id = transaction.id();
-    operations = transaction.operations();
+  RecordedTransaction(long id, List<Statement> operations) {
+    this.id = id;
+    this.operations = operations;
     hasFailedSavepoint = !applyRollbacks();
     if (hasFailedSavepoint) {
       keptIndexes.clear();

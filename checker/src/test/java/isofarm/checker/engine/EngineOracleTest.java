@@ -33,6 +33,16 @@ class EngineOracleTest {
     }
   }
 
+  @ParameterizedTest
+  @EnumSource(Configuration.class)
+  void omittedRangeDeletesGiveNoFalseProof(Configuration configuration) {
+    for (int seed = FIRST_SEED; seed < FIRST_SEED + HISTORY_COUNT / 10; seed++) {
+      assertThat(listErrors(new EngineRun(seed, configuration, 12).exceedRangeDeleteBudget(), seed))
+          .as("seed %d", seed)
+          .isEmpty();
+    }
+  }
+
   static List<String> listErrors(EngineRun run, int seed) {
     ConsistencyModel model = run.getModel();
     List<ConsistencyModel> impliedModels =

@@ -8,6 +8,7 @@ import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
 import isofarm.history.step.Step;
 import isofarm.history.step.TransactionMode;
+import isofarm.history.step.Verb;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -18,27 +19,31 @@ import java.util.SplittableRandom;
  */
 final class EngineRun {
   enum Configuration {
-    LOCKING_READ_COMMITTED(LockingEngine::new, IsolationLevel.READ_COMMITTED),
-    LOCKING_REPEATABLE_READ(LockingEngine::new, IsolationLevel.REPEATABLE_READ),
-    LOCKING_SERIALIZABLE(LockingEngine::new, IsolationLevel.SERIALIZABLE),
-    OPTIMISTIC_READ_COMMITTED(OptimisticEngine::new, IsolationLevel.READ_COMMITTED),
-    OPTIMISTIC_SNAPSHOT_ISOLATION(OptimisticEngine::new, IsolationLevel.SNAPSHOT_ISOLATION),
-    OPTIMISTIC_SERIALIZABLE(OptimisticEngine::new, IsolationLevel.SERIALIZABLE),
-    MULTI_VERSION_READ_COMMITTED(MultiVersionEngine::new, IsolationLevel.READ_COMMITTED),
-    MULTI_VERSION_SNAPSHOT_ISOLATION(MultiVersionEngine::new, IsolationLevel.SNAPSHOT_ISOLATION),
-    MULTI_VERSION_SERIALIZABLE(MultiVersionEngine::new, IsolationLevel.SERIALIZABLE);
+    LOCKING_READ_COMMITTED(IsolationLevel.READ_COMMITTED),
+    LOCKING_REPEATABLE_READ(IsolationLevel.REPEATABLE_READ),
+    LOCKING_SERIALIZABLE(IsolationLevel.SERIALIZABLE),
+    OPTIMISTIC_READ_COMMITTED(IsolationLevel.READ_COMMITTED),
+    OPTIMISTIC_SNAPSHOT_ISOLATION(IsolationLevel.SNAPSHOT_ISOLATION),
+    OPTIMISTIC_SERIALIZABLE(IsolationLevel.SERIALIZABLE),
+    MULTI_VERSION_READ_COMMITTED(IsolationLevel.READ_COMMITTED),
+    MULTI_VERSION_SNAPSHOT_ISOLATION(IsolationLevel.SNAPSHOT_ISOLATION),
+    MULTI_VERSION_SERIALIZABLE(IsolationLevel.SERIALIZABLE);
 
-    private final EngineFactory factory;
     private final IsolationLevel level;
 
-    Configuration(EngineFactory factory, IsolationLevel level) {
-      this.factory = factory;
+    Configuration(IsolationLevel level) {
       this.level = level;
     }
-  }
 
-  private interface EngineFactory {
-    Engine createEngine(SplittableRandom random, IsolationLevel level, List<String> keys);
+    Engine createEngine(SplittableRandom random, List<String> keys) {
+      return switch (this) {
+        case LOCKING_READ_COMMITTED, LOCKING_REPEATABLE_READ, LOCKING_SERIALIZABLE ->
+            new LockingEngine(random, level, keys);
+        case OPTIMISTIC_READ_COMMITTED, OPTIMISTIC_SNAPSHOT_ISOLATION, OPTIMISTIC_SERIALIZABLE ->
+            new OptimisticEngine(random, level, keys);
+        default -> new MultiVersionEngine(random, level, keys);
+      };
+    }
   }
 
   private static final Reply ABORTED = new Reply.Failure("ABORTED conflict");
@@ -66,9 +71,13 @@ final class EngineRun {
   private int lastSessionNumber;
 
   EngineRun(long seed, Configuration configuration) {
+    this(seed, configuration, 0);
+  }
+
+  EngineRun(long seed, Configuration configuration, int extraRangeDeleteWeight) {
     random = new SplittableRandom(seed * Configuration.values().length + configuration.ordinal());
-    workload = new RandomWorkload(random);
-    engine = configuration.factory.createEngine(random, configuration.level, workload.keys);
+    workload = new RandomWorkload(random, extraRangeDeleteWeight);
+    engine = configuration.createEngine(random, workload.keys);
     weakerPercentage = engine.listWeakerLevels().isEmpty() ? 0 : chooseNumber(0, 15, 40);
     unknownPercentage = chooseNumber(0, 0, 5, 30);
     quietPercentage = chooseNumber(0, 0, 4);
@@ -89,6 +98,22 @@ final class EngineRun {
         finishStatement(session, Reply.CLOSED);
       }
     }
+  }
+
+  /** Appends so many wide range deletes on other keys that the checker omits those of all keys. */
+  EngineRun exceedRangeDeleteBudget() {
+    int session = ++lastSessionNumber;
+    steps.add(new Step(session, new Request(Verb.BEGIN, "serializable", ""), Reply.OK, 0));
+    for (int index = 0; index < 260; index++) {
+      steps.add(new Step(session, new Request(Verb.PUT, "~" + index, "1"), Reply.OK, 0));
+    }
+    steps.add(new Step(session, Request.ROLLBACK, Reply.OK, 0));
+    for (int index = 0; index < 260; index++) {
+      steps.add(new Step(session, new Request(Verb.BEGIN, "serializable", ""), Reply.OK, 0));
+      steps.add(new Step(session, new Request(Verb.DELETERANGE, "~", "~~"), Reply.OK, 0));
+      steps.add(new Step(session, Request.ROLLBACK, Reply.OK, 0));
+    }
+    return this;
   }
 
   ConsistencyModel getModel() {

@@ -48,7 +48,7 @@ final class MultiVersionEngine extends Engine {
     Version latest = getVersion(key, clock);
     if (transaction.level == IsolationLevel.READ_COMMITTED) {
       transaction.snapshot = Math.max(transaction.snapshot, latest.timestamp());
-    } else if (latest != visible && !mayReinsertKey(transaction, key, visible, latest)) {
+    } else if (!latest.equals(visible) && !mayReinsertKey(transaction, key, visible, latest)) {
       throw new ConflictException();
     }
     transaction.marks.add(new Mark(key, true, latest));

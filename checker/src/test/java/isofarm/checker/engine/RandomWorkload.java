@@ -4,6 +4,7 @@ import isofarm.history.step.Request;
 import isofarm.history.step.ScanOptions;
 import isofarm.history.step.Verb;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -32,8 +33,9 @@ final class RandomWorkload {
   private final Map<String, List<String>> valuesByKey = new HashMap<>();
   private final int valueCount;
 
-  RandomWorkload(SplittableRandom random) {
+  RandomWorkload(SplittableRandom random, int extraRangeDeleteWeight) {
     this.random = random;
+    verbs.addAll(Collections.nCopies(extraRangeDeleteWeight, Verb.DELETERANGE));
     OPTIONAL_VERBS.stream().filter(verb -> random.nextBoolean()).forEach(verbs::add);
     valueCount = random.nextInt(6) == 0 ? 3 : Integer.MAX_VALUE;
     int listPercentage = List.of(0, 0, 30, 100).get(random.nextInt(4));

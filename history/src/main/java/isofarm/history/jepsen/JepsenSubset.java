@@ -37,8 +37,8 @@ final class JepsenSubset {
   private final Set<String> losses = new TreeSet<>();
 
   JepsenSubset(List<Step> steps, List<Transaction> transactions) {
-    ownModels = new OwnModels(steps, transactions);
-    effects = new Effects(transactions);
+    effects = new Effects(steps, transactions);
+    ownModels = new OwnModels(steps, transactions, effects);
     Set<String> appendedKeys = new HashSet<>();
     for (Transaction transaction : transactions) {
       List<Effect> writes =
@@ -64,6 +64,10 @@ final class JepsenSubset {
       }
     }
     textKeys.retainAll(appendedKeys);
+    var unused =
+        recordLoss(
+            !effects.listKeysWithOmittedDeletes().isEmpty(),
+            "range deletes of a key that are far from its other accesses");
   }
 
   /** Returns what the calls so far have omitted. */

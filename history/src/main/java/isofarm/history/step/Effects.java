@@ -1,7 +1,7 @@
 package isofarm.history.step;
 
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -10,12 +10,12 @@ import org.jspecify.annotations.Nullable;
  * statement keeps only what every correct engine promises for it (journal/key-value-operations.md).
  */
 public final class Effects {
+  private final List<Step> steps;
   private final List<Transaction> transactions;
+  private @Nullable RangeDeletes rangeDeletes;
 
-  /** The sorted keys of all puts and appends. Only a range delete needs them. */
-  private @Nullable List<String> valueKeys;
-
-  public Effects(List<Transaction> transactions) {
+  public Effects(List<Step> steps, List<Transaction> transactions) {
+    this.steps = steps;
     this.transactions = transactions;
   }
 
@@ -23,25 +23,52 @@ public final class Effects {
   public List<Effect> listEffects(Transaction transaction) {
     List<Statement> operations = transaction.operations();
     List<Effect> effects = new ArrayList<>(operations.size());
-    SavepointStack savepoints = null;
+    boolean hasSavepoint = false;
     for (int index = 0; index < operations.size(); index++) {
       Statement statement = operations.get(index);
-      Request request = statement.request();
-      if (!request.verb().namesSavepoint()) {
+      if (statement.request().verb().namesSavepoint()) {
+        hasSavepoint = true;
+      } else {
         addEffects(index, statement, effects);
-        continue;
       }
-      savepoints = savepoints == null ? new SavepointStack() : savepoints;
-      if (request.verb() == Verb.SAVEPOINT) {
-        savepoints.addSavepoint(request.first(), effects.size());
-      }
-      int keptCount = savepoints.rollBackTo(request.first());
-      if (keptCount == SavepointStack.NOT_FOUND || statement.reply() instanceof Reply.Failure) {
+    }
+    if (hasSavepoint) {
+      BitSet undoneIndexes = findUndoneOperations(transaction);
+      if (undoneIndexes == null) {
         return listPossibleWrites(operations);
       }
       // The reads go too, because an engine may release their locks.
-      effects.subList(keptCount, effects.size()).clear();
+      effects.removeIf(effect -> undoneIndexes.get(effect.operation()));
     }
+    return effects;
+  }
+
+  /** Returns the operations that ROLLBACKTO undid, or null if a savepoint statement failed. */
+  public static @Nullable BitSet findUndoneOperations(Transaction transaction) {
+    BitSet undoneIndexes = new BitSet();
+    SavepointStack savepoints = new SavepointStack();
+    for (int index = 0; index < transaction.operations().size(); index++) {
+      Statement statement = transaction.operations().get(index);
+      Request request = statement.request();
+      if (request.verb() == Verb.SAVEPOINT) {
+        savepoints.addSavepoint(request.first(), index);
+      }
+      if (request.verb().namesSavepoint()) {
+        int savepointIndex = savepoints.rollBackTo(request.first());
+        if (savepointIndex == SavepointStack.NOT_FOUND
+            || statement.reply() instanceof Reply.Failure) {
+          return null;
+        }
+        undoneIndexes.set(savepointIndex, index);
+      }
+    }
+    return undoneIndexes;
+  }
+
+  /** Returns the effects that operation {@code index} had until any rollback. */
+  public List<Effect> lowerStatement(int index, Statement statement) {
+    List<Effect> effects = new ArrayList<>();
+    addEffects(index, statement, effects);
     return effects;
   }
 
@@ -94,7 +121,7 @@ public final class Effects {
     } else if (request.verb() == Verb.DELETERANGE) {
       // Without a row count, each of these deletes may have found no row.
       Reply deleteReply = reply instanceof Reply.Failure ? reply : Reply.OK;
-      for (String deletedKey : listDeletedKeys(request)) {
+      for (String deletedKey : listDeletedKeys(statement)) {
         effects.add(
             new Effect(index, statement, new Request(Verb.DELETE, deletedKey, ""), deleteReply));
       }
@@ -143,27 +170,16 @@ public final class Effects {
     return scan.coversKey(lastKey) ? lastKey : null;
   }
 
-  /** Returns the keys in the range of {@code rangeDelete} that can have a row in this history. */
-  List<String> listDeletedKeys(Request rangeDelete) {
-    if (valueKeys == null) {
-      valueKeys =
-          transactions.stream()
-              .flatMap(transaction -> transaction.operations().stream())
-              .map(Statement::request)
-              .filter(request -> request.verb().carriesValue())
-              .map(Request::first)
-              .distinct()
-              .sorted()
-              .toList();
+  /** Returns the keys of which {@code rangeDelete} counts as a delete. */
+  List<String> listDeletedKeys(Statement rangeDelete) {
+    if (rangeDeletes == null) {
+      rangeDeletes = new RangeDeletes(steps, transactions);
     }
-    return rangeDelete.first().compareTo(rangeDelete.second()) < 0
-        ? valueKeys.subList(
-            findRank(valueKeys, rangeDelete.first()), findRank(valueKeys, rangeDelete.second()))
-        : List.of();
+    return rangeDeletes.listKeys(rangeDelete);
   }
 
-  private static int findRank(List<String> sortedKeys, String key) {
-    int index = Collections.binarySearch(sortedKeys, key);
-    return index >= 0 ? index : ~index;
+  /** Returns the keys of which the effects so far lack a range delete; see {@link RangeDeletes}. */
+  public List<String> listKeysWithOmittedDeletes() {
+    return rangeDeletes == null ? List.of() : rangeDeletes.listOmittedKeys();
   }
 }

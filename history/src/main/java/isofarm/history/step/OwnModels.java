@@ -25,15 +25,19 @@ public final class OwnModels {
     boolean isCertainlyPresent;
     int insertIndex = -1;
     int deletedRowInsertIndex = -1;
-    int deleterId = -1;
+    boolean hasWeakerWriter;
   }
 
   private final List<Step> steps;
   private final IntSet reinserterIds = new IntOpenHashSet();
+
+  /** Those whose key also has a writer that declares a weaker level. */
+  private final IntSet mixedReinserterIds = new IntOpenHashSet();
+
   private final Set<String> reinsertedKeys = new HashSet<>();
 
   public OwnModels(List<Step> steps, List<Transaction> transactions) {
-    this(steps, transactions, new Effects(transactions));
+    this(steps, transactions, new Effects(steps, transactions));
   }
 
   /** Shares {@code effects}, which must be those of {@code transactions}, and its index of keys. */
@@ -47,7 +51,7 @@ public final class OwnModels {
           rows.put(operation.request().first(), new Row());
         } else if (operation.request().verb() == Verb.DELETERANGE) {
           // It has no row count, so it may have removed rows as SQL does.
-          effects.listDeletedKeys(operation.request()).forEach(key -> rows.put(key, new Row()));
+          effects.listDeletedKeys(operation).forEach(key -> rows.put(key, new Row()));
         }
       }
     }
@@ -61,21 +65,29 @@ public final class OwnModels {
   }
 
   private void applyWrites(Transaction transaction, List<Effect> effects, Map<String, Row> rows) {
+    // The transaction's own deletes do not count, so its inserts are judged before any is applied.
+    for (Effect operation : effects) {
+      Request request = operation.request();
+      Row row = request.verb().carriesValue() ? rows.get(request.first()) : null;
+      if (row != null && !row.isCertainlyPresent && row.deletedRowInsertIndex >= transaction.id()) {
+        reinserterIds.add(transaction.id());
+        reinsertedKeys.add(request.first());
+        if (row.hasWeakerWriter) {
+          mixedReinserterIds.add(transaction.id());
+        }
+      }
+    }
     for (Effect operation : effects) {
       Verb verb = operation.request().verb();
       Row row = verb.isWrite() ? rows.get(operation.request().first()) : null;
       if (row == null) {
         continue;
       }
+      row.hasWeakerWriter |= findDeclaredModel(transaction) != null;
       if (verb == Verb.DELETE) {
         row.isCertainlyPresent = false;
         row.deletedRowInsertIndex = row.insertIndex;
-        row.deleterId = transaction.id();
       } else if (!row.isCertainlyPresent) {
-        if (row.deletedRowInsertIndex >= transaction.id() && row.deleterId != transaction.id()) {
-          reinserterIds.add(transaction.id());
-          reinsertedKeys.add(operation.request().first());
-        }
         row.isCertainlyPresent = transaction.isCommitted();
         row.insertIndex = transaction.endIndex();
       }
@@ -86,7 +98,21 @@ public final class OwnModels {
   public @Nullable ConsistencyModel findModel(Transaction transaction) {
     return reinsertsKey(transaction)
         ? ConsistencyModel.READ_COMMITTED
-        : TransactionMode.findOwnModel(steps.get(transaction.id()));
+        : findDeclaredModel(transaction);
+  }
+
+  /**
+   * Like {@link #findModel}, in a check of a serializable model. That does not rest on write
+   * conflicts, so only a weaker writer of the key excuses a reinsertion.
+   */
+  public @Nullable ConsistencyModel findModelUnderSerializable(Transaction transaction) {
+    return mixedReinserterIds.contains(transaction.id()) || findDeclaredModel(transaction) != null
+        ? findModel(transaction)
+        : null;
+  }
+
+  private @Nullable ConsistencyModel findDeclaredModel(Transaction transaction) {
+    return TransactionMode.findOwnModel(steps.get(transaction.id()));
   }
 
   public boolean reinsertsKey(Transaction transaction) {

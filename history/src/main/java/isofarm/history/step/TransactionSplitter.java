@@ -95,6 +95,7 @@ final class TransactionSplitter {
       transactions.add(builder.build(steps));
     }
     return new Transactions(
+        steps,
         Collections.unmodifiableList(transactions),
         transactionIndexOfStep,
         statementStartOfStep,

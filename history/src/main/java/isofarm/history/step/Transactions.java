@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The transactions of a list of steps, which may be any prefix of a run. */
 public final class Transactions {
+  private final List<Step> steps;
   private final List<Transaction> transactions;
   private final int[] transactionIndexOfStep;
   private final int[] statementStartOfStep;
@@ -16,10 +17,12 @@ public final class Transactions {
   private volatile @Nullable WriteIndex writeIndex;
 
   Transactions(
+      List<Step> steps,
       List<Transaction> transactions,
       int[] transactionIndexOfStep,
       int[] statementStartOfStep,
       FaultLog faults) {
+    this.steps = steps;
     this.faults = faults;
     this.transactions = transactions;
     this.transactionIndexOfStep = transactionIndexOfStep;
@@ -89,7 +92,7 @@ public final class Transactions {
         proof.listEvidence().stream().map(Observation::key).collect(Collectors.toSet());
     WriteIndex index = writeIndex;
     if (index == null) {
-      index = new WriteIndex(transactions);
+      index = new WriteIndex(steps, transactions);
       writeIndex = index;
     }
     return index.extendPrefix(lastIndex, citedKeys);

@@ -16,8 +16,8 @@ final class WriteIndex {
    */
   private record Write(Transaction transaction, Request request, boolean isRevocable) {}
 
-  WriteIndex(List<Transaction> transactions) {
-    Effects effects = new Effects(transactions);
+  WriteIndex(List<Step> steps, List<Transaction> transactions) {
+    Effects effects = new Effects(steps, transactions);
     for (Transaction transaction : transactions) {
       boolean hasSavepoint =
           transaction.operations().stream()
@@ -25,7 +25,7 @@ final class WriteIndex {
       for (Statement operation : transaction.operations()) {
         Request request = operation.request();
         if (request.verb() == Verb.DELETERANGE) {
-          for (String key : effects.listDeletedKeys(request)) {
+          for (String key : effects.listDeletedKeys(operation)) {
             addWrite(new Write(transaction, new Request(Verb.DELETE, key, ""), hasSavepoint));
           }
         } else if (request.verb().isWrite()) {

@@ -43,6 +43,8 @@ public final class History {
   private final BitSet textKeys = new BitSet();
   private final List<MalformedScan> malformedScans = new ArrayList<>();
   private final List<TruncatedScan> truncatedScans = new ArrayList<>();
+  private final List<HiddenRead> hiddenReads = new ArrayList<>();
+  private final BitSet keysWithOmittedDeletes = new BitSet();
 
   // Plain arrays, because a check of a short history runs before the JIT compiler inlines lists.
   private long[] transactionIds = new long[INITIAL_CAPACITY];
@@ -59,6 +61,8 @@ public final class History {
   private final BitSet rowDeletes = new BitSet();
   private Int2ObjectOpenHashMap<ConsistencyModel> ownModels = new Int2ObjectOpenHashMap<>();
   private final Int2ObjectOpenHashMap<ConsistencyModel> declaredModels =
+      new Int2ObjectOpenHashMap<>();
+  private final Int2ObjectOpenHashMap<ConsistencyModel> modelsUnderSerializable =
       new Int2ObjectOpenHashMap<>();
   private Set<String> reinsertedKeys = Set.of();
 
@@ -197,6 +201,29 @@ public final class History {
     declaredModels.put(transactionCount, model);
   }
 
+  void setModelUnderSerializable(ConsistencyModel model) {
+    modelsUnderSerializable.put(transactionCount, model);
+  }
+
+  /** Like {@link #getOwnModel}, where only a weaker writer of the key excuses a reinsertion. */
+  public @Nullable ConsistencyModel getModelUnderSerializable(int transaction) {
+    return modelsUnderSerializable.get(transaction);
+  }
+
+  /**
+   * Returns the result of {@code check} on this history with the levels of {@link
+   * #getModelUnderSerializable}. No other thread may use the history meanwhile.
+   */
+  public <T> T assumeSerializable(Supplier<T> check) {
+    Int2ObjectOpenHashMap<ConsistencyModel> recordedModels = ownModels;
+    ownModels = modelsUnderSerializable;
+    try {
+      return check.get();
+    } finally {
+      ownModels = recordedModels;
+    }
+  }
+
   /** Records that the transaction that is being added reinserts a key. */
   void markReinserting() {
     reinsertingTransactions.set(transactionCount);
@@ -286,6 +313,23 @@ public final class History {
 
   public List<TruncatedScan> listTruncatedScans() {
     return List.copyOf(truncatedScans);
+  }
+
+  void addHiddenRead(HiddenRead read) {
+    hiddenReads.add(read);
+  }
+
+  public List<HiddenRead> listHiddenReads() {
+    return List.copyOf(hiddenReads);
+  }
+
+  void markOmittedDeletes(int key) {
+    keysWithOmittedDeletes.set(key);
+  }
+
+  /** Returns whether {@code key} lacks the accesses of range deletes far from its other ones. */
+  public boolean hasOmittedDeletes(int key) {
+    return keysWithOmittedDeletes.get(key);
   }
 
   void addMalformedScan(MalformedScan scan) {

@@ -108,17 +108,17 @@ public final class StepTabulator {
     }
   }
 
-  private StepTabulator(int stepCount, List<Transaction> transactions) {
+  private StepTabulator(List<Step> steps, List<Transaction> transactions) {
     this.transactions = transactions;
-    effects = new Effects(transactions);
-    keys = new HashMap<>(stepCount / 4);
-    keyOfStep = new KeyState[stepCount];
+    effects = new Effects(steps, transactions);
+    keys = new HashMap<>(steps.size() / 4);
+    keyOfStep = new KeyState[steps.size()];
   }
 
   public static History tabulateSteps(List<Step> steps) {
     Transactions split = Transactions.splitSteps(steps);
     List<Transaction> transactions = split.listTransactions();
-    StepTabulator tabulator = new StepTabulator(steps.size(), transactions);
+    StepTabulator tabulator = new StepTabulator(steps, transactions);
     tabulator.history.setFaults(split.getFaults());
     transactions.forEach(tabulator::classifyKeys);
     OwnModels ownModels = new OwnModels(steps, transactions, tabulator.effects);
@@ -129,6 +129,8 @@ public final class StepTabulator {
         tabulator.history.setOwnModel(ownModel);
         Optional.ofNullable(TransactionMode.findOwnModel(steps.get(transaction.id())))
             .ifPresent(tabulator.history::setDeclaredModel);
+        Optional.ofNullable(ownModels.findModelUnderSerializable(transaction))
+            .ifPresent(tabulator.history::setModelUnderSerializable);
       }
       if (ownModels.reinsertsKey(transaction)) {
         tabulator.history.markReinserting();
@@ -137,6 +139,11 @@ public final class StepTabulator {
         tabulator.history.markRepeatableRead();
       }
       tabulator.addTransaction(transaction);
+      HiddenReads.findHiddenReads(transaction, tabulator.effects)
+          .forEach(tabulator.history::addHiddenRead);
+    }
+    for (String name : tabulator.effects.listKeysWithOmittedDeletes()) {
+      tabulator.history.markOmittedDeletes(tabulator.getKeyState(name).key);
     }
     tabulator.history.finishAdding();
     return tabulator.history;

@@ -50,7 +50,7 @@ public final class Trace {
         getKeyHistory(step.request().first());
       }
     }
-    Effects effects = new Effects(listTransactions());
+    Effects effects = new Effects(steps, listTransactions());
     for (Transaction transaction : listTransactions()) {
       firstIdsBySession.putIfAbsent(transaction.session(), transaction.id());
       List<Effect> operations = removeEmptyDeletes(transaction, effects.listEffects(transaction));
