@@ -26,6 +26,15 @@ CASE(machine) {
   printf("cpu %d %d of %ld, pid %d, time %ld\n", core, sched_getcpu(), sysconf(_SC_NPROCESSORS_ONLN), getpid(), time(NULL));
 }
 
+CASE(frequencies) {
+  static const unsigned leaves[] = {0x15, 0x16, 0x40000010};
+  for (int index = 0; index < 3; index++) {
+    unsigned eax, ebx, ecx, edx;
+    __cpuid(leaves[index], eax, ebx, ecx, edx);
+    printf("%u ", eax | ebx | ecx);
+  }
+}
+
 CASE(generated_time_stamp) {
   /* rdtsc; mov eax, edx; ret */
   void *code = mmap(NULL, 4096, PROT_READ | PROT_WRITE | PROT_EXEC, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);

@@ -84,6 +84,7 @@ static long execute_operation(const char *text) {
     return wait(NULL);
   }
   if (IS("unmap")) return munmap(mapping, atol(word));
+  if (IS("drop-pages")) return madvise(mapping, atol(word), MADV_DONTNEED);
   if (IS("drop-cache")) return posix_fadvise(find_file(name), 0, 0, POSIX_FADV_DONTNEED);
   if (IS("set-flags")) return fcntl(find_file(name), F_SETFL, strtol(word, NULL, 16));
   if (IS("set-attribute")) return fsetxattr(find_file(name), "user.test", word, strlen(word), 0);

@@ -79,6 +79,11 @@ class DeterminismTest {
   }
 
   @Test
+  void processorDoesNotShowTheFrequencyOfTheHost() throws Exception {
+    assertThat(runCase(createOptions(1), "frequencies")).isEqualTo("0 0 0 ");
+  }
+
+  @Test
   void hardwareTrapsCoverGeneratedCode() throws Exception {
     assertThat(runCase(createOptions(1).withHardwareTraps(), "generated_time_stamp"))
         .isEqualTo(((1000 * SECOND) >> 32) + "\n");

@@ -113,6 +113,7 @@ class DiskFaultTest {
       strings = {
         "store a x 4 0; msync a 1 0",
         "store a x 1 0; syncfs",
+        "store a x 4 0; drop-pages a 4096; msync a 1 0",
         "store a x 4 0; unmap a 4096; syncfs",
         "store-in-child a x 4 0; msync a 1 0",
         "map a 4096; store a x 4 0; msync a 1 0"

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The states that a power loss leaves. See {@link DiskScript} for the notation. */
 @Timeout(300)
@@ -300,6 +301,29 @@ class PowerLossTest {
             "create $TMP/c; append $TMP/c x 5; fsync $TMP/c; write $TMP/c y 1 0; rename $TMP/c a; fsync .");
 
     assertThat(script.losePower(LossPattern.ALL)).isEqualTo("a=x5 b=b");
+  }
+
+  @Test
+  @ExpectedToFail(value = "sandbox-outside-stores", withExceptions = AssertionError.class)
+  void fileFromAnotherDirectoryLosesItsUnsyncedStoreToSyncedBytes() throws Exception {
+    DiskScript script =
+        runScript(
+            "create $TMP/c; append $TMP/c x 5; fsync $TMP/c; map $TMP/c 5; store c y 1 0; rename $TMP/c a; fsync .");
+
+    assertThat(script.losePower(LossPattern.ALL)).isEqualTo("a=x5 b=b");
+  }
+
+  @Test
+  void eachRebootOfANodeInAClusterHasAnotherBootTime() throws Exception {
+    runScript("fsync a");
+    DiskScript script = new DiskScript(sandbox, program, "print-file /proc/stat");
+    Set<String> outputs = new TreeSet<>();
+    for (int count = 0; count < 4; count++) {
+      outputs.add(script.runScript());
+      script.losePower(LossPattern.ALL);
+    }
+
+    assertThat(outputs).hasSize(4);
   }
 
   @Test

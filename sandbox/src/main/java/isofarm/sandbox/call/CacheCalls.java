@@ -55,17 +55,21 @@ final class CacheCalls {
     }
   }
 
-  /** Observes an fadvise with POSIX_FADV_DONTNEED. */
+  /** Observes an madvise or an fadvise that removes pages from a page table or from the cache. */
   static void dropPages(GuestThread thread) {
     Disk disk = thread.process.node.disk;
-    long start = thread.getArgument(1);
-    long length = thread.getArgument(2);
-    if (disk == null || !disk.hasFailedCall() || start < 0 || length < 0) {
+    if (disk == null || !disk.hasFailedCall()) {
       return;
     }
     try {
+      if (thread.isInCall(MADVISE)) {
+        disk.discardedPages.detectStores();
+        return;
+      }
+      long start = thread.getArgument(1);
+      long length = thread.getArgument(2);
       DiskFile file = disk.findOpenFile(thread.tracee.hostTid, thread.getIntArgument(0));
-      if (file != null && start < file.size) {
+      if (file != null && start >= 0 && start < file.size && length >= 0) {
         disk.discardedPages.evictPages(
             file, start, length == 0 ? file.size : start + Math.min(length, file.size));
       }

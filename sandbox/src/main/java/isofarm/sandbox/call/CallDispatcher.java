@@ -18,6 +18,7 @@ import static isofarm.sandbox.linux.Syscall.FCNTL;
 import static isofarm.sandbox.linux.Syscall.FLOCK;
 import static isofarm.sandbox.linux.Syscall.FUTEX;
 import static isofarm.sandbox.linux.Syscall.GETTIMEOFDAY;
+import static isofarm.sandbox.linux.Syscall.MADVISE;
 import static isofarm.sandbox.linux.Syscall.READ;
 import static isofarm.sandbox.linux.Syscall.READV;
 import static isofarm.sandbox.linux.Syscall.RECVFROM;
@@ -112,7 +113,7 @@ public final class CallDispatcher {
    * kernel is to execute it at once.
    */
   public boolean observeCall(GuestThread thread) {
-    if (!thread.isInCall(FADVISE64)) {
+    if (!thread.isInCall(FADVISE64) && !thread.isInCall(MADVISE)) {
       return false;
     }
     CacheCalls.dropPages(thread);

@@ -7,7 +7,8 @@
  *
  * <ul>
  *   <li>Metadata reaches the disk in order, through one journal. That covers directory operations,
- *       truncations, and the allocation that a write to a new block or beyond the size needs.
+ *       truncations, permissions, extended attributes, and the allocation that a write to a new
+ *       block or beyond the size needs.
  *   <li>A sync commits the journal up to the last change of that inode's metadata, and no further.
  *       For fdatasync only the creation, the size and the allocation count.
  *   <li>Each 512-byte sector has any version that it has had since its last sync.
@@ -18,9 +19,9 @@
  * <p>Where the model simplifies, it makes more changes durable, as background writeback could.
  *
  * <p>Files outside {@code {data_dir}} survive, but one that is renamed or linked into it can lose
- * the unsynced bytes by which it has grown. The model also keeps what was written before the first
- * start was complete or before a {@code RESET}, and the oldest changes once more than 1,024 of them
- * or 64 MiB are unsynced.
+ * its unsynced writes. The model also keeps what was written before the first start was complete or
+ * before a {@code RESET}, and the oldest changes once more than 1,024 of them or 64 MiB are
+ * unsynced.
  *
  * <h2>{@code disk-error}</h2>
  *
@@ -32,7 +33,8 @@
  *   <li>{@code fail-sync}: A sync gets {@code EIO}. Its data can still reach the disk.
  *   <li>{@code fail-writeback}: A sync gets {@code EIO}, and its data is discarded, as Linux does
  *       after a device error. The process can still read it, and a second sync succeeds, but it is
- *       gone after a restart unless its page was written again.
+ *       gone after a restart or a direct read unless its page was written again. See {@link
+ *       isofarm.sandbox.disk.DiscardedPages}.
  * </ul>
  */
 @NullMarked

@@ -56,7 +56,6 @@ final class SeccompFilter {
           MUNMAP,
           BRK,
           MREMAP,
-          MADVISE,
           MLOCK,
           MLOCK2,
           MUNLOCK,
@@ -107,7 +106,10 @@ final class SeccompFilter {
   private static final int PROTECTION_OFFSET = 32;
   private static final int MMAP_FLAGS_OFFSET = 40;
   private static final int ADVICE_OFFSET = 40;
+  private static final int MEMORY_ADVICE_OFFSET = 32;
   private static final int POSIX_FADV_DONTNEED = 4;
+  private static final int MADV_DONTNEED = 4;
+  private static final int MADV_PAGEOUT = 21;
   private static final int AUDIT_ARCH_X86_64 = 0xc000003e;
   private static final int PROT_WRITE = 2;
   private static final int MAP_SHARED = 1;
@@ -135,6 +137,12 @@ final class SeccompFilter {
     filter.addInstruction(JUMP_IF_EQUAL, 0, 4, FADVISE64.number);
     filter.addInstruction(LOAD, 0, 0, ADVICE_OFFSET);
     filter.addRule(JUMP_IF_EQUAL, POSIX_FADV_DONTNEED, RETURN_TRACE);
+    filter.addInstruction(RETURN, 0, 0, RETURN_ALLOW);
+    // It must also see them leave a page table.
+    filter.addInstruction(JUMP_IF_EQUAL, 0, 6, MADVISE.number);
+    filter.addInstruction(LOAD, 0, 0, MEMORY_ADVICE_OFFSET);
+    filter.addRule(JUMP_IF_EQUAL, MADV_DONTNEED, RETURN_TRACE);
+    filter.addRule(JUMP_IF_EQUAL, MADV_PAGEOUT, RETURN_TRACE);
     filter.addInstruction(RETURN, 0, 0, RETURN_ALLOW);
     // Only private anonymous mappings are untraced.
     filter.addInstruction(JUMP_IF_EQUAL, 0, 4, MMAP.number);

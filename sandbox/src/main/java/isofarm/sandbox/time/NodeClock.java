@@ -25,7 +25,7 @@ public final class NodeClock {
   private static final int CLOCK_REALTIME_ALARM = 8;
   private static final int CLOCK_TAI = 11;
 
-  /** The uptime at which a node starts after a power loss. */
+  /** The highest uptime at which a node starts after a power loss. */
   private static final long REBOOT_UPTIME = 30 * SECOND;
 
   public final VirtualClock monotonic;
@@ -75,7 +75,9 @@ public final class NodeClock {
 
   /** Restarts the uptime after the machine has been off for {@code duration}. */
   public void rebootMachine(long duration) {
-    bootTime = monotonic.getTime() - REBOOT_UPTIME;
+    // Even without a downtime, the boot time in whole seconds differs from the previous one.
+    long earliestTime = Math.min(bootTime + SECOND, monotonic.getTime());
+    bootTime = Math.max(earliestTime, monotonic.getTime() - REBOOT_UPTIME);
     downtime += duration;
   }
 

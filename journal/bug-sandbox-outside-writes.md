@@ -1,0 +1,8 @@
+# An overwrite outside the data directory counted as synced
+
+- **Found by:** a review of the disk model.
+- **Symptom:** Synced bytes of a file in `TMPDIR` were overwritten, and the file was renamed into `{data_dir}` without a sync. Every power loss kept the overwrite.
+- **Cause:** The model kept only the sizes of such files.
+- **Fix:** It also keeps the synced content of up to 256 overwritten pages of each file, until its next sync. The rename or the link logs them as unsynced writes.
+- **Test:** `PowerLossTest.fileFromAnotherDirectoryLosesItsUnsyncedOverwrite`, which had been expected to fail.
+- **Cost:** Up to 1 MiB for each overwritten file. Further pages, and stores to a mapping of synced bytes, still count as durable (`sandbox-outside-stores`).
