@@ -6,4 +6,5 @@
   modification time.
 - **Fix:** Such a worker runs the stored copy, and work during which a file changed is void. See [tested-build](tested-build.md).
 - **Test:** `SubmittedBuildIT`, and `ImplicitBundleTest.changeOfLaterCodeIsDetectedAlthoughItKeepsTheSizeAndTheModificationTime`.
+  `NightlyIT` expected a replaced build to pass and to be refused by `accept`. It now replaces a correct build by a broken one, and expects a pass and an acceptance.
 - **Cost:** One `stat` for each file of an implicit bundle after each replay. A worker with other system libraries now runs the copy.

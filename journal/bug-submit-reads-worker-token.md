@@ -9,5 +9,6 @@
   mount or user namespace would hide some of them, but native runs exist for the machines that refuse namespaces. A second account needs root. The
   claims were wrong, so the manual and the changelog now say what the token is: a guard against mistakes, and a login to the workers. Untrusted code
   needs a cluster of its own.
-- **Test:** None. `SubmitTokenTest` covers what the API refuses.
+  One consequence is closed: `replay ID` started a stored command without asking, because only an administrator could submit one. It now asks for a campaign of the submit token.
+- **Test:** `SubmitIT.replayAsksBeforeItStartsACommandOfTheSubmitToken`. `SubmitTokenTest` covers what the API refuses.
 - **Cost:** None.

@@ -252,9 +252,12 @@ public final class CoordinatorClient implements WorkerApi, ReportSource {
     return List.of(get("/v1/campaigns", CampaignSummary[].class));
   }
 
-  /** Returns those of {@link #listCampaigns} that were submitted with this client's token. */
-  public List<CampaignSummary> listOwnCampaigns() throws InterruptedException {
-    return List.of(get("/v1/campaigns?own=true", CampaignSummary[].class));
+  /**
+   * Returns the campaigns that were submitted with {@code token}, which is {@code admin}, {@code
+   * submit}, or {@code own} for this client's.
+   */
+  public List<CampaignSummary> listCampaigns(String token) throws InterruptedException {
+    return List.of(get("/v1/campaigns?token=" + token, CampaignSummary[].class));
   }
 
   /** Returns the report of the campaign with this id, or of the newest one with this name. */

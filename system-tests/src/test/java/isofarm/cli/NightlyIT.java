@@ -260,14 +260,14 @@ class NightlyIT {
   }
 
   @Test
-  void buildThatIsReplacedAfterItsSubmissionCannotBeAccepted() throws Exception {
+  void buildThatIsReplacedAfterItsSubmissionIsTestedAndAcceptedFromItsCopy() throws Exception {
     hasBundle = false;
     runCommand(0, "submit", writeCampaign("nightly", "", SEEDS), "--seed=1");
-    writeCampaign("nightly", "", SEEDS);
+    writeCampaign("nightly", "--bug lost-update", SEEDS);
     startWorker();
     runCommand(0, "submit", "--attach", "c1", "--out", "out");
 
-    assertThat(runIsofarm(directory, "accept").stderr()).contains("bundle");
+    runCommand(0, "accept");
   }
 
   private void runGatedNight(int expectedExitCode, Path campaign) throws Exception {

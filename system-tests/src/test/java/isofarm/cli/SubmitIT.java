@@ -131,6 +131,18 @@ class SubmitIT {
     assertThat(submitFile(admin)).isEqualTo("c5");
   }
 
+  @Test
+  void replayAsksBeforeItStartsACommandOfTheSubmitToken() throws Exception {
+    ClusterInitializer.writeHostDirectories(cluster);
+    client.listCampaigns();
+    String findingId = uploadCrash(submitFile(cluster.path().resolve("submit")), 1);
+
+    assertThat(
+            IsofarmProcess.runIsofarm(root, "replay", findingId, "--config", cluster.path())
+                .stderr())
+        .contains("the stored command was not started");
+  }
+
   private String submitFile(Path config, String... options) throws Exception {
     List<Object> arguments = new ArrayList<>(List.of("submit", campaignFile, "--config", config));
     arguments.addAll(List.of(options));

@@ -41,6 +41,13 @@ final class CaseArgument {
     return ID_FORMAT.matcher(text).matches() && !Files.exists(Path.of(text));
   }
 
+  /** Returns whether the case is on the cluster, in a campaign of the admin token. */
+  boolean isTrusted() throws IOException, InterruptedException {
+    return isId()
+        && cluster.openClient(Role.READ).listCampaigns("admin").stream()
+            .anyMatch(campaign -> text.startsWith(campaign.id() + "-"));
+  }
+
   /** Returns a finding as a case without a replay series. */
   Case loadCase() throws IOException, InterruptedException {
     if (isId()) {

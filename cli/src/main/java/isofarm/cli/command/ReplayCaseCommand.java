@@ -209,8 +209,8 @@ public final class ReplayCaseCommand implements Callable<Integer> {
               + ", which this machine does not have; pass --campaign with your own build, or, if the"
               + " campaign had a bundle, pass the case's id and --config to fetch it");
     }
-    // A file can come from anyone, but only an administrator can submit a target to the cluster.
-    Terminal.approveTarget(spec, isApproved || caseArgument.isId());
+    // A file can come from anyone, and so can a campaign of the submit token.
+    Terminal.approveTarget(spec, isApproved || caseArgument.isTrusted());
     return spec;
   }
 

@@ -143,7 +143,7 @@ public final class SubmitCommand implements Callable<Integer> {
     boolean isBuildKnown =
         bundleHash != null && (campaign.baseline() == null || baselineHash != null);
     if (idempotencyKey == null && !campaignOptions.hasSeed() && isBuildKnown) {
-      for (CampaignSummary running : client.listOwnCampaigns()) {
+      for (CampaignSummary running : client.listCampaigns("own")) {
         if (!running.state().hasEnded()
             && running.restoreCount() == 0
             && Objects.equals(running.bundleHash(), bundleHash)

@@ -197,20 +197,17 @@ final class ReadRoutes {
   }
 
   private List<CampaignSummary> listCampaigns(Context context) {
-    boolean listsAll = !"true".equals(context.queryParam("own"));
-    Role role = Authenticator.getRole(context);
+    String token = context.queryParam("token");
+    String role = "own".equals(token) ? Authenticator.getRole(context).toString() : token;
     return services
         .state()
         .readLocal(
             view ->
                 view.getReports().listCampaigns().stream()
                     .filter(
-                        campaign ->
-                            listsAll
-                                || role
-                                    == (view.isRestricted(campaign.id())
-                                        ? Role.SUBMIT
-                                        : Role.ADMIN))
+                        each ->
+                            role == null
+                                || role.equals(view.isRestricted(each.id()) ? "submit" : "admin"))
                     .toList());
   }
 }

@@ -142,11 +142,18 @@ final class BuildFiles {
     }
   }
 
-  /** The system's libraries can hold the engine of a native server, but not that of a script. */
+  /**
+   * The system's libraries can hold the engine of a native server, but not that of a script. A
+   * server in a package's own directory needs that package's other programs and data.
+   */
   private void addReadFiles() throws IOException {
     boolean isNative = false;
+    Set<String> packageNames = new HashSet<>();
     for (RunningProcess process : start.processes()) {
-      isNative |= FileKinds.findRuntime(process.executable()).isEmpty();
+      if (FileKinds.findRuntime(process.executable()).isEmpty()) {
+        isNative = true;
+        FileKinds.findPackageName(process.executable()).ifPresent(packageNames::add);
+      }
     }
     for (Path path : start.readPaths()) {
       Matcher compiled = COMPILED_PYTHON.matcher(path.toString());
@@ -157,7 +164,9 @@ final class BuildFiles {
       } else {
         addUsedFile(
             path,
-            (isNative && FileKinds.isLibrary(path)) || FileKinds.isProgramConfiguration(path));
+            (isNative && FileKinds.isLibrary(path))
+                || FileKinds.isProgramConfiguration(path)
+                || FileKinds.findPackageName(path).filter(packageNames::contains).isPresent());
       }
     }
   }

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.apache.commons.codec.digest.DigestUtils;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The index of an implicit bundle, whose other files are named by their SHA-256. A path is absolute
@@ -18,13 +19,16 @@ import org.apache.commons.codec.digest.DigestUtils;
  * @param links by symbolic link, its target
  * @param buildReplyHash that of the reply to BUILD. It only makes the bundle's hash differ if code
  *     that no recorded file shows has changed
+ * @param programDirectories the entries of the recorded {@code PATH} that hold used files; null
+ *     before format 6
  */
 record BuildManifest(
     List<Entry> files,
     List<String> externalPaths,
     Map<String, String> links,
     List<String> directories,
-    String buildReplyHash) {
+    String buildReplyHash,
+    @Nullable List<String> programDirectories) {
   static final String FILE_NAME = "isofarm-build.json";
   private static final String SECRET_PREFIX = "pbkdf2:";
 

@@ -10,6 +10,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Tells code, secrets and the platform apart. Each argument is a real path. */
@@ -47,6 +48,8 @@ final class FileKinds {
 
   private static final Pattern SYSTEM_PATH =
       Pattern.compile("/(s?bin|etc|lib\\w*|run|usr(?!/(local|src)/)|var/cache)/.*");
+
+  private static final Pattern PACKAGE_PATH = Pattern.compile("/usr/(?:lib\\w*|share)/([^/]+)/.+");
 
   private static final Pattern HIDDEN_PATH = Pattern.compile("(^|/)\\.[^./]");
   private static final Pattern KEY_NAME =
@@ -108,6 +111,12 @@ final class FileKinds {
   /** Returns whether the operating system's packages provide {@code path}. */
   static boolean isInSystemDirectory(Path path) {
     return SYSTEM_PATH.matcher(path + "/").matches();
+  }
+
+  /** Returns NAME for a file below {@code /usr/lib/NAME} or {@code /usr/share/NAME}. */
+  static Optional<String> findPackageName(Path path) {
+    Matcher matcher = PACKAGE_PATH.matcher(path.normalize().toString());
+    return matcher.matches() ? Optional.of(matcher.group(1)) : Optional.empty();
   }
 
   /** Returns whether {@code file} is in {@code /etc}, and may configure the target itself. */

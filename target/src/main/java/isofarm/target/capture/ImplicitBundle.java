@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -97,20 +98,41 @@ public final class ImplicitBundle {
             .map(this::formatPath)
             .distinct()
             .toList();
+    List<String> programDirectories = listProgramDirectories(selected);
     String reply = buildReply;
     if (files.stream().anyMatch(Entry::isCopied)) {
       // The link to an unused original would count as a use of it.
       List<Entry> linkedFiles =
           files.stream().filter(file -> file.isCopied() || file.isUsed()).toList();
       RecordedStart copyStart =
-          startCopy(new BuildManifest(linkedFiles, externalPaths, links, directories, ""), files);
+          startCopy(
+              new BuildManifest(
+                  linkedFiles, externalPaths, links, directories, "", programDirectories),
+              files);
       // A reply that differs between two starts says nothing about the build.
       reply = copyStart.buildReply().equals(buildReply) ? buildReply : "";
     }
     Json.MAPPER.writeValue(
         content.resolve(BuildManifest.FILE_NAME).toFile(),
-        new BuildManifest(files, externalPaths, links, directories, DigestUtils.sha256Hex(reply)));
+        new BuildManifest(
+            files,
+            externalPaths,
+            links,
+            directories,
+            DigestUtils.sha256Hex(reply),
+            programDirectories));
     return files.stream().filter(Entry::isPinned).map(file -> file.resolvePath(directory)).toList();
+  }
+
+  private List<String> listProgramDirectories(BuildFiles selected) throws IOException {
+    Set<String> directories = new LinkedHashSet<>();
+    for (String entry : RestoredBuild.getSearchPath(spec).split(":", -1)) {
+      Path path = directory.resolve(entry).toFile().getCanonicalFile().toPath();
+      if (selected.usedFiles.stream().anyMatch(file -> path.equals(file.getParent()))) {
+        directories.add(formatPath(path));
+      }
+    }
+    return List.copyOf(directories);
   }
 
   /**

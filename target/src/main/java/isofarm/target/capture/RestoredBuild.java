@@ -1,6 +1,7 @@
 package isofarm.target.capture;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import isofarm.base.InconclusiveException;
 import isofarm.config.TargetSpec;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -138,29 +140,40 @@ public final class RestoredBuild {
     TargetSpec relocated = spec.withLocation(getCopy(""), this::relocateWord);
     Map<String, String> environment = new TreeMap<>(spec.env());
     environment.replaceAll((name, value) -> relocateWord(value));
-    // Each directory of PATH is searched in the copy first.
-    String searchPath = spec.env().getOrDefault("PATH", System.getenv().getOrDefault("PATH", ""));
+    // Each directory of the recorded and of the present PATH is searched in the copy first.
+    String searchPath = getSearchPath(spec);
     List<String> copiedPath = new ArrayList<>();
+    requireNonNullElse(manifest.programDirectories(), List.<String>of())
+        .forEach(entry -> copiedPath.add(getCopy(entry).toString()));
     for (String entry : searchPath.split(":", -1)) {
       if (entry.startsWith("/") && holdsCopy(getCopy(entry))) {
         copiedPath.add(getCopy(entry).toString());
       }
     }
+    if (manifest.programDirectories() == null) {
+      copiedPath.addAll(
+          listDirectories(file -> Files.isExecutable(file) && !FileKinds.isLibrary(file)));
+    }
     prependPath(environment, "PATH", copiedPath, searchPath);
     prependPath(
         environment,
         "LD_LIBRARY_PATH",
-        listLibraryDirectories(),
+        listDirectories(FileKinds::isLibrary),
         environment.getOrDefault(
             "LD_LIBRARY_PATH", System.getenv().getOrDefault("LD_LIBRARY_PATH", "")));
     return relocated.withEnvironment(environment);
   }
 
-  private List<String> listLibraryDirectories() {
+  static String getSearchPath(TargetSpec spec) {
+    return spec.env().getOrDefault("PATH", System.getenv().getOrDefault("PATH", ""));
+  }
+
+  /** Returns the directories of the used copies that {@code filter} accepts. */
+  private List<String> listDirectories(Predicate<Path> filter) {
     return manifest.files().stream()
         .filter(file -> file.isCopied() && file.isUsed())
         .map(file -> getCopy(file.path()))
-        .filter(FileKinds::isLibrary)
+        .filter(filter)
         .map(file -> String.valueOf(file.getParent()))
         .distinct()
         .toList();

@@ -45,6 +45,16 @@ class FileKindsTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "/usr/lib/postgresql/15/bin/initdb, postgresql",
+    "/usr/share/postgresql/15/postgres.bki, postgresql",
+    "/usr/sbin/mariadbd,"
+  })
+  void programsAndDataOfAPackageHaveItsName(Path file, String expectedName) {
+    assertThat(FileKinds.findPackageName(file).orElse(null)).isEqualTo(expectedName);
+  }
+
   @Test
   void countersOfAnotherJvmAreNoFilesOfABuild() {
     assertThat(FileKinds.isVirtual(Path.of("/tmp/hsperfdata_user/4711"))).isTrue();

@@ -158,6 +158,21 @@ class ImplicitBundleTest {
     assertThat(queryBuild(restoreBuild(content, command))).isEqualTo("v1");
   }
 
+  /** The environment stands for the inherited one, which each night points to its own build. */
+  @Test
+  void storedBuildRunsItsOwnProgramAfterThePathHasChanged() throws Exception {
+    Path content = null;
+    for (String night : List.of("first", "second")) {
+      writeFile(night + "/serve", "#!/bin/sh\nLABEL=" + night + " exec python3 lib/server.py $1\n");
+      project.resolve(night + "/serve").toFile().setExecutable(true);
+      environment = Map.of("PATH", project.resolve(night) + ":" + System.getenv("PATH"));
+      content = content == null ? storeBuild("serve") : content;
+    }
+    FileUtils.deleteDirectory(project.resolve("first").toFile());
+
+    assertThat(queryBuild(restoreBuild(content, "serve"))).isEqualTo("first");
+  }
+
   @Test
   void absolutePathInAScriptPinsItsFiles() throws Exception {
     writeFile("start.sh", "exec python3 " + project + "/lib/server.py $1\n");
