@@ -3,6 +3,7 @@ package isofarm.shrinker;
 import static isofarm.shrinker.Scripts.LOST_UPDATE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import isofarm.checker.Checker;
 import isofarm.execution.replay.Replay;
 import isofarm.execution.replay.Replayer;
 import isofarm.history.finding.Case;
@@ -11,6 +12,7 @@ import isofarm.history.finding.Counterexample;
 import isofarm.history.finding.Finding;
 import isofarm.history.finding.Label;
 import isofarm.history.finding.ReplayCounts;
+import isofarm.history.proof.Failure;
 import isofarm.history.proof.TargetFailure;
 import isofarm.history.step.Action;
 import isofarm.history.step.Reply;
@@ -121,6 +123,61 @@ class RetestTest {
         .isEqualTo(CaseVerdict.INCONCLUSIVE);
   }
 
+  private Replayer editReplies(UnaryOperator<Step> edit) {
+    InMemoryBuild fixed = oldBuild.withoutBugs();
+    return new SynchronousReplayer(
+        (schedule, mode) -> {
+          Replay replay = fixed.replaySchedule(schedule, mode).join();
+          return replay.withSteps(replay.steps().stream().map(edit).toList());
+        });
+  }
+
+  @Test
+  void buildThatRefusesTheTriggerIsLeftToFuzzing() throws Exception {
+    // A replay lists no failure for an error beyond a declared limit.
+    Reply refusal = new Reply.Failure("ERR value too large");
+
+    RetestResult result =
+        retestCase(editReplies(replaceReplies(step -> step.hasVerb(Verb.PUT), refusal)), oldBuild);
+
+    assertThat(result.verdict()).isEqualTo(CaseVerdict.INCONCLUSIVE);
+    assertThat(result.undecidable()).isTrue();
+  }
+
+  @Test
+  void buildThatAbortsEveryCommitIsNotLeftToFuzzing() throws Exception {
+    Reply abort = new Reply.Failure("ABORTED");
+
+    RetestResult result =
+        retestCase(editReplies(replaceReplies(step -> step.hasVerb(Verb.COMMIT), abort)), oldBuild);
+
+    assertThat(result.undecidable()).isFalse();
+  }
+
+  @Test
+  void failureOfTheSerialRunsOwnReadIsAnotherFailure() throws Exception {
+    Reply garbage = new Reply.Value("garbage");
+    List<Step> steps =
+        List.of(
+            new Step(1, finding.counterexample().steps().get(0).request(), Reply.OK, 0),
+            new Step(1, new Request(Verb.GET, "x", ""), garbage, 0),
+            new Step(1, Request.COMMIT, Reply.OK, 0));
+    Failure failure = Checker.checkSteps(steps, finding.origin().model()).anomalies().get(0);
+    Case garbageCase =
+        storedCase.withCounterexample(finding.origin(), new Counterexample(steps, failure));
+    Replayer build =
+        editReplies(
+            replaceReplies(
+                step -> step.hasVerb(Verb.GET) && step.request().first().equals("marker"),
+                garbage));
+
+    RetestResult result = new Retest(garbageCase, build).decideVerdict();
+
+    assertThat(result.verdict()).isEqualTo(CaseVerdict.INCONCLUSIVE);
+    assertThat(result.stored().hits()).isZero();
+    assertThat(result.report().listOtherSignatures()).containsExactly(failure.signature());
+  }
+
   static Stream<Arguments> listUnusableBuilds() {
     return Stream.of(
         Arguments.of(
@@ -155,13 +212,7 @@ class RetestTest {
   @ParameterizedTest(name = "{0}")
   @MethodSource("listUnusableBuilds")
   void brokenBuildIsNeitherFixedNorAbsent(String name, UnaryOperator<Step> fault) throws Exception {
-    InMemoryBuild fixed = oldBuild.withoutBugs();
-    Replayer broken =
-        new SynchronousReplayer(
-            (schedule, mode) -> {
-              Replay replay = fixed.replaySchedule(schedule, mode).join();
-              return replay.withSteps(replay.steps().stream().map(fault).toList());
-            });
+    Replayer broken = editReplies(fault);
 
     assertThat(retestCase(broken, oldBuild).verdict())
         .isIn(CaseVerdict.INCONCLUSIVE, CaseVerdict.STILL_FAILING);

@@ -40,11 +40,11 @@ final class FindingHistory {
     origin = campaigns.getCampaign(originPosition);
     sightedPositions.set(originPosition);
     Guarantee guarantee = campaigns.getTestedCampaign().guarantee();
-    if (origin.guarantee().equals(guarantee)) {
+    if (origin.guarantee().agreesWith(guarantee, finding.anomaly())) {
       evidenceByBuild.put(origin.build(), Evidence.SIGHTING);
     }
     for (Replay replay : replays) {
-      if (replay.guarantee().equals(guarantee)) {
+      if (replay.guarantee().agreesWith(guarantee, finding.anomaly())) {
         evidenceByBuild.merge(replay.build(), Evidence.fromReplay(replay), Evidence::addEvidence);
       }
       if (replay.outcome() == ReplayOutcome.REPRODUCED) {
@@ -177,7 +177,10 @@ final class FindingHistory {
   private Stream<Replay> streamResults(BuildId build) {
     Guarantee guarantee = campaigns.getTestedCampaign().guarantee();
     return replays.stream()
-        .filter(replay -> replay.build().equals(build) && replay.guarantee().equals(guarantee))
+        .filter(
+            replay ->
+                replay.build().equals(build)
+                    && replay.guarantee().agreesWith(guarantee, finding.anomaly()))
         .filter(replay -> replay.outcome() != ReplayOutcome.UNUSABLE);
   }
 

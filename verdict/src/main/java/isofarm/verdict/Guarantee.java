@@ -1,4 +1,17 @@
 package isofarm.verdict;
 
-/** The isolation level that a campaign requests, and the model that it checks. */
-public record Guarantee(String isolation, String model) {}
+/**
+ * What a campaign counts as a failure.
+ *
+ * @param limits the declared limits as text, which excuse error replies
+ * @param statementTimeout as text; it decides what is a hang
+ */
+public record Guarantee(String isolation, String model, String limits, String statementTimeout) {
+  /** Returns whether both judge a failure of the type {@code anomaly} alike. */
+  public boolean agreesWith(Guarantee other, String anomaly) {
+    return isolation.equals(other.isolation)
+        && model.equals(other.model)
+        && (!anomaly.equals("error-reply") || limits.equals(other.limits))
+        && (!anomaly.equals("hang") || statementTimeout.equals(other.statementTimeout));
+  }
+}

@@ -97,7 +97,8 @@ final class ScenarioScript {
   private String runCampaign(Build build) {
     Campaign campaign = farm.startCampaign(build);
     String level = takeOption("isolation", campaign.guarantee.isolation());
-    campaign.guarantee = new Guarantee(level, level);
+    campaign.guarantee =
+        new Guarantee(level, level, takeOption("limits", ""), takeOption("timeout", ""));
     campaign.commitCount = Long.parseLong(takeOption("commits", "" + campaign.commitCount));
     campaign.runCount = Long.parseLong(takeOption("seeds", "" + campaign.runCount));
     campaign.searchWidth = Integer.parseInt(takeOption("search", "1"));

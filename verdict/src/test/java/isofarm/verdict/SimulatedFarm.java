@@ -16,7 +16,7 @@ import java.util.function.UnaryOperator;
  * replays from the defects of each build.
  */
 final class SimulatedFarm {
-  static final Guarantee DEFAULT_GUARANTEE = new Guarantee("serializable", "serializable");
+  static final Guarantee DEFAULT_GUARANTEE = new Guarantee("serializable", "serializable", "", "");
   static final int DEFAULT_COMMIT_COUNT = 1000;
 
   private static final int LABEL_RUN_COUNT = 20;
@@ -77,7 +77,7 @@ final class SimulatedFarm {
           id,
           getScheduleId(),
           campaign.index,
-          "anomaly",
+          Set.of("hang", "error-reply").contains(bug.fingerprint()) ? bug.fingerprint() : "anomaly",
           bug.fingerprint(),
           isReduced ? bug.cause() : null,
           isReduced && bug.cause().contains("/") ? bug.cause().split("/", 2)[0] : null,

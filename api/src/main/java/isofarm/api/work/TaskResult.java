@@ -165,14 +165,25 @@ public sealed interface TaskResult {
    * @param reason one sentence that justifies {@code verdict}
    * @param controlReplays null if there was no control or it was not needed
    * @param findingId the finding that the task uploaded, if any
+   * @param controlProblem why this worker could not run a control that the verdict lacks
    */
   record Retested(
       Verdict verdict,
       String reason,
       ReplayCounts replays,
       @Nullable ReplayCounts controlReplays,
-      @Nullable String findingId)
-      implements TaskResult {}
+      @Nullable String findingId,
+      @Nullable String controlProblem)
+      implements TaskResult {
+    public Retested(
+        Verdict verdict,
+        String reason,
+        ReplayCounts replays,
+        @Nullable ReplayCounts controlReplays,
+        @Nullable String findingId) {
+      this(verdict, reason, replays, controlReplays, findingId, null);
+    }
+  }
 
   /**
    * The result of a compare task. The verdict {@code UNDECIDABLE} without runs means that the other

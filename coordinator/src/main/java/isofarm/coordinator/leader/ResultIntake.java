@@ -185,11 +185,12 @@ public final class ResultIntake {
         && compared.replays().runs() == 0) {
       return Optional.of(compared.result().reason());
     }
-    return result instanceof TaskResult.Retested retested
-            && retested.verdict() == Verdict.UNUSABLE
-            && retested.replays().runs() == 0
+    if (!(result instanceof TaskResult.Retested retested)) {
+      return Optional.empty();
+    }
+    return retested.verdict() == Verdict.UNUSABLE && retested.replays().runs() == 0
         ? Optional.of(retested.reason())
-        : Optional.empty();
+        : Optional.ofNullable(retested.controlProblem());
   }
 
   private Outcome convertReduced(String findingId, TaskResult.Reduced result, List<String> blobs)

@@ -275,7 +275,11 @@ final class CampaignRecord {
   }
 
   Guarantee getGuarantee() {
-    return new Guarantee(getCampaign().isolation().toString(), getCampaign().model().toString());
+    return new Guarantee(
+        getCampaign().isolation().toString(),
+        getCampaign().model().toString(),
+        new TreeMap<>(getCampaign().target().limits()).toString(),
+        getCampaign().target().statementTimeout().toString());
   }
 
   BuildId getBuildId() {

@@ -94,7 +94,7 @@ final class GateInputs implements SearchComparison {
             && member.finding().acknowledgedAt.isAfter(tested.endedAt);
     return (isTooLate || series.isDuplicate(member))
         && !(origin.getBuildId().equals(tested.getBuildId())
-            && origin.getGuarantee().equals(tested.getGuarantee()));
+            && origin.getGuarantee().agreesWith(tested.getGuarantee(), member.getAnomaly()));
   }
 
   /** A muting that lists a deleted unreduced finding still needs the cause of its successor. */

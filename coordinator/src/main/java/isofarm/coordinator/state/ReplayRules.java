@@ -84,7 +84,15 @@ final class ReplayRules {
             control,
             reason,
             null);
-    appendRows(campaign, row, controlId);
+    // A control runs with the limits and the timeout of its own campaign.
+    boolean isControlComparable =
+        controlId == null
+            || !TARGET_FAILURES.contains(member.getAnomaly())
+            || state
+                .getCampaign(controlId)
+                .getGuarantee()
+                .agreesWith(campaign.getGuarantee(), member.getAnomaly());
+    appendRows(campaign, row, isControlComparable ? controlId : null);
     if (outcome == ReplayOutcome.ABSENT && !state.needsConversion) {
       campaign.hasChangedBehavior |= isReliableCaseOf(state, member, campaign);
     }
@@ -107,7 +115,7 @@ final class ReplayRules {
         && member.getCase().replays().hits() == member.getCase().replays().runs()
         && !member.dependsOnTiming()
         && origin.getBuildId().equals(campaign.getBuildId())
-        && origin.getGuarantee().equals(campaign.getGuarantee());
+        && origin.getGuarantee().agreesWith(campaign.getGuarantee(), member.getAnomaly());
   }
 
   static void recordComparison(FarmState state, Task.Compare task, TaskResult.Compared compared) {

@@ -127,7 +127,11 @@ final class ReplayView {
   private Stream<EvidenceTable.Row> streamRows(GroupMember member, BuildId build) {
     return series.evidence.listRows(member).stream()
         .filter(row -> row.build().equals(build))
-        .filter(row -> row.campaign().getGuarantee().equals(campaign.getGuarantee()));
+        .filter(
+            row ->
+                row.campaign()
+                    .getGuarantee()
+                    .agreesWith(campaign.getGuarantee(), member.getAnomaly()));
   }
 
   /** Returns what a case that fails on this build does on the accepted one, if that is known. */

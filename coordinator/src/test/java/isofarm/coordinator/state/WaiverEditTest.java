@@ -190,6 +190,35 @@ class WaiverEditTest {
     assertThat(nights.computeExitCode(FailOn.INTRODUCED)).isEqualTo(expected);
   }
 
+  @Test
+  void retestWhoseControlOneWorkerCannotOpenGoesToAnother() {
+    nights.startBuild("first", true);
+    farm.publishCase("c1", "a", "key");
+    nights.startBuild("second", true);
+    nights.startDrain();
+    farm.sendHeartbeat("full");
+    farm.sendHeartbeat("other");
+    farm.advanceSeconds(1);
+    ReplayCounts passed = new ReplayCounts(20, 0);
+
+    for (int round = 0; round < 10; round++) {
+      if (farm.leaseTask("full") instanceof Task.Retest task) {
+        farm.reportResult(
+            "full",
+            task,
+            new TaskResult.Retested(Verdict.UNDECIDABLE, "", passed, null, null, "no space"));
+      }
+      if (farm.leaseTask("other") instanceof Task.Retest task) {
+        farm.reportResult(
+            "other",
+            task,
+            new TaskResult.Retested(Verdict.ABSENT, "", passed, new ReplayCounts(1, 1), null));
+      }
+    }
+
+    assertThat(getGroup("g1").status()).hasToString("fixed");
+  }
+
   @ParameterizedTest
   @CsvSource({"true,0", "false,3"})
   void crashMayEndMostRunsOnlyIfItDidOnTheAcceptedBuild(boolean wasFrequent, int expected) {

@@ -24,6 +24,9 @@ record CallSweep(List<Schedule> schedules, boolean isComplete) {
 
   static final int MAX_COUNT = 2048;
 
+  /** Heartbeats never end, so a stall always occurs. It is tried after so many further messages. */
+  static final int MAX_ADDED_MESSAGE_COUNT = 8;
+
   static CallSweep measureSweep(Schedule stored, Probe probe) throws InterruptedException {
     List<Schedule> schedules = new ArrayList<>();
     boolean isComplete = true;
@@ -32,7 +35,10 @@ record CallSweep(List<Schedule> schedules, boolean isComplete) {
       if (storedCount == 0) {
         continue;
       }
-      int limit = findLimit(stored, index, storedCount, probe);
+      int limit =
+          stored.getStep(index).action() instanceof Action.Stall
+              ? storedCount + MAX_ADDED_MESSAGE_COUNT
+              : findLimit(stored, index, storedCount, probe);
       isComplete &= limit <= MAX_COUNT;
       int faultIndex = index;
       IntStream.rangeClosed(1, limit)

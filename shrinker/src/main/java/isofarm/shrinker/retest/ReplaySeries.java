@@ -181,10 +181,13 @@ public final class ReplaySeries {
 
   /** Returns whether the build works, but no number of runs can show the failure absent. */
   boolean isUndecidable() {
-    if (hasFailed() || serial.findDoubt() != null) {
+    if (hasFailed() || countRuns(Status.UNSUPPORTED_BY_HOST) > 0) {
       return false;
+    } else if (serial.findDoubt() != null) {
+      return serial.hasOnlyRefusals();
     }
-    return countRuns(Status.OTHER_PAUSE_POINT) > countEvidenceRuns()
+    return countRuns(Status.OTHER_PAUSE_POINT) + countRuns(Status.NOT_EXECUTED)
+            > countEvidenceRuns()
         || (countEvidenceRuns() > 0 && !canReachRequiredRuns());
   }
 
@@ -194,7 +197,9 @@ public final class ReplaySeries {
       addBatch(MINIMUM_RUN_COUNT - runs.size());
     }
     addRequiredRuns();
-    if (!hasFailed() && serial.getRunCount() == 0 && countRuns(Status.NOT_EXECUTED) < runs.size()) {
+    if (!hasFailed()
+        && serial.getRunCount() == 0
+        && countRuns(Status.NOT_EXECUTED) + countRuns(Status.UNSUPPORTED_BY_HOST) < runs.size()) {
       replayBatched();
       replaySerially();
       if (!hasFailed() && serial.hasMissedCommit()) {
@@ -248,7 +253,7 @@ public final class ReplaySeries {
   private void replayWithLag() throws InterruptedException {
     LagProbe probe = new LagProbe(serial.getSchedule(), statementTimeout);
     Replay replay = evaluator.runReplay(probe.getSchedule(), ReplayMode.FRESH);
-    recordFailures(probe.getSchedule(), replay);
+    recordSerialFailures(probe.getSchedule(), replay);
     int lagMillis = probe.estimateLagMillis(replay);
     if (lagMillis > 0) {
       serial = new SerialRun(stored, lagMillis);
@@ -268,7 +273,7 @@ public final class ReplaySeries {
           Scope.ALL,
           count,
           replay -> {
-            recordFailures(serial.getSchedule(), replay);
+            recordSerialFailures(serial.getSchedule(), replay);
             serial.addReplay(replay);
             return !hasFailed() && !serial.hasMissedCommit();
           });
@@ -328,9 +333,7 @@ public final class ReplaySeries {
    * Returns {@code ABSENT} if {@code replay} shows no failure, and {@code DIVERGED} for another.
    */
   private Outcome recordFailures(Schedule schedule, Replay replay) {
-    if (replay.failure() != null && failureLog == null) {
-      failureLog = replay.targetLog();
-    }
+    recordLog(replay);
     Optional<Recording> match =
         new FailureMatcher(model, stored, Criterion.SIGNATURE).matchReplay(schedule, replay);
     if (match.isPresent()) {
@@ -338,14 +341,7 @@ public final class ReplaySeries {
       hitCount++;
       return Outcome.REPRODUCED;
     }
-    List<Counterexample> failures = new ArrayList<>();
-    for (Repetitions.Trace trace : replay.listTraces()) {
-      List<Step> steps = schedule.mapReplay(trace.replay()).getSteps();
-      for (Failure failure : Failures.listFailures(trace.replay().withSteps(steps), model)) {
-        failures.add(new Counterexample(steps, failure));
-      }
-    }
-    failures.forEach(each -> otherFailures.putIfAbsent(each.failure().signature(), each));
+    List<Counterexample> failures = recordOtherFailures(schedule, replay);
     Optional<Counterexample> own =
         failures.stream()
             .filter(each -> haveSameType(each.failure(), stored.failure()))
@@ -355,6 +351,32 @@ public final class ReplaySeries {
       hitCount++;
     }
     return failures.isEmpty() ? Outcome.ABSENT : Outcome.DIVERGED;
+  }
+
+  /**
+   * The serial run has statements of its own, so another bug can fail it with the same signature.
+   */
+  private void recordSerialFailures(Schedule schedule, Replay replay) {
+    recordLog(replay);
+    var unused = recordOtherFailures(schedule, replay);
+  }
+
+  private void recordLog(Replay replay) {
+    if (replay.failure() != null && failureLog == null) {
+      failureLog = replay.targetLog();
+    }
+  }
+
+  private List<Counterexample> recordOtherFailures(Schedule schedule, Replay replay) {
+    List<Counterexample> failures = new ArrayList<>();
+    for (Repetitions.Trace trace : replay.listTraces()) {
+      List<Step> steps = schedule.mapReplay(trace.replay()).getSteps();
+      for (Failure failure : Failures.listFailures(trace.replay().withSteps(steps), model)) {
+        failures.add(new Counterexample(steps, failure));
+      }
+    }
+    failures.forEach(each -> otherFailures.putIfAbsent(each.failure().signature(), each));
+    return failures;
   }
 
   static boolean haveSameType(Failure first, Failure second) {

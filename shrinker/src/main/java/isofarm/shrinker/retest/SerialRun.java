@@ -18,6 +18,7 @@ import isofarm.shrinker.schedule.Recording;
 import isofarm.shrinker.schedule.Schedule;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -61,6 +62,10 @@ final class SerialRun {
   private final Int2IntOpenHashMap commitCounts = new Int2IntOpenHashMap();
 
   private final Map<Integer, String> errors = new TreeMap<>();
+
+  /** The transactions that got an error reply which is neither a failure nor an abort. */
+  private final Set<Integer> refusedIds = new HashSet<>();
+
   private int runCount;
   private int correctRunCount;
   private boolean hasMissedCommit;
@@ -189,7 +194,10 @@ final class SerialRun {
       int id = recorded.getId(transaction.id());
       commitCounts.addTo(id, transaction.isCommitted() ? 1 : 0);
       for (int index : transaction.stepIndexes()) {
-        if (recorded.getStep(index).reply() instanceof Reply.Failure) {
+        if (recorded.getStep(index).reply() instanceof Reply.Failure error) {
+          if (!isSettled(error) && !Reply.isUnknown(error)) {
+            refusedIds.add(id);
+          }
           errors.put(id, "without concurrency, " + describeFailedStep(recorded.getStep(index)));
         }
       }
@@ -216,6 +224,14 @@ final class SerialRun {
         .map(Map.Entry::getValue)
         .findFirst()
         .orElse(null);
+  }
+
+  /** Returns whether the build works, and only refuses some transactions, as for their size. */
+  boolean hasOnlyRefusals() {
+    return !hasMissedCommit
+        && correctRunCount > 0
+        && errors.keySet().stream()
+            .allMatch(id -> commitCounts.get(id.intValue()) > 0 || refusedIds.contains(id));
   }
 
   /** Estimates the probability that chance aborts none of the failure's transactions in a run. */

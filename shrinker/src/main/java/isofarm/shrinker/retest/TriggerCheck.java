@@ -34,7 +34,10 @@ final class TriggerCheck {
     ENDED_BY_FAULT,
     /** The build has other pause points, so fuzzing can test it but this schedule cannot. */
     OTHER_PAUSE_POINT,
-    NOT_EXECUTED
+    /** The build refuses a statement, or lacks a pause point or a location. Fuzzing can test it. */
+    NOT_EXECUTED,
+    /** The replay says nothing about the build, and one on another machine might. */
+    UNSUPPORTED_BY_HOST
   }
 
   /** {@code reason} is empty if the trigger was executed. */
@@ -71,7 +74,7 @@ final class TriggerCheck {
   Result checkReplay(Replay replay) {
     if (replay.lacksSuspensions()) {
       return new Result(
-          Status.NOT_EXECUTED,
+          Status.UNSUPPORTED_BY_HOST,
           "the case suspends a thread of the target, and this system refuses ptrace");
     }
     if (stored.isShort()

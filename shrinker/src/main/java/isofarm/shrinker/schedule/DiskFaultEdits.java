@@ -175,12 +175,14 @@ public final class DiskFaultEdits {
     return schedules;
   }
 
-  /** Returns at which further call the sandboxed fault of {@code step} begins, from 1; else 0. */
+  /** Returns at which further call or message the fault of {@code step} begins, from 1; else 0. */
   public static int getCallPosition(Step step) {
     if (step.action() instanceof Action.DiskError error) {
       return error.afterCallCount() + 1;
     } else if (step.action() instanceof Action.DiskHold hold && !step.effects().isEmpty()) {
       return hold.afterCallCount() + 1;
+    } else if (step.action() instanceof Action.Stall stall) {
+      return stall.afterMessageCount() + 1;
     }
     return step.action() instanceof Action.Kill kill ? kill.afterOutputCount() : 0;
   }
@@ -194,6 +196,8 @@ public final class DiskFaultEdits {
       action = new Action.HoldWrite(hold.node(), position - 1, hold.callCount());
     } else if (action instanceof Action.HoldSync hold) {
       action = new Action.HoldSync(hold.node(), position - 1, hold.callCount());
+    } else if (action instanceof Action.Stall stall) {
+      action = new Action.Stall(stall.from(), stall.to(), position - 1, stall.holdsOneMessage());
     } else if (action instanceof Action.Kill kill) {
       action =
           kill.withOutputCount(kill.countedOutput(), position)

@@ -10,6 +10,7 @@ import isofarm.shrinker.schedule.DiskFaultEdits;
 import isofarm.shrinker.schedule.Schedule;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -35,6 +36,19 @@ class CallSweepTest {
     return CallSweep.measureSweep(
         Schedule.fromSteps(replayCommit(fault, storedPosition)),
         schedule -> replayCommit((Action.FaultStart) schedule.getStep(0).action(), callCount));
+  }
+
+  @Test
+  void stallIsTriedAfterFewerAndAfterMoreMessages() throws Exception {
+    Action.Stall stall = new Action.Stall(1, 2, 1);
+    Schedule stored = Schedule.fromSteps(replayCommit(stall, 0));
+
+    CallSweep sweep = CallSweep.measureSweep(stored, Schedule::getSteps);
+
+    assertThat(sweep.isComplete()).isTrue();
+    assertThat(sweep.schedules())
+        .extracting(schedule -> schedule.getStep(0).action())
+        .contains(new Action.Stall(1, 2, 0), new Action.Stall(1, 2, 2), new Action.Stall(1, 2, 9));
   }
 
   @ParameterizedTest

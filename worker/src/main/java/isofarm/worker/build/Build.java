@@ -169,10 +169,9 @@ public final class Build {
     return profile;
   }
 
-  /** Returns the target with the drawn settings of {@code recorded}. */
+  /** Returns the target with the drawn settings of {@code recorded}, as far as it lists them. */
   Target selectTarget(TargetSpec recorded) {
-    return target.withSettingsOf(
-        isStored ? recorded.restrictSettingsTo(target.getSpec()) : recorded);
+    return target.withSettingsOf(recorded.restrictSettingsTo(target.getSpec()));
   }
 
   /** Returns whether the target reads a file in place that differs from its implicit bundle. */

@@ -21,6 +21,7 @@ import isofarm.history.finding.Label;
 import isofarm.history.finding.ReplayCounts;
 import isofarm.history.finding.RunOrigin;
 import isofarm.history.format.FindingFormat;
+import isofarm.history.proof.TargetFailure;
 import isofarm.shrinker.retest.CaseMigration;
 import isofarm.shrinker.retest.ReplaySeries;
 import isofarm.shrinker.retest.Retest;
@@ -106,21 +107,12 @@ record RetestTask(TaskRunner runner, Task.Retest task, SlotInstances instances) 
       return createResultWithoutRuns(Verdict.ALLOWED, allowedReason.get());
     }
     Case stored = migration.migrateCase();
-    TargetSpec target;
-    try {
-      target = campaign.target().withSettingsOf(stored.origin().target());
-    } catch (InconclusiveException e) {
-      return createResultWithoutRuns(Verdict.UNDECIDABLE, String.valueOf(e.getMessage()));
-    }
+    TargetSpec target =
+        campaign
+            .target()
+            .withSettingsOf(stored.origin().target().restrictSettingsTo(campaign.target()));
     runner.builds().selectSettings(stored.origin().target());
-    TargetInfo info;
-    try {
-      info = instances.fetchTargetInfo();
-    } catch (InconclusiveException | InvalidInputException e) {
-      // A build may refuse a value that its campaign no longer lists.
-      return createResultWithoutRuns(
-          Verdict.UNDECIDABLE, findUnlistedSetting(stored.origin().target()).orElseThrow(() -> e));
-    }
+    TargetInfo info = instances.fetchTargetInfo();
     Optional<String> problem = instances.findUnsupportedStep(stored.counterexample().steps());
     if (problem.isPresent()) {
       return createResultWithoutRuns(Verdict.UNDECIDABLE, problem.get());
@@ -131,7 +123,9 @@ record RetestTask(TaskRunner runner, Task.Retest task, SlotInstances instances) 
                     runner.link().awaitCall(api -> api.downloadFinding(task.findingId())))
                 .counterexample());
     RetestResult result;
+    boolean lacksControl;
     try (SpreadReplayer control = openControl(held)) {
+      lacksControl = control == null && task.controlCampaignId() != null;
       result =
           new Retest(stored, replayer, campaign)
               .withControl(control)
@@ -143,6 +137,10 @@ record RetestTask(TaskRunner runner, Task.Retest task, SlotInstances instances) 
               .decideVerdict();
     }
     result = checkControlBuild(migration.adjustResult(result));
+    if (isAllowedByLimits(stored, result)) {
+      return createResultWithoutRuns(
+          Verdict.ALLOWED, "target.limits allows the recorded error reply");
+    }
     Verdict verdict = convertVerdict(result);
     Counterexample reproduction = result.reproduction();
     String findingId =
@@ -153,7 +151,23 @@ record RetestTask(TaskRunner runner, Task.Retest task, SlotInstances instances) 
                 result.report().runs().stream().allMatch(run -> run.firstDivergence() == null))
             : null;
     return new TaskResult.Retested(
-        verdict, result.reason(), result.stored(), result.control(), findingId);
+        verdict,
+        result.reason(),
+        result.stored(),
+        result.control(),
+        findingId,
+        lacksControl && reproduction == null
+            ? "cannot open the control " + task.controlCampaignId()
+            : null);
+  }
+
+  /** Returns whether every run had the recorded error, which the campaign's limits now explain. */
+  private boolean isAllowedByLimits(Case stored, RetestResult result) {
+    return stored.counterexample().failure() instanceof TargetFailure.ErrorReply
+        && !instances.getCampaign().target().limits().equals(stored.origin().target().limits())
+        && result.undecidable()
+        && result.reproduction() == null
+        && result.report().runs().stream().allMatch(run -> run.firstDivergence() == null);
   }
 
   /** A path outside its bundle can make the control start the tested build. */
@@ -172,15 +186,6 @@ record RetestTask(TaskRunner runner, Task.Retest task, SlotInstances instances) 
     return result.verdict() == CaseVerdict.FIXED
         ? RetestResult.forUnusableBuild(explanation + ", and reproduced the failure")
         : result.ignorePassingControl(explanation);
-  }
-
-  private Optional<String> findUnlistedSetting(TargetSpec recorded) {
-    try {
-      var unused = instances.getCampaign().target().withListedSettingsOf(recorded);
-      return Optional.empty();
-    } catch (InconclusiveException e) {
-      return Optional.of("the target did not start, and " + e.getMessage());
-    }
   }
 
   /** Returns null if the task has no control, or this worker cannot open it. */
