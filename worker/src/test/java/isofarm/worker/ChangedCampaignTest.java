@@ -209,7 +209,7 @@ class ChangedCampaignTest {
         .flatExtracting(GroupSummary::retests)
         .map(RetestSummary::result)
         .doesNotContainNull()
-        .anyMatch(result -> result.reason().contains("the target did not start, and"));
+        .anyMatch(result -> result.replays().runs() > 0);
   }
 
   private void addLegacyPrograms(InstanceFactory factory) {
