@@ -6,6 +6,6 @@
 
 **Cause.** The waiver still listed the moved cases, and so their new key.
 
-**Fix.** A split withdraws the moved findings and their unreduced predecessors from every muting. A member with the same cause that stays takes their place, or the source would lose its muting. A group that an earlier release has split stays muted until `group unmute`.
+**Fix.** A split withdraws the moved findings and their unreduced predecessors from every muting. A member with the same cause that stays takes their place, or the source would lose its muting. A split-off group also returned under the muting when it was merged into a third group, because it lost the suffix of its keys; it now keeps one. A group that an earlier release has split stays muted until `group unmute`.
 
 **Test.** `WaiverEditTest.splitOfAMutedGroupMutesOnlyTheRemainder`, `GroupEditSimulationTest`.

@@ -122,8 +122,7 @@ record GroupMember(FindingRecord finding, boolean masked) {
   /** {@code isDeleted} also stands for a member that is not retested. */
   FindingFacts describeFacts(FarmState state, @Nullable String successorId, boolean isDeleted) {
     Optional<Cause> cause = findClassifiedCause();
-    String keySuffix =
-        cause.isEmpty() ? "" : state.getGroup(GroupRules.getGroupId(state, this)).keySuffix;
+    String keySuffix = cause.map(each -> GroupRules.getKeySuffix(state, this, each)).orElse("");
     return new FindingFacts(
         getId(),
         computeScheduleId(),

@@ -87,6 +87,21 @@ final class GroupRules {
     return "@" + group.id;
   }
 
+  /**
+   * Returns {@link GroupRecord#keySuffix} for a member. One that was separated from the default
+   * group of its {@code cause} does not return under that group's waivers by a merge into a third
+   * group.
+   */
+  static String getKeySuffix(FarmState state, GroupMember member, Cause cause) {
+    GroupRecord group = state.getGroup(getGroupId(state, member));
+    boolean staysSeparated =
+        !state.isEntryBeforeFormat6()
+            && !state.getGroup(getUnmergedGroupId(state, member)).keySuffix.isEmpty()
+            && !group.id.equals(
+                getDefaultGroupId(state, state.getCampaign(member.finding()), cause));
+    return staysSeparated && group.keySuffix.isEmpty() ? formatKeySuffix(group) : group.keySuffix;
+  }
+
   private static void assignMembers(FarmState state, List<GroupMember> members, String groupId) {
     for (GroupMember member : members) {
       ArchiveRules.markUnarchived(state, member.finding());

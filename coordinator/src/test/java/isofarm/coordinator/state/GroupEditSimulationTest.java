@@ -15,6 +15,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
@@ -52,6 +53,23 @@ class GroupEditSimulationTest {
         editGroup();
       }
     }
+  }
+
+  /** The random sequences have no two bugs with one cause. */
+  @ParameterizedTest
+  @CsvSource({"g1,0", "g2,1"})
+  void splitGroupIsMutedAgainOnlyByAMergeIntoTheMutedGroup(String targetId, int expected) {
+    builds.startBuild("a", "b", "c");
+    builds.publishCase("a", "first");
+    String movedId = builds.publishCase("b", "first");
+    builds.publishCase("c", "second");
+    nights.editGroup("g1", new GroupEdit.Mute(true));
+    String newId = nights.editGroup("g1", new GroupEdit.Split(List.of(movedId)));
+
+    nights.editGroup(newId, new GroupEdit.Merge(targetId));
+
+    builds.startBuild("a", "b");
+    assertThat(nights.computeExitCode(FailOn.ANY)).isEqualTo(expected);
   }
 
   private void runNight() {
