@@ -9,7 +9,7 @@ A state that no real machine can produce is a false alarm, so the model had to f
 ## What ext4 and XFS guarantee
 
 The sources that were read are `ext4_sync_file` (Linux 3.8 and 4.14), `xfs_dir_fsync` and `xfs_file_fsync` (4.x and 5.x), and the later change of
-`xfs_fsync_seq`. The other rows rest on knowledge of the kernel, and no state was compared with that of a real block device.
+`xfs_fsync_seq`. The other rows rest on knowledge of the kernel, and were later [compared with ext4 and XFS](sandbox-real-machine.md#a-comparison-with-ext4-and-xfs).
 
 | question | answer | in the model |
 | --- | --- | --- |
@@ -119,7 +119,6 @@ the sandbox. Plain runs of a campaign with disk faults would no longer pay for t
 The cost is that platforms without user namespaces, and targets that the sandbox cannot run, such as those that need io_uring or several cores, would lose the fault. Stored native cases would have to be
 replayed in the sandbox, where a plain `power-loss` step also drops deletions.
 
-## Not done
+## Later changes
 
-- `chown` and extended attributes are never undone, and do not count as changes for a later `fsync`.
-- A rename out of the data directory commits the journal. A file that is linked into it, overwritten outside it or mapped outside it counts as synced.
+[sandbox-real-machine](sandbox-real-machine.md) and [bug-disk-model-gaps](bug-disk-model-gaps.md) cover extended attributes, reboots, and files that enter or leave the data directory.
