@@ -85,6 +85,8 @@ def answer_request(verb, key, write_count):
             return None
     if MODE == "close-with-reset" and commit_number == 1:
         return None
+    if MODE == "one-begin" and verb == "BEGIN" and (key != "serializable" or next(delete_numbers)):
+        return "-ERR refused"
     if MODE == "five-writes" and verb == "PUT" and write_count > 5:
         return "-ERR too large"
     if MODE == "return-secret" and verb in ("GET", "SCAN"):

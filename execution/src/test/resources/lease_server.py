@@ -4,8 +4,8 @@ Usage: lease_server.py PORT ENDING [MESSAGE]
 
 After a gap of 200 ms in its execution, it prints MESSAGE, with a line break for each "|", and ends
 as ENDING says: "exit", "raise", or the name of a signal. "GET closeMILLIS" closes its port and
-connections for that time, "GET unlisten" closes only its port, for good, and "GET exit" ends
-it with code 1.
+connections for that time, "GET unlisten" closes only its port, for good, "GET drop" closes only
+its own connection, and "GET exit" ends it with code 1.
 """
 
 import os
@@ -45,6 +45,9 @@ def serve_clients():
                     sockets.remove(connection)
                 elif words == ["GET", "exit"]:
                     os._exit(1)
+                elif words == ["GET", "drop"]:
+                    sockets.remove(connection)
+                    connection.close()
                 elif words == ["GET", "unlisten"]:
                     sockets.remove(listener)
                     listener.close()

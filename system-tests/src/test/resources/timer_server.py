@@ -5,9 +5,11 @@ connections, which is correct. With "purge", it forgets conflicts after half an 
 With "lease", it exits after a pause of half a minute, which is correct.
 With "watchdog", it exits after a pause of 200 ms. "watchdog-forgetful" also drops transactions without a read,
 "watchdog-faulty" also exits at its tenth commit, and "fill-disk" exits when it has filled its disk.
+With "unsupported-call", it drops all writes, and makes a call that the sandbox lacks at its 15th commit.
 With "socket-option", it exits if its listener has an option that only an earlier process has set.
 With "garbage", its first GET returns "real", and from the tenth on "restored" if the listener has that option.
 """
+import ctypes
 import os
 import socket
 import socketserver
@@ -84,7 +86,9 @@ class Handler(socketserver.StreamRequestHandler):
             os._exit(1)
         if option == "fill-disk" and commit_count == 20:
             fill_disk()
-        if option == "watchdog-forgetful" and not self.has_read:
+        if option == "unsupported-call" and commit_count == 15:
+            ctypes.CDLL(None).mq_timedreceive(-1, None, 0, None, None)
+        if option == "unsupported-call" or (option == "watchdog-forgetful" and not self.has_read):
             return "+OK"
         for key, value in self.writes.items():
             versions.setdefault(key, []).append((commit_count, time.time(), value))

@@ -15,7 +15,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A watchdog's exit and a full disk excuse only themselves. */
+/** A watchdog's exit, an error of the sandbox and a full disk excuse only themselves. */
 class ExcuseIT {
   private static final Path SERVER = Path.of("src/test/resources/timer_server.py").toAbsolutePath();
   private static final String PAUSES = "execution: sandbox\nfaults: [pause]\nrace_share: 0\n";
@@ -73,6 +73,16 @@ class ExcuseIT {
     Result result = runIsofarm(directory, "fuzz", "campaign.yaml", "--seed=1", "--out=out");
 
     assertThat(result.toString()).contains("after a pause", "lost-commit");
+  }
+
+  @Test
+  void anomaliesBeforeAnErrorOfTheSandboxAreReported() throws Exception {
+    writeCampaign("unsupported-call", "execution: sandbox\nrace_share: 0\n");
+
+    Result result = runIsofarm(directory, "fuzz", "campaign.yaml", "--seed=1", "--out=out");
+
+    assertThat(result.stderr()).contains("the sandbox cannot run this target");
+    assertThat(result.stdout()).contains(".finding");
   }
 
   @Test

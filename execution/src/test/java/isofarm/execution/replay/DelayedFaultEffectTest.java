@@ -91,6 +91,15 @@ class DelayedFaultEffectTest {
   }
 
   @Test
+  void exitAfterAPauseKeepsEarlierClosedConnections() throws Exception {
+    String closures = "1 BEGIN; 1 GET x -> nil; 1 GET drop -> -CLOSED; ".repeat(20);
+
+    assertThat(replaySteps(closures + LONG_PAUSE, "exit").failures())
+        .map(TargetFailure::anomaly)
+        .containsExactly("error-reply", "crash");
+  }
+
+  @Test
   void portThatClosesWithoutAFaultIsCrash() throws Exception {
     assertThat(replaySteps("1 BEGIN; 1 GET close300", "exit").failures())
         .containsExactly(TargetFailureException.REFUSED_CONNECTION);

@@ -347,6 +347,27 @@ class ErrorClassificationTest {
     assertThat(executor.getErrorCounts()).containsOnlyKeys("CLOSED at COMMIT");
   }
 
+  @ParameterizedTest
+  @CsvSource({"snapshot, 0", "serializable, 1"})
+  void refusalIsExcusedOnlyForALevelThatWasNeverAccepted(String level, int failureCount)
+      throws Exception {
+    startServer("one-begin", "");
+
+    Executor executor = executeRun("1 BEGIN\n2 BEGIN " + level, Map.of());
+
+    assertThat(executor.listFailures()).hasSize(failureCount);
+    assertThat(instance.getExcuses().takeCounts())
+        .isEqualTo(failureCount == 0 ? Map.of(Excuse.REFUSED_LEVEL, 1L) : Map.of());
+  }
+
+  @Test
+  void rareUnknownOutcomeIsCountedAsExcused() throws Exception {
+    startServer("rare-unknown", "");
+
+    assertThat(executeRun(TWO_COMMITS, Map.of()).listFailures()).isEmpty();
+    assertThat(instance.getExcuses().takeCounts()).containsOnlyKeys(Excuse.RARE_UNKNOWN_OUTCOME);
+  }
+
   @Test
   void connectionsThatACrashClosesAreNotCounted() throws Exception {
     startServer("crash-after-warning", "");

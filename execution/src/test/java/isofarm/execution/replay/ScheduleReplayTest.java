@@ -11,6 +11,7 @@ import isofarm.execution.Executor;
 import isofarm.execution.RandomTransactionSource;
 import isofarm.execution.TestTargets;
 import isofarm.history.proof.TargetFailure;
+import isofarm.history.run.Excuse;
 import isofarm.history.run.ReplayMode;
 import isofarm.history.step.Action;
 import isofarm.history.step.RaceBlock;
@@ -25,6 +26,7 @@ import isofarm.target.Targets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -60,11 +62,14 @@ class ScheduleReplayTest {
       """;
 
   @TempDir Path workDirectory;
+  private Map<Excuse, Long> excuseCounts;
 
   private Replay replaySteps(TargetSpec spec, List<Step> schedule) throws InterruptedException {
     try (Target target = Targets.openTarget(spec, workDirectory);
         Instance instance = target.startInstance()) {
-      return ScheduleReplay.replaySchedule(instance, schedule, ReplayObserver.NONE);
+      Replay replay = ScheduleReplay.replaySchedule(instance, schedule, ReplayObserver.NONE);
+      excuseCounts = instance.getExcuses().takeCounts();
+      return replay;
     }
   }
 
@@ -125,6 +130,7 @@ class ScheduleReplayTest {
 
     assertThat(replay.failures()).isEmpty();
     assertThat(replay.steps()).endsWith(parseSteps("1 COMMIT").get(0));
+    assertThat(excuseCounts).containsKey(Excuse.CANCELLED_WAIT);
   }
 
   @Test
