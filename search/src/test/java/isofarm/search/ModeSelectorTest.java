@@ -38,7 +38,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class ModeSelectorTest {
   private static final List<String> STANDIN = StandinCommand.build("--engine", "durable");
-  private static final RuntimeException UNSUPPORTED =
+  private final RuntimeException unsupported =
       new InvalidInputException("call 70", new UnsupportedTargetException("call 70"));
 
   @TempDir Path directory;
@@ -106,7 +106,7 @@ class ModeSelectorTest {
     assertThat(executeRun(null)).containsExactly(RunMode.SANDBOX);
     int checkStartCount = startCount.get();
 
-    assertThat(executeRun(UNSUPPORTED)).containsExactly(RunMode.SANDBOX, RunMode.NATIVE);
+    assertThat(executeRun(unsupported)).containsExactly(RunMode.SANDBOX, RunMode.NATIVE);
 
     assertThat(selector.getProblem()).isNull();
     assertThat(executeRun(null)).containsExactly(RunMode.SANDBOX);
@@ -134,10 +134,10 @@ class ModeSelectorTest {
   void faultThatNeedsTheSandboxIsOmittedOnlyFromSingleRuns() throws Exception {
     openSelector(STANDIN, FaultType.DISK_ERROR, false);
     for (int count = 0; count < 7; count++) {
-      assertThat(executeRun(UNSUPPORTED)).containsExactly(RunMode.SANDBOX, RunMode.PLAIN);
+      assertThat(executeRun(unsupported)).containsExactly(RunMode.SANDBOX, RunMode.PLAIN);
     }
 
-    assertThatThrownBy(() -> executeRun(UNSUPPORTED)).isSameAs(UNSUPPORTED);
+    assertThatThrownBy(() -> executeRun(unsupported)).isSameAs(unsupported);
     assertThat(executeRun(null)).containsExactly(RunMode.SANDBOX);
   }
 

@@ -23,6 +23,7 @@ import isofarm.history.step.Step;
 import isofarm.history.step.Verb;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.awaitility.Awaitility;
@@ -270,5 +271,28 @@ class ReplayIT {
 
     assertThat(result.exitCode()).as(result.stderr()).isEqualTo(exitCode);
     assertThat(result.parseJson().at("/groups/0/verdict").asText()).isEqualTo(verdict);
+  }
+
+  @Test
+  void buildIsNotSentAFeatureThatItLacks() throws Exception {
+    Finding finding = FindingFormat.readFinding(findingFile);
+    List<Step> steps = new ArrayList<>(finding.counterexample().steps());
+    steps.add(new Step(8, new Request(Verb.BEGIN, ISOLATION, ""), Reply.OK, 0));
+    steps.add(new Step(8, new Request(Verb.DELETE, "other", ""), Reply.OK, 0));
+    Path suite = Files.createDirectory(directory.resolve("suite-with-delete"));
+    Path file = suite.resolve("delete.finding");
+    FindingFormat.writeFinding(
+        file,
+        new Finding(
+            finding.origin(), new Counterexample(steps, finding.counterexample().failure())));
+    Path campaign = writeStandinCampaign(directory, "--engine snapshot --features none", ISOLATION);
+
+    for (Result result :
+        List.of(
+            runIsofarm(directory, "replay", file, "--campaign", campaign),
+            runIsofarm(directory, "retest", suite, "--campaign", campaign))) {
+      assertThat(result.exitCode()).as(result.toString()).isEqualTo(ExitCodes.INCONCLUSIVE);
+      assertThat(result.toString()).contains("needs the feature 'delete'");
+    }
   }
 }

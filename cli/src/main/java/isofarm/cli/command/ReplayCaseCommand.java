@@ -2,6 +2,7 @@ package isofarm.cli.command;
 
 import static java.util.Objects.requireNonNullElse;
 
+import isofarm.base.InconclusiveException;
 import isofarm.base.InvalidInputException;
 import isofarm.cli.ExitCodes;
 import isofarm.cli.TemporaryDirectory;
@@ -17,6 +18,7 @@ import isofarm.config.TargetSpec;
 import isofarm.execution.replay.ReplayObserver;
 import isofarm.execution.replay.Replayer;
 import isofarm.history.finding.Case;
+import isofarm.history.finding.Counterexample;
 import isofarm.history.finding.Finding;
 import isofarm.shrinker.retest.ReplayReport;
 import isofarm.shrinker.retest.ReplayReport.Outcome;
@@ -28,6 +30,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -163,6 +166,16 @@ public final class ReplayCaseCommand implements Callable<Integer> {
         campaignFile == null
             ? null
             : CampaignFile.readCampaign(campaignFile, Targets::querySetting);
+    Counterexample original = caseArgument.loadOriginal();
+    // A further instance would disturb a debugging session, and the stored target has the features.
+    if (campaign != null && attachedAddress == null && dataDirectory == null) {
+      Optional<String> problem = target.findMissingFeature(stored.counterexample());
+      if (problem.isPresent()) {
+        throw new InconclusiveException(problem.get());
+      }
+      original =
+          original == null || target.findMissingFeature(original).isPresent() ? null : original;
+    }
     if (!isRepeatable()) {
       TargetSpec spec = campaign == null ? stored.origin().target() : campaign.target();
       Finding finding =
@@ -175,7 +188,7 @@ public final class ReplayCaseCommand implements Callable<Integer> {
     try (LocalTarget control = ControlOption.openTarget(controlOption.readTarget(), stored)) {
       ReplayReport report =
           (campaign == null ? new Retest(stored, replayer) : new Retest(stored, replayer, campaign))
-              .withOriginal(caseArgument.loadOriginal())
+              .withOriginal(original)
               .withControl(control == null ? null : control.getReplayer())
               .withNeighbors(control == null ? null : target.readInfo(), null)
               .replayCase(runCount);

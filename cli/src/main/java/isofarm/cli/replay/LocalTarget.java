@@ -2,6 +2,7 @@ package isofarm.cli.replay;
 
 import isofarm.config.Campaign;
 import isofarm.config.TargetSpec;
+import isofarm.execution.FeatureSupport;
 import isofarm.execution.replay.LocalReplayer;
 import isofarm.execution.replay.Replayer;
 import isofarm.history.finding.Case;
@@ -62,6 +63,13 @@ public final class LocalTarget implements AutoCloseable {
     }
   }
 
+  /** Returns why this build may not be sent a step of {@code schedule}. That can cost a start. */
+  public Optional<String> findMissingFeature(Counterexample schedule) throws InterruptedException {
+    return schedule.steps().stream().anyMatch(FeatureSupport::isOptional)
+        ? FeatureSupport.findProblem(readInfo(), schedule.steps())
+        : Optional.empty();
+  }
+
   /** Judges {@code stored} by the isolation level and the model of {@code campaign}. */
   public RetestResult retestCase(
       Case stored,
@@ -75,9 +83,16 @@ public final class LocalTarget implements AutoCloseable {
     if (allowedReason.isPresent()) {
       return RetestResult.forAllowedCase(allowedReason.get());
     }
+    Optional<String> problem = findMissingFeature(stored.counterexample());
+    if (problem.isPresent()) {
+      return RetestResult.forUnusableBuild(problem.get());
+    }
     return migration.adjustResult(
         new Retest(migration.migrateCase(), replayer, campaign)
-            .withOriginal(original == null ? null : migration.migrateSchedule(original))
+            .withOriginal(
+                original == null || findMissingFeature(original).isPresent()
+                    ? null
+                    : migration.migrateSchedule(original))
             .withControl(control == null ? null : control.replayer)
             .withOtherAnomalies(includesOtherAnomalies)
             .withNeighbors(readInfo(), null)

@@ -1,0 +1,11 @@
+# A declared limit did not clear an error reply
+
+**Found by** an independent model tester.
+
+**Symptom.** A correct build refused long values. After `limits` was declared it still exited 1, as it did after a hang once `statement_timeout` was raised.
+
+**Cause.** A sighting counts for its build under an equal `Guarantee`, which had only the level and the model.
+
+**Fix.** It also has the limits, which concern only error replies, and the timeout, which concerns only hangs. Comparing them for every failure would let an edit of either discard a rare anomaly. A retest that gets the recorded error without a failure is `allowed`. The scenario showed a second cause: the control runs with its own campaign's timeout, and its hit was recorded under the new one. It no longer is; only the script's limit was checked on the real programs.
+
+**Test.** The two scenarios about limits in `verdict/src/test/scenarios/retests.txt`.
