@@ -45,7 +45,8 @@ Any error in a control excuses. A target with short timeouts has such errors in 
 
 Free space at the time of a failure had been rejected as evidence, because other instances free theirs within milliseconds. The least free space during the instance's life
 has no such gap, if it is sampled every 5 ms. A target can also fail to allocate a segment, or delete its own journal at once, so space for a copy of its files must be free,
-up to 64 MiB; sparse files would otherwise excuse every crash. A probe file covers quotas and inodes. A failed allocation of more than that is now a finding.
+up to 64 MiB; sparse files would otherwise excuse every crash. A probe file covers quotas and inodes. A failed allocation of more than that is now a finding,
+and so is any memory fault but SIGBUS.
 
 ## A crash during a start
 

@@ -10,6 +10,7 @@
 #include <stdlib.h>
 #include <string.h>
 #include <sys/random.h>
+#include <sys/syscall.h>
 #include <sys/uio.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -35,6 +36,7 @@ static void end_process(const char *key) {
   if (!strcmp(key, "exit")) _exit(1);
   if (!strcmp(key, "abort")) abort();
   if (!strcmp(key, "bind")) fputs("bind: Address already in use\n", stderr), abort();
+  if (!strcmp(key, "block")) syscall(SYS_rt_sigprocmask, SIG_BLOCK, &(long){-1}, NULL, 8);
   if (!strcmp(key, "unsupported")) read_own_memory();
   if (!strcmp(key, "panic")) {
     fputs("panic: runtime error: invalid memory address or nil pointer dereference\n\n"

@@ -4,7 +4,8 @@ Arguments: port, then an option. With "timeouts", it refuses old transactions an
 connections, which is correct. With "purge", it forgets conflicts after half an hour, which is not.
 With "lease", it exits after a pause of half a minute, which is correct.
 With "watchdog", it exits after a pause of 200 ms. "watchdog-forgetful" also drops transactions without a read,
-"watchdog-faulty" also exits at its tenth commit, and "fill-disk" exits when it has filled its disk.
+"watchdog-faulty" also exits at its tenth commit, and "fill-disk" exits when it has filled its disk;
+"fill-disk-segv" then has a memory fault.
 With "unsupported-call", it drops all writes, and makes a call that the sandbox lacks at its 15th commit.
 With "socket-option", it exits if its listener has an option that only an earlier process has set.
 With "garbage", its first GET returns "real", and from the tenth on "restored" if the listener has that option.
@@ -84,7 +85,7 @@ class Handler(socketserver.StreamRequestHandler):
         commit_count += 1
         if option == "watchdog-faulty" and commit_count == 10:
             os._exit(1)
-        if option == "fill-disk" and commit_count == 20:
+        if option.startswith("fill-disk") and commit_count == 20:
             fill_disk()
         if option == "unsupported-call" and commit_count == 15:
             ctypes.CDLL(None).mq_timedreceive(-1, None, 0, None, None)
@@ -120,6 +121,8 @@ def fill_disk() -> None:
             finally:
                 time.sleep(1)
     finally:
+        if option == "fill-disk-segv":
+            ctypes.string_at(0)
         os._exit(1)
 
 

@@ -176,7 +176,10 @@ public final class Executor {
         faults.checkSuspensions();
       }
     }
-    instance.checkDiskSpace();
+    if (!(exception.getFailure() instanceof TargetFailure.Crash crash
+        && crash.isIndependentOfDiskSpace())) {
+      instance.checkDiskSpace();
+    }
     instance.checkInterruptions();
     terminalFailure = exception.getFailure();
     if (terminalFailure instanceof TargetFailure.Crash crash) {
@@ -686,7 +689,8 @@ public final class Executor {
       hasLostConnection |= session.state.isClosed();
     }
     answered.clear();
-    if (hasLostConnection) {
+    // A server can survive the memory fault of a child without any sign.
+    if (hasLostConnection || instance.hasMemoryFault()) {
       checkHealth();
     }
     errorReplies.confirmUnknownOutcomes();

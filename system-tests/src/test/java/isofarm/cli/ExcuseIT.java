@@ -14,6 +14,8 @@ import java.nio.file.StandardCopyOption;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A watchdog's exit, an error of the sandbox and a full disk excuse only themselves. */
 class ExcuseIT {
@@ -85,9 +87,11 @@ class ExcuseIT {
     assertThat(result.stdout()).contains(".finding");
   }
 
-  @Test
-  void exitOnAFullDiskIsInconclusive() throws Exception {
-    writeCampaign("fill-disk", "execution: native\n");
+  @ParameterizedTest
+  @CsvSource({"fill-disk, 3, no space left on the disk", "fill-disk-segv, 1, (signal 11)"})
+  void exitOnAFullDiskIsInconclusiveUnlessItIsAMemoryFault(
+      String option, int exitCode, String message) throws Exception {
+    writeCampaign(option, "execution: native\n");
     Path disk = Files.createDirectory(directory.resolve("disk"));
     String script =
         "mount -t tmpfs -o size=16m tmpfs disk && ISOFARM_JAVA_OPTS=-Djava.io.tmpdir=$1 \"$0\" fuzz campaign.yaml --seed=1 --out=out";
@@ -105,8 +109,8 @@ class ExcuseIT {
             disk)) {
       Result result = process.waitForExit();
 
-      assertThat(result.stderr()).contains("no space left on the disk of " + disk);
-      assertThat(result.exitCode()).isEqualTo(3);
+      assertThat(result.stderr()).contains(message);
+      assertThat(result.exitCode()).isEqualTo(exitCode);
     }
   }
 }

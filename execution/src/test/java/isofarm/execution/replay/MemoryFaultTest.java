@@ -86,6 +86,13 @@ class MemoryFaultTest {
         .containsExactly(SEGMENTATION_FAULT);
   }
 
+  /** A run that ends at its time limit has no final health check. */
+  @Test
+  void faultOfAChildEndsTheRunAtItsStatement() throws Exception {
+    assertThat(replaySteps("plain", parseSteps("1 BEGIN; 1 GET child; 1 GET exit")))
+        .containsExactly(SEGMENTATION_FAULT);
+  }
+
   @Test
   void exitOfACrashHandlerIsAnOrdinaryCrashAfterAPause() throws Exception {
     assertThat(replaySteps("exit", parseSteps(PAUSE + "1 BEGIN; 1 GET segv")))
@@ -94,7 +101,7 @@ class MemoryFaultTest {
 
   @Test
   void faultThatItsHandlerRepairsIsNoFailure() throws Exception {
-    String steps = "1 BEGIN; 1 GET segv -> nil; ";
+    String steps = "1 BEGIN; 1 GET segv -> nil; 1 GET block -> nil; ";
 
     assertThat(replaySteps("recover", parseSteps(steps + "1 COMMIT"))).isEmpty();
     assertThatThrownBy(() -> replaySteps("recover", parseSteps(steps + "1 GET unsupported")))

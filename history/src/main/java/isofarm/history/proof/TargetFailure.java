@@ -52,6 +52,10 @@ public sealed interface TargetFailure extends Failure {
 
     private static final String START_SUFFIX = " during its start";
 
+    /** Go reports it as "fault". */
+    private static final Pattern BUS_ERROR =
+        Pattern.compile("\\(signal 7\\)|: (SIGBUS|BUS|fault)\\b");
+
     /** SIGILL, SIGBUS, SIGFPE and SIGSEGV. */
     private static final Pattern FAULT_EVENT = Pattern.compile("\\(signal (4|7|8|11)\\)");
 
@@ -98,6 +102,11 @@ public sealed interface TargetFailure extends Failure {
       return hasSanitizerReport()
           || FAULT_EVENT.matcher(getEvent()).find()
           || FAULT_SUMMARY.matcher(findSummary().orElse("")).lookingAt();
+    }
+
+    /** Returns whether this is a memory fault other than SIGBUS, as a full disk gives a mapping. */
+    public boolean isIndependentOfDiskSpace() {
+      return hasMemoryFault() && !BUS_ERROR.matcher(cause).find();
     }
 
     /** Returns whether a fault, an abort or a crash report ended the target. */

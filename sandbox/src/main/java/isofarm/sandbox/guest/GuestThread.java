@@ -102,9 +102,14 @@ public final class GuestThread extends Task {
     lockOwnerPid = 0;
   }
 
-  /** The kernel blocks a signal while its handler runs. Requires a stopped thread. */
+  /**
+   * The kernel blocks a signal while its handler runs. The C library blocks it too while it creates
+   * a thread or process, but then also its own first real-time signal. Requires a stopped thread.
+   */
   boolean isInFaultHandler() {
-    return faultSignal != 0 && (tracee.getSignalMask() & Signals.getBit(faultSignal)) != 0;
+    long mask = faultSignal == 0 ? 0 : tracee.getSignalMask();
+    return (mask & Signals.getBit(faultSignal)) != 0
+        && (mask & Signals.getBit(Signals.SIGRTMIN)) == 0;
   }
 
   public long getCallNumber() {

@@ -210,13 +210,14 @@ public final class NativeDeployment implements Deployment {
             + failed.describeFailure(spec.startTimeout())
             + describeCommandsAndLogs();
     TargetProcess process = processes.get(startups.indexOf(failed));
-    if (process.isRunning() || hadFullDisk()) {
+    if (process.isRunning()) {
       return new InconclusiveException(message);
     }
     TargetFailure.Crash crash = process.explainExit();
     // Many servers abort if they cannot bind a port, which another program may have held briefly.
-    return crash.hasMemoryFault()
+    return crash.isIndependentOfDiskSpace()
             || (crash.isAbnormalExit()
+                && !hadFullDisk()
                 && !hasLostPort()
                 && !BindErrors.hasBindError(process.readLog()))
         ? new StartCrashException(message, crash)

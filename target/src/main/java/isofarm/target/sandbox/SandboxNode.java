@@ -172,7 +172,7 @@ final class SandboxNode implements Server {
    * without a disk error as its reason.
    */
   boolean hasExited() {
-    return state != NodeState.KILLED && (hasMemoryFault() || (hasEnded() && !hasFailedDiskCall()));
+    return hasMemoryFault() || (state != NodeState.KILLED && hasEnded() && !hasFailedDiskCall());
   }
 
   /** Returns whether the command has ended without a kill or a server in the background. */
@@ -188,8 +188,9 @@ final class SandboxNode implements Server {
   }
 
   boolean hasMemoryFault() {
-    return node.getFaultSignal() != 0
-        || (hasEnded() && log.showsMemoryFault(node.getExitCode().orElseThrow()));
+    return state != NodeState.KILLED
+        && (node.getFaultSignal() != 0
+            || (hasEnded() && log.showsMemoryFault(node.getExitCode().orElseThrow())));
   }
 
   boolean hasExitedAfterDiskError() {
