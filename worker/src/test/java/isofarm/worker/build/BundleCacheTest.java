@@ -9,6 +9,7 @@ import isofarm.target.bundle.BundlePacker;
 import isofarm.transfer.BundleTransfer;
 import isofarm.transfer.ChunkIndex;
 import isofarm.transfer.ChunkRange;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Files;
@@ -44,7 +45,8 @@ class BundleCacheTest {
     byte[] truncated = Arrays.copyOf(Files.readAllBytes(archive), bytes.length / 2);
     Files.write(archive, truncated);
     ChunkIndex index = ChunkIndex.computeIndex(archive, MessageDigest.getInstance("SHA-256"));
-    HttpServer replica = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
+    HttpServer replica =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     replica.createContext(
         "/",
         exchange -> {
