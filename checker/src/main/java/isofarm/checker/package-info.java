@@ -66,6 +66,8 @@
  *   <li>the absent keys of a scan that are first written after its transaction ended, to 64;
  *   <li>the deleted keys that a scan lacks, to those with a row during its transaction, unless the
  *       range has at most 4, or the scan is stale;
+ *   <li>the range deletes of a key, to those near its accesses, if they cover very many keys in
+ *       all;
  *   <li>forced version orders, to 64 neighboring versions of a key, and mostly to nearby
  *       transactions unless {@code check} gets a history of up to about 2,000.
  * </ul>

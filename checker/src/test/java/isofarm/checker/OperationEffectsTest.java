@@ -74,6 +74,7 @@ class OperationEffectsTest {
       a rollback to an unknown savepoint   | SERIALIZABLE       | 1:w:x:1 1:w:x:2 1:to:s 1:c 2:r:x:1 2:c
       a mismatch that protects nothing     | SERIALIZABLE       | 1:if0:x:1:2 2:w:x:1 2:c 1:r:x:1 1:c
       a mismatch with an undone put        | SERIALIZABLE       | 1:sp:s 1:w:x:1 1:to:s 1:if0:x:1:2 1:c
+      an update that changes no row        | SERIALIZABLE       | 1:w:x:1 1:if0:x:1:1 1:c
       a mismatch with a later version      | SERIALIZABLE       | 9:w:x:1 9:c 1:r:x:1 2:w:x:2 2:c 1:if0:x:1:3 1:c
       a stale mismatch at read committed   | READ_COMMITTED     | 9:w:x:1 9:c 1:r:x:1 1:if0:x:1:2 1:c
       an undone read beyond its limit      | SERIALIZABLE       | 1:sp:s 1:w:x:1 1:w:y:2 1:ls:a:z:x:1 1:to:s 1:c

@@ -26,8 +26,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -109,6 +111,35 @@ class RoundShapeTest {
         .anyMatch(
             release ->
                 release.request().verb() == Verb.BEGIN && !release.request().second().isEmpty());
+  }
+
+  @Test
+  void rangeDeleteCoversAConcurrentInsertOfAContendedKey() {
+    Map<Integer, Request> openDeletesBySession = new HashMap<>();
+    Set<String> readKeys = new HashSet<>();
+    Set<String> writtenKeys = new HashSet<>();
+    int insertCount = 0;
+    for (Release release :
+        generateRun(Map.of(Parameter.RANGE_DELETES.toString(), List.of(0, 0, 1)))) {
+      Request request = release.request();
+      String key = request.first();
+      if (request.verb() == Verb.DELETERANGE) {
+        openDeletesBySession.put(release.session(), request);
+      } else if (!request.verb().isOperation()) {
+        openDeletesBySession.remove(release.session());
+      } else if (request.verb() == Verb.GET) {
+        readKeys.add(key);
+      } else if (request.verb().carriesValue() && writtenKeys.add(key) && readKeys.contains(key)) {
+        insertCount +=
+            (int)
+                openDeletesBySession.entrySet().stream()
+                    .filter(open -> open.getKey() != release.session())
+                    .filter(open -> open.getValue().coversKey(key))
+                    .count();
+      }
+    }
+
+    assertThat(insertCount).isGreaterThan(15);
   }
 
   private static boolean isRangeDelete(Release release) {

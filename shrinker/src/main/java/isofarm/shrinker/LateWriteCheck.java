@@ -55,6 +55,12 @@ record LateWriteCheck(ReplayEvaluator evaluator, ConsistencyModel model) {
     return Result.NOT_REPRODUCED;
   }
 
+  /** Returns whether one replay of {@code reduced}, with its own quiet periods, proves a loss. */
+  boolean losesWrite(ReducedFinding reduced) throws InterruptedException {
+    Schedule schedule = Schedule.fromSteps(reduced.counterexample().steps());
+    return !listReadersOfLosses(evaluator.runReplayWithWaits(schedule).steps()).isEmpty();
+  }
+
   /** Returns the transactions that lack a write after a quiet period, in ascending order. */
   List<Long> listReadersOfLosses(List<Step> steps) {
     History history = StepTabulator.tabulateSteps(steps);

@@ -243,30 +243,45 @@ public final class Shrinker {
       throws InterruptedException {
     LateWriteCheck check = new LateWriteCheck(evaluator, model);
     LateWriteCheck.Result result = check.checkFailure(reduced.counterexample(), 1);
-    if (result != LateWriteCheck.Result.LATE) {
-      Optional<MinimalCase> published = publishReduction(finding, reduced, checkpoint, effort);
-      if (published.isEmpty()) {
-        return published;
-      }
-      Counterexample minimal = published.get().schedule().counterexample();
-      if ((result == LateWriteCheck.Result.CONFIRMED
-              && listVerbs(minimal).equals(listVerbs(reduced.counterexample())))
-          || check.checkFailure(minimal, LOSS_ATTEMPT_COUNT) == LateWriteCheck.Result.CONFIRMED) {
-        return published;
-      }
+    if (result == LateWriteCheck.Result.LATE) {
+      return publishLossAmongLateWrites(finding, reduced.counterexample(), effort);
     }
-    // The target lags. Only now is the whole timeout spent on each replay that lacks a write.
+    Optional<MinimalCase> published = publishReduction(finding, reduced, checkpoint, effort);
+    if (published.isEmpty()) {
+      return published;
+    }
+    Counterexample minimal = published.get().schedule().counterexample();
+    boolean isConfirmed =
+        (result == LateWriteCheck.Result.CONFIRMED
+                && listVerbs(minimal).equals(listVerbs(reduced.counterexample())))
+            || check.checkFailure(minimal, LOSS_ATTEMPT_COUNT) == LateWriteCheck.Result.CONFIRMED;
+    return isConfirmed ? published : publishLossAmongLateWrites(finding, minimal, effort);
+  }
+
+  /**
+   * Reduces {@code finding} again, with quiet periods of the whole timeout, since its reduction
+   * {@code late} loses nothing.
+   */
+  private Optional<MinimalCase> publishLossAmongLateWrites(
+      Counterexample finding, Counterexample late, int effort) throws InterruptedException {
     Counterexample extended = VisibilityTimeout.forEvaluator(evaluator).extendQuietPeriods(finding);
-    evaluator.setNeedsWaits(replay -> !check.listReadersOfLosses(replay.steps()).isEmpty());
+    LateWriteCheck check = new LateWriteCheck(evaluator, model);
+    LateWriteFilter filter = new LateWriteFilter(check, late.steps());
+    evaluator.setSkippedWaitFilter(filter);
     try {
       Optional<ReducedFinding> lost = reduceFinding(extended, effort + 1);
+      while (filter.isGuessing() && !(lost.isPresent() && check.losesWrite(lost.get()))) {
+        lost.ifPresentOrElse(
+            each -> filter.addLateSchedule(each.counterexample().steps()), filter::stopGuessing);
+        lost = reduceFinding(extended, effort + 1);
+      }
       if (lost.isEmpty()) {
         return Optional.empty();
       }
       progress.reportReducedFinding(lost.get().counterexample());
       return publishReduction(extended, lost.get(), null, effort);
     } finally {
-      evaluator.setNeedsWaits(replay -> false);
+      evaluator.setSkippedWaitFilter(ReplayEvaluator.SkippedWaitFilter.NONE);
     }
   }
 

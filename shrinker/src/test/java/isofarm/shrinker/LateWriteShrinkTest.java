@@ -26,6 +26,7 @@ import org.junit.jupiter.api.Test;
  */
 class LateWriteShrinkTest {
   private final InMemoryBuild engine = InMemoryBuild.withBugs(Bug.LOST_UPDATE);
+  private Verb triggerVerb = Verb.SCAN;
   private int fullWaitCount;
 
   private record Write(Request request, long visibleMillis) {}
@@ -35,6 +36,15 @@ class LateWriteShrinkTest {
     List<Step> steps = shrinkLoss(4_000);
 
     assertThat(steps).anyMatch(step -> step.hasVerb(Verb.SCAN));
+    assertThat(engine.findAnomalies(replayOnStore(steps, 4_000, false).steps())).isEmpty();
+  }
+
+  @Test
+  void caseKeepsATriggerThatHasOnlyTheVerbsOfALateWrite() throws Exception {
+    triggerVerb = Verb.GET;
+    List<Step> steps = shrinkLoss(4_000);
+
+    assertThat(engine.findAnomalies(replayOnStore(steps, 4_000, true).steps())).isNotEmpty();
     assertThat(engine.findAnomalies(replayOnStore(steps, 4_000, false).steps())).isEmpty();
   }
 
@@ -86,7 +96,8 @@ class LateWriteShrinkTest {
       } else if (step.hasVerb(Verb.BEGIN)) {
         own.clear();
       } else if (step.hasVerb(Verb.COMMIT)) {
-        boolean dropsAppends = hasDefect && own.stream().anyMatch(each -> each.verb() == Verb.SCAN);
+        boolean dropsAppends =
+            hasDefect && own.stream().anyMatch(each -> each.verb() == triggerVerb);
         for (Request request : own) {
           if (request.verb() != Verb.APPEND) {
             committed.add(new Write(request, nowMillis));

@@ -34,7 +34,8 @@
  *       read, so such a delete backs no edge. A {@code DELETE} or {@code PUT} that replies {@code
  *       +OK 0 rows} wrote nothing: it is a scan that lacks the key, or a read of the value. {@code
  *       +OK 1 row} says that the delete found a row. After it, a writer of the key that began
- *       before that row was inserted has only the promises of {@code read-committed}.
+ *       before that row was inserted has only the promises of {@code read-committed}. Under a
+ *       serializable model, that needs a weaker writer of the key.
  *   <li><b>Unknown outcomes.</b> A transaction whose commit was not acknowledged may have committed
  *       at any later time, or never. In a campaign it is never a vertex of a cycle. Its reads are
  *       ignored, and reading its writes is no anomaly. Its list elements still order the elements

@@ -88,6 +88,7 @@ final class HiddenReadVerifier {
       Request request = statements.get(read.operation()).request();
       return hasReply(read, Reply.MISMATCHED)
           && request.first().equals(read.key())
+          && !request.second().equals(request.condition())
           && request.condition().equals(read.value());
     }
     return (read.verb().isRead() || hasReply(read, Reply.ROW_DELETED))

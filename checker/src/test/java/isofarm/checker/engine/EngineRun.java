@@ -55,6 +55,9 @@ final class EngineRun {
     Transaction transaction;
     int remainingOperationCount;
     int blockedStepIndex = NO_STEP;
+
+    /** The result of that step, if it has been executed and its reply is in transit. */
+    Reply pendingReply;
   }
 
   final List<Step> steps = new ArrayList<>();
@@ -67,6 +70,7 @@ final class EngineRun {
   private final int weakerPercentage;
   private final int unknownPercentage;
   private final int quietPercentage;
+  private final int delayPercentage;
   private final int maxOperationCount;
   private int lastSessionNumber;
 
@@ -81,6 +85,7 @@ final class EngineRun {
     weakerPercentage = engine.listWeakerLevels().isEmpty() ? 0 : chooseNumber(0, 15, 40);
     unknownPercentage = chooseNumber(0, 0, 5, 30);
     quietPercentage = chooseNumber(0, 0, 4);
+    delayPercentage = chooseNumber(0, 0, 20, 60);
     maxOperationCount = chooseNumber(2, 3, 5, 9);
     for (int count = chooseNumber(2, 3, 4, 6); count > 0; count--) {
       Session session = new Session();
@@ -139,17 +144,18 @@ final class EngineRun {
       steps.add(new Step(0, new Action.Quiesce(chooseNumber(2_000, 10_000)), Reply.OK, 0));
     } else if (session.blockedStepIndex != NO_STEP) {
       if (drawChance(15)) {
-        finishStatement(session, drawChance(80) ? ABORTED : Reply.CLOSED);
+        boolean mayAbort = session.pendingReply == null && drawChance(80);
+        finishStatement(session, mayAbort ? ABORTED : Reply.CLOSED);
       }
     } else if (session.transaction == null) {
       beginTransaction(session);
-    } else if (session.remainingOperationCount-- > 0) {
-      session.blockedStepIndex = steps.size();
-      Request request = workload.chooseOperation(session.transaction, steps.size());
-      steps.add(new Step(session.number, request, Reply.CLOSED, 0));
-      resumeStatement(session);
     } else {
-      endTransaction(session);
+      Request request = drawChance(5) ? Request.ROLLBACK : Request.COMMIT;
+      if (session.remainingOperationCount-- > 0) {
+        request = workload.chooseOperation(session.transaction, steps.size());
+      }
+      session.blockedStepIndex = steps.size();
+      steps.add(new Step(session.number, request, Reply.CLOSED, 0));
     }
   }
 
@@ -165,49 +171,58 @@ final class EngineRun {
     steps.add(new Step(session.number, begin, Reply.OK, 0));
   }
 
+  /** A request and its reply may each be delayed by any number of steps. */
   private void resumeStatement(Session session) {
-    if (session.blockedStepIndex == NO_STEP) {
+    if (session.blockedStepIndex == NO_STEP || drawChance(delayPercentage)) {
       return;
+    } else if (session.pendingReply == null) {
+      session.pendingReply =
+          executeRequest(session.transaction, steps.get(session.blockedStepIndex).request());
     }
+    if (session.pendingReply != null && !drawChance(delayPercentage)) {
+      finishStatement(session, session.pendingReply);
+    }
+  }
+
+  /** Returns null if {@code request} waits for a lock. */
+  private Reply executeRequest(Transaction transaction, Request request) {
     try {
-      Request request = steps.get(session.blockedStepIndex).request();
-      finishStatement(session, engine.executeStatement(session.transaction, request));
+      return switch (request.verb()) {
+        case COMMIT -> commitTransaction(transaction);
+        case ROLLBACK -> Reply.OK;
+        default -> engine.executeStatement(transaction, request);
+      };
     } catch (Engine.ConflictException e) {
-      finishStatement(session, ABORTED);
+      return ABORTED;
     } catch (Engine.LockWaitException e) {
-      // The statement is repeated after the next step.
+      return null;
     }
+  }
+
+  private Reply commitTransaction(Transaction transaction) {
+    if (!drawChance(unknownPercentage)) {
+      return engine.commitTransaction(transaction, true) ? Reply.OK : ABORTED;
+    }
+    switch (random.nextInt(4)) {
+      case 0 -> engine.abortTransaction(transaction);
+      case 1 -> lateCommits.add(transaction);
+      default -> engine.commitTransaction(transaction, false);
+    }
+    return UNKNOWN;
   }
 
   private void finishStatement(Session session, Reply reply) {
     int index = session.blockedStepIndex;
-    steps.set(
-        index,
-        new Step(session.number, steps.get(index).action(), reply, steps.size() - 1 - index));
+    Request request = steps.get(index).request();
+    steps.set(index, new Step(session.number, request, reply, steps.size() - 1 - index));
     session.blockedStepIndex = NO_STEP;
-    if (reply instanceof Reply.Failure) {
-      engine.abortTransaction(session.transaction);
+    session.pendingReply = null;
+    if (reply instanceof Reply.Failure || !request.verb().isOperation()) {
+      if (!lateCommits.contains(session.transaction)) {
+        engine.abortTransaction(session.transaction);
+      }
       session.transaction = null;
       session.number = reply.equals(Reply.CLOSED) ? ++lastSessionNumber : session.number;
-    }
-  }
-
-  private void endTransaction(Session session) {
-    Transaction transaction = session.transaction;
-    session.transaction = null;
-    if (drawChance(5)) {
-      engine.abortTransaction(transaction);
-      steps.add(new Step(session.number, Request.ROLLBACK, Reply.OK, 0));
-    } else if (drawChance(unknownPercentage)) {
-      switch (random.nextInt(4)) {
-        case 0 -> engine.abortTransaction(transaction);
-        case 1 -> lateCommits.add(transaction);
-        default -> engine.commitTransaction(transaction, false);
-      }
-      steps.add(new Step(session.number, Request.COMMIT, UNKNOWN, 0));
-    } else {
-      Reply reply = engine.commitTransaction(transaction, true) ? Reply.OK : ABORTED;
-      steps.add(new Step(session.number, Request.COMMIT, reply, 0));
     }
   }
 }

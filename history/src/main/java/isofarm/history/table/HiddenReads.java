@@ -90,7 +90,9 @@ final class HiddenReads {
 
   private void checkMismatch(int index, Request request) {
     Premise premise = premisesByKey.get(request.first());
+    // A SQL update to the present value may count no row.
     if (premise != null
+        && !request.second().equals(request.condition())
         && premise.access.verb() != Verb.APPEND
         && request.condition().equals(premise.access.value())) {
       addHiddenRead(premise, index, Verb.PUTIF, request.condition());

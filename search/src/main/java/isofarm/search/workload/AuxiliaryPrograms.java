@@ -15,6 +15,7 @@ public final class AuxiliaryPrograms {
   private static final int LONG_LIVED_READ_LIMIT = 4;
   private static final int PROBE_READ_LIMIT = 2;
   private static final int MONOTONIC_READ_PERCENT = 25;
+  private static final int ABSENT_ROW_PERCENT = 50;
   private static final int FILLER_SAMPLE_THRESHOLD = 3;
 
   /** Precedes the rank of every other statement. */
@@ -31,7 +32,7 @@ public final class AuxiliaryPrograms {
           && (round.drawChance(Parameter.PRELOAD)
               || round.drawChance(Parameter.DELETES)
               || round.settings.isEnabled(Parameter.EQUAL_VALUES)
-              || round.hasKnownRows())) {
+              || (round.hasKnownRows() && !drawInsertIntoDeletedRange(round)))) {
         keys.add(key);
       }
     }
@@ -48,6 +49,12 @@ public final class AuxiliaryPrograms {
       keys.get(index).needsFinalRead = false;
     }
     return transaction.buildAuxiliaryProgram();
+  }
+
+  /** Only an insert shows whether a range delete protects the gaps between its rows. */
+  private static boolean drawInsertIntoDeletedRange(RoundContext round) {
+    return round.settings.isEnabled(Parameter.RANGE_DELETES)
+        && round.random.drawChance(ABSENT_ROW_PERCENT);
   }
 
   /**

@@ -62,7 +62,7 @@ public final class ReplayEvaluator {
   private ReplayCost cost = ReplayCost.ZERO;
   private @Nullable Schedule latestSingleSchedule;
   private boolean skipsQuietPeriods;
-  private Predicate<Replay> needsWaits = replay -> false;
+  private SkippedWaitFilter skippedWaitFilter = SkippedWaitFilter.NONE;
   private int statementsPerLockWait;
   private long costLimit = Long.MAX_VALUE;
 
@@ -91,12 +91,15 @@ public final class ReplayEvaluator {
     skipsQuietPeriods = skips;
   }
 
-  /**
-   * Replaces each replay that skipped a quiet period and passes {@code predicate} by a fresh one
-   * that waits.
-   */
-  public void setNeedsWaits(Predicate<Replay> predicate) {
-    needsWaits = predicate;
+  /** Chooses the replay that counts in the stead of one that skipped any quiet period. */
+  public interface SkippedWaitFilter {
+    SkippedWaitFilter NONE = (schedule, replay) -> replay;
+
+    Replay filterReplay(Schedule schedule, Replay replay) throws InterruptedException;
+  }
+
+  public void setSkippedWaitFilter(SkippedWaitFilter filter) {
+    skippedWaitFilter = filter;
   }
 
   /** {@code listener} receives each fresh replay that has skipped no quiet period. */
@@ -387,9 +390,8 @@ public final class ReplayEvaluator {
       }
       Schedule schedule = owner instanceof Trial trial ? trial.getSchedule() : (Schedule) owner;
       if (!Neighborhood.hasMembers(schedule)
-          && (mode == ReplayMode.ACCELERATED || skipsQuietPeriods)
-          && needsWaits.test(replay)) {
-        replay = runReplayWithWaits(schedule);
+          && (mode == ReplayMode.ACCELERATED || skipsQuietPeriods)) {
+        replay = skippedWaitFilter.filterReplay(schedule, replay);
       }
       if (owner instanceof Trial trial && trial.usesCache()) {
         cache.addReplay(trial.getSchedule(), mode, replay);
