@@ -13,6 +13,7 @@ of its writing; [the manual](../README.md#manual) describes the product as it is
 - [cause-classifier](cause-classifier.md): One classifier of cause
 - [checker-atomic-visibility](checker-atomic-visibility.md): Read atomic and monotonic atomic view
 - [checker-cycle-search](checker-cycle-search.md): Searching a component for cycles
+- [checker-engine-oracle](checker-engine-oracle.md): An oracle that executes correct engines
 - [checker-exact](checker-exact.md): The exact check of a small round
 - [checker-false-alarms](checker-false-alarms.md): Looking for false alarms
 - [checker-mixed-levels](checker-mixed-levels.md): Transactions at several levels in one run
