@@ -312,6 +312,56 @@ class SeededRetestTest {
         .contains(expectedReason);
   }
 
+  /**
+   * Each statement has one location: {@code firstPoint} before any BEGIN, or {@code laterPoint}.
+   */
+  private Replayer createPassingBuild(Action.Preempt firstPoint, Action.Preempt laterPoint) {
+    return new SynchronousReplayer(
+        (steps, mode) -> {
+          boolean isFirst =
+              Suspension.listSuspensions(steps).stream().allMatch(each -> each.anchorIndex() == 0);
+          Action.Preempt point = isFirst ? firstPoint : laterPoint;
+          return replayWithPreemptions(
+              fixed,
+              PreemptionSteps.mapPreemptions(
+                  steps, preempt -> preempt.rank() <= 1 ? point : preempt.asMissed()));
+        });
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "atomic:1, atomic:2, isofarm_serve, atomic:3, isofarm_serve, false",
+    "atomic:1, system_call:2, commit, shared_access:3, commit, false",
+    "atomic:1, after_atomic:2, renamed, atomic:3, isofarm_serve, true",
+    "atomic:1, atomic:2, isofarm_serve, atomic:3, begin, true",
+    "shared_access:1, atomic:2, commit, atomic:3, isofarm_serve, true",
+    "system_call:1, system_call:2, commit, atomic:3, isofarm_serve, true"
+  })
+  void raceIsAbsentOnlyIfTheBuildsOwnCodeCanBeSuspended(
+      String storedLocation,
+      String firstLocation,
+      String firstStack,
+      String laterLocation,
+      String laterStack,
+      boolean isAbsent)
+      throws Exception {
+    Case race =
+        createCase(
+            new ReplayCounts(10, 10, new ReplayCounts(4, 4)),
+            createPreemption(storedLocation, "commit isofarm_serve"),
+            new Action.ResumeThread(1));
+    Replayer tested = new SynchronousReplayer((steps, mode) -> replayWithPreemptions(buggy, steps));
+    Replayer build =
+        createPassingBuild(
+            createPreemption(firstLocation, firstStack),
+            createPreemption(laterLocation, laterStack));
+
+    assertThat(new Retest(race, build).decideVerdict().verdict())
+        .isEqualTo(isAbsent ? CaseVerdict.ABSENT : CaseVerdict.INCONCLUSIVE);
+    assertThat(BuildComparator.compareBuilds(race, tested, build).outcome())
+        .isEqualTo(isAbsent ? ReplayOutcome.ABSENT : ReplayOutcome.UNDECIDABLE);
+  }
+
   /** {@code stack} lists functions, the innermost first. */
   private static Action.Preempt createPreemption(String location, String stack) {
     return new Action.Preempt(

@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Replays a schedule that failed on the tested build on an older one. It uses the stored schedule
@@ -70,6 +71,9 @@ public final class BuildComparator {
 
   /** Whether the passes of the older build were no evidence of absence at the stored rate. */
   private boolean hasDoubt;
+
+  /** Why the locations that were tried on the older build do not show the race absent. */
+  private @Nullable String locationDoubt;
 
   private BuildComparator(Case stored, Replayer testedBuild, Replayer olderBuild) {
     this.stored = stored;
@@ -148,8 +152,10 @@ public final class BuildComparator {
       older.setMeasuredCounts(tested.getCounts());
       report = older.replayUntilDecided();
     }
+    VariantSearch search = new VariantSearch(stored, olderBuild, AbsenceRule.HIGHEST_FLOOR);
     Optional<Counterexample> relocated =
-        new RaceRelocation(stored, olderBuild).findFailure(older.getOwnFailure());
+        new RaceRelocation(stored, olderBuild, search).findFailure(older.getOwnFailure());
+    locationDoubt = search.findDoubt();
     if (relocated.isPresent()) {
       // The rate of the stored schedule there would measure how well its location was guessed.
       older = createSeries(stored.withCounterexample(stored.origin(), relocated.get()), olderBuild);
@@ -275,6 +281,9 @@ public final class BuildComparator {
 
   private BuildComparison createResult(ReplayOutcome outcome, String reason)
       throws InterruptedException {
+    if (outcome == ReplayOutcome.ABSENT && locationDoubt != null) {
+      return createResult(ReplayOutcome.UNDECIDABLE, locationDoubt);
+    }
     ReplayReport report = older.extendRuns(0);
     return new BuildComparison(
         outcome,

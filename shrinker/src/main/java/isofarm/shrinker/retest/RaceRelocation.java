@@ -1,7 +1,6 @@
 package isofarm.shrinker.retest;
 
 import isofarm.execution.replay.Replayer;
-import isofarm.history.finding.AbsenceRule;
 import isofarm.history.finding.Case;
 import isofarm.history.finding.Counterexample;
 import isofarm.history.step.Action.Preempt;
@@ -20,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * the window. An older race elsewhere in the statement must not stand for an added one, so a
  * location counts only in the call that names the stored one, or in a caller of that.
  */
-record RaceRelocation(Case stored, Replayer build) {
+record RaceRelocation(Case stored, Replayer build, VariantSearch search) {
   /** A finding with more is not reduced, and each would cost a search. */
   private static final int MAX_PREEMPTION_COUNT = 3;
 
@@ -39,7 +38,6 @@ record RaceRelocation(Case stored, Replayer build) {
     if (!schedule.isShort() || own.size() > MAX_PREEMPTION_COUNT) {
       return Optional.empty();
     }
-    VariantSearch search = new VariantSearch(stored, build, AbsenceRule.HIGHEST_FLOOR);
     List<Counterexample> failures = new ArrayList<>();
     var unused =
         new LocationSearch()

@@ -105,7 +105,7 @@ final class VariantSearch {
     doubt = reason;
   }
 
-  private List<Step> replaySteps(Schedule schedule) throws InterruptedException {
+  List<Step> replaySteps(Schedule schedule) throws InterruptedException {
     List<Step> steps = new ArrayList<>();
     Oracle recorder =
         (replayed, trace) -> {
