@@ -51,6 +51,7 @@ final class RunTally implements StatementSource {
   private final long[] verbCounts = new long[Verb.values().length];
   private final Map<String, Long> faultCounts = new TreeMap<>();
 
+  private @Nullable FaultState faultState;
   private boolean isFreeRunning;
   private int statementCount;
   private long operationCount;
@@ -89,10 +90,24 @@ final class RunTally implements StatementSource {
       countRequest(release);
     } else if (release.action() instanceof Action.Disconnect) {
       countDisconnect(release.session());
-    } else if (release.action().startsFault()) {
+    } else if (release.action().startsFault()
+        && (!(release.action() instanceof Action.Stall) || hasLinkTraffic())) {
       faultCounts.merge(release.action().getName(), 1L, Long::sum);
     }
     return release;
+  }
+
+  /** A stall holds nothing if the nodes communicate by other means, such as Unix sockets. */
+  private boolean hasLinkTraffic() {
+    FaultState state = faultState;
+    for (int from = 1; state != null && from <= state.getNodeCount(); from++) {
+      for (int to = 1; to <= state.getNodeCount(); to++) {
+        if (from != to && state.getMessageCount(from, to) > 0) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   private void countDisconnect(int session) {
@@ -148,7 +163,7 @@ final class RunTally implements StatementSource {
 
   @Override
   public void acceptFaultState(FaultState state) {
-
+    faultState = state;
     source.acceptFaultState(state);
   }
 

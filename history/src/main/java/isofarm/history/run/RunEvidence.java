@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  *     transactions that wrote, or that read data before their transaction's first write and thus
  *     saw another's commit
  * @param violatedModels the models, beyond the campaign's, that a sample of the steps violated
- * @param faultCounts the steps that started a fault, by name
+ * @param faultCounts the steps that started a fault, by name. A stall counts only once a link of
+ *     its instance has had a message
  * @param visibilities null unless stored by format 2, which counted stale reads instead of proving
  *     lost writes, and did not check the models of atomic visibility
  */

@@ -199,8 +199,13 @@ public record ReportVerdict(Outcome outcome, String reason) {
         totals.statistics().evidence().listUninjectedFaults(summary.faults());
     if (!uninjected.isEmpty()) {
       return Optional.of(
-          "faults is %s, but no run reached a fault of the kind %s; raise duration"
-              .formatted(summary.faults(), uninjected.get(0)));
+          "faults is %s, but no run reached a fault of the kind %s%s raise duration"
+              .formatted(
+                  summary.faults(),
+                  uninjected.get(0),
+                  uninjected.get(0) == FaultType.PARTITION
+                      ? " after a message on a link between its nodes, which carries only TCP and UDP; run `isofarm doctor`, or"
+                      : ";"));
     }
     return EvidenceRules.findCampaignDeficit(totals.statistics());
   }
