@@ -23,6 +23,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Preemptions in C++, Go, Rust and Java. {@link PreemptionTest} has the behavior that they share.
@@ -133,6 +134,74 @@ class LanguagePreemptionTest {
         .contains(new Frame("Races.increment", "Races.java", line, false));
   }
 
+  @ParameterizedTest
+  @CsvSource({"mutex, main.storeCounter", "atomic, main.incrementWithAtomic"})
+  void goRaceDetectorHidesNoSynchronization(String caseName, String function) throws Exception {
+    runShell(
+        "test -e race-go || GOCACHE=$PWD/cache CGO_ENABLED=1 GOFLAGS= go build -race -o race-go races.go");
+    // The main goroutine reads the counter without synchronization.
+    RaceProgram program =
+        new RaceProgram(
+            options,
+            List.of(
+                "/usr/bin/env",
+                "GOMAXPROCS=4",
+                "GORACE=report_bugs=0",
+                directory + "/race-go",
+                caseName));
+
+    assertThat(findRaces(program, SiteKind.ATOMIC)).extracting(Frame::function).contains(function);
+  }
+
+  @Test
+  void threadSanitizerHidesNoMutex() throws Exception {
+    runShell("g++ -O2 -g -pthread -fsanitize=thread -o tsan-cc races.cc");
+
+    assertThat(
+            findRaces(new RaceProgram(options, List.of(directory + "/tsan-cc")), SiteKind.ATOMIC))
+        .contains(new Frame("storage::Counter::store", directory + "/races.cc", 16, false));
+  }
+
+  @Test
+  void threadSanitizerHidesNoAtomicOperation() throws Exception {
+    Files.writeString(
+        directory.resolve("atomic.cc"),
+        Files.readString(directory.resolve("races.cc"))
+            .replace("storage::Counter<long> counter", "std::atomic<long> counter{0}")
+            .replace("<chrono>", "<atomic>"));
+    runShell("g++ -O2 -g -pthread -fsanitize=thread -o tsan-atomic atomic.cc");
+
+    assertThat(
+            findRaces(
+                new RaceProgram(options, List.of(directory + "/tsan-atomic")), SiteKind.ATOMIC))
+        .extracting(Frame::line)
+        .contains(30);
+  }
+
+  @Test
+  void mainModuleThatRequiresOnlyTheBaseModuleHasSites() throws Exception {
+    Path source = Files.createDirectories(directory.resolve("module"));
+    Files.writeString(source.resolve("module-info.java"), "module races {}");
+    Files.writeString(
+        source.resolve("Races.java"),
+        "package races; " + Files.readString(directory.resolve("Races.java")));
+    runShell(JAVA.resolveSibling("javac") + " -d module/classes module/*.java");
+    RaceProgram program =
+        new RaceProgram(
+            options,
+            List.of(
+                JAVA.toString(),
+                "-XX:+UseSerialGC",
+                "-XX:TieredStopAtLevel=1",
+                "-p",
+                source + "/classes",
+                "-m",
+                "races/races.Races",
+                "lock"));
+
+    assertThat(findRaces(program, SiteKind.ATOMIC)).extracting(Frame::line).contains(48);
+  }
+
   @Test
   void jvmRecordsTheCallersOfAHit() throws Exception {
     List<Frame> callers = new ArrayList<>();
@@ -203,5 +272,17 @@ class LanguagePreemptionTest {
       assertThat(result.exitCode()).isZero();
       assertThat(result.output()).endsWith("\n2\n");
     }
+  }
+
+  @Test
+  @ExpectedToFail(value = "java-module-hides-races", withExceptions = AssertionError.class)
+  void runtimeWithoutTheAgentsModulesHasSites() throws Exception {
+    runShell(JAVA.resolveSibling("jlink") + " --add-modules java.base --output minimal");
+    RaceProgram program =
+        new RaceProgram(
+            options,
+            List.of(directory + "/minimal/bin/java", "-cp", directory.toString(), "Races", "lock"));
+
+    assertThat(findRaces(program, SiteKind.ATOMIC)).isNotEmpty();
   }
 }

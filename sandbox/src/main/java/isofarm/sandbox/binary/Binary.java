@@ -154,8 +154,12 @@ public final class Binary {
   }
 
   CodeRole getRole(Function function) {
-    return function.table() instanceof GoTable
-        ? CodeRole.classifyGoFunction(getName(function))
-        : CodeRole.classifyFunction(getName(function), role);
+    if (function.table() instanceof GoTable) {
+      return CodeRole.classifyGoFunction(getName(function));
+    }
+    // An interceptor stands between the application and the locks and calls of the C library.
+    return symbols.isInterceptor(function.start())
+        ? CodeRole.LIBRARY
+        : CodeRole.classifyFunction(getName(function), role, symbols::hasFunction);
   }
 }

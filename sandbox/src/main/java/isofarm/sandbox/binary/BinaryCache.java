@@ -25,10 +25,10 @@ public final class BinaryCache {
 
   private BinaryCache() {}
 
-  /** Returns null for a file that is unreadable, belongs to a runtime, or has no valid code. */
+  /** Returns null for a file that is unreadable, is in no location, or has no valid code. */
   public static synchronized @Nullable Binary readBinary(Path path) {
     String fileName = String.valueOf(path.getFileName());
-    if (CodeRole.classifyFile(fileName) == CodeRole.RUNTIME) {
+    if (!CodeRole.canHaveLocations(fileName)) {
       return null;
     }
     try {

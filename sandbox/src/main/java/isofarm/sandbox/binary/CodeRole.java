@@ -1,5 +1,7 @@
 package isofarm.sandbox.binary;
 
+import java.util.List;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 
 /** Whose code a file or a function is. It decides only where preemptions are worth trying. */
@@ -22,16 +24,43 @@ public enum CodeRole {
               + "|z|zstd|lz4|snappy|jvm|jli|java|jimage|jsvml|net|nio|extnet|zip|verify|instrument"
               + "|management\\w*))[.-].*");
 
+  /** Every lock of an instrumented program passes through these. */
+  private static final Pattern THREAD_SANITIZER_FILES =
+      Pattern.compile("lib(clang_rt\\.)?tsan[.-].*");
+
   /** For statically linked copies. */
   private static final Pattern RUNTIME_FUNCTIONS =
       Pattern.compile(
-          "(_int_|_IO_|_dl_|_?(rj|j)em?_|tc_|_?mi_|tcache_|arena_get|__libc_(malloc|free|.*alloc)"
+          "(_int_|_IO_|_dl_|_rjem?_|__libc_(malloc|free|.*alloc)"
               + "|(malloc|free|calloc|realloc)$|_ZN\\d+(tcmalloc|__asan|__tsan|__sanitizer)"
               + "|__(asan|tsan|sanitizer|interceptor)_).*");
 
-  /** Since these lock inside the runtime, their site is their first instruction. */
-  static final Pattern GO_CHANNEL_FUNCTIONS =
-      Pattern.compile("runtime\\.(chansend1|chanrecv[12]|closechan|selectgo|selectnb(send|recv))");
+  /**
+   * An application can use these prefixes too, as MyISAM does mi_. They are an allocator's only in
+   * a binary that has a function of {@code definingNames}.
+   */
+  private record Allocator(Pattern functions, List<String> definingNames) {
+    Allocator(String prefixes, String... definingNames) {
+      this(Pattern.compile("(" + prefixes + ").*"), List.of(definingNames));
+    }
+  }
+
+  private static final List<Allocator> ALLOCATORS =
+      List.of(
+          new Allocator("_?jem?_", "je_malloc", "je_malloc_default", "je_arena_boot"),
+          new Allocator("tc_", "tc_version", "tc_malloc_size", "tc_new"),
+          new Allocator("_?mi_", "mi_malloc", "_mi_malloc_generic"),
+          new Allocator(
+              "tcache_|arena_get", "_int_malloc", "je_arena_boot", "_rjem_je_arena_boot"));
+
+  /**
+   * Since these synchronize inside a runtime, their site is their first instruction: the channels
+   * of Go, and the atomic operations of a build with Go's race detector or ThreadSanitizer.
+   */
+  static final Pattern ENTRY_FUNCTIONS =
+      Pattern.compile(
+          "runtime\\.(chansend1|chanrecv[12]|closechan|selectgo|selectnb(send|recv))"
+              + "|sync/atomic\\.[A-Za-z]+Int(32|64)|__tsan_atomic\\d+_\\w+");
 
   private static final Pattern GO_RUNTIME_FUNCTIONS =
       Pattern.compile(
@@ -55,21 +84,38 @@ public enum CodeRole {
           "(_*pthread_(mutex|rwlock|cond|spin|barrier)_|sem_|mtx_|cnd_|(internal/)?sync[./]"
               + "|runtime/internal/atomic|internal/runtime/atomic).*");
 
+  /** Whether code of the file can be in the stack of a location. */
+  static boolean canHaveLocations(String fileName) {
+    return classifyFile(fileName) != RUNTIME || THREAD_SANITIZER_FILES.matcher(fileName).matches();
+  }
+
   static CodeRole classifyFile(String fileName) {
     return LIBRARY_FILES.matcher(fileName).matches()
         ? LIBRARY
         : RUNTIME_FILES.matcher(fileName).matches() ? RUNTIME : APPLICATION;
   }
 
-  static CodeRole classifyFunction(String mangledName, CodeRole fileRole) {
-    return RUNTIME_FUNCTIONS.matcher(mangledName).matches() ? RUNTIME : fileRole;
+  /** {@code hasFunction} tests whether the function's binary defines a name. */
+  static CodeRole classifyFunction(
+      String mangledName, CodeRole fileRole, Predicate<String> hasFunction) {
+    if (ENTRY_FUNCTIONS.matcher(mangledName).matches()) {
+      return LIBRARY;
+    }
+    return RUNTIME_FUNCTIONS.matcher(mangledName).matches()
+            || ALLOCATORS.stream()
+                .anyMatch(
+                    allocator ->
+                        allocator.functions.matcher(mangledName).matches()
+                            && allocator.definingNames.stream().anyMatch(hasFunction))
+        ? RUNTIME
+        : fileRole;
   }
 
   static CodeRole classifyGoFunction(String name) {
     if (GO_MODULE_FUNCTIONS.matcher(name).matches()) {
       return GO_LIBRARY_MODULE_FUNCTIONS.matcher(name).matches() ? LIBRARY : APPLICATION;
     } else if (GO_RUNTIME_FUNCTIONS.matcher(name).matches()) {
-      return GO_CHANNEL_FUNCTIONS.matcher(name).matches() ? LIBRARY : RUNTIME;
+      return ENTRY_FUNCTIONS.matcher(name).matches() ? LIBRARY : RUNTIME;
     }
     return GO_LIBRARY_FUNCTIONS.matcher(name).matches() ? LIBRARY : APPLICATION;
   }

@@ -14,6 +14,7 @@ import java.util.stream.IntStream;
 final class SiteFinder {
   private static final int GOROUTINE_REGISTER = 14;
   private static final int JUMP_OPCODE = 0xe9;
+  private static final int SHORT_JUMP_OPCODE = 0xeb;
 
   private final Binary binary;
   private final ByteBuffer code;
@@ -52,8 +53,8 @@ final class SiteFinder {
 
   private IntStream scanFunction(Function function) {
     if (type == Site.Type.ENTRY) {
-      return function.table() instanceof GoTable
-              && CodeRole.GO_CHANNEL_FUNCTIONS.matcher(binary.getName(function)).matches()
+      return CodeRole.ENTRY_FUNCTIONS.matcher(binary.getName(function)).matches()
+              && !startsWithJump(function)
           ? IntStream.of(function.start())
           : IntStream.empty();
     } else if (type == Site.Type.ACCESS
@@ -72,6 +73,12 @@ final class SiteFinder {
       address += instruction.length();
     }
     return address == function.end() ? addresses.build() : IntStream.empty();
+  }
+
+  /** Without the race detector, Go's atomic functions only jump. A site must not. */
+  private boolean startsWithJump(Function function) {
+    int opcode = binary.getCodeByte(function.start()) & 0xff;
+    return opcode == JUMP_OPCODE || opcode == SHORT_JUMP_OPCODE;
   }
 
   private boolean hasCandidateByte(Function function) {

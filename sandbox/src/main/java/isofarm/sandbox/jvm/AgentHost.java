@@ -38,6 +38,7 @@ public final class AgentHost {
   static final String BOOT_COPY_NAME = "java.isofarm.JavaAgent";
 
   private static final String BOOT_COPY_CLASS = BOOT_COPY_NAME.replace('.', '/');
+  private static final String LAUNCHER_CLASS = "isofarm/agent/AgentLauncher";
   private static final String OPTION = "-javaagent:" + JAR + "=" + JAR;
 
   private static final int VERSION_OFFSET = 7;
@@ -54,25 +55,35 @@ public final class AgentHost {
 
   /** Writes equal bytes on every machine. */
   public static void writeJar(Path hostPath) throws IOException {
-    try (InputStream input =
-            Objects.requireNonNull(AgentHost.class.getResourceAsStream("JavaAgent.class"));
-        ZipOutputStream output = new ZipOutputStream(Files.newOutputStream(hostPath))) {
-      String manifest = "Premain-Class: " + SiteInserter.AGENT_CLASS.replace('/', '.') + "\n";
+    try (ZipOutputStream output = new ZipOutputStream(Files.newOutputStream(hostPath))) {
+      String manifest = "Premain-Class: " + LAUNCHER_CLASS.replace('/', '.') + "\n";
       writeEntry(output, JarFile.MANIFEST_NAME, manifest.getBytes(StandardCharsets.UTF_8));
-      byte[] agent = input.readAllBytes();
       for (String name : List.of(SiteInserter.AGENT_CLASS, BOOT_COPY_CLASS)) {
-        byte[] bytes =
-            renameClasses(
-                agent,
-                Map.of(
-                    Type.getInternalName(Unsafe.class),
-                    "sun/misc/Unsafe",
-                    Type.getInternalName(JavaAgent.class),
-                    name),
-                ClassReader.SKIP_DEBUG);
-        bytes[VERSION_OFFSET] = JAVA_8_VERSION;
-        writeEntry(output, name + ".class", bytes);
+        writeClass(
+            output,
+            JavaAgent.class,
+            name,
+            Map.of(Type.getInternalName(Unsafe.class), "sun/misc/Unsafe"));
       }
+      writeClass(
+          output,
+          AgentLauncher.class,
+          LAUNCHER_CLASS,
+          Map.of(Type.getInternalName(JavaAgent.class), SiteInserter.AGENT_CLASS));
+    }
+  }
+
+  /** Writes {@code source} as {@code name}, and renames the classes to which it refers. */
+  private static void writeClass(
+      ZipOutputStream output, Class<?> source, String name, Map<String, String> referenceNames)
+      throws IOException {
+    Map<String, String> newNames = new TreeMap<>(referenceNames);
+    newNames.put(Type.getInternalName(source), name);
+    try (InputStream input =
+        Objects.requireNonNull(source.getResourceAsStream(source.getSimpleName() + ".class"))) {
+      byte[] bytes = renameClasses(input.readAllBytes(), newNames, ClassReader.SKIP_DEBUG);
+      bytes[VERSION_OFFSET] = JAVA_8_VERSION;
+      writeEntry(output, name + ".class", bytes);
     }
   }
 

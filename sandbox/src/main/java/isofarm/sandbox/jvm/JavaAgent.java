@@ -11,8 +11,9 @@ import java.util.jar.JarFile;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The only class that runs in guests. It must also run on Java 8, so it has no lambda, no string
- * concatenation and no nested class, and refers only to constants of other classes.
+ * Runs in guests, where {@link AgentLauncher} starts it. It must also run on Java 8, so it has no
+ * lambda, no string concatenation and no nested class, and refers only to constants of other
+ * classes.
  */
 @SuppressWarnings("NullAway")
 public final class JavaAgent implements ClassFileTransformer {

@@ -25,4 +25,23 @@ class CodeRoleTest {
   void goFunctionHasTheRoleOfItsImportPath(String name, CodeRole expected) {
     assertThat(CodeRole.classifyGoFunction(name)).isEqualTo(expected);
   }
+
+  @ParameterizedTest
+  @CsvSource({
+    "mi_lock_database, main, APPLICATION",
+    "_mi_write_blob_record, je_malloc, APPLICATION",
+    "tc_commit, main, APPLICATION",
+    "je_commit, main, APPLICATION",
+    "arena_get_block, main, APPLICATION",
+    "mi_page_free_list_extend, _mi_malloc_generic, RUNTIME",
+    "tc_free, tc_version, RUNTIME",
+    "je_tcache_bin_flush_small, je_arena_boot, RUNTIME",
+    "arena_get2, _int_malloc, RUNTIME",
+    "_rjem_malloc, main, RUNTIME"
+  })
+  void prefixIsAnAllocatorsOnlyInABinaryWithThatAllocator(
+      String name, String otherFunction, CodeRole expected) {
+    assertThat(CodeRole.classifyFunction(name, CodeRole.APPLICATION, otherFunction::equals))
+        .isEqualTo(expected);
+  }
 }
