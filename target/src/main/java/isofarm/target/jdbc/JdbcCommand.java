@@ -16,9 +16,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 
 /** Builds the command that serves a JDBC database over the target protocol. */
 public final class JdbcCommand {
+  private static final Pattern CLIENT_PORT = Pattern.compile("\\{(?:port|client_port(:\\d+))}");
+
   private JdbcCommand() {}
 
   public static List<String> buildCommand(TargetSpec target) {
@@ -34,9 +37,12 @@ public final class JdbcCommand {
     return command;
   }
 
-  /** Returns the variables that the command needs. */
+  /** Returns the variables that the command needs, which override those of {@code target}. */
   public static Map<String, String> buildEnvironment(TargetSpec target) {
-    return createOptions(target).formatEnvironment();
+    Map<String, String> environment = new TreeMap<>(target.env());
+    environment.replaceAll((name, value) -> renamePort(value));
+    environment.putAll(createOptions(target).formatEnvironment());
+    return environment;
   }
 
   private static JdbcOptions createOptions(TargetSpec target) {
@@ -63,6 +69,6 @@ public final class JdbcCommand {
 
   /** The campaign's {port} is the database's, whereas an instance's is the target protocol's. */
   private static String renamePort(String text) {
-    return text.replace("{port}", "{port:jdbc}");
+    return CLIENT_PORT.matcher(text).replaceAll("{port:jdbc$1}");
   }
 }

@@ -59,8 +59,6 @@ public final class PostgresqlCommands implements ServerCommands {
           "host=127.0.0.1 port={client_port:1} user="
               + USER
               + " passfile=pgpass sslmode=disable gssencmode=disable",
-          "synchronous_standby_names",
-          "*",
           // The primary keeps the sender of a lost connection until wal_sender_timeout.
           "max_wal_senders",
           "32",
@@ -82,6 +80,8 @@ public final class PostgresqlCommands implements ServerCommands {
     Map<String, String> settings = new LinkedHashMap<>();
     if (spec.nodes() > 1) {
       settings.putAll(new TreeMap<>(REPLICATION_SETTINGS));
+      // Without a count, a commit waits for only one standby.
+      settings.put("synchronous_standby_names", (spec.nodes() - 1) + " (*)");
     }
     settings.putAll(ServerCommands.super.selectSettings(spec));
     return settings;
