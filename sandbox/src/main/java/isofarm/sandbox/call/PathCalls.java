@@ -22,9 +22,12 @@ import static isofarm.sandbox.linux.Syscall.READLINKAT;
 import isofarm.sandbox.file.RandomFile;
 import isofarm.sandbox.guest.GuestThread;
 import isofarm.sandbox.guest.Machine;
+import isofarm.sandbox.linux.FileStatus;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** The calls that open files or look up paths, without what would show the host. */
 final class PathCalls {
@@ -32,6 +35,11 @@ final class PathCalls {
       List.of("/dev/stdin", "/dev/stdout", "/dev/stderr");
   private static final Set<Path> RANDOM_DEVICES =
       Set.of(Path.of("/dev/urandom"), Path.of("/dev/random"));
+  private static final List<Long> HOST_STATE_DEVICES =
+      Stream.of("/proc", "/sys")
+          .flatMap(path -> FileStatus.findStatus(Path.of(path)).stream())
+          .map(FileStatus::device)
+          .toList();
   private static final int O_NOFOLLOW = 0x20000;
   private final Machine machine;
   private final HostFiles hostFiles;
@@ -65,6 +73,9 @@ final class PathCalls {
     if (thread.process.descriptors.findFile(descriptor) != null) {
       return DescriptorCalls.reopenDescriptor(thread, descriptor, flags);
     }
+    if (!HostFiles.isHostState(path) && isOrdinaryFile(thread, file)) {
+      return PASS_THROUGH;
+    }
     Path resolved = file.resolvePath(thread, /* followsLink= */ (flags & O_NOFOLLOW) == 0);
     if (RANDOM_DEVICES.contains(resolved)) {
       return DescriptorCalls.installFile(
@@ -75,6 +86,18 @@ final class PathCalls {
     return HostFiles.isHostState(path)
         ? hostFiles.executeCall(thread, path, pathIndex)
         : PASS_THROUGH;
+  }
+
+  /** One stat is cheaper than resolving each name. A missing file counts, unless it is a link. */
+  private static boolean isOrdinaryFile(GuestThread thread, PathArgument file) {
+    Optional<Path> hostPath = file.findHostPath(thread);
+    return hostPath
+        .flatMap(FileStatus::findStatus)
+        .map(
+            status ->
+                (status.isRegular() || status.isDirectory())
+                    && !HOST_STATE_DEVICES.contains(status.device()))
+        .orElseGet(() -> hostPath.flatMap(FileStatus::findEntryStatus).isEmpty());
   }
 
   private long readLink(GuestThread thread, int pathIndex) {

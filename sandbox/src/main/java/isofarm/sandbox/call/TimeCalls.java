@@ -185,7 +185,7 @@ final class TimeCalls {
       return BUSY;
     }
     thread.memory.writeZeros(thread.getArgument(0), 32);
-    return thread.process.node.clock.getUptime() / CLOCK_TICK;
+    return thread.process.node.clock.getValue(NodeClock.CLOCK_MONOTONIC) / CLOCK_TICK;
   }
 
   private static long sleepThread(GuestThread thread, int clockId, int flags, int requestIndex) {

@@ -19,6 +19,7 @@ import isofarm.sandbox.linux.ProcFiles;
 import isofarm.sandbox.linux.Registers;
 import isofarm.sandbox.linux.Signals;
 import isofarm.sandbox.linux.Tracee;
+import isofarm.sandbox.time.NodeClock;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -128,9 +129,9 @@ public final class InstructionTraps {
   /** The counter runs at 1 GHz. */
   private static void readTimeStamp(GuestThread thread) {
     thread.process.node.clock.monotonic.advanceTime(TIME_STAMP_DURATION);
-    long uptime = thread.process.node.clock.getUptime();
-    thread.tracee.registers.setValue(RAX, uptime & 0xffffffffL);
-    thread.tracee.registers.setValue(RDX, uptime >>> 32);
+    long count = thread.process.node.clock.getValue(NodeClock.CLOCK_MONOTONIC);
+    thread.tracee.registers.setValue(RAX, count & 0xffffffffL);
+    thread.tracee.registers.setValue(RDX, count >>> 32);
   }
 
   private static void readRandomValue(GuestThread thread, Instruction instruction) {

@@ -77,8 +77,12 @@ public final class Machine {
   /** Discards what a power loss of {@code node} does not keep, apart from its files on disks. */
   public void rebootNode(GuestNode node) throws IOException {
     ipcObjects.removeObjects(init, node.number);
-    // Among several nodes, the downtime would be a skew of their clocks.
-    node.clock.rebootMachine(nodes.size() == 1 ? REBOOT_DOWNTIME : 0);
+    node.clock.restartUptime();
+    // In a cluster the downtime would be a skew, and other clock values would change the elections
+    // of stored cases.
+    if (nodes.size() == 1) {
+      node.clock.restartClocks(REBOOT_DOWNTIME);
+    }
   }
 
   /** Releases the supervisor's mappings, which would keep the instance's tmpfs in memory. */

@@ -118,8 +118,8 @@ public final class SharedPage {
   private final MappedFile file;
   final ByteBuffer mapping;
 
-  /** The time of the instance at which the published uptime was 0. */
-  private long bootTime;
+  /** The time of the instance at which the published CLOCK_MONOTONIC was 0. */
+  private long monotonicStartTime;
 
   SharedPage(InitProcess init) throws IOException {
     if (Libc.getauxval(AT_SYSINFO_EHDR) == 0) {
@@ -246,21 +246,22 @@ public final class SharedPage {
 
   /** Publishes the clock of the node whose thread runs next. */
   public void storeTime(NodeClock clock) {
-    bootTime = clock.monotonic.getTime() - clock.getUptime();
+    long time = clock.getValue(NodeClock.CLOCK_MONOTONIC);
+    monotonicStartTime = clock.monotonic.getTime() - time;
     mapping
-        .putLong(TIME_OFFSET, clock.getUptime())
-        .putLong(WALL_OFFSET, clock.getBootWallTime())
+        .putLong(TIME_OFFSET, time)
+        .putLong(WALL_OFFSET, clock.getValue(NodeClock.CLOCK_REALTIME) - time)
         .putLong(BUDGET_OFFSET, READ_BUDGET);
   }
 
   /** Changes the time of the thread that is running, without renewing its budget of reads. */
   public void updateTime(long time) {
-    mapping.putLong(TIME_OFFSET, time - bootTime);
+    mapping.putLong(TIME_OFFSET, time - monotonicStartTime);
   }
 
   /** Returns the time, which each clock read of a guest has advanced. */
   public long loadTime() {
-    return mapping.getLong(TIME_OFFSET) + bootTime;
+    return mapping.getLong(TIME_OFFSET) + monotonicStartTime;
   }
 
   /** No method may be called afterwards. */

@@ -38,6 +38,9 @@ public final class NodeClock {
   /** The time of {@link #monotonic} at which the node's uptime was 0. */
   private long bootTime;
 
+  /** The time of {@link #monotonic} at which the node's CLOCK_MONOTONIC was 0. */
+  private long monotonicStartTime;
+
   /** How long the node's machine has been off, which only its wall clock shows. */
   private long downtime;
 
@@ -56,16 +59,20 @@ public final class NodeClock {
     return clockId < 0 || clockId == CLOCK_PROCESS_CPUTIME_ID || clockId == CLOCK_THREAD_CPUTIME_ID;
   }
 
-  /** Returns the uptime for a CPU time clock, which belongs to a thread or a process. */
+  /**
+   * Returns the value of CLOCK_MONOTONIC for a CPU time clock, which belongs to a thread or a
+   * process.
+   */
   public long getValue(int clockId) {
     if (clockId > CLOCK_TAI) {
       throw new ErrnoException(EINVAL);
     }
-    return monotonic.getTime() + (isWallClock(clockId) ? wallOffset + downtime : -bootTime);
+    return monotonic.getTime()
+        + (isWallClock(clockId) ? wallOffset + downtime : -monotonicStartTime);
   }
 
   public long getUptime() {
-    return getValue(CLOCK_MONOTONIC);
+    return monotonic.getTime() - bootTime;
   }
 
   /** Returns the value of the wall clock at uptime 0. */
@@ -73,11 +80,16 @@ public final class NodeClock {
     return getValue(CLOCK_REALTIME) - getUptime();
   }
 
-  /** Restarts the uptime after the machine has been off for {@code duration}. */
-  public void rebootMachine(long duration) {
+  /** Restarts the uptime, which /proc and sysinfo show. */
+  public void restartUptime() {
     // Even without a downtime, the boot time in whole seconds differs from the previous one.
     long earliestTime = Math.min(bootTime + SECOND, monotonic.getTime());
     bootTime = Math.max(earliestTime, monotonic.getTime() - REBOOT_UPTIME);
+  }
+
+  /** Sets CLOCK_MONOTONIC to the uptime, and advances the wall clock by {@code duration}. */
+  public void restartClocks(long duration) {
+    monotonicStartTime = bootTime;
     downtime += duration;
   }
 
