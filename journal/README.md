@@ -94,6 +94,7 @@ of its writing; [the manual](../README.md#manual) describes the product as it is
 - [sandbox-fallback](sandbox-fallback.md): One error of the sandbox costs one run
 - [sandbox-faults](sandbox-faults.md): Deferred kills, delayed messages, dense outages and long timers
 - [sandbox-instructions](sandbox-instructions.md): Patching rdtsc, cpuid and rdrand instead of trapping them
+- [sandbox-real-engines](sandbox-real-engines.md): Storage engines that the disk model was not tuned on
 - [sandbox-real-machine](sandbox-real-machine.md): The sandbox does only what a real machine can
 - [sandbox-snapshots](sandbox-snapshots.md): Snapshots of sandboxed instances
 - [sandbox-socket-buffer](sandbox-socket-buffer.md): Socket calls without a stop

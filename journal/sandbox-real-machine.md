@@ -53,3 +53,8 @@ copied while it was mounted, and the copy was mounted. The model's complete loss
 | 2 | A durable truncation or hole had lost an earlier write in the sector that it zeroed in part. | Fixed. |
 
 The experiment needs root, and is not part of the tests. It shows one state for each row, and none of a device that reorders or tears writes.
+
+## Stored cases
+
+One seed with power losses gave the history of 4024f1f8 for PostgreSQL and for LMDB. For three nodes of etcd it was equal up to step 1,013. There 4024f1f8 lost a write that now survives, probably because it is in the page
+at which a durable truncation ends, which is the state that the comparison above has ruled out. A case that needs such a state no longer reproduces.
