@@ -8,5 +8,6 @@
 - **Fix:** the transaction keeps its level, and only the derived version order is in doubt. A blind delete without a row count, at either end of a derivation, is judged as a read of an absent key:
   `WeakerWriters` discards the proof if a weaker writer may hide that anti-dependency, and `LevelVerifier.verifyBlindDelete` rejects it. What snapshot isolation forces still counts. The generator's exception is gone.
 - **Also fixed:** the verifier accepted, under snapshot isolation, a derived ww edge that starts at such a delete. The checker never built one there, but a shrink reuses proofs that only the verifier checks.
+  Under serializable, such an edge may be an anti-dependency, so the verifier now applies the exception for weaker writers to the whole proof, as the checker does.
 - **Test:** `NarrowedRuleTest`, and the [engine oracle](checker-engine-oracle.md), which shows the old rule in 7 of 40,000 histories of its serializable multi-version engine.
   `RoundShapeTest.roundWithWeakerLevelsHasRangeDeletes` replaces the test of the generator's exception.

@@ -29,6 +29,7 @@ The verifier needs its own test, because a shrink reuses proofs without the chec
 | [a blind delete is a version beside a weaker insert](bug-delete-beside-weaker-insert.md) | 7 of the same 40,000 |
 | new: the verifier orders a blind delete under snapshot isolation | 4 of 36,000 of all configurations |
 | new: [a reinsertion after an own delete](bug-reinsertion-excuse.md) | 1 of 360,000 of all configurations |
+| new: the verifier takes the ww edge from a blind delete for a write conflict, and so misses that a weaker writer excuses the cycle | 1 of 1,008,000, which gave no false alarm of the checker |
 
 CI runs 9,900 histories, too few for the rare rules, so each of those also has a fixed example.
 

@@ -21,6 +21,7 @@ class NarrowedRuleTest {
       1:d:d 2:b:LEVEL 2:w:d:1 2:c 3:s:a:f:d:1 3:c 1:w:c:2 1:c 4:r:d:1 4:r:c:2 4:c    | SERIALIZABLE
       1:dr:b:e 2:b:LEVEL 2:w:d:1 2:c 3:s:a:f:d:1 3:c 1:w:c:2 1:c 4:r:d:1 4:r:c:2 4:c | SERIALIZABLE
       1:d:d 2:b:LEVEL 2:w:d:1 2:c 3:r:d:1 3:r:c 3:c 1:w:c:2 1:c 4:r:d:1 4:c          | STRICT_SERIALIZABLE
+      9:w:a:1 9:c 2:b:LEVEL 2:w:a:2 1:r:a:1 2:c 3:w:a:3 3:d:b 1:w:c:4 3:c 4:d:c 4:w:b:5 4:c 1:c 5:s:a:z:a:3:b:5:c:4 5:c | SERIALIZABLE
       1:w:x:7 1:u 2:b:LEVEL 2:r:x:7 2:c 3:r:x 3:c                                    | STRICT_SERIALIZABLE
       """)
   void weakerLevelExcusesTheHistory(String history, ConsistencyModel model) {

@@ -7,6 +7,7 @@ import isofarm.history.proof.Derivation;
 import isofarm.history.proof.Edge;
 import isofarm.history.proof.EdgeType;
 import isofarm.history.proof.Observation;
+import isofarm.history.proof.Proof;
 import isofarm.history.step.Outcome;
 import java.util.ArrayList;
 import java.util.List;
@@ -86,23 +87,41 @@ final class DerivationVerifier {
     types.add(isBlindDelete ? EdgeType.PREDICATE_RW : EdgeType.RW);
     vulnerabilities.add(isBlindDelete || derivation.read() != null);
     boolean isG2 = CycleVerifier.hasAdjacentPair(vulnerabilities);
+    verifyLevels(history, derivation, model, isG2);
+    return CycleVerifier.isForbidden(model, types, isG2);
+  }
+
+  private static void verifyLevels(
+      RecordedHistory history, Derivation derivation, ConsistencyModel model, boolean isG2) {
+    long earlierWriter = derivation.earlier().transaction();
     LevelVerifier.verifyEdges(history, derivation.path(), model, isG2);
-    if (isBlindDelete) {
-      LevelVerifier.verifyBlindDelete(
-          history, derivation.later(), derivation.earlier().transaction(), isG2);
-    }
-    if (EdgeVerifier.isBlindDelete(history, derivation.earlier())) {
-      // Without a row, the derived ww edge is a predicate rw edge, which may be next to another.
-      require(
-          model.implies(ConsistencyModel.SERIALIZABLE),
-          model + " does not order a delete that may have found no row before a later write");
-      LevelVerifier.verifyBlindDelete(
-          history, derivation.earlier(), derivation.later().transaction(), true);
+    if (EdgeVerifier.isBlindDelete(history, derivation.later())) {
+      LevelVerifier.verifyBlindDelete(history, derivation.later(), earlierWriter, isG2);
     }
     if (derivation.read() != null) {
-      LevelVerifier.verifyReader(
-          history, derivation.read(), derivation.earlier().transaction(), model, isG2);
+      LevelVerifier.verifyReader(history, derivation.read(), earlierWriter, model, isG2);
     }
-    return CycleVerifier.isForbidden(model, types, isG2);
+  }
+
+  /**
+   * If a delete found no row, the ww edge from it is a predicate rw edge. Any cycle of {@code
+   * proof} may then have two adjacent rw edges.
+   */
+  static void verifyEdgesFromDeletes(RecordedHistory history, Proof proof, ConsistencyModel model) {
+    List<Derivation> fromDeletes =
+        proof.derivations().stream()
+            .filter(each -> EdgeVerifier.isBlindDelete(history, each.earlier()))
+            .toList();
+    if (fromDeletes.isEmpty()) {
+      return;
+    }
+    require(
+        model.implies(ConsistencyModel.SERIALIZABLE),
+        model + " does not order a delete that may have found no row before a later write");
+    for (Derivation each : fromDeletes) {
+      LevelVerifier.verifyBlindDelete(history, each.earlier(), each.later().transaction(), true);
+    }
+    proof.derivations().forEach(each -> verifyLevels(history, each, model, true));
+    LevelVerifier.verifyEdges(history, proof.cycle(), model, true);
   }
 }

@@ -48,6 +48,9 @@ public final class ProofVerifier {
           keys, anomaly.proof().derivations(), List.of(model, anomaly.weakestViolatedModel()));
       if (!anomaly.proof().cycle().isEmpty()) {
         new CycleVerifier(anomaly).verifyCycle(keys, model, anomaly);
+        for (ConsistencyModel each : List.of(model, anomaly.weakestViolatedModel())) {
+          DerivationVerifier.verifyEdgesFromDeletes(keys.getHistory(), anomaly.proof(), each);
+        }
       } else if (anomaly.adyaClass().equals("malformed-scan")) {
         ScanVerifier.verifyScan(keys.getHistory(), anomaly);
       } else if (LostWriteVerifier.isApplicable(anomaly)) {
