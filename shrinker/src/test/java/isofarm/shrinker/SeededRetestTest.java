@@ -30,6 +30,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
@@ -172,6 +173,29 @@ class SeededRetestTest {
   void countedKillIsRetestedAtEachCallOfAChangedBuild() throws Exception {
     assertThat(retestCountedKill(400, 390).verdict()).isEqualTo(CaseVerdict.STILL_FAILING);
     assertThat(retestCountedKill(400, -1).verdict()).isEqualTo(CaseVerdict.ABSENT);
+  }
+
+  @Test
+  void olderBuildWithAnotherMessageCountHasTheSameBugUnlessTheTestedOneHasBoth() throws Exception {
+    Case stalled =
+        createCase(new ReplayCounts(10, 10, new ReplayCounts(4, 4)), new Action.Stall(1, 2, 1));
+
+    assertThat(compareStalls(stalled, Set.of(2), Set.of(1))).isEqualTo(ReplayOutcome.REPRODUCED);
+    assertThat(compareStalls(stalled, Set.of(1, 2), Set.of(1))).isEqualTo(ReplayOutcome.ABSENT);
+    assertThat(compareStalls(stalled, Set.of(2), Set.of())).isEqualTo(ReplayOutcome.ABSENT);
+  }
+
+  private ReplayOutcome compareStalls(
+      Case stalled, Set<Integer> testedPositions, Set<Integer> olderPositions) throws Exception {
+    return BuildComparator.compareBuilds(
+            stalled, failAtPositions(testedPositions), failAtPositions(olderPositions))
+        .outcome();
+  }
+
+  private Replayer failAtPositions(Set<Integer> positions) {
+    return buggy.failWhen(
+        (steps, mode) ->
+            steps.stream().map(DiskFaultEdits::getCallPosition).anyMatch(positions::contains));
   }
 
   @Test

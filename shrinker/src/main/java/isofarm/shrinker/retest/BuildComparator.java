@@ -156,6 +156,9 @@ public final class BuildComparator {
     Optional<Counterexample> relocated =
         new RaceRelocation(stored, olderBuild, search).findFailure(older.getOwnFailure());
     locationDoubt = search.findDoubt();
+    if (relocated.isEmpty() && older.getOwnFailure() == null) {
+      relocated = new FaultRelocation(stored, testedBuild, olderBuild).findFailure();
+    }
     if (relocated.isPresent()) {
       // The rate of the stored schedule there would measure how well its location was guessed.
       older = createSeries(stored.withCounterexample(stored.origin(), relocated.get()), olderBuild);

@@ -84,16 +84,20 @@ final class VariantSearch {
       variants.addAll(
           createVariants(
               "the schedule with another loss", DiskFaultEdits.listOtherLosses(stored.schedule())));
-      CallSweep sweep = CallSweep.measureSweep(stored.schedule(), this::replaySteps);
-      if (!sweep.isComplete()) {
-        recordDoubt(
-            "a fault of the case can fall at more than %d calls of this build"
-                .formatted(CallSweep.MAX_COUNT));
-      }
-      variants.addAll(
-          createVariants("the schedule with a fault at another call", sweep.schedules()));
+      variants.addAll(listCallVariants());
     }
     return variants;
+  }
+
+  /** Returns the variants in which a fault falls at another call or message. */
+  List<Variant> listCallVariants() throws InterruptedException {
+    CallSweep sweep = CallSweep.measureSweep(stored.schedule(), this::replaySteps);
+    if (!sweep.isComplete()) {
+      recordDoubt(
+          "a fault of the case can fall at more than %d calls of this build"
+              .formatted(CallSweep.MAX_COUNT));
+    }
+    return createVariants("the schedule with a fault at another call", sweep.schedules());
   }
 
   /** Returns why passes of all variants do not show absence, or else null. */

@@ -1,0 +1,11 @@
+# Replays never varied the message count of a stall
+
+**Found by** an independent model tester.
+
+**Symptom.** After a build added one round trip, `replay` called a partition bug absent, and the gate called it `introduced`.
+
+**Cause.** `CallSweep` varied the counts of disk faults and kills, but not of stalls, and comparisons used no sweep at all.
+
+**Fix.** A stall is tried after each smaller count and eight larger ones. Heartbeats never end, so there is no last count to find. A comparison that gets no hit on the older build sweeps there too, and uses a count only if the tested build passes it: otherwise an old bug at one message would cover an added one at another. Each stall of a case costs a retest or a comparison about ten more replays. A bug that moves by more than eight messages is still missed.
+
+**Test.** `CallSweepTest.stallIsTriedAfterFewerAndAfterMoreMessages`, `SeededRetestTest.olderBuildWithAnotherMessageCountHasTheSameBugUnlessTheTestedOneHasBoth`.
