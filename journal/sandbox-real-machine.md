@@ -38,7 +38,8 @@ power loss, with and without a failed writeback, against an oracle that knows on
 | only that of sandbox-9 | 3 |
 | fixed | 0, and none with 500 seeds |
 
-It does not draw direct reads, so sandbox-10 has only its own test.
+A third check was added later: after failed writebacks and a sync, what a read without the cache shows must survive a power loss. All three of its batches fail under 4024f1f8,
+and with only the fix of sandbox-10 reverted.
 
 ## A comparison with ext4 and XFS
 

@@ -85,6 +85,26 @@ class RandomDiskTest {
     }
   }
 
+  @ParameterizedTest
+  @MethodSource("listFirstSeeds")
+  void readThatBypassesTheCacheShowsWhatAPowerLossKeeps(int firstSeed) throws Exception {
+    try (Sandbox sandbox = createSandbox()) {
+      for (int seed = firstSeed; seed < firstSeed + BATCH_SIZE; seed++) {
+        StringBuilder text = new StringBuilder(new RandomFileScript(seed).getText() + "; syncfs");
+        for (String handle : RandomFileScript.HANDLES) {
+          text.append(seed % 2 == 0 ? "; drop-cache " + handle : "; set-flags " + handle + " 4000");
+        }
+        DiskScript script = new DiskScript(sandbox, program, text + "; syncfs");
+        script.disk.setFault(
+            new DiskFault(DiskFault.Kind.WRITEBACK_ERROR, seed % 3, 2, effect -> {}));
+        script.runScript();
+        String expectedFiles = script.describeFiles();
+
+        assertThat(script.losePower(LossPattern.ALL)).as(text.toString()).isEqualTo(expectedFiles);
+      }
+    }
+  }
+
   /** After {@code passCount} syncs, {@code failureCount} writebacks fail. */
   private static void checkLoss(
       Sandbox sandbox, RandomFileScript operations, int lossSeed, int passCount, int failureCount)

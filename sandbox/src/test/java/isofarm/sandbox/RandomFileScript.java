@@ -13,7 +13,7 @@ final class RandomFileScript {
   private static final int MAX_OFFSET = 6 * PAGE_SIZE;
 
   /** The names by which operations.c knows the descriptors. The last is an O_TMPFILE. */
-  private static final List<String> HANDLES = List.of("f", "g", "h");
+  static final List<String> HANDLES = List.of("f", "g", "h");
 
   /**
    * {@code change} always applies, and {@code sync} if the operation succeeds.
