@@ -30,6 +30,12 @@ public final class ModeSelector {
    */
   private static final int MAX_ERROR_COUNT = 8;
 
+  /**
+   * The sandbox cannot serve the target's reaction to a fault if it has refused so many runs after
+   * one, and as many more for each run that it has refused without one.
+   */
+  private static final int MAX_FAULT_ERROR_COUNT = 4;
+
   /** One attempt at a run, in the mode of {@code parameters}. */
   @FunctionalInterface
   public interface RunAttempt<T> {
@@ -41,6 +47,8 @@ public final class ModeSelector {
   private final ExcuseCounter excuses;
   private SandboxCheck.@Nullable Problem runProblem;
   private int errorCount;
+  private long faultErrorCount;
+  private long otherUnsupportedCount;
   private boolean hasLoggedProblem;
 
   public ModeSelector(Target target, Campaign campaign) {
@@ -106,7 +114,8 @@ public final class ModeSelector {
       if (e instanceof UnattributedFailureException && !SandboxErrors.isUnsupported(e)) {
         throw e;
       }
-      if (recordError(e) && needsSandbox()) {
+      boolean isFaultUntestable = recordFaultError(e);
+      if ((recordError(e) || isFaultUntestable) && needsSandbox()) {
         throw e; // Native runs cannot replace the faults that the campaign lists.
       }
       LOGGER.warn("repeating a run natively, because {}", describeError(e).getSummary());
@@ -161,6 +170,15 @@ public final class ModeSelector {
       runProblem = describeError(error);
     }
     return runProblem != null;
+  }
+
+  /** Returns whether {@code error} is one of those that a fault causes, and so hides its effect. */
+  private synchronized boolean recordFaultError(RuntimeException error) {
+    if (SandboxErrors.isAfterFault(error)) {
+      return ++faultErrorCount >= MAX_FAULT_ERROR_COUNT * (1 + otherUnsupportedCount);
+    }
+    otherUnsupportedCount += SandboxErrors.isUnsupported(error) ? 1 : 0;
+    return false;
   }
 
   private static SandboxCheck.Problem describeError(RuntimeException error) {

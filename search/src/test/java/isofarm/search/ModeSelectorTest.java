@@ -19,6 +19,7 @@ import isofarm.history.run.RunParameters;
 import isofarm.sandbox.Sandbox;
 import isofarm.sandbox.error.UnsupportedTargetException;
 import isofarm.standin.StandinCommand;
+import isofarm.target.SandboxErrors;
 import isofarm.target.Target;
 import isofarm.target.Targets;
 import java.nio.file.Files;
@@ -35,6 +36,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.ThrowingConsumer;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ModeSelectorTest {
   private static final List<String> STANDIN = StandinCommand.build("--engine", "durable");
@@ -139,6 +142,23 @@ class ModeSelectorTest {
 
     assertThatThrownBy(() -> executeRun(unsupported)).isSameAs(unsupported);
     assertThat(executeRun(null)).containsExactly(RunMode.SANDBOX);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void callThatOnlyAFaultCausesFailsItsSeeds(boolean alsoOccursWithoutFault) throws Exception {
+    openSelector(STANDIN, FaultType.DISK_ERROR, false);
+    RuntimeException afterFault = SandboxErrors.markAfterFault(unsupported);
+    for (int count = 0; count < 3; count++) {
+      assertThat(executeRun(afterFault)).containsExactly(RunMode.SANDBOX, RunMode.PLAIN);
+      executeRun(alsoOccursWithoutFault ? unsupported : null);
+    }
+
+    if (alsoOccursWithoutFault) {
+      assertThat(executeRun(afterFault)).containsExactly(RunMode.SANDBOX, RunMode.PLAIN);
+    } else {
+      assertThatThrownBy(() -> executeRun(afterFault)).hasMessageContaining("after a disk error");
+    }
   }
 
   @Test

@@ -1,12 +1,27 @@
 package isofarm.target;
 
+import isofarm.base.InvalidInputException;
 import isofarm.base.UnattributedFailureException;
 import isofarm.sandbox.error.SandboxUnavailableException;
 import isofarm.sandbox.error.UnsupportedTargetException;
+import java.util.Objects;
 
 /** Classifies the exceptions of sandboxed instances. */
 public final class SandboxErrors {
+  private static final String AFTER_FAULT = ", after a disk error or a clock step";
+
   private SandboxErrors() {}
+
+  /** Returns {@code unsupported} for a node that has met a fault that no native run can inject. */
+  public static InvalidInputException markAfterFault(RuntimeException unsupported) {
+    return new InvalidInputException(
+        unsupported.getMessage() + AFTER_FAULT, Objects.requireNonNull(unsupported.getCause()));
+  }
+
+  /** Returns whether {@code error} is from {@link #markAfterFault}. */
+  public static boolean isAfterFault(RuntimeException error) {
+    return String.valueOf(error.getMessage()).endsWith(AFTER_FAULT);
+  }
 
   /** Returns whether {@code error} says that this machine cannot run any sandbox. */
   public static boolean isUnavailable(RuntimeException error) {

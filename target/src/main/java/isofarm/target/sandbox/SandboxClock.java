@@ -6,6 +6,7 @@ import isofarm.sandbox.Sandbox;
 import isofarm.sandbox.error.SandboxException;
 import isofarm.sandbox.error.SandboxUnavailableException;
 import isofarm.sandbox.error.UnsupportedTargetException;
+import isofarm.target.SandboxErrors;
 import isofarm.target.TargetClock;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
@@ -19,6 +20,7 @@ final class SandboxClock implements TargetClock {
   private final Sandbox sandbox;
   private final AtomicInteger activeCallCount = new AtomicInteger();
   private @Nullable RuntimeException failure;
+  private BooleanSupplier followsFault = () -> false;
 
   /** A sandbox cannot continue after an interrupt. */
   private volatile boolean isStopped;
@@ -31,6 +33,11 @@ final class SandboxClock implements TargetClock {
 
   SandboxClock(Sandbox sandbox) {
     this.sandbox = sandbox;
+  }
+
+  /** {@code check} returns whether a node has met a fault that only the sandbox can inject. */
+  void setFaultCheck(BooleanSupplier check) {
+    followsFault = check;
   }
 
   /** What the sandbox cannot serve is invalid input; any other error decides nothing. */
@@ -94,6 +101,9 @@ final class SandboxClock implements TargetClock {
     } catch (SandboxException e) {
       checkRunning();
       failure = translateError(e);
+      if (SandboxErrors.isUnsupported(failure) && followsFault.getAsBoolean()) {
+        failure = SandboxErrors.markAfterFault(failure);
+      }
       throw failure;
     } finally {
       activeCallCount.decrementAndGet();
