@@ -10,7 +10,7 @@ groups and failed on descriptors of deleted files.
 
 **What a seed fixes.** With one start for all seeds, a bug that needs one kind of start (a first leader, a random hash seed) could be reported
 as absent from a rebuilt target. With one start for each seed, no snapshot is used twice. So the high 7 bits of the seed choose the start, and the
-whole seed applies once the nodes are ready. Fuzzing changes the start every 4,096 seeds, a reduction keeps that of its case, and trials that give a rate
+whole seed applies once the nodes are ready. Fuzzing [draws from eight starts](bug-sandboxed-runs-share-one-start.md), a reduction keeps that of its case, and trials that give a rate
 or show absence rotate through eight.
 
 **No client in the snapshot.** The prototype also saved the client's Java objects. A JDBC connection reaches loggers, timers and cleaners that the

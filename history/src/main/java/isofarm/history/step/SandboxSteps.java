@@ -3,6 +3,7 @@ package isofarm.history.step;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.SplittableRandom;
 
 /** Finds the steps of a schedule that need the sandbox. */
 public final class SandboxSteps {
@@ -14,16 +15,18 @@ public final class SandboxSteps {
 
   private static final int START_SHIFT = 24;
   private static final int WITHOUT_AGENT = 1 << 6;
-  private static final int RUNS_PER_START_BITS = 12;
+  private static final int RUNS_PER_NEW_START_BITS = 9;
 
   private SandboxSteps() {}
 
   /**
-   * Returns the sandbox seed of the run of {@code runSeed}, which is not negative. Consecutive runs
-   * share a start, and so a snapshot, and a long campaign still has many.
+   * Returns the sandbox seed of the run of {@code runSeed}, which is not negative. Nearby runs draw
+   * from the same {@link #VARIED_START_COUNT} starts, and so share snapshots. Every 512 seeds, a
+   * new start replaces the oldest. A rotation would always miss a cache with fewer snapshots.
    */
   public static int deriveSeed(long runSeed, boolean hasPreemptions) {
-    int startSeed = (int) (runSeed >>> RUNS_PER_START_BITS) & (WITHOUT_AGENT - 1);
+    int offset = new SplittableRandom(runSeed).nextInt(VARIED_START_COUNT);
+    int startSeed = ((int) (runSeed >>> RUNS_PER_NEW_START_BITS) + offset) & (WITHOUT_AGENT - 1);
     return combineSeeds(hasPreemptions ? startSeed : startSeed | WITHOUT_AGENT, runSeed);
   }
 

@@ -17,7 +17,17 @@ class SandboxStepsTest {
         LongStream.range(0, 10_000).mapToInt(run -> deriveSeed(run, hasPreemptions)).toArray();
 
     assertThat(Arrays.stream(seeds).distinct()).hasSize(seeds.length);
-    assertThat(Arrays.stream(seeds).map(SandboxSteps::getStartSeed).distinct()).hasSize(3);
+    assertThat(Arrays.stream(seeds).map(SandboxSteps::getStartSeed).distinct()).hasSize(27);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 8193, 16385, 20481, 24577, 130294930032943L})
+  void shortCampaignHasManyStarts(long baseSeed) {
+    assertThat(
+            LongStream.range(baseSeed, baseSeed + 20)
+                .map(run -> getStartSeed(deriveSeed(run, true)))
+                .distinct())
+        .hasSizeBetween(5, SandboxSteps.VARIED_START_COUNT + 1);
   }
 
   @ParameterizedTest

@@ -33,8 +33,10 @@ final class SnapshotCache {
   /** The most recently used first. */
   private final Deque<Entry> entries = new ArrayDeque<>();
 
+  /** Fuzzing uses each of its starts with and without the agent. */
   private final int capacity =
-      SandboxSteps.VARIED_START_COUNT + Runtime.getRuntime().availableProcessors();
+      2 * SandboxSteps.VARIED_START_COUNT + Runtime.getRuntime().availableProcessors();
+
   private final Consumer<Sandbox> closeAction;
   private long entryCount;
 
