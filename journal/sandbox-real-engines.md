@@ -43,7 +43,8 @@ Every group was explained, and none came from the sandbox. Not every sighting of
 | Tkrzw | Recovery writes a copy through a mapping, and renames it over the database without a sync. | Natively, no sync precedes the rename. Two unreduced findings also follow such a loss. |
 | LevelDB | A torn last record of the manifest prevents the start. | Natively, such a record gives the same "checksum mismatch". |
 | Kyoto Cabinet | Recovery renames its copy over the database although a write of the copy has failed. | Natively, 1,492 of 3,000 keys are lost, and none without the error. |
-| Tokyo Cabinet | A commit truncates its undo log without a sync. | Natively, no sync precedes the reply. A SIGBUS after a disk error was not examined. |
+| Tokyo Cabinet | A commit truncates its undo log without a sync. | Natively, no sync precedes the reply. |
+| Tokyo Cabinet | Recovery trusts an undo log whose writeback has failed, and which reads as zeros. | Natively, a zeroed log gives the same SIGBUS. |
 
 ## SQLite
 
