@@ -5,4 +5,6 @@
 - **Cause:** `StartRetries` repeated every failed start, and only logged it.
 - **Fix:** The instance that finally starts carries the [crashes before it](excused-failures.md#a-crash-during-a-start), and its run reports them. Every repeated start is counted.
 - **Test:** `StartCrashTest`
+- **First attempt:** An independent model tester showed that the instance of the set-up check lost its crash, and that a harmless "Address already in use" hid every abort.
+  The next native run now reports the first of each crash, and the message counts only if the start that succeeded lacks it.
 - **Cost:** A start that ends with a plain exit code and no crash report, or that times out, is still only counted.

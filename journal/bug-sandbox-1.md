@@ -3,7 +3,9 @@
 - **Found by:** An independent model tester.
 - **Symptom:** A race gave SIGSEGV, the handler made a call that the sandbox lacks, and the campaign passed natively.
 - **Cause:** The unsupported call was an error of the sandbox, whatever preceded it.
-- **Fix:** A thread that has had SIGSEGV or SIGBUS and still blocks it is in its handler. An unsupported call of that thread, or of another process of its node, ends the node with the signal.
+- **Fix:** A thread is in the handler of a SIGSEGV or SIGBUS if the signal's frame is on its stack, and the signal is blocked or has `SA_NODEFER`. An unsupported call of that thread, or of another process of its node, ends the node with the signal.
   The delivery alone proves nothing, because the JVM and Go handle such signals routinely.
 - **Test:** `MemoryFaultTest.faultOfAnyProcessIsAnOrdinaryCrashAfterAPause` and `faultThatItsHandlerRepairsIsNoFailure`
-- **Cost:** None. A handler with `SA_NODEFER` is not recognized.
+- **Cost:** None.
+- **First attempt:** The blocked signal alone. An independent model tester showed a handler with `SA_NODEFER` that passed, and a correct server that repaired a fault and later exited with all signals blocked.
+  Counting SIGILL as a memory fault also accused a server that stops with a trap after a disk error.

@@ -64,3 +64,8 @@ An abort with a taken port, or with the message of one, only earns a repetition:
 Errors during a fault, beyond a declared limit, or after a long sleep are intended by the manual, and only counted. A range delete exceeds `transaction_bytes` only if the
 writes in its range can. An error of the sandbox no longer loses the anomalies since the run's last check, and an excused exit no longer removes earlier closed connections.
 A hung statement can still be cancelled as a deadlock's victim on a target without `waits`; those are counted too.
+
+## Cost
+
+Three alternating pairs of one run on `race_server.cc`, against the previous release and together with the other fixes of that time: 7% longer in the sandbox (7.4 s against 6.9 s),
+0 to 7% natively, and 2 to 5% for a race run that a watchdog ends. The difference was not attributed to single changes.

@@ -35,6 +35,14 @@ static void handle_fault(int signal_number) {
 static void end_process(const char *key) {
   if (!strcmp(key, "exit")) _exit(1);
   if (!strcmp(key, "abort")) abort();
+  if (!strcmp(key, "trap")) __builtin_trap();
+  if (!strcmp(key, "repair")) {
+    sigset_t signals;
+    end_process("segv");
+    sigfillset(&signals);
+    sigprocmask(SIG_BLOCK, &signals, NULL);
+    _exit(1);
+  }
   if (!strcmp(key, "bind")) fputs("bind: Address already in use\n", stderr), abort();
   if (!strcmp(key, "block")) syscall(SYS_rt_sigprocmask, SIG_BLOCK, &(long){-1}, NULL, 8);
   if (!strcmp(key, "unsupported")) read_own_memory();
@@ -75,7 +83,10 @@ int main(int count, char **arguments) {
   behavior = arguments[3];
   if (has_behavior("background") && fork()) return 0;
   if (!has_behavior("background") && !has_behavior("plain") && strncmp(behavior, "start-", 6)) signal(SIGSEGV, handle_fault);
-  if (!strncmp(behavior, "start-", 6) && draw_start_failure()) end_process(behavior + 6);
+  if (!strncmp(behavior, "start-", 6) && !has_behavior("start-warning") && draw_start_failure()) end_process(behavior + 6);
+  if (has_behavior("nodefer")) sigaction(SIGSEGV, &(struct sigaction){.sa_handler = handle_fault, .sa_flags = SA_NODEFER | SA_RESETHAND}, NULL);
+  if (has_behavior("start-warning")) fputs("metrics: Address already in use\n", stderr);
+  if (has_behavior("start-warning") && draw_start_failure()) abort();
   log_descriptor = openat(open(arguments[2], O_RDONLY), "log", O_WRONLY | O_CREAT, 0600);
   int listener = socket(AF_INET, SOCK_STREAM, 0);
   setsockopt(listener, SOL_SOCKET, SO_REUSEADDR, &(int){1}, sizeof(int));

@@ -156,6 +156,7 @@ public final class SeedRunner {
       RunParameters parameters,
       RunListener listener)
       throws InterruptedException {
+    instance.adoptStartCrashes();
     if (!campaign.search().clientCommand().isEmpty()) {
       return ClientSeedRunner.runSeed(instance, startTime, campaign, seed, parameters, listener);
     }

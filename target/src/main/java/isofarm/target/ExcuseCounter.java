@@ -1,11 +1,18 @@
 package isofarm.target;
 
+import isofarm.history.proof.TargetFailure;
 import isofarm.history.run.Excuse;
+import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
-/** Counts excuses until the statistics of a run take them. Thread-safe. */
+/** Keeps excuses and the crashes of starts until a run reports them. Thread-safe. */
 public final class ExcuseCounter {
+  private static final int MAX_START_CRASH_COUNT = 16;
+
   private final Map<Excuse, Long> counts = new EnumMap<>(Excuse.class);
 
   /** By the hash of a signature, which bounds their number. */
@@ -16,6 +23,22 @@ public final class ExcuseCounter {
    */
   public synchronized long countDelayedError(String signature) {
     return ++delayedErrorCounts[Math.floorMod(signature.hashCode(), delayedErrorCounts.length)];
+  }
+
+  private final Set<TargetFailure> startFailures = new HashSet<>();
+  private final List<StartCrashException> unreportedCrashes = new ArrayList<>();
+
+  /** Keeps the first of each crash for a run, since a probe or a replay reports no finding. */
+  synchronized void addStartCrash(StartCrashException crash) {
+    if (startFailures.size() < MAX_START_CRASH_COUNT && startFailures.add(crash.getCrash())) {
+      unreportedCrashes.add(crash);
+    }
+  }
+
+  synchronized List<StartCrashException> takeStartCrashes() {
+    List<StartCrashException> taken = List.copyOf(unreportedCrashes);
+    unreportedCrashes.clear();
+    return taken;
   }
 
   public synchronized void countExcuse(Excuse excuse) {

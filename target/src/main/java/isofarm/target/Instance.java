@@ -174,7 +174,17 @@ public final class Instance implements AutoCloseable {
   }
 
   void addStartCrashes(List<StartCrashException> crashes) {
-    startCrashes = Stream.concat(startCrashes.stream(), crashes.stream()).toList();
+    startCrashes = Stream.concat(startCrashes.stream(), crashes.stream()).distinct().toList();
+  }
+
+  /**
+   * Makes this instance report the crashes of its build's other native starts that no run has had.
+   * A sandboxed one cannot, because its seed would not reproduce them.
+   */
+  public void adoptStartCrashes() {
+    if (target != null && getSeed().isEmpty()) {
+      addStartCrashes(target.getExcuses().takeStartCrashes());
+    }
   }
 
   void setRequestedSeed(int seed) {

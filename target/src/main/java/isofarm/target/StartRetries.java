@@ -4,6 +4,7 @@ import isofarm.base.InconclusiveException;
 import isofarm.history.proof.TargetFailure;
 import isofarm.history.run.Excuse;
 import isofarm.history.step.SandboxSteps;
+import isofarm.target.process.BindErrors;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -38,7 +39,9 @@ final class StartRetries {
     for (int attemptCount = 1; ; attemptCount++) {
       try {
         Instance instance = seed == null ? target.startInstance() : target.startInstance(seed);
+        crashes.removeIf(crash -> followsBindError(crash, instance));
         instance.addStartCrashes(crashes);
+        crashes.forEach(target.getExcuses()::addStartCrash);
         return instance;
       } catch (InconclusiveException e) {
         findCrash(e).ifPresent(crashes::add);
@@ -82,6 +85,16 @@ final class StartRetries {
       }
       throw e;
     }
+  }
+
+  /**
+   * A port can be taken at the bind and free again at the exit. The message of that explains an
+   * abort only if the start that succeeded lacks it.
+   */
+  private static boolean followsBindError(StartCrashException crash, Instance started) {
+    return !crash.getCrash().hasMemoryFault()
+        && BindErrors.hasBindError(String.valueOf(crash.getMessage()))
+        && !BindErrors.hasBindError(started.readLog());
   }
 
   /** The nodes of a cluster can also crash in the commits that end its start. */

@@ -28,7 +28,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** No fault and no limit of the sandbox excuses a memory fault of fault_server.c. */
 class MemoryFaultTest {
@@ -109,7 +108,14 @@ class MemoryFaultTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"plain, segv", "background, segv", "exit, segv", "plain, child", "plain, panic"})
+  @CsvSource({
+    "plain, segv",
+    "background, segv",
+    "exit, segv",
+    "nodefer, segv",
+    "plain, child",
+    "plain, panic"
+  })
   void faultAfterADiskErrorIsCrash(String behavior, String key) throws Exception {
     assertThat(replayDiskError(behavior, key))
         .singleElement()
@@ -117,9 +123,9 @@ class MemoryFaultTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"plain", "background"})
-  void deliberateExitAfterADiskErrorIsCounted(String behavior) throws Exception {
-    assertThat(replayDiskError(behavior, "exit")).isEmpty();
+  @CsvSource({"plain, exit", "background, exit", "plain, trap", "recover, repair"})
+  void deliberateExitAfterADiskErrorIsCounted(String behavior, String key) throws Exception {
+    assertThat(replayDiskError(behavior, key)).isEmpty();
     assertThat(excuseCounts)
         .containsEntry(Excuse.EXIT_AFTER_DISK_ERROR, 1L)
         .containsEntry(Excuse.ERROR_DURING_FAULT, 1L);

@@ -44,6 +44,7 @@ class StartCrashTest {
     "abort, the target exited with code 134 (signal 6) during its start",
     "segv, the target exited with code 139 (signal 11) during its start",
     "panic, the target exited with code 2 during its start",
+    "warning, the target exited with code 134 (signal 6) during its start",
     "exit,",
     "bind,"
   })
@@ -61,6 +62,22 @@ class StartCrashTest {
       assertThat(replay.isComplete()).isTrue();
       assertThat(instance.readLog().contains("before it was ready")).isEqualTo(event != null);
       assertThat(target.getExcuses().takeCounts()).isEqualTo(Map.of(Excuse.FAILED_START, 1L));
+    }
+  }
+
+  @Test
+  void crashBeforeAnInstanceWithoutARunGoesToTheNextRun() throws Exception {
+    TargetSpec spec = createSpec("segv", "env", "MARKER=" + directory.resolve("marker"));
+    try (Target target = Targets.openTarget(spec, directory);
+        InstancePool pool = new InstancePool(target, 0)) {
+      pool.discardInstance(pool.startFreshInstance());
+      for (int crashCount : List.of(1, 0)) {
+        try (Instance instance = pool.startFreshInstance()) {
+          instance.adoptStartCrashes();
+
+          assertThat(replayTransaction(instance).failures()).hasSize(crashCount);
+        }
+      }
     }
   }
 

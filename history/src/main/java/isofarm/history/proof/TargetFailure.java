@@ -56,8 +56,11 @@ public sealed interface TargetFailure extends Failure {
     private static final Pattern BUS_ERROR =
         Pattern.compile("\\(signal 7\\)|: (SIGBUS|BUS|fault)\\b");
 
-    /** SIGILL, SIGBUS, SIGFPE and SIGSEGV. */
-    private static final Pattern FAULT_EVENT = Pattern.compile("\\(signal (4|7|8|11)\\)");
+    /**
+     * SIGBUS, SIGFPE and SIGSEGV. A trap instruction gives SIGILL, and is as deliberate as an
+     * abort.
+     */
+    private static final Pattern FAULT_EVENT = Pattern.compile("\\(signal (7|8|11)\\)");
 
     /**
      * How the crash reports of Go, Rust, the JVM and glibc begin after such a signal, a checked
@@ -111,7 +114,9 @@ public sealed interface TargetFailure extends Failure {
 
     /** Returns whether a fault, an abort or a crash report ended the target. */
     public boolean isAbnormalExit() {
-      return hasMemoryFault() || getEvent().contains("(signal 6)") || findSummary().isPresent();
+      return hasMemoryFault()
+          || getEvent().matches(".*\\(signal [46]\\).*")
+          || findSummary().isPresent();
     }
 
     /** Returns this exit as one that followed a pause of its node, as a watchdog's would. */

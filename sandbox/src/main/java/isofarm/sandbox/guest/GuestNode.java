@@ -100,8 +100,9 @@ public final class GuestNode {
    * memory fault, that fault is the cause. Runtimes also handle such faults and return.
    */
   public void recordUnhandledFault(GuestThread thread) {
-    if (thread.isInFaultHandler()) {
-      faultSignal = thread.faultSignal;
+    MemoryFault fault = thread.latestFault;
+    if (fault != null && fault.isBeingHandled(thread.tracee)) {
+      faultSignal = fault.signal();
     }
   }
 

@@ -5,7 +5,6 @@ import static isofarm.sandbox.time.Nanos.NO_DEADLINE;
 
 import isofarm.sandbox.file.VirtualFile;
 import isofarm.sandbox.linux.Memory;
-import isofarm.sandbox.linux.Signals;
 import isofarm.sandbox.linux.Syscall;
 import isofarm.sandbox.linux.Tracee;
 import isofarm.sandbox.namespace.InitProcess;
@@ -70,8 +69,7 @@ public final class GuestThread extends Task {
   /** The signals that are directed at this thread. */
   long pendingSignals;
 
-  /** The latest SIGSEGV or SIGBUS that was delivered to this thread; 0 for none. */
-  int faultSignal;
+  @Nullable MemoryFault latestFault;
 
   boolean isWallDeadline;
 
@@ -100,16 +98,6 @@ public final class GuestThread extends Task {
     temporaryMaskAddress = 0;
     transferredByteCount = 0;
     lockOwnerPid = 0;
-  }
-
-  /**
-   * The kernel blocks a signal while its handler runs. The C library blocks it too while it creates
-   * a thread or process, but then also its own first real-time signal. Requires a stopped thread.
-   */
-  boolean isInFaultHandler() {
-    long mask = faultSignal == 0 ? 0 : tracee.getSignalMask();
-    return (mask & Signals.getBit(faultSignal)) != 0
-        && (mask & Signals.getBit(Signals.SIGRTMIN)) == 0;
   }
 
   public long getCallNumber() {

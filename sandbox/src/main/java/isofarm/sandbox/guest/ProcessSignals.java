@@ -45,6 +45,7 @@ public final class ProcessSignals {
   private static final long SIG_IGN = 1;
   private static final long SA_NOCLDWAIT = 2;
   private static final long SA_RESTART = 0x10000000;
+  private static final long SA_NODEFER = 0x40000000;
   private static final long SA_RESETHAND = 0x80000000L;
   private static final Set<Integer> IGNORED_BY_DEFAULT = Set.of(SIGCHLD, SIGCONT, SIGURG, SIGWINCH);
 
@@ -157,7 +158,9 @@ public final class ProcessSignals {
       thread.tracee.setSignalInformation(Libc.getBytes(information));
     }
     if (Signals.isMemoryFault(signal)) {
-      thread.faultSignal = signal;
+      thread.latestFault =
+          MemoryFault.fromRegisters(
+              signal, (actions[signal].flags() & SA_NODEFER) == 0, thread.tracee);
     }
     if (actions[signal].hasHandler() && (actions[signal].flags() & SA_RESETHAND) != 0) {
       actions[signal] = Action.DEFAULT;

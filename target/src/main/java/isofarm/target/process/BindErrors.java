@@ -8,7 +8,7 @@ import java.util.regex.Pattern;
  * Recognizes in one node's log a restart that failed on a port which was free again at its exit.
  * The message alone can be harmless, or be the target's own defect, so it only earns a repetition.
  */
-final class BindErrors {
+public final class BindErrors {
   /** The message and the name of EADDRINUSE. */
   private static final Pattern MESSAGE =
       Pattern.compile("(?i)address (already )?in use|EADDRINUSE");
@@ -32,7 +32,7 @@ final class BindErrors {
     return repeats;
   }
 
-  static boolean hasBindError(String log) {
+  public static boolean hasBindError(String log) {
     return MESSAGE.matcher(log).find();
   }
 

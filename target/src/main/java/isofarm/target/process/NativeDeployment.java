@@ -216,10 +216,7 @@ public final class NativeDeployment implements Deployment {
     TargetFailure.Crash crash = process.explainExit();
     // Many servers abort if they cannot bind a port, which another program may have held briefly.
     return crash.isIndependentOfDiskSpace()
-            || (crash.isAbnormalExit()
-                && !hadFullDisk()
-                && !hasLostPort()
-                && !BindErrors.hasBindError(process.readLog()))
+            || (crash.isAbnormalExit() && !hadFullDisk() && !hasLostPort())
         ? new StartCrashException(message, crash)
         : new InconclusiveException(message);
   }
