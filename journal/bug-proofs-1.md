@@ -14,5 +14,5 @@
 | first guess that the loss needs a verb that the late schedule lacks, and check only the result | chosen (`LateWriteFilter`), with the previous row as its fallback: natively 144 s, on loaded cores |
 
 - **Cost:** 12 s for each publication of a native lost commit, with the default timeout. A target that both lags and loses writes needs minutes.
-- **Open:** the waits of the audit are still no steps, so a cycle that needs one, as on the tester's engine, stays `not-reproduced`. It fails the campaign all the same.
+- **Open:** a case that fails in none of 9 such replays is published unconfirmed, since misses are no evidence of a lag. The waits of the audit are still no steps, so a cycle that needs one, as on the tester's engine, stays `not-reproduced`. It fails the campaign all the same.
 - **Test:** `LateWriteShrinkTest`.

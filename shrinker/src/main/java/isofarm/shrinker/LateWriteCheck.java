@@ -4,6 +4,7 @@ import isofarm.checker.inference.KeyAccesses;
 import isofarm.checker.recovery.LostWrites;
 import isofarm.config.ConsistencyModel;
 import isofarm.history.finding.Counterexample;
+import isofarm.history.step.Action;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
 import isofarm.history.step.Statement;
@@ -48,11 +49,16 @@ record LateWriteCheck(ReplayEvaluator evaluator, ConsistencyModel model) {
       }
       List<Transaction> transactions = Transactions.splitSteps(steps).listTransactions();
       Transaction last = transactions.get(transactions.size() - 1);
-      if (last.isCommitted() && steps.size() >= schedule.countSteps()) {
+      if (last.isCommitted()
+          && countQuietPeriods(steps) == countQuietPeriods(schedule.getSteps())) {
         return replayedIds.contains((long) last.id()) ? Result.CONFIRMED : Result.LATE;
       }
     }
     return Result.NOT_REPRODUCED;
+  }
+
+  private static long countQuietPeriods(List<Step> steps) {
+    return steps.stream().filter(step -> step.action() instanceof Action.Quiesce).count();
   }
 
   /** Returns whether one replay of {@code reduced}, with its own quiet periods, proves a loss. */

@@ -251,11 +251,14 @@ public final class Shrinker {
       return published;
     }
     Counterexample minimal = published.get().schedule().counterexample();
-    boolean isConfirmed =
-        (result == LateWriteCheck.Result.CONFIRMED
-                && listVerbs(minimal).equals(listVerbs(reduced.counterexample())))
-            || check.checkFailure(minimal, LOSS_ATTEMPT_COUNT) == LateWriteCheck.Result.CONFIRMED;
-    return isConfirmed ? published : publishLossAmongLateWrites(finding, minimal, effort);
+    boolean isChecked =
+        result == LateWriteCheck.Result.CONFIRMED
+            && listVerbs(minimal).equals(listVerbs(reduced.counterexample()));
+    // Misses are no evidence of a lag, and a rare case would not survive another reduction.
+    return isChecked
+            || check.checkFailure(minimal, LOSS_ATTEMPT_COUNT) != LateWriteCheck.Result.LATE
+        ? published
+        : publishLossAmongLateWrites(finding, minimal, effort);
   }
 
   /**

@@ -27,6 +27,7 @@ import org.junit.jupiter.api.Test;
 class LateWriteShrinkTest {
   private final InMemoryBuild engine = InMemoryBuild.withBugs(Bug.LOST_UPDATE);
   private Verb triggerVerb = Verb.SCAN;
+  private boolean missesFullWaits;
   private int fullWaitCount;
 
   private record Write(Request request, long visibleMillis) {}
@@ -57,6 +58,13 @@ class LateWriteShrinkTest {
     assertThat(fullWaitCount).isEqualTo(1);
   }
 
+  @Test
+  void lossThatMissesEachConfirmationKeepsItsCase() throws Exception {
+    missesFullWaits = true;
+
+    assertThat(shrinkLoss(0)).extracting(Step::action).contains(new Action.Quiesce(2_000));
+  }
+
   private List<Step> shrinkLoss(int lagMillis) throws InterruptedException {
     List<Step> schedule =
         Scripts.parseScript(
@@ -71,7 +79,7 @@ class LateWriteShrinkTest {
                 mode == ReplayMode.ACCELERATED
                     ? QuietPeriods.restoreWaits(
                         steps, replayOnStore(QuietPeriods.removeWaits(steps), lagMillis, true))
-                    : replayOnStore(steps, lagMillis, true));
+                    : replayOnStore(steps, lagMillis, !(missesFullWaits && hasFullWait(steps))));
     return engine
         .createShrinker(engine.createClassifier(), replayer, ShrinkListener.NONE)
         .shrinkFinding(new Counterexample(history, engine.findAnomalies(history).get(0)), null)
@@ -79,6 +87,10 @@ class LateWriteShrinkTest {
         .schedule()
         .counterexample()
         .steps();
+  }
+
+  private static boolean hasFullWait(List<Step> steps) {
+    return steps.stream().anyMatch(step -> step.action().equals(new Action.Quiesce(10_000)));
   }
 
   private Replay replayOnStore(List<Step> schedule, int lagMillis, boolean hasDefect) {
