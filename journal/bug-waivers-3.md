@@ -6,6 +6,7 @@
 - **Cause:** Replies were compared only without alternatives, and a difference marked the build as not stored.
 - **Fix:** `BuildReplies` records the reply under each drawn combination of settings. A campaign that contradicts those of an equal bundle is another,
   stored build, and later campaigns with its replies share its id. Without a common combination, only a common reply makes two builds equal.
-  Replies count only once two runs of either campaign have agreed, since a reply can hold a start time.
+  Replies count only if two runs have agreed, and neither campaign had two new replies under equal settings, since a reply can hold a start time.
+  A model tester showed that agreement alone ended the muting of such a target.
 - **Test:** `BuildIdentityTest.eachReplyOfAnEqualBundleIsAStoredBuildOfItsOwn`.
 - **Cost:** Up to 64 replies for each campaign in the state.

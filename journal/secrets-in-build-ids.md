@@ -19,7 +19,7 @@ confirm a guess.
 
 An earlier build then lacks its variable and does not start, which gives exit code 3 until it is set, or a newer build is waived. That is right for a real credential, but
 an option that only looks like one should give a verdict. One short word or number is no usable key or token, so after such a name it stays in the stored command. Reports still
-mask it. Passwords, and names such as `api-key`, never stay.
+mask it. A word has at most eight letters of one case and a digit; a first limit of ten mixed letters kept a real token. Passwords, and names such as `api-key`, never stay.
 
 The first value that a directory sees keeps the former variable name, so builds of the previous release keep their ids and still start. The value of a `{secret:NAME}` that
 the user wrote is declared to be no part of the build.

@@ -24,7 +24,16 @@ The pinned files of waived builds get the same check.
 The check compares the inode's change time, because `cp -p` and reproducible builds keep the size and the modification time. It covers the copied code that the start did
 not load, and the system's libraries, which were left out while a difference made the build unknown.
 
+## What an independent model tester found
+
+- The copy lacked a table that a correct target opens at its first scan, which gave exit code 1. The tested build's copy now links the data files and directories that were
+  not recorded. It links no code, and nothing to a listed directory such as `conf.d` from which the start has chosen.
+- In place, the worker's `PATH` selected an installed program. The submitter's entries that it lacks now come first.
+
 ## What remains
+
+A file that is added to a listed directory, such as a newer `releases/2`, is not noticed in place. Recording the listings would change the id with every log file. A recorded start
+on each worker would notice it, and was not built: it costs a start for each opening of a build, and needs a rule for files that only some starts read.
 
 Unopened data files and scripts that the build only might use count in the id, but are not checked on workers. A C program names its own sources, so a check would refuse
 every stale checkout, and the copy would lack the changed file anyway. A build that is not stored, such as a server in a container, cannot be checked at all.

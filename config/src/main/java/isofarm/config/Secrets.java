@@ -35,6 +35,13 @@ public final class Secrets {
           "\\{(?:secret:[^{}]+|(?:port|client_port|proxy|proxies|node|data_dir|setting)[\\w:.-]*)}");
   private static final Pattern ONLY_PLACEHOLDERS = Pattern.compile("(?:" + PLACEHOLDER + ")*");
   private static final String NUMBERED_PREFIX = "ISOFARM_CREDENTIAL_";
+  private static final String KEY_PREFIX = NUMBERED_PREFIX + "KEY_";
+
+  /** These names have their own numbers, so that stored references of format 5 keep theirs. */
+  private static final Pattern KEY_NAME =
+      Pattern.compile(
+          "(?is)(?!.*(access|api|crypt|encryption|license|master|private|secret)[-_]?key\\W*$)(?!.*://[^/\\s]*:$).*(key|pass|masterauth)\\W*");
+
   private static final String CREDENTIAL_WORD =
       "(?:password|passwd|passphrase|pwd|secret|token|credentials?|key|(?<!by)pass|masterauth)";
   private static final Pattern CREDENTIAL_NAME = Pattern.compile("(?i)[\\w.-]*" + CREDENTIAL_WORD);
@@ -42,10 +49,11 @@ public final class Secrets {
   /** The end of a name such as {@code --sort-key}, which need not be that of a credential. */
   private static final Pattern AMBIGUOUS_NAME =
       Pattern.compile(
-          "(?is)(?!.*(access|api|auth|crypt|encryption|license|master|private|secret|signing)[-_]?(key|token)\\W*$).*(key|token)\\W*");
+          "(?is)(?!.*(access|admin|api|auth|crypt|encryption|license|master|private|secret|signing)[-_]?(key|token)\\W*$).*(key|token)\\W*");
 
   /** One short word or number, which has too few values to be a key or a token. */
-  private static final Pattern MODE_VALUE = Pattern.compile("[A-Za-z][A-Za-z_-]{0,9}\\d?|\\d{1,4}");
+  private static final Pattern MODE_VALUE =
+      Pattern.compile("([A-Za-z][a-z_-]{0,7}|[A-Z_-]{1,8})\\d?|\\d{1,4}");
 
   /** Each alternative has the value in its only group. */
   private static final Pattern EMBEDDED_CREDENTIAL =
@@ -123,7 +131,7 @@ public final class Secrets {
   private final Set<String> modeVariables = new HashSet<>();
 
   /** The numbered references that an earlier replacement has left, whose numbers are taken. */
-  private int keptReferenceCount;
+  private final List<String> keptReferences = new ArrayList<>();
 
   /**
    * One text of a target. {@code name} is its key, or the option that precedes it in the command.
@@ -408,14 +416,20 @@ public final class Secrets {
       text.append(hideLiteral(label, value.substring(offset, placeholder.start())))
           .append(placeholder.group());
       offset = placeholder.end();
-      keptReferenceCount += placeholder.group().contains(NUMBERED_PREFIX) ? 1 : 0;
+      if (placeholder.group().contains(NUMBERED_PREFIX)) {
+        keptReferences.add(placeholder.group());
+      }
     }
     return text + hideLiteral(label, value.substring(offset));
   }
 
   private String hideLiteral(String label, String value) {
-    return createReference(
-        NUMBERED_PREFIX + (values.size() + keptReferenceCount + 1), label, value);
+    boolean isKey = KEY_NAME.matcher(label).matches();
+    long takenCount =
+        Stream.concat(values.keySet().stream(), keptReferences.stream())
+            .filter(name -> name.contains(KEY_PREFIX) == isKey)
+            .count();
+    return createReference((isKey ? KEY_PREFIX : NUMBERED_PREFIX) + (takenCount + 1), label, value);
   }
 
   /** {@code label} is the key of {@code value}, or the text that precedes it. */

@@ -82,6 +82,18 @@ class SecretsTest {
   }
 
   @Test
+  void keyDoesNotRenumberTheCredentialsOfStoredBuilds() {
+    TargetSpec target =
+        TargetSpec.forCommand(List.of("--ssl-key=tls/a.key", "--api-key=a", "--password=b"));
+
+    assertThat(Secrets.hideSecrets(target).command())
+        .containsExactly(
+            "--ssl-key={secret:ISOFARM_CREDENTIAL_KEY_1}",
+            "--api-key={secret:ISOFARM_CREDENTIAL_1}",
+            "--password={secret:ISOFARM_CREDENTIAL_2}");
+  }
+
+  @Test
   void modeThatIsNamedLikeAKeyGarblesNoLogAndMayHaveAlternatives() {
     TargetSpec target = TargetSpec.forCommand(List.of("--foreign-key=on", "--bypass=cache"));
 
@@ -89,6 +101,7 @@ class SecretsTest {
         .isEqualTo("cache on disk");
     assertThat(Secrets.hasCredential("sort_key", "name")).isFalse();
     assertThat(Secrets.hasCredential("sort_key", "5f1c9a7e33b04d62")).isTrue();
+    assertThat(Secrets.hasCredential("lock_token", "KqZvXpL7")).isTrue();
     assertThat(Secrets.hasCredential("api_key", "name")).isTrue();
   }
 

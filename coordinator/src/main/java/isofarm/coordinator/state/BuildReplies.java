@@ -25,15 +25,22 @@ final class BuildReplies {
   static boolean recordReply(
       FarmState state, CampaignRecord campaign, TargetSpec drawn, String reply) {
     NavigableMap<String, String> replies = campaign.counters.repliesBySettings;
-    boolean isFirstRepetition = !campaign.counters.hasRepeatedReply && replies.containsValue(reply);
-    campaign.counters.hasRepeatedReply |= isFirstRepetition;
     String key = formatKey(drawn);
-    boolean isNew = !reply.isEmpty() && replies.putIfAbsent(key, reply) == null;
-    // Keeping the smallest keys makes the samples of two campaigns overlap.
-    if (replies.size() > MAX_REPLY_COUNT) {
-      isNew = !replies.pollLastEntry().getKey().equals(key);
+    CampaignCounters counters = campaign.counters;
+    String earlier = replies.get(key);
+    if (reply.isEmpty() || counters.hasVaryingReply) {
+      return false;
     }
-    if (!isNew && !isFirstRepetition) {
+    boolean hasNews = !counters.hasRepeatedReply && replies.containsValue(reply);
+    counters.hasRepeatedReply |= hasNews;
+    // A start time does not recur in another campaign, unlike the version that some workers kept.
+    if (earlier == null || (!earlier.equals(reply) && !isKnownReply(state, campaign, reply))) {
+      counters.hasVaryingReply = earlier != null && !isKnownReply(state, campaign, earlier);
+      replies.put(key, reply);
+      // Keeping the smallest keys makes the samples of two campaigns overlap.
+      hasNews |= replies.size() <= MAX_REPLY_COUNT || !replies.pollLastEntry().getKey().equals(key);
+    }
+    if (!hasNews) {
       return false;
     }
     String variantId = chooseVariantId(state, campaign);
@@ -57,8 +64,7 @@ final class BuildReplies {
           && Definitions.describeCampaign(other)
               .hasSameBuild(Definitions.describeCampaign(campaign))) {
         variantIds.add(other.counters.variantId);
-        // A reply that no two runs have shared can hold a start time, and says nothing.
-        if ((campaign.counters.hasRepeatedReply || other.counters.hasRepeatedReply)
+        if (areRepliesComparable(campaign.counters, other.counters)
             && contradictsReplies(campaign.counters.repliesBySettings, other.counters)) {
           contradictedIds.add(other.counters.variantId);
         }
@@ -66,6 +72,18 @@ final class BuildReplies {
     }
     variantIds.removeAll(contradictedIds);
     return variantIds.stream().findFirst().orElse(campaign.getId());
+  }
+
+  /** A reply can hold a start time, and then says nothing about the build. */
+  private static boolean areRepliesComparable(CampaignCounters first, CampaignCounters second) {
+    return (first.hasRepeatedReply || second.hasRepeatedReply)
+        && !first.hasVaryingReply
+        && !second.hasVaryingReply;
+  }
+
+  private static boolean isKnownReply(FarmState state, CampaignRecord campaign, String reply) {
+    return state.listCampaigns(campaign.getSeriesName()).stream()
+        .anyMatch(other -> !other.equals(campaign) && other.counters.hasBuildReply(reply));
   }
 
   /** Without common settings, only a common reply removes the doubt. */

@@ -39,13 +39,17 @@ final class CampaignCounters {
   @JsonInclude(JsonInclude.Include.NON_EMPTY)
   final NavigableSet<String> otherBuildReplies = new TreeSet<>();
 
-  /** The first reply under each of some drawn settings; see {@link BuildReplies}. */
+  /** A reply under each of some drawn settings; see {@link BuildReplies}. */
   @JsonInclude(JsonInclude.Include.NON_EMPTY)
   final NavigableMap<String, String> repliesBySettings = new TreeMap<>();
 
   /** Whether two runs had the same reply. False before format 6. */
   @JsonInclude(JsonInclude.Include.NON_DEFAULT)
   boolean hasRepeatedReply;
+
+  /** Whether two runs with equal settings had different new replies. False before format 6. */
+  @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+  boolean hasVaryingReply;
 
   /** Empty unless a campaign with an equal bundle had other replies; see {@link BuildReplies}. */
   @JsonInclude(JsonInclude.Include.NON_EMPTY)

@@ -45,6 +45,42 @@ class BuildIdentityTest {
   }
 
   @Test
+  void startTimeThatTwoRunsShareDoesNotMakeAnotherBuild() {
+    String bundleHash = nights.farm.createHash();
+    List<String> ids = new ArrayList<>();
+
+    for (int night = 0; night < 2; night++) {
+      nights.startCampaign(bundleHash);
+      for (int run = 0; run < 2 + 2 * night; run++) {
+        nights.build = "started in night " + night + " at second " + run / 2;
+        nights.recordSeed(run, Map.of());
+      }
+      nights.finishNight();
+      ids.add(nights.getReport().summary().buildId());
+    }
+
+    assertThat(ids).containsOnly(ids.get(0));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"v1, v2", "v2, v1"})
+  void libraryThatOnlySomeWorkersHaveUpdatedMakesAnotherBuild(String first, String second) {
+    String bundleHash = nights.farm.createHash();
+    nights.build = "v1";
+    nights.startNight(bundleHash);
+    nights.recordSeed(1, Map.of());
+    String firstId = nights.getReport().summary().buildId();
+    nights.startNight(bundleHash);
+
+    for (int run = 0; run < 4; run++) {
+      nights.build = run % 2 == 0 ? first : second;
+      nights.recordSeed(run, Map.of());
+    }
+
+    assertThat(nights.getReport().summary().buildId()).isNotEqualTo(firstId);
+  }
+
+  @Test
   void reportedIdTellsSecretsApartWithoutDependingOnTheirValues() {
     String bundleHash = nights.farm.createHash();
     List<String> ids = new ArrayList<>();

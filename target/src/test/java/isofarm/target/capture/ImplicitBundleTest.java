@@ -30,6 +30,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The server answers BUILD with the version of its module {@code engine}. */
 class ImplicitBundleTest {
@@ -171,6 +172,50 @@ class ImplicitBundleTest {
     FileUtils.deleteDirectory(project.resolve("first").toFile());
 
     assertThat(queryBuild(restoreBuild(content, "serve"))).isEqualTo("first");
+  }
+
+  @Test
+  void buildInPlaceRunsTheSubmittersProgramWhateverTheWorkersPath() throws Exception {
+    Path content = null;
+    for (String name : List.of("branch", "installed")) {
+      writeFile(name + "/serve", "#!/bin/sh\nLABEL=" + name + " exec python3 lib/server.py $1\n");
+      project.resolve(name + "/serve").toFile().setExecutable(true);
+      environment = Map.of("PATH", project.resolve(name) + ":" + System.getenv("PATH"));
+      content = content == null ? storeBuild("serve") : content;
+    }
+
+    assertThat(queryBuild(TestedBuild.prependRecordedPath(createSpec("serve"), content)))
+        .isEqualTo("branch");
+  }
+
+  @Test
+  void copyOfTheTestedBuildHasUnrecordedDataButNoOtherCodeOrListedFile() throws Exception {
+    writeFile("start.sh", "cat conf.d/* && exec python3 lib/server.py $1\n");
+    writeFile("conf.d/first", "");
+    Path content = storeBuild("sh", "start.sh");
+    for (String name : List.of("collations/a.tbl", "lib/a.tbl", "lib/added.py", "conf.d/added")) {
+      writeFile(name, "");
+    }
+    TargetSpec copy = restoreBuild(content, "sh", "start.sh");
+
+    TestedBuild.linkUnrecordedData(createSpec("sh", "start.sh"), copy, content);
+
+    assertThat(List.of("collations/a.tbl", "lib/a.tbl", "lib/added.py", "conf.d/added"))
+        .filteredOn(name -> Files.exists(Path.of(copy.directory(), name)))
+        .containsExactly("collations/a.tbl", "lib/a.tbl");
+  }
+
+  @Test
+  @ExpectedToFail("added-file")
+  void fileThatIsAddedToAListedDirectoryIsDetected() throws Exception {
+    writeFile("start.sh", "cat conf.d/* && exec python3 lib/server.py $1\n");
+    writeFile("conf.d/first", "");
+    Path content = storeBuild("sh", "start.sh");
+
+    writeFile("conf.d/second", "");
+
+    assertThat(ChangeDetector.forOriginal(createSpec("sh", "start.sh"), content).hasChangedFiles())
+        .isTrue();
   }
 
   @Test

@@ -11,6 +11,7 @@ import isofarm.target.capture.ChangeDetector;
 import isofarm.target.capture.EscapeCheck;
 import isofarm.target.capture.ImplicitBundle;
 import isofarm.target.capture.RestoredBuild;
+import isofarm.target.capture.TestedBuild;
 import isofarm.transfer.BundleTransfer;
 import isofarm.worker.outbox.CoordinatorLink;
 import java.io.IOException;
@@ -165,12 +166,16 @@ public final class Builds implements AutoCloseable {
       ChangeDetector inPlace = ChangeDetector.forOriginal(spec, content);
       if (!isStored && !inPlace.hasChangedFiles()) {
         return new Build(
-            definition, openTarget(spec), isStored, inPlace::hasChangedFiles, replaced);
+            definition,
+            openTarget(TestedBuild.prependRecordedPath(spec, content)),
+            isStored,
+            inPlace::hasChangedFiles,
+            replaced);
       }
       ChangeDetector pinned = ChangeDetector.forCopy(spec, content);
       return new Build(
           definition,
-          openRestoredTarget(spec, content),
+          openRestoredTarget(spec, content, isStored),
           isStored,
           pinned::hasChangedFiles,
           replaced);
@@ -180,13 +185,16 @@ public final class Builds implements AutoCloseable {
     }
   }
 
-  private Target openRestoredTarget(TargetSpec spec, Path content)
+  private Target openRestoredTarget(TargetSpec spec, Path content, boolean isStored)
       throws IOException, InterruptedException {
     Path root = Files.createTempDirectory(Files.createDirectories(instanceDirectory), "build-");
     Runnable deleteFiles = () -> FileUtils.deleteQuietly(root.toFile());
     try {
-      return openTarget(RestoredBuild.restoreBuild(spec, content, root, chooseInstanceLimit(spec)))
-          .withCleanup(deleteFiles);
+      TargetSpec copy = RestoredBuild.restoreBuild(spec, content, root, chooseInstanceLimit(spec));
+      if (!isStored) {
+        TestedBuild.linkUnrecordedData(spec, copy, content);
+      }
+      return openTarget(copy).withCleanup(deleteFiles);
     } catch (IOException | InterruptedException | RuntimeException e) {
       deleteFiles.run();
       throw e;
