@@ -9,3 +9,6 @@
 **Fix.** A stall is tried after each smaller count and eight larger ones. Heartbeats never end, so there is no last count to find. A comparison that gets no hit on the older build sweeps there too, and uses a count only if the tested build passes it: otherwise an old bug at one message would cover an added one at another. Each stall of a case costs a retest or a comparison about ten more replays. A bug that moves by more than eight messages is still missed.
 
 **Test.** `CallSweepTest.stallIsTriedAfterFewerAndAfterMoreMessages`, `SeededRetestTest.olderBuildWithAnotherMessageCountHasTheSameBugUnlessTheTestedOneHasBoth`.
+
+**Left.** The tester's second script still exits 1. One of its two groups is now covered. The other is probably a stall at the added round trip, where only the new build has a message:
+that build fails at two counts and the old one at one, which is exactly what an added bug looks like.
