@@ -31,7 +31,7 @@ The verifier needs its own test, because a shrink reuses proofs without the chec
 | new: [a reinsertion after an own delete](bug-reinsertion-excuse.md) | 1 of 360,000 of all configurations |
 | new: the verifier takes the ww edge from a blind delete for a write conflict, and so misses that a weaker writer excuses the cycle | 1 of 1,008,000, which gave no false alarm of the checker |
 
-CI runs 9,900 histories, too few for the rare rules, so each of those also has a fixed example.
+A further 198,000 histories, with delayed requests and replies, showed nothing. CI runs 9,360 histories, too few for the rare rules, so each of those also has a fixed example.
 
 ## A wrong engine
 

@@ -252,8 +252,22 @@ public final class Checker {
       conditional = outcomes.splitOutcomes(model).stream().toList();
       omissions = conditional.isEmpty() ? omissions : listOmissions(false, outcomes, witness);
     }
+    if (anomalies.isEmpty() && conditional.isEmpty() && mayNeedOmittedDelete(satisfiedModels)) {
+      omissions.add(
+          "the range deletes cover too many keys to check them against any order but that of real time");
+    }
     return buildResult(anomalies, satisfiedModels, omissions)
         .addAnomalies(conditional, Integer.MAX_VALUE);
+  }
+
+  /** An omitted range delete contradicts no read only if the history has real-time order. */
+  private boolean mayNeedOmittedDelete(Set<ConsistencyModel> satisfiedModels) {
+    return history.hasOmittedDeletes()
+        && ModelRules.forModel(model).rwMask() != 0
+        && satisfiedModels.stream()
+            .noneMatch(
+                other ->
+                    other.implies(model) && ModelRules.forModel(other).includesRealTimeOrder());
   }
 
   /**

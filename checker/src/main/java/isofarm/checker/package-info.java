@@ -48,6 +48,7 @@
  *   <li>there is an anomaly once a writer that follows a concurrent insert and delete has its own
  *       level. The snapshot models still excuse its write conflict on a key that is absent at its
  *       snapshot and at its commit, and {@code repeatable-read} its nil reads;
+ *   <li>range deletes were omitted, and real-time order does not explain the history;
  *   <li>the absent keys that a scan has no edges for could close a cycle;
  *   <li>a search over the whole history finds no order of snapshots and commits that explains every
  *       read, whichever unknown transactions committed, or reaches its step limit. The limit grows

@@ -36,9 +36,23 @@ class RangeDeleteScaleTest {
   }
 
   @Test
-  void validLogPassesWithFewAccessesForEachEntry() {
+  void readSkewThroughAnOmittedDeleteDoesNotPass() {
+    String deletes = " 2:dr:a:b 2:c".repeat(2);
+    List<Step> steps =
+        createLog(
+            "1:w:a1:1 1:w:p:1 1:c%s 3:r:p:1 3:dr:a:b 3:w:q:1 3:c%1$s 4:r:q:1 4:r:a1:1 4:c"
+                .formatted(deletes));
+    CheckResult result =
+        Checker.checkHistory(StepTabulator.tabulateSteps(steps), ConsistencyModel.SERIALIZABLE, 1);
+
+    assertThat(result.anomalies().isEmpty() && result.isConclusive()).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"STRICT_SERIALIZABLE", "SERIALIZABLE", "SNAPSHOT_ISOLATION"})
+  void validLogPassesWithFewAccessesForEachEntry(ConsistencyModel model) {
     History history = StepTabulator.tabulateSteps(createLog("3:r:log00007 3:c"));
-    CheckResult result = Checker.checkHistory(history, ConsistencyModel.STRICT_SERIALIZABLE, 1);
+    CheckResult result = Checker.checkHistory(history, model, 1);
 
     assertThat(history.getAccessCount()).isLessThan(5 * ENTRY_COUNT);
     assertThat(result.anomalies()).isEmpty();

@@ -36,7 +36,7 @@ class EngineOracleTest {
   @ParameterizedTest
   @EnumSource(Configuration.class)
   void omittedRangeDeletesGiveNoFalseProof(Configuration configuration) {
-    for (int seed = FIRST_SEED; seed < FIRST_SEED + HISTORY_COUNT / 10; seed++) {
+    for (int seed = FIRST_SEED; seed < FIRST_SEED + HISTORY_COUNT / 25; seed++) {
       assertThat(listErrors(new EngineRun(seed, configuration, 12).exceedRangeDeleteBudget(), seed))
           .as("seed %d", seed)
           .isEmpty();

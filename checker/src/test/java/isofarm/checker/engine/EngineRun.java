@@ -109,11 +109,11 @@ final class EngineRun {
   EngineRun exceedRangeDeleteBudget() {
     int session = ++lastSessionNumber;
     steps.add(new Step(session, new Request(Verb.BEGIN, "serializable", ""), Reply.OK, 0));
-    for (int index = 0; index < 260; index++) {
+    for (int index = 0; index < 1025; index++) {
       steps.add(new Step(session, new Request(Verb.PUT, "~" + index, "1"), Reply.OK, 0));
     }
     steps.add(new Step(session, Request.ROLLBACK, Reply.OK, 0));
-    for (int index = 0; index < 260; index++) {
+    for (int index = 0; index < 1025; index++) {
       steps.add(new Step(session, new Request(Verb.BEGIN, "serializable", ""), Reply.OK, 0));
       steps.add(new Step(session, new Request(Verb.DELETERANGE, "~", "~~"), Reply.OK, 0));
       steps.add(new Step(session, Request.ROLLBACK, Reply.OK, 0));

@@ -29,7 +29,7 @@ import java.util.stream.IntStream;
  */
 final class RangeDeletes {
   /** All keys are selected up to this total, or up to one for each operation. */
-  private static final int MINIMUM_KEY_BUDGET = 1 << 16;
+  private static final int MINIMUM_KEY_BUDGET = 1 << 20;
 
   /** The rules of the checker distinguish no deleter of a key, one, and several. */
   private static final int NEIGHBOR_COUNT = 2;

@@ -327,6 +327,10 @@ public final class History {
     keysWithOmittedDeletes.set(key);
   }
 
+  public boolean hasOmittedDeletes() {
+    return !keysWithOmittedDeletes.isEmpty();
+  }
+
   /** Returns whether {@code key} lacks the accesses of range deletes far from its other ones. */
   public boolean hasOmittedDeletes(int key) {
     return keysWithOmittedDeletes.get(key);
