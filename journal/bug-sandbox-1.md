@@ -9,3 +9,4 @@
 - **Cost:** None.
 - **First attempt:** The blocked signal alone. An independent model tester showed a handler with `SA_NODEFER` that passed, and a correct server that repaired a fault and later exited with all signals blocked.
   Counting SIGILL as a memory fault also accused a server that stops with a trap after a disk error.
+  The same tester hid an assertion behind a handler of SIGABRT, and a sanitizer's report behind a later unsupported call. Both now end the run as its failure.

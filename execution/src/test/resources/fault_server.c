@@ -35,6 +35,7 @@ static void handle_fault(int signal_number) {
 static void end_process(const char *key) {
   if (!strcmp(key, "exit")) _exit(1);
   if (!strcmp(key, "abort")) abort();
+  if (!strcmp(key, "report")) fputs("a.c:1:2: runtime error: signed integer overflow\n", stderr), read_own_memory();
   if (!strcmp(key, "trap")) __builtin_trap();
   if (!strcmp(key, "repair")) {
     sigset_t signals;
@@ -84,6 +85,7 @@ int main(int count, char **arguments) {
   if (has_behavior("background") && fork()) return 0;
   if (!has_behavior("background") && !has_behavior("plain") && strncmp(behavior, "start-", 6)) signal(SIGSEGV, handle_fault);
   if (!strncmp(behavior, "start-", 6) && !has_behavior("start-warning") && draw_start_failure()) end_process(behavior + 6);
+  if (has_behavior("dump")) signal(SIGABRT, handle_fault);
   if (has_behavior("nodefer")) sigaction(SIGSEGV, &(struct sigaction){.sa_handler = handle_fault, .sa_flags = SA_NODEFER | SA_RESETHAND}, NULL);
   if (has_behavior("start-warning")) fputs("metrics: Address already in use\n", stderr);
   if (has_behavior("start-warning") && draw_start_failure()) abort();

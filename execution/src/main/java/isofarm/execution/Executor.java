@@ -15,6 +15,7 @@ import isofarm.shim.Feature;
 import isofarm.target.BatchStep;
 import isofarm.target.Driver;
 import isofarm.target.Instance;
+import isofarm.target.SandboxErrors;
 import isofarm.target.TargetClock;
 import isofarm.target.TargetFailureException;
 import isofarm.target.ThreadScheduler;
@@ -291,6 +292,8 @@ public final class Executor {
       }
     } catch (TargetFailureException e) {
       recordTerminalFailure(e);
+    } catch (InvalidInputException e) {
+      endWithSanitizerReport(e);
     } finally {
       if (raceTimer != null) {
         raceTimer.resumeThread();
@@ -302,6 +305,22 @@ public final class Executor {
     instance.awaitOutput();
     recordSanitizerReports();
     return !isFinished;
+  }
+
+  /** Throws {@code error} unless it is an unsupported call that followed a new report. */
+  private void endWithSanitizerReport(InvalidInputException error) throws InterruptedException {
+    if (!SandboxErrors.isUnsupported(error)) {
+      throw error;
+    }
+    instance.awaitOutput();
+    List<TargetFailure.Crash> reports = instance.listSanitizerReports();
+    if (reports.size() == sanitizerReportCount) {
+      throw error;
+    }
+    sanitizerReportCount = reports.size();
+    reports.forEach(report -> errorReplies.addFailure(report, steps.getSize()));
+    terminalFailure = reports.get(reports.size() - 1);
+    isFinished = true;
   }
 
   /** The run continues after a report, so that a frequent one hides no other bug. */

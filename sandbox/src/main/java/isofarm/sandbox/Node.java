@@ -119,7 +119,7 @@ public final class Node {
     return guest.getExitCode();
   }
 
-  /** Returns the memory fault that has ended any process since the last start; 0 for none. */
+  /** See {@link GuestNode#getFaultSignal}. */
   public int getFaultSignal() {
     return guest.getFaultSignal();
   }

@@ -227,8 +227,8 @@ final class Supervisor implements AutoCloseable {
   }
 
   /**
-   * Throws {@code error} of {@code thread} unless a memory fault preceded it. A crash handler often
-   * needs what the sandbox lacks, in its own thread or in a process that writes the dump.
+   * Throws {@code error} of {@code thread} unless a crash preceded it. A crash handler often needs
+   * what the sandbox lacks, in its own thread or in a process that writes the dump.
    */
   private void endCrashedNode(GuestThread thread, UnsupportedTargetException error) {
     GuestNode node = thread.process.node;

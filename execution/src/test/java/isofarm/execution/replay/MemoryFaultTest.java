@@ -92,6 +92,15 @@ class MemoryFaultTest {
         .containsExactly(SEGMENTATION_FAULT);
   }
 
+  @ParameterizedTest
+  @CsvSource({"abort, (signal 6)", "report, signed integer overflow"})
+  void failureBeforeAnUnsupportedCallIsReported(String key, String text) throws Exception {
+    assertThat(replaySteps("dump", parseSteps("1 BEGIN; 1 GET " + key)))
+        .singleElement()
+        .asString()
+        .contains(text);
+  }
+
   @Test
   void exitOfACrashHandlerIsAnOrdinaryCrashAfterAPause() throws Exception {
     assertThat(replaySteps("exit", parseSteps(PAUSE + "1 BEGIN; 1 GET segv")))

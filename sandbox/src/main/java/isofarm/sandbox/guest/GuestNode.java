@@ -1,6 +1,7 @@
 package isofarm.sandbox.guest;
 
 import isofarm.sandbox.disk.Disk;
+import isofarm.sandbox.linux.Signals;
 import isofarm.sandbox.schedule.Choices;
 import isofarm.sandbox.schedule.Scheduler;
 import isofarm.sandbox.time.NodeClock;
@@ -90,7 +91,10 @@ public final class GuestNode {
     return exitCode;
   }
 
-  /** Returns the memory fault that has ended any process since the last start; 0 for none. */
+  /**
+   * Returns the memory fault, or the abort in whose handler, a process has ended since the last
+   * start; 0 for none.
+   */
   public int getFaultSignal() {
     return faultSignal;
   }
@@ -101,7 +105,9 @@ public final class GuestNode {
    */
   public void recordUnhandledFault(GuestThread thread) {
     MemoryFault fault = thread.latestFault;
-    if (fault != null && fault.isBeingHandled(thread.tracee)) {
+    if (fault != null
+        && !Signals.isMemoryFault(faultSignal)
+        && fault.isBeingHandled(thread.tracee)) {
       faultSignal = fault.signal();
     }
   }

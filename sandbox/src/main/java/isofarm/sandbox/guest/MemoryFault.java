@@ -8,7 +8,8 @@ import isofarm.sandbox.linux.Tracee;
 import java.nio.ByteBuffer;
 
 /**
- * A SIGSEGV or SIGBUS that was delivered to a thread, with the registers that it interrupted.
+ * A SIGSEGV, SIGBUS or SIGABRT that was delivered to a thread, with the registers that it
+ * interrupted.
  *
  * @param isDeferred whether the kernel blocks the signal while its handler runs
  */

@@ -157,7 +157,10 @@ public final class ProcessSignals {
       TimerSignal.putOverrunCount(process, information);
       thread.tracee.setSignalInformation(Libc.getBytes(information));
     }
-    if (Signals.isMemoryFault(signal)) {
+    // The handler of a memory fault can end with an abort.
+    if (Signals.isMemoryFault(signal)
+        || (signal == Signals.SIGABRT
+            && (thread.latestFault == null || !thread.latestFault.isBeingHandled(thread.tracee)))) {
       thread.latestFault =
           MemoryFault.fromRegisters(
               signal, (actions[signal].flags() & SA_NODEFER) == 0, thread.tracee);

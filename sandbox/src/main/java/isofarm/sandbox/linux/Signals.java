@@ -3,6 +3,7 @@ package isofarm.sandbox.linux;
 /** Signal numbers of Linux. A signal set is a mask with the bit {@code signal - 1}. */
 public final class Signals {
   public static final int SIGTRAP = 5;
+  public static final int SIGABRT = 6;
   public static final int SIGBUS = 7;
   public static final int SIGKILL = 9;
   public static final int SIGSEGV = 11;

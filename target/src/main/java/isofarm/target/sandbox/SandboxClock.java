@@ -127,6 +127,10 @@ final class SandboxClock implements TargetClock {
     }
   }
 
+  boolean hasFailed() {
+    return failure != null;
+  }
+
   /** Repeats an earlier error, which a client library may have reported as a lost connection. */
   void checkFailure() {
     if (failure != null) {

@@ -189,7 +189,7 @@ final class SandboxNode implements Server {
 
   boolean hasMemoryFault() {
     return state != NodeState.KILLED
-        && (node.getFaultSignal() != 0
+        && (Signals.isMemoryFault(node.getFaultSignal())
             || (hasEnded() && log.showsMemoryFault(node.getExitCode().orElseThrow())));
   }
 
@@ -217,7 +217,9 @@ final class SandboxNode implements Server {
   /** Lets a sanitizer finish the report that it has begun. */
   void awaitOutput() throws InterruptedException {
     if (state == NodeState.RUNNING && log.isInSanitizerReport()) {
-      var unused = clock.runUntil(() -> !log.isInSanitizerReport(), EXIT_DELAY.toNanos());
+      var unused =
+          !clock.hasFailed()
+              && clock.runUntil(() -> !log.isInSanitizerReport(), EXIT_DELAY.toNanos());
       log.awaitOutput(true);
     }
   }
