@@ -7,6 +7,8 @@
   exceeded. The generator then sent no range delete beside a weaker transaction, which left plain deletes, two other generators and users' histories.
 - **Fix:** the transaction keeps its level, and only the derived version order is in doubt. A blind delete without a row count, at either end of a derivation, is judged as a read of an absent key:
   `WeakerWriters` discards the proof if a weaker writer may hide that anti-dependency, and `LevelVerifier.verifyBlindDelete` rejects it. What snapshot isolation forces still counts. The generator's exception is gone.
+- **A regression, found by an independent model tester:** at first any earlier weaker write of the key excused the delete, even a load that was long replaced, and a write skew passed.
+  A weaker version no longer counts if the deleter has read from a writer of the key that is that transaction, or began after it.
 - **Also fixed:** the verifier accepted, under snapshot isolation, a derived ww edge that starts at such a delete. The checker never built one there, but a shrink reuses proofs that only the verifier checks.
   Under serializable, such an edge may be an anti-dependency, so the verifier now applies the exception for weaker writers to the whole proof, as the checker does.
 - **Test:** `NarrowedRuleTest`, and the [engine oracle](checker-engine-oracle.md), which shows the old rule in 7 of 40,000 histories of its serializable multi-version engine.

@@ -35,12 +35,54 @@ record WeakerWriters(History history, KeyAccesses keyAccesses, RegisterVersions 
         || mayHideDelete(order.later(), order.earlier().transaction());
   }
 
-  /** A delete that finds no row is a read of an absent key. */
+  /**
+   * A delete that finds no row is a read of an absent key. It cannot have missed a version up to
+   * that of a writer which its transaction has seen.
+   */
   private boolean mayHideDelete(Observation write, long writerId) {
     int access = findAccess(write);
-    return versions.isBlindDelete(access)
-        && !history.isRowDelete(access)
-        && mayHide(write, writerId);
+    if (!versions.isBlindDelete(access) || history.isRowDelete(access)) {
+      return false;
+    }
+    int key = history.getKey(access);
+    int[] observedWriters = listObservedWriters(history.getTransaction(access), key);
+    return IntStream.of(listWeakerWriters(key, writerId))
+        .anyMatch(
+            weaker -> IntStream.of(observedWriters).allMatch(each -> mayFollow(weaker, each)));
+  }
+
+  /**
+   * Returns the committed transactions that put {@code key}, and whose writes {@code reader} read.
+   */
+  private int[] listObservedWriters(int reader, int key) {
+    return IntStream.range(history.getAccessStart(reader), history.getAccessEnd(reader))
+        .filter(access -> history.getVerb(access).isRead())
+        .mapToObj(read -> new ReadSources(history, keyAccesses, read, 0))
+        .flatMapToInt(result -> result.getSources().intStream().filter(result::isCertainSource))
+        .map(history::getTransaction)
+        .distinct()
+        .filter(writer -> writer != reader && history.isCommitted(writer))
+        .filter(
+            writer ->
+                IntStream.range(history.getAccessStart(writer), history.getAccessEnd(writer))
+                    .anyMatch(
+                        write ->
+                            history.getKey(write) == key && history.getVerb(write).carriesValue()))
+        .toArray();
+  }
+
+  private int[] listWeakerWriters(int key, long writerId) {
+    int writerEnd = history.getEndPosition(history.findTransaction(writerId));
+    return IntStream.range(keyAccesses.getStart(key), keyAccesses.getEnd(key))
+        .map(keyAccesses::getAccess)
+        .filter(access -> history.getVerb(access).isWrite())
+        .map(history::getTransaction)
+        .filter(
+            other ->
+                history.getOwnModel(other) != null
+                    && history.getOutcome(other) != Outcome.ABORTED
+                    && history.getStartPosition(other) <= writerEnd)
+        .toArray();
   }
 
   private int findAccess(Observation cited) {
@@ -55,19 +97,7 @@ record WeakerWriters(History history, KeyAccesses keyAccesses, RegisterVersions 
   private boolean mayHide(Observation cited, long writerId) {
     int read = findAccess(cited);
     int reader = history.getTransaction(read);
-    int writerEnd = history.getEndPosition(history.findTransaction(writerId));
-    int key = history.getKey(read);
-    int[] weakerWriters =
-        IntStream.range(keyAccesses.getStart(key), keyAccesses.getEnd(key))
-            .map(keyAccesses::getAccess)
-            .filter(access -> history.getVerb(access).isWrite())
-            .map(history::getTransaction)
-            .filter(
-                other ->
-                    history.getOwnModel(other) != null
-                        && history.getOutcome(other) != Outcome.ABORTED
-                        && history.getStartPosition(other) <= writerEnd)
-            .toArray();
+    int[] weakerWriters = listWeakerWriters(history.getKey(read), writerId);
     if (weakerWriters.length == 0) {
       return false;
     }

@@ -40,6 +40,7 @@ class NarrowedRuleTest {
       the delete counted its row       | 1:d1:d 2:b:read-committed 2:w:d:1 2:c 3:s:a:f:d:1 3:c 1:w:c:2 1:c 4:r:d:1 4:r:c:2 4:c
       the snapshot had the weaker row  | 2:b:read-committed 2:w:d:1 2:w:e:1 2:c 1:r:e:1 1:d:d 1:w:c:2 1:c 4:r:d:1 4:r:c:2 4:c
       the weaker writer began too late | 1:d:d 2:w:d:1 2:c 3:s:a:f:d:1 3:c 1:w:c:2 1:c 4:r:d:1 4:r:c:2 4:c 2:b:read-committed 2:w:d:3 2:c
+      the deleter saw a later version  | 9:b:read-committed 9:w:x:0 9:c 9:r:x:0 9:w:x:1 9:w:y:1 9:c 1:r:x:1 2:r:y:1 1:w:y:2 2:d:x 1:c 2:c 9:r:x 9:r:y:2 9:c
       a later witness has the level    | 1:w:x:7 1:u 2:b:read-committed 2:r:x:7 2:c 2:r:x:7 2:c 3:r:x 3:c
       """)
   void weakerLevelDoesNotExcuseTheHistory(String description, String history) {

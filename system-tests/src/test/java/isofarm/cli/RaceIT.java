@@ -99,7 +99,7 @@ class RaceIT {
     Files.writeString(
         directory.resolve("run.json"),
         """
-        {"parameters": {"format": 3, "strategy": "portfolio", "session_count": 16, "races": "disconnects",
+        {"parameters": {"format": 4, "strategy": "portfolio", "session_count": 16, "races": "disconnects",
           "operation_count": 40000, "time_limit": "PT1M", "weights": {"disconnect": [0, 1]}}}
         """);
 

@@ -8,6 +8,7 @@ import isofarm.history.proof.Observation;
 import isofarm.history.step.Outcome;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 
 /** Verifies that a proof asks of each transaction only what its own isolation level promises. */
 final class LevelVerifier {
@@ -45,18 +46,52 @@ final class LevelVerifier {
                         result != null && source.value() != null && result.endsWith(source.value()))
                 .map(source -> history.getTransaction(source.transaction()))
                 .toList();
-    return history.listWrites(read.key()).stream()
-        .map(write -> history.getTransaction(write.transaction()))
-        .filter(other -> other.ownModel() != null && other.outcome() != Outcome.ABORTED)
-        .filter(other -> other.start() <= history.getTransaction(writer).end())
+    return streamWeakerWriters(history, read.key(), writer)
         .anyMatch(
             other ->
-                other.outcome() == Outcome.UNKNOWN
-                    || sources.isEmpty()
-                    || sources.stream()
-                        .anyMatch(
-                            source ->
-                                source.start() != other.start() && source.start() <= other.end()));
+                sources.isEmpty() || sources.stream().anyMatch(source -> mayFollow(other, source)));
+  }
+
+  private static Stream<RecordedHistory.Summary> streamWeakerWriters(
+      RecordedHistory history, String key, long laterWriter) {
+    return history.listWrites(key).stream()
+        .map(write -> history.getTransaction(write.transaction()))
+        .filter(other -> other.ownModel() != null && other.outcome() != Outcome.ABORTED)
+        .filter(other -> other.start() <= history.getTransaction(laterWriter).end());
+  }
+
+  private static boolean mayFollow(RecordedHistory.Summary weaker, RecordedHistory.Summary source) {
+    return weaker.outcome() == Outcome.UNKNOWN
+        || (source.start() != weaker.start() && source.start() <= weaker.end());
+  }
+
+  /** Returns whether a weaker version may follow all that the transaction of {@code delete} saw. */
+  private static boolean mayMissWeakerVersion(
+      RecordedHistory history, Observation delete, long writer) {
+    return streamWeakerWriters(history, delete.key(), writer)
+        .anyMatch(
+            weaker ->
+                history.listWrites(delete.key()).stream()
+                    .filter(write -> write.value() != null)
+                    .map(Observation::transaction)
+                    .filter(other -> other != delete.transaction())
+                    .filter(other -> history.getTransaction(other).outcome() == Outcome.COMMITTED)
+                    .filter(other -> !mayFollow(weaker, history.getTransaction(other)))
+                    .noneMatch(other -> readsFrom(history, delete.transaction(), other)));
+  }
+
+  private static boolean readsFrom(RecordedHistory history, long reader, long writer) {
+    PossibleSources writes = new PossibleSources(history);
+    return history.listWrittenKeys(writer).stream()
+        .flatMap(key -> history.listAccesses(reader, key).stream())
+        .filter(access -> access.verb().isRead() && access.value() != null)
+        .map(writes::listSources)
+        .anyMatch(
+            sources ->
+                sources.stream()
+                    .anyMatch(
+                        each ->
+                            each.transaction() == writer && writes.isOnlySource(each, sources)));
   }
 
   /**
@@ -120,7 +155,7 @@ final class LevelVerifier {
         history.getTransaction(delete.transaction()).ownModel() == null,
         "a delete at a weaker level may have found no row");
     require(
-        !isG2 || history.isRowDelete(delete) || !hasWeakerVersionBetween(history, delete, writer),
+        !isG2 || history.isRowDelete(delete) || !mayMissWeakerVersion(history, delete, writer),
         "a delete of key " + delete.key() + " may have missed the insert of a weaker transaction");
   }
 

@@ -61,7 +61,7 @@ final class LostWriteVerifier {
           cited.get(3).operation() != read.operation(),
           "the commit may have taken effect between two rows of one scan");
       require(
-          isOnlySource(cited.get(2), writes.listSources(cited.get(3))),
+          writes.isOnlySource(cited.get(2), writes.listSources(cited.get(3))),
           "the observed write is ambiguous");
       laterIndex = 4;
     } else {
@@ -149,15 +149,6 @@ final class LostWriteVerifier {
     }
   }
 
-  private boolean isOnlySource(Observation observed, List<Observation> sources) {
-    boolean isList = writes.isAppendOnly(observed.key());
-    return sources.stream()
-        .allMatch(
-            source ->
-                source.equals(observed)
-                    || (isList && !Objects.equals(source.value(), observed.value())));
-  }
-
   /**
    * Returns whether the writer read from the transaction of {@code source} before its last write.
    */
@@ -186,7 +177,7 @@ final class LostWriteVerifier {
                         .anyMatch(
                             each ->
                                 each.transaction() == source.transaction()
-                                    && isOnlySource(each, sources)));
+                                    && writes.isOnlySource(each, sources)));
   }
 
   private boolean wasSessionUsedSinceQuietPeriod() {

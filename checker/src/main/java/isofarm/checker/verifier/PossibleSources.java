@@ -46,4 +46,13 @@ record PossibleSources(RecordedHistory history) {
             })
         .toList();
   }
+
+  boolean isOnlySource(Observation observed, List<Observation> sources) {
+    boolean isList = isAppendOnly(observed.key());
+    return sources.stream()
+        .allMatch(
+            source ->
+                source.equals(observed)
+                    || (isList && !Objects.equals(source.value(), observed.value())));
+  }
 }

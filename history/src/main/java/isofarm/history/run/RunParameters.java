@@ -37,7 +37,7 @@ public record RunParameters(
     int sleepMillis,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable TargetTimeouts timeouts,
     RunMode mode) {
-  public static final int FORMAT = 3;
+  public static final int FORMAT = 4;
 
   public RunParameters {
     // Format 1 stored a race_width instead.
