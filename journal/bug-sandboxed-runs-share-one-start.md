@@ -20,3 +20,4 @@ The tester's campaign now finds the defect from each of four base seeds.
 
 **Cost.** A worker takes up to eight snapshots at first, or 16 with race runs, and then one or two for each 512 seeds. For three JVMs, each costs a start of about 1 s instead of a restore of 0.06 s.
 A target of which the budget holds only k snapshots restores k of eight runs. `fuzz --seed` gives another sandboxed run than in the last release.
+Forty short runs of a Go cluster took 15, 17 and 16 s, against 15, 16 and 17 s before, alternately on a busy machine. A target with a slow start was not timed.
