@@ -8,5 +8,6 @@
   stored build, and later campaigns with its replies share its id. Without a common combination, only a common reply makes two builds equal.
   Replies count only if two runs have agreed, and neither campaign had two new replies under equal settings, since a reply can hold a start time.
   A model tester showed that agreement alone ended the muting of such a target.
+  All instances of a short campaign can still start in one second. The comparison of each finding then decides, without a demand for triage on the equal files.
 - **Test:** `BuildIdentityTest.eachReplyOfAnEqualBundleIsAStoredBuildOfItsOwn`.
 - **Cost:** Up to 64 replies for each campaign in the state.

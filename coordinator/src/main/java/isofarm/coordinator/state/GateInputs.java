@@ -176,11 +176,22 @@ final class GateInputs implements SearchComparison {
     }
     Set<BuildId> builds =
         series.campaigns.stream()
+            .filter(each -> !differsOnlyInReply(each))
             .map(CampaignRecord::getBuildId)
             .collect(Collectors.toCollection(HashSet::new));
     builds.remove(tested.getBuildId());
     tested.waivedIds.forEach(id -> builds.remove(series.evidence.getBuild(id)));
     return builds;
+  }
+
+  /**
+   * Triage would replay such a build from the tested files, and learn nothing. The comparison of a
+   * finding notices if it now replies like the tested one, which it cannot under every setting.
+   */
+  private boolean differsOnlyInReply(CampaignRecord other) {
+    return !other.counters.variantId.equals(tested.counters.variantId)
+        && tested.getCampaign().target().alternatives().isEmpty()
+        && Definitions.describeCampaign(other).hasSameBuild(Definitions.describeCampaign(tested));
   }
 
   /**

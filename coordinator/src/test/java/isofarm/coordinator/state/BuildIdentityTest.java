@@ -80,6 +80,28 @@ class BuildIdentityTest {
     assertThat(nights.getReport().summary().buildId()).isNotEqualTo(firstId);
   }
 
+  /** All instances of a short campaign can start in one second. */
+  @ParameterizedTest
+  @CsvSource({"REPRODUCED, 0", "UNUSABLE, 3"})
+  void comparisonDecidesForAnEqualBundleWithAnotherReply(Verdict verdict, int expectedExitCode) {
+    String bundleHash = nights.farm.createHash();
+    nights.build = "started at 1";
+    nights.startCampaign(bundleHash);
+    nights.farm.publishCase("c1", "a", "key");
+    nights.finishNight();
+    nights.acceptBuild();
+    nights.build = "started at 2";
+    nights.startCampaign(bundleHash);
+    nights.recordSeed(1, Map.of("a", 100));
+    nights.recordSeed(2, Map.of());
+    nights.farm.publishCase("c2", "a", "key");
+
+    nights.reportAllRetests(Verdict.REPRODUCED);
+    nights.reportAllComparisons(verdict);
+
+    assertThat(nights.computeExitCode(FailOn.INTRODUCED)).isEqualTo(expectedExitCode);
+  }
+
   @Test
   void reportedIdTellsSecretsApartWithoutDependingOnTheirValues() {
     String bundleHash = nights.farm.createHash();
