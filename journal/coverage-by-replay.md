@@ -24,6 +24,8 @@ A muted bug whose findings never replay now gives exit code 3 on every changed b
 with `execution: sandbox`. I considered comparing the rates of sightings of the two campaigns. An added bug that is rarer than the old one would pass, which is the hole that was to be closed.
 Fuzzing the waived build with the finding's seed would be a replay, and is untried.
 
+With `race-4` of the native engine muted, 5 of 5 changed builds passed, alternating between `-O1` and `-O2`, with 15 s of fuzzing on two cores. Races of background threads, which leave findings that never replay, were not measured.
+
 A reported waiver gives way if its build cannot run the schedule or fails it otherwise, since no user renews it. The group is then `new` once.
 
 ## Leads about triage
@@ -35,7 +37,7 @@ A reported waiver gives way if its build cannot run the schedule or fails it oth
 ## The simulations
 
 `NightOracleTest` keeps its 10,000 sequences, and adds 4,000 with overlapping campaigns, other failures on waived builds, deleted nights, causes that share a fingerprint, and a named baseline.
-Six further weakenings restore the old rules, and the oracle rejects each. `GroupEditSimulationTest` runs 150 sequences of mutings, merges and splits on the coordinator.
+Six further weakenings restore the old rules, and the oracle rejects each. `GroupEditSimulationTest` runs 150 sequences of mutings, merges and splits on the coordinator, of which 42 fail under the old rules.
 
 The oracle no longer excuses a failure of the tested build by its fingerprint, nor a reduced finding by a listed fingerprint. It permits two further exit codes 3: for a finding that never replays and that the
 user has not seen, and for a schedule that gives another failure on the tested build.

@@ -158,6 +158,25 @@ class BuildComparisonTest {
         .isEqualTo(ReplayOutcome.REPRODUCED);
   }
 
+  /** The replacement gives the lost update another signature, or another name. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "1 GET y; 2 SCAN x z; 2 PUT y 1; 2 COMMIT; 1 PUT y 2; 1 COMMIT",
+        "1 GET y; 2 GET y; 2 APPEND y 1; 2 COMMIT; 1 APPEND y 2; 1 COMMIT"
+      })
+  void statementOfTheProofIsReplaced(String script) throws Exception {
+    Finding found = ownBuild.recordFinding(script);
+    Case stored =
+        createCase(Label.CONFIRMED, 20).withCounterexample(found.origin(), found.counterexample());
+
+    BuildComparison result =
+        BuildComparator.compareAcrossFeatures(
+            stored, ownBuild, ownBuild, new TargetInfo("", Set.of(), List.of()));
+
+    assertThat(result.outcome()).isEqualTo(ReplayOutcome.REPRODUCED);
+  }
+
   private static boolean hasAppend(List<Step> steps) {
     return steps.stream().anyMatch(step -> step.hasVerb(Verb.APPEND));
   }

@@ -11,6 +11,7 @@ import isofarm.history.finding.Label;
 import isofarm.history.finding.ReplayCounts;
 import isofarm.shrinker.retest.ReplayReport.Outcome;
 import isofarm.shrinker.schedule.Schedule;
+import isofarm.shrinker.trial.FailureMatcher.Criterion;
 import isofarm.target.TargetInfo;
 import isofarm.verdict.ReplayOutcome;
 import java.time.Duration;
@@ -100,8 +101,9 @@ public final class BuildComparator {
   public static BuildComparison compareAcrossFeatures(
       Case stored, Replayer testedBuild, Replayer olderBuild, TargetInfo olderInfo)
       throws InterruptedException {
+    // The name of an anomaly depends on its statements, such as a scan or an append.
     Case supported =
-        new FeatureRemoval(stored, testedBuild, FIRST_RUN_COUNT)
+        new FeatureRemoval(stored, testedBuild, FIRST_RUN_COUNT, Criterion.SAME_KEY)
             .removeSteps(step -> FeatureSupport.findProblem(olderInfo, List.of(step)).isPresent());
     Optional<String> problem =
         FeatureSupport.findProblem(olderInfo, supported.counterexample().steps());
@@ -114,7 +116,7 @@ public final class BuildComparator {
       // A bug that the tested build has fixed can show in a statement that the failure does not
       // need.
       Case plain =
-          new FeatureRemoval(supported, testedBuild, PENDING_RUN_COUNT)
+          new FeatureRemoval(supported, testedBuild, PENDING_RUN_COUNT, Criterion.OWN_PROOF)
               .removeSteps(step -> step.isOperation() || FeatureSupport.isOptional(step));
       if (!plain.equals(supported)) {
         supported = plain;

@@ -28,10 +28,12 @@ final class FeatureRemoval {
 
   private final Case stored;
   private final int runCount;
+  private final Criterion criterion;
   private final ReplayEvaluator evaluator;
 
   /** Each candidate gets up to {@code runCount} replays. */
-  FeatureRemoval(Case stored, Replayer testedBuild, int runCount) {
+  FeatureRemoval(Case stored, Replayer testedBuild, int runCount, Criterion criterion) {
+    this.criterion = criterion;
     this.runCount = runCount;
     this.stored = stored;
     evaluator = new ReplayEvaluator(testedBuild);
@@ -53,8 +55,7 @@ final class FeatureRemoval {
 
   private Optional<Recording> findReplacement(Recording recording, Predicate<Step> isRemoved)
       throws InterruptedException {
-    FailureMatcher matcher =
-        new FailureMatcher(stored.origin().model(), recording, Criterion.SIGNATURE);
+    FailureMatcher matcher = new FailureMatcher(stored.origin().model(), recording, criterion);
     Request begin = new Request(Verb.BEGIN, stored.origin().isolation().toString(), "");
     List<Recording> matches = new ArrayList<>();
     for (Schedule schedule :
