@@ -163,7 +163,9 @@ class BuildComparisonTest {
   @ValueSource(
       strings = {
         "1 GET y; 2 SCAN x z; 2 PUT y 1; 2 COMMIT; 1 PUT y 2; 1 COMMIT",
-        "1 GET y; 2 GET y; 2 APPEND y 1; 2 COMMIT; 1 APPEND y 2; 1 COMMIT"
+        "1 GET y; 2 GET y; 2 APPEND y 1; 2 COMMIT; 1 APPEND y 2; 1 COMMIT",
+        "1 GET x; 2 PUT x 1; 2 COMMIT; 1 APPEND x 2,; 1 COMMIT; 1 GETFORUPDATE x; 1 COMMIT",
+        "1 GET x; 1 APPEND x 1,; 2 PUT x 2; 2 COMMIT; 1 COMMIT; 1 GET x; 1 COMMIT"
       })
   void statementOfTheProofIsReplaced(String script) throws Exception {
     Finding found = ownBuild.recordFinding(script);

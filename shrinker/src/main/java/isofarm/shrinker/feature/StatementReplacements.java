@@ -44,8 +44,14 @@ public final class StatementReplacements {
             .toList();
     List<Schedule> schedules = new ArrayList<>();
     if (!alternatives.isEmpty()) {
-      schedules.add(
-          applyEdits(occurrence, alternatives.stream().map(edits -> edits.get(0)).toList()));
+      List<Edit> firstEdits = alternatives.stream().map(edits -> edits.get(0)).toList();
+      schedules.add(applyEdits(occurrence, firstEdits));
+      // An append shows the order of the writes by itself, whereas a put needs reads for that.
+      List<Edit> observedEdits = new ArrayList<>(firstEdits);
+      observedEdits.add(editor -> insertReads(occurrence.trace().getSteps(), editor));
+      if (occurrence.trace().getSteps().stream().anyMatch(step -> step.hasVerb(Verb.APPEND))) {
+        schedules.add(applyEdits(occurrence, observedEdits));
+      }
     }
     if (occurrence.trace().getSchedule().isShort()) {
       alternatives.stream()
@@ -63,6 +69,17 @@ public final class StatementReplacements {
       edits.addAll(OperationEdits.removeStatement(site));
     }
     return edits;
+  }
+
+  /** Inserts a read of its key before each put and append. */
+  private static void insertReads(List<Step> steps, ScheduleEditor editor) {
+    for (int index = 0; index < steps.size(); index++) {
+      Step step = steps.get(index);
+      if (step.hasVerb(Verb.PUT) || step.hasVerb(Verb.APPEND)) {
+        Request read = new Request(Verb.GET, step.request().first(), "");
+        editor.insertBefore(index, ScheduleEditor.createStep(step.session(), read));
+      }
+    }
   }
 
   private static Schedule applyEdits(Occurrence occurrence, List<Edit> edits) {
