@@ -3,5 +3,7 @@
 - **Found by:** An independent model tester.
 - **Symptom:** A launcher starts the newest of `releases/*`. `releases/2` appeared after the submission, and the broken first release passed.
 - **Cause:** `ChangeDetector` checks only the files of the manifest.
-- **Fix:** None yet. [tested-build](tested-build.md) has the options.
-- **Test:** `ImplicitBundleTest.fileThatIsAddedToAListedDirectoryIsDetected`, which is expected to fail.
+- **Fix:** For each directory that the start lists below the working directory, the manifest has the entries of the types that it used. A worker with a
+  further one runs the copy. The working directory itself and directories outside it are not checked.
+- **Test:** `ImplicitBundleTest.fileThatIsAddedToAListedDirectoryIsDetected`.
+- **Cost:** One more `stat` for each such directory.

@@ -32,8 +32,7 @@ not load, and the system's libraries, which were left out while a difference mad
 
 ## What remains
 
-A file that is added to a listed directory, such as a newer `releases/2`, is not noticed in place. Recording the listings would change the id with every log file. A recorded start
-on each worker would notice it, and was not built: it costs a start for each opening of a build, and needs a rule for files that only some starts read.
-
+A file that is added to the working directory itself, or to one outside it, is not noticed in place ([added-file](bug-added-file.md)). A recorded start on each worker would
+notice it, and was not built: it costs a start for each opening of a build, and needs a rule for files that only some starts read.
 Unopened data files and scripts that the build only might use count in the id, but are not checked on workers. A C program names its own sources, so a check would refuse
 every stale checkout, and the copy would lack the changed file anyway. A build that is not stored, such as a server in a container, cannot be checked at all.

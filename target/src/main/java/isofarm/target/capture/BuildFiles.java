@@ -77,6 +77,9 @@ final class BuildFiles {
   /** The files that a setting names by an absolute path, which a restored build does not change. */
   final Set<Path> settingFiles = new HashSet<>();
 
+  /** The directories below the working directory that the target lists. */
+  final NavigableSet<Path> listedDirectories = new TreeSet<>();
+
   private final RecordedStart start;
   private final Path workingDirectory;
   private final Predicate<Path> isExcluded;
@@ -161,6 +164,11 @@ final class BuildFiles {
         addUsedFile(Path.of(compiled.group(1), compiled.group(2) + ".py"), false);
       } else if (Files.isDirectory(path)) {
         addDirectory(path);
+        Path listed = path.toFile().getCanonicalFile().toPath();
+        // The working directory gains reports, and an interpreter lists it whatever it loads.
+        if (listed.startsWith(workingDirectory) && !listed.equals(workingDirectory)) {
+          listedDirectories.add(listed);
+        }
       } else {
         addUsedFile(
             path,

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  *     that no recorded file shows has changed
  * @param programDirectories the entries of the recorded {@code PATH} that hold used files; null
  *     before format 6
+ * @param choices by listed directory, its {@link Listings}; null before format 6
  */
 record BuildManifest(
     List<Entry> files,
@@ -28,7 +29,8 @@ record BuildManifest(
     Map<String, String> links,
     List<String> directories,
     String buildReplyHash,
-    @Nullable List<String> programDirectories) {
+    @Nullable List<String> programDirectories,
+    @Nullable Map<String, List<String>> choices) {
   static final String FILE_NAME = "isofarm-build.json";
   private static final String SECRET_PREFIX = "pbkdf2:";
 

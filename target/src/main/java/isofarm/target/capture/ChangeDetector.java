@@ -1,5 +1,7 @@
 package isofarm.target.capture;
 
+import static java.util.Objects.requireNonNullElse;
+
 import isofarm.config.TargetSpec;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -9,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,6 +35,9 @@ public final class ChangeDetector {
   /** By symbolic link, its real target. */
   private final Map<Path, Path> links = new HashMap<>();
 
+  /** By listed directory, the entries among which the target has chosen. */
+  private final Map<Path, List<String>> choices = new HashMap<>();
+
   private volatile boolean hasChanged;
 
   private ChangeDetector(TargetSpec spec, BuildManifest manifest, List<BuildManifest.Entry> read) {
@@ -49,12 +55,18 @@ public final class ChangeDetector {
   /** For a target that runs in place. {@code content} is the unpacked bundle of {@code spec}. */
   public static ChangeDetector forOriginal(TargetSpec spec, Path content) throws IOException {
     BuildManifest manifest = BuildManifest.readManifest(content);
-    return new ChangeDetector(
-        spec,
-        manifest,
-        manifest.files().stream()
-            .filter(file -> file.isUsed() || file.isCopied() || file.isPinned())
-            .toList());
+    ChangeDetector detector =
+        new ChangeDetector(
+            spec,
+            manifest,
+            manifest.files().stream()
+                .filter(file -> file.isUsed() || file.isCopied() || file.isPinned())
+                .toList());
+    requireNonNullElse(manifest.choices(), Map.<String, List<String>>of())
+        .forEach(
+            (path, names) ->
+                detector.choices.put(detector.directory.resolve(path).normalize(), names));
+    return detector;
   }
 
   /** For a {@link RestoredBuild}, which reads only its pinned files in place. */
@@ -76,10 +88,24 @@ public final class ChangeDetector {
       Optional<Path> changed =
           Stream.concat(
                   files.entrySet().stream()
-                      .filter(file -> isChanged(file.getKey(), file.getValue()))
+                      .filter(
+                          file ->
+                              isChanged(
+                                  file.getKey(), () -> !file.getValue().isUnchanged(directory)))
                       .map(Map.Entry::getKey),
                   links.keySet().stream().filter(this::isRedirected))
-              .findFirst();
+              .findFirst()
+              .or(
+                  () ->
+                      choices.entrySet().stream()
+                          .filter(
+                              each ->
+                                  isChanged(
+                                      each.getKey(),
+                                      () ->
+                                          Listings.hasAddedChoice(each.getKey(), each.getValue())))
+                          .map(Map.Entry::getKey)
+                          .findFirst());
       if (changed.isPresent()) {
         LOGGER.warn("{} is not as it was submitted, so the stored build is needed", changed.get());
         hasChanged = true;
@@ -88,11 +114,11 @@ public final class ChangeDetector {
     return hasChanged;
   }
 
-  private boolean isChanged(Path path, BuildManifest.Entry entry) {
+  private boolean isChanged(Path path, BooleanSupplier differsFromRecord) {
     try {
       Object changeTime = Files.getAttribute(path, "unix:ctime");
       if (!changeTime.equals(verifiedChangeTimes.get(path))) {
-        if (!entry.isUnchanged(directory)) {
+        if (differsFromRecord.getAsBoolean()) {
           return true;
         }
         verifiedChangeTimes.put(path, changeTime);

@@ -99,6 +99,11 @@ public final class ImplicitBundle {
             .distinct()
             .toList();
     List<String> programDirectories = listProgramDirectories(selected);
+    Map<String, List<String>> choices = new TreeMap<>();
+    for (Path listed : selected.listedDirectories) {
+      choices.put(formatPath(listed), Listings.listChoices(listed, selected.usedFiles));
+    }
+    choices.values().removeIf(List::isEmpty);
     String reply = buildReply;
     if (files.stream().anyMatch(Entry::isCopied)) {
       // The link to an unused original would count as a use of it.
@@ -107,7 +112,7 @@ public final class ImplicitBundle {
       RecordedStart copyStart =
           startCopy(
               new BuildManifest(
-                  linkedFiles, externalPaths, links, directories, "", programDirectories),
+                  linkedFiles, externalPaths, links, directories, "", programDirectories, choices),
               files);
       // A reply that differs between two starts says nothing about the build.
       reply = copyStart.buildReply().equals(buildReply) ? buildReply : "";
@@ -120,7 +125,8 @@ public final class ImplicitBundle {
             links,
             directories,
             DigestUtils.sha256Hex(reply),
-            programDirectories));
+            programDirectories,
+            choices));
     return files.stream().filter(Entry::isPinned).map(file -> file.resolvePath(directory)).toList();
   }
 

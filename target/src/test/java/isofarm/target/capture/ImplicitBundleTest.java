@@ -30,7 +30,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The server answers BUILD with the version of its module {@code engine}. */
 class ImplicitBundleTest {
@@ -206,11 +205,14 @@ class ImplicitBundleTest {
   }
 
   @Test
-  @ExpectedToFail("added-file")
   void fileThatIsAddedToAListedDirectoryIsDetected() throws Exception {
     writeFile("start.sh", "cat conf.d/* && exec python3 lib/server.py $1\n");
     writeFile("conf.d/first", "");
     Path content = storeBuild("sh", "start.sh");
+
+    writeFile("conf.d/server.log", "");
+    assertThat(ChangeDetector.forOriginal(createSpec("sh", "start.sh"), content).hasChangedFiles())
+        .isFalse();
 
     writeFile("conf.d/second", "");
 
