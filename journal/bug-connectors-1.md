@@ -9,3 +9,6 @@
 **Fix.** `retest`, `bisect` and `replay` ask the server too. That costs one start of MariaDB, if the campaign states no `model`.
 
 **Test.** `SqlSettingsIT.caseIsJudgedByTheModelThatMariadbItselfDecides`.
+
+A tester of this fix found that `bisect` called a MariaDB good that does not start: the question then falls back to the declared settings. A case that the model
+allows now needs a start too (`bisectSkipsAMariadbThatCannotBeAskedForItsModel`).

@@ -123,6 +123,11 @@ public record TargetSpec(
   }
 
   public TargetSpec withStatementTimeout(Duration timeout) {
+    return withTolerances(timeout, limits);
+  }
+
+  /** Replaces the values that decide what is a hang, and which error replies are failures. */
+  public TargetSpec withTolerances(Duration timeout, Map<Limit, Long> newLimits) {
     return new TargetSpec(
         protocol,
         command,
@@ -139,7 +144,7 @@ public record TargetSpec(
         cores,
         faults,
         jdbc,
-        limits,
+        newLimits,
         faultTolerance,
         alternatives,
         execution);

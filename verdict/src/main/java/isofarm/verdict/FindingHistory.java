@@ -51,6 +51,7 @@ final class FindingHistory {
         sightedPositions.or(campaigns.getPositions(replay.build()));
       }
     }
+    restoreUnrefutedFailure(guarantee);
     evidenceByBuild.forEach(
         (build, evidence) -> {
           if (evidence.outcome() == ReplayOutcome.REPRODUCED) {
@@ -64,6 +65,29 @@ final class FindingHistory {
           }
         });
     sightedPositions.or(failingPositions);
+  }
+
+  /**
+   * Other limits or another timeout ask for a retest on the build that has failed. Only an absence
+   * or a declared limit then ends the failure; a retest that decides nothing does not.
+   */
+  private void restoreUnrefutedFailure(Guarantee guarantee) {
+    BuildId tested = campaigns.getTestedCampaign().build();
+    ReplayOutcome outcome = getEvidence(tested).outcome();
+    boolean hasFailed =
+        (origin.build().equals(tested) && origin.guarantee().hasSameModel(guarantee))
+            || replays.stream()
+                .anyMatch(
+                    replay ->
+                        replay.outcome() == ReplayOutcome.REPRODUCED
+                            && replay.build().equals(tested)
+                            && replay.guarantee().hasSameModel(guarantee));
+    if (hasFailed
+        && (outcome == ReplayOutcome.UNDECIDABLE
+            || outcome == ReplayOutcome.UNSUPPORTED
+            || outcome == ReplayOutcome.OTHER_FAILURE)) {
+      evidenceByBuild.merge(tested, Evidence.SIGHTING, Evidence::addEvidence);
+    }
   }
 
   Evidence getEvidence(BuildId build) {

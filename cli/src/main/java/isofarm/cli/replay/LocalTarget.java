@@ -81,6 +81,8 @@ public final class LocalTarget implements AutoCloseable {
     CaseMigration migration = new CaseMigration(stored, campaign.isolation(), campaign.model());
     Optional<String> allowedReason = migration.findAllowedReason();
     if (allowedReason.isPresent()) {
+      // A build that does not start must not pass, and could not have been asked for its model.
+      var unused = readInfo();
       return RetestResult.forAllowedCase(allowedReason.get());
     }
     Optional<String> problem = findMissingFeature(stored.counterexample());

@@ -19,7 +19,7 @@ final class BuildFailures {
   private final CampaignGate result;
   private final CampaignSeries series;
 
-  /** The campaigns with the same build and guarantee, including the evaluated one. */
+  /** The campaigns with the same build, level and model, including the evaluated one. */
   private final List<CampaignRecord> campaigns;
 
   BuildFailures(CampaignGate result) {
@@ -28,7 +28,7 @@ final class BuildFailures {
     campaigns =
         series.campaigns.stream()
             .filter(each -> each.getBuildId().equals(result.campaign.getBuildId()))
-            .filter(each -> each.getGuarantee().equals(result.campaign.getGuarantee()))
+            .filter(each -> each.getGuarantee().hasSameModel(result.campaign.getGuarantee()))
             .toList();
   }
 

@@ -84,15 +84,7 @@ final class ReplayRules {
             control,
             reason,
             null);
-    // A control runs with the limits and the timeout of its own campaign.
-    boolean isControlComparable =
-        controlId == null
-            || !TARGET_FAILURES.contains(member.getAnomaly())
-            || state
-                .getCampaign(controlId)
-                .getGuarantee()
-                .agreesWith(campaign.getGuarantee(), member.getAnomaly());
-    appendRows(campaign, row, isControlComparable ? controlId : null);
+    appendRows(campaign, row, controlId);
     if (outcome == ReplayOutcome.ABSENT && !state.needsConversion) {
       campaign.hasChangedBehavior |= isReliableCaseOf(state, member, campaign);
     }

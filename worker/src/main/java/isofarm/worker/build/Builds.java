@@ -4,6 +4,7 @@ import isofarm.api.campaign.CampaignDefinition;
 import isofarm.base.InconclusiveException;
 import isofarm.config.FaultTolerance;
 import isofarm.config.FaultType;
+import isofarm.config.Limit;
 import isofarm.config.TargetSpec;
 import isofarm.target.InstanceLimit;
 import isofarm.target.Target;
@@ -18,6 +19,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -50,24 +52,33 @@ public final class Builds implements AutoCloseable {
    *
    * @param isStored whether another campaign compares with it. It then runs from its stored files,
    *     and only with its own values of settings
-   * @param faults those of the campaign that compares with it, if that has any
+   * @param conditions those of the campaign that compares with it
    */
-  record Key(String qualifiedId, boolean isStored, @Nullable Faults faults) {}
+  record Key(String qualifiedId, boolean isStored, @Nullable Conditions conditions) {}
 
-  /** The faults of a campaign, which its stored builds must run even if their own had none. */
-  record Faults(int nodeCount, List<FaultType> types, FaultTolerance tolerance) {
-    static @Nullable Faults fromTarget(TargetSpec spec) {
-      return spec.faults().isEmpty()
-          ? null
-          : new Faults(spec.nodes(), spec.faults(), spec.faultTolerance());
+  /** What a campaign injects and tolerates. Its stored builds run alike, whatever their own had. */
+  record Conditions(
+      int nodeCount,
+      List<FaultType> faults,
+      FaultTolerance tolerance,
+      Duration statementTimeout,
+      Map<Limit, Long> limits) {
+    static Conditions fromTarget(TargetSpec spec) {
+      return new Conditions(
+          spec.nodes(),
+          spec.faults(),
+          spec.faultTolerance(),
+          spec.statementTimeout(),
+          spec.limits());
     }
 
-    TargetSpec addToTarget(TargetSpec spec) {
-      return spec.nodes() != nodeCount || spec.faults().containsAll(types)
+    TargetSpec applyToTarget(TargetSpec own) {
+      TargetSpec spec = own.withTolerances(statementTimeout, limits);
+      return spec.nodes() != nodeCount || spec.faults().containsAll(faults)
           ? spec
           : spec.withNodesAndFaults(
               nodeCount,
-              Stream.concat(spec.faults().stream(), types.stream()).distinct().toList(),
+              Stream.concat(spec.faults().stream(), faults.stream()).distinct().toList(),
               tolerance);
     }
   }
@@ -148,9 +159,9 @@ public final class Builds implements AutoCloseable {
       CampaignDefinition definition, @Nullable Path content, Key key, @Nullable Build replaced)
       throws IOException, InterruptedException {
     boolean isStored = key.isStored();
-    Faults faults = key.faults();
+    Conditions conditions = key.conditions();
     TargetSpec own = definition.campaign().target();
-    TargetSpec spec = faults == null ? own : faults.addToTarget(own);
+    TargetSpec spec = conditions == null ? own : conditions.applyToTarget(own);
     if (content == null) {
       return new Build(definition, openTarget(spec), isStored, () -> false);
     }

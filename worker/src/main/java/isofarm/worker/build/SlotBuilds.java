@@ -31,7 +31,7 @@ public final class SlotBuilds implements AutoCloseable {
   private final Set<Builds.Key> usedKeys = new HashSet<>();
 
   private Map<String, String> qualifiedIds = Map.of();
-  private Builds.@Nullable Faults testedFaults;
+  private Builds.@Nullable Conditions testedConditions;
 
   public SlotBuilds(Builds builds, StartConcurrency startConcurrency, SlotCores cores) {
     this.cores = cores;
@@ -65,18 +65,18 @@ public final class SlotBuilds implements AutoCloseable {
   public SlotInstances getInstances(String campaignId) throws IOException, InterruptedException {
     SlotInstances instances =
         openInstances(new Builds.Key(qualifyId(campaignId), /* isStored= */ false, null));
-    testedFaults = Builds.Faults.fromTarget(instances.getCampaign().target());
+    testedConditions = Builds.Conditions.fromTarget(instances.getCampaign().target());
     return instances;
   }
 
   /**
    * Returns the instances of an earlier build or a baseline, which runs from its stored files, and
-   * with the faults of the last call of {@link #getInstances}.
+   * with the faults, limits and timeout of the last call of {@link #getInstances}.
    */
   public SlotInstances getStoredInstances(String definitionId)
       throws IOException, InterruptedException {
     return openInstances(
-        new Builds.Key(qualifyId(definitionId), /* isStored= */ true, testedFaults));
+        new Builds.Key(qualifyId(definitionId), /* isStored= */ true, testedConditions));
   }
 
   private SlotInstances openInstances(Builds.Key key) throws IOException, InterruptedException {

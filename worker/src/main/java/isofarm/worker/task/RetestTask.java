@@ -137,6 +137,13 @@ record RetestTask(TaskRunner runner, Task.Retest task, SlotInstances instances) 
               .decideVerdict();
     }
     result = checkControlBuild(migration.adjustResult(result));
+    if (stored.counterexample().failure() instanceof TargetFailure.Hang
+        && !campaign
+            .target()
+            .statementTimeout()
+            .equals(stored.origin().target().statementTimeout())) {
+      result = result.ignorePassingControl("statement_timeout differs from the case's");
+    }
     if (isAllowedByLimits(stored, result)) {
       return createResultWithoutRuns(
           Verdict.ALLOWED, "target.limits allows the recorded error reply");

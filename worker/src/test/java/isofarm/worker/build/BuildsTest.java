@@ -1,0 +1,25 @@
+package isofarm.worker.build;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import isofarm.config.Limit;
+import isofarm.config.TargetSpec;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class BuildsTest {
+  @Test
+  void storedBuildGetsTheTimeoutAndLimitsOfTheTestedCampaign() {
+    Duration timeout = Duration.ofMinutes(7);
+    Map<Limit, Long> limits = Map.of(Limit.VALUE_BYTES, 1000L);
+    TargetSpec tested = TargetSpec.forCommand(List.of("new")).withTolerances(timeout, limits);
+    TargetSpec stored = TargetSpec.forCommand(List.of("old"));
+
+    assertThat(Builds.Conditions.fromTarget(tested).applyToTarget(stored))
+        .isEqualTo(stored.withTolerances(timeout, limits))
+        .extracting(TargetSpec::statementTimeout, TargetSpec::limits)
+        .containsExactly(timeout, limits);
+  }
+}
