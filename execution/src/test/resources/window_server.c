@@ -41,6 +41,7 @@ static const char *read_key(long begin_millis) {
   if (has_behavior("late-watchdog")) assert(get_millis() - start_millis < 500);
   if (has_behavior("orderly-watchdog") && is_stopping) exit(1);
   if (has_behavior("epoch-race")) assert(epoch - start_epoch < 3);
+  if (has_behavior("epoch-race-exit") && epoch - start_epoch >= 3) exit(1);
   if (has_behavior("epoch-race-error") && epoch - start_epoch >= 3) return "-ERR expired";
   if (has_behavior("deadline-error") && get_millis() - start_millis > 500) return "-ERR corrupt";
   if (has_behavior("lifetime-error") && get_millis() - begin_millis > 1000) return "-ERR failed";

@@ -5,8 +5,9 @@ connections, which is correct. With "purge", it forgets conflicts after half an 
 With "lease", it exits after a pause of half a minute, which is correct.
 With "watchdog", it exits after a pause of 200 ms. "watchdog-forgetful" also drops transactions without a read,
 "watchdog-faulty" also exits at its tenth commit, and "fill-disk" exits when it has filled its disk;
-"fill-disk-segv" then has a memory fault.
+"fill-disk-segv" then has a memory fault, and "fill-disk-error" instead fails that commit.
 With "unsupported-call", it drops all writes, and makes a call that the sandbox lacks at its 15th commit.
+With "waits", it lists that feature, and exits at its first request.
 With "socket-option", it exits if its listener has an option that only an earlier process has set.
 With "garbage", its first GET returns "real", and from the tenth on "restored" if the listener has that option.
 """
@@ -47,6 +48,10 @@ class Handler(socketserver.StreamRequestHandler):
 
     def execute_request(self, verb: str, key: str = "", value: str = "") -> str:
         global get_count, is_restored
+        if option == "waits" and verb == "FEATURES":
+            return "*1\r\n$5\r\nwaits"
+        if option == "waits" and verb in ("SESSION", "WAITS"):
+            os._exit(7)
         if verb == "PUT" and option == "socket-option" and not key.startswith("~") and not enable_keepalive():
             os._exit(9)
         if verb == "GET" and option == "garbage" and not key.startswith("~"):
@@ -87,6 +92,7 @@ class Handler(socketserver.StreamRequestHandler):
             os._exit(1)
         if option.startswith("fill-disk") and commit_count == 20:
             fill_disk()
+            return "-ERR write failed"
         if option == "unsupported-call" and commit_count == 15:
             ctypes.CDLL(None).mq_timedreceive(-1, None, 0, None, None)
         if option == "unsupported-call" or (option == "watchdog-forgetful" and not self.has_read):
@@ -112,7 +118,7 @@ def enable_keepalive() -> bool:
 
 
 def fill_disk() -> None:
-    """Frees the space again before the exit, as the stop of another instance would."""
+    """Frees the space again before the failure, as the stop of another instance would."""
     try:
         with tempfile.TemporaryFile(buffering=0) as file:
             try:
@@ -120,10 +126,11 @@ def fill_disk() -> None:
                     file.write(bytes(1 << 20))
             finally:
                 time.sleep(1)
-    finally:
+    except OSError:
         if option == "fill-disk-segv":
             ctypes.string_at(0)
-        os._exit(1)
+        if option != "fill-disk-error":
+            os._exit(1)
 
 
 def renew_lease(interval_seconds: float, lease_seconds: float) -> None:

@@ -254,6 +254,18 @@ class PowerLossTest {
   }
 
   @Test
+  @ExpectedToFail(value = "sandbox-cluster-boot-time", withExceptions = AssertionError.class)
+  void powerLossRestartsTheMonotonicClockOfAClusterNode() throws Exception {
+    DiskScript script = new DiskScript(sandbox, program, "sleep 5; print-clocks");
+    runScript("create peer");
+    long initialSeconds = Long.parseLong(script.runScript().split(" ", -1)[0]);
+
+    script.losePower(LossPattern.ALL);
+
+    assertThat(Long.parseLong(script.runScript().split(" ", -1)[0])).isLessThan(initialSeconds);
+  }
+
+  @Test
   void powerLossRemovesTheSharedMemoryOfItsNode() throws Exception {
     String text = "create-segment N; create-semaphore N; mkdir /dev/shm/N; create /dev/shm/N/file";
     DiskScript first = runScript(text.replace("N", "1"));

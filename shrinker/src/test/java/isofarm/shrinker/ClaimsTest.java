@@ -4,6 +4,7 @@ import static isofarm.shrinker.Scripts.LOST_UPDATE;
 import static isofarm.shrinker.Shrunk.shrinkFinding;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import isofarm.execution.replay.Replay;
 import isofarm.execution.replay.Replayer;
 import isofarm.history.finding.Counterexample;
 import isofarm.history.finding.Finding;
@@ -27,10 +28,12 @@ import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The rules for labels, absence and 1-minimality, on targets with scripted misses. */
 class ClaimsTest {
@@ -103,6 +106,46 @@ class ClaimsTest {
         .contains(new Action.Batch());
     assertThat(new ReplaySeries(finding, null, replayer).replayUntilDecided().reproduction())
         .isNotNull();
+  }
+
+  @Test
+  @ExpectedToFail(value = "proofs-7", withExceptions = AssertionError.class)
+  void removalThatLeavesNoReadIsReplayed() throws Exception {
+    List<Step> history =
+        replayWithoutOwnWrites(
+                Scripts.parseScript("1 PUT x 1; 1 GET x; 1 COMMIT", buggy.getIsolation()))
+            .steps();
+    Finding found =
+        buggy.createFinding(new Counterexample(history, buggy.findAnomalies(history).get(0)));
+    List<List<Step>> schedules = new ArrayList<>();
+
+    Shrunk result =
+        shrinkFinding(
+            found,
+            new SynchronousReplayer(
+                (schedule, mode) -> {
+                  schedules.add(schedule);
+                  return replayWithoutOwnWrites(schedule);
+                }));
+
+    assertThat(schedules.stream().map(Scripts::formatScript))
+        .as("removals of %s", Scripts.formatScript(result.counterexample().steps()))
+        .anyMatch(script -> script.contains("PUT") && !script.contains("GET"));
+  }
+
+  /** Each GET returns nil, even after a write of its own transaction. */
+  private static Replay replayWithoutOwnWrites(List<Step> schedule) {
+    List<Step> steps =
+        schedule.stream()
+            .map(
+                step ->
+                    new Step(
+                        step.session(),
+                        step.action(),
+                        step.hasVerb(Verb.GET) ? Reply.NIL : Reply.OK,
+                        0))
+            .toList();
+    return new Replay(steps, IntStream.range(0, steps.size()).toArray(), -1, List.of(), true, "");
   }
 
   @Test

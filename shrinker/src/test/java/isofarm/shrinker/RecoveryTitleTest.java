@@ -26,6 +26,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Classifies failures of a scripted store that a kill damages. */
 class RecoveryTitleTest {
@@ -170,6 +171,20 @@ class RecoveryTitleTest {
             });
 
     assertThat(quietMillis).containsOnly(0);
+  }
+
+  @Test
+  @ExpectedToFail(value = "proofs-6", withExceptions = AssertionError.class)
+  void permanentlyDroppedOverwriteIsALostCommit() throws Exception {
+    Cause cause =
+        classifySchedule(
+            Scripts.parseScript(
+                "1 PUT x 1; 1 COMMIT; 2 GET x; 2 PUT x 2; 2 PUT y 2; 2 COMMIT; 3 GET y; 3 GET x; 3 COMMIT",
+                IsolationLevel.SERIALIZABLE),
+            ConsistencyModel.SERIALIZABLE,
+            RecoveryTitleTest::replayWithoutOverwrites);
+
+    assertThat(cause.title()).startsWith("lost commit");
   }
 
   /** The store acknowledges a put of an existing key, and ignores it. */

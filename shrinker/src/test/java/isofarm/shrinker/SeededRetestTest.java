@@ -39,6 +39,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A rebuilt target has another execution under the seed of a case. */
 class SeededRetestTest {
@@ -183,6 +184,15 @@ class SeededRetestTest {
     assertThat(compareStalls(stalled, Set.of(2), Set.of(1))).isEqualTo(ReplayOutcome.REPRODUCED);
     assertThat(compareStalls(stalled, Set.of(1, 2), Set.of(1))).isEqualTo(ReplayOutcome.ABSENT);
     assertThat(compareStalls(stalled, Set.of(2), Set.of())).isEqualTo(ReplayOutcome.ABSENT);
+  }
+
+  @Test
+  @ExpectedToFail(value = "stall-count-is-not-varied", withExceptions = AssertionError.class)
+  void bugThatHasMovedByTenMessagesIsOnTheOlderBuild() throws Exception {
+    Case stalled =
+        createCase(new ReplayCounts(10, 10, new ReplayCounts(4, 4)), new Action.Stall(1, 2, 1));
+
+    assertThat(compareStalls(stalled, Set.of(2), Set.of(12))).isEqualTo(ReplayOutcome.REPRODUCED);
   }
 
   private ReplayOutcome compareStalls(

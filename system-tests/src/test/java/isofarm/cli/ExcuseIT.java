@@ -88,8 +88,12 @@ class ExcuseIT {
   }
 
   @ParameterizedTest
-  @CsvSource({"fill-disk, 3, no space left on the disk", "fill-disk-segv, 1, (signal 11)"})
-  void exitOnAFullDiskIsInconclusiveUnlessItIsAMemoryFault(
+  @CsvSource({
+    "fill-disk, 3, no space left on the disk",
+    "fill-disk-error, 3, no space left on the disk",
+    "fill-disk-segv, 1, (signal 11)"
+  })
+  void failureOnAFullDiskIsInconclusiveUnlessItIsAMemoryFault(
       String option, int exitCode, String message) throws Exception {
     writeCampaign(option, "execution: native\n");
     Path disk = Files.createDirectory(directory.resolve("disk"));

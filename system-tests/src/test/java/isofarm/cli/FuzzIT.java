@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FuzzIT {
   @TempDir Path directory;
@@ -44,6 +45,25 @@ class FuzzIT {
 
     assertThat(result.exitCode()).as(result.stdout() + result.stderr()).isZero();
     assertThat(directory.resolve("out/history.jsonl")).isNotEmptyFile();
+  }
+
+  @Test
+  @ExpectedToFail(value = "connectors-9", withExceptions = AssertionError.class)
+  void targetGetsNoRequestOfADisabledFeature() throws Exception {
+    Path campaign =
+        Files.writeString(
+            directory.resolve("campaign.yaml"),
+            """
+            target: {command: [python3, -S, '%s', '{port}', waits]}
+            isolation: serializable
+            execution: native
+            disabled_features: [waits]
+            """
+                .formatted(Path.of("src/test/resources/timer_server.py").toAbsolutePath()));
+
+    Result result = runFuzz(campaign, "out", "--operations=500");
+
+    assertThat(result.toString()).doesNotContain("exited with code 7");
   }
 
   @ParameterizedTest

@@ -149,6 +149,16 @@ class GateTest {
     assertThat(gate.decideExit(List.of(FailOn.ANY))).isEqualTo(expected);
   }
 
+  @Test
+  @ExpectedToFail(value = "waivers-6", withExceptions = AssertionError.class)
+  void oldBugThatTheAcceptedCampaignMissedByChanceIsNotIntroduced() {
+    ScenarioScript script = new ScenarioScript();
+    Stream.of("bug A replays=no", "build b1 A", "build b2 A", "campaign b1", "accept")
+        .forEach(script::runCommand);
+
+    assertThat(script.runCommand("campaign b2 finds=A")).doesNotContain("introduced=1");
+  }
+
   /** Both races are in the muted build, but the user has seen only the first. */
   @Test
   @ExpectedToFail(value = "muted-race-covers-others", withExceptions = AssertionError.class)

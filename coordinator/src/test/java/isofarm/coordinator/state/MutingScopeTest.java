@@ -28,6 +28,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Mutings and reports cover only what the user saw. The scenarios of the module verdict test the
@@ -68,6 +69,20 @@ class MutingScopeTest {
     nights.editGroup("g1", new GroupEdit.Mute(true));
     startChangedBuild(Verdict.REPRODUCED);
     assertThat(compareAndJudge(Verdict.ABSENT, FailOn.INTRODUCED)).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(value = "first-bad-build-ignores-baseline", withExceptions = AssertionError.class)
+  void branchIsNotTheFirstBadBuildOfABugThatItsBaselineHas() {
+    setNamedBaseline("main");
+    nights.startBuild("branch", true);
+    farm.publishCase(nights.campaignId, "get", "key");
+
+    nights.reportAllComparisons(Verdict.REPRODUCED);
+
+    assertThat(nights.getFirstGroup().firstBadBuild())
+        .as("introduced=%s", nights.getFirstGroup().introduced())
+        .matches(build -> build == null || !build.name().equals("branch"));
   }
 
   private void setNamedBaseline(String program) {

@@ -17,11 +17,16 @@ import isofarm.coordinator.command.Outcome;
 import isofarm.coordinator.command.Timeouts;
 import isofarm.history.run.RunMode;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which worker and which campaign get a slot. */
 class PlacementTest {
@@ -148,6 +153,35 @@ class PlacementTest {
     }
 
     assertThat(farm.leaseTask("a").campaignId()).isEqualTo(wideId);
+  }
+
+  /** The share of priority 50 is 94% of the four slots. */
+  @Test
+  @ExpectedToFail(value = "cluster-3", withExceptions = AssertionError.class)
+  void highPriorityKeepsItsSlotsBesideCampaignsWithTwoCores() {
+    farm.slotCount = 4;
+    String nightId =
+        farm.submitCampaign(
+            Samples.createCampaign(Duration.ofHours(8)).withNameAndPriority("night", 50),
+            null,
+            false);
+    Deque<Task> runs = new ArrayDeque<>(farm.leaseTasks("a", 4));
+    for (int index = 0; index < 3; index++) {
+      submitWithSetting("cores", 2);
+    }
+    long nightSlotSeconds = 0;
+
+    for (int second = 0; second < 200; second++) {
+      farm.reportOutcome("a", runs.remove(), FarmDriver.SEED_OUTCOME);
+      Stream.generate(() -> farm.leaseTask("a"))
+          .limit(4 - runs.size())
+          .takeWhile(Objects::nonNull)
+          .forEach(runs::add);
+      nightSlotSeconds += runs.stream().filter(run -> run.campaignId().equals(nightId)).count();
+      farm.advanceSeconds(1, "a");
+    }
+
+    assertThat(nightSlotSeconds / (4.0 * 200)).isGreaterThan(0.5);
   }
 
   @Test

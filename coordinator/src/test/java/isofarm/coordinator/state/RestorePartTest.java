@@ -22,6 +22,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RestorePartTest {
   private final StateMachine machine = new StateMachine();
@@ -53,6 +54,18 @@ class RestorePartTest {
             new Command.RestorePart(0, StateMachine.encodeSnapshot(backup), List.of(), true));
 
     assertThat(result.error() != null).isEqualTo(isRefused);
+  }
+
+  @Test
+  @ExpectedToFail(value = "restore-retry-is-refused", withExceptions = AssertionError.class)
+  void restoreThatIsRepeatedAfterALostReplySucceeds() throws IOException {
+    FarmDriver farm = new FarmDriver();
+    farm.submitCampaign(Duration.ofHours(1));
+    Command restore =
+        new Command.RestorePart(0, FarmDriver.writeSnapshot(farm.machine), List.of(), true);
+    applyCommand(LogEntry.FORMAT, restore);
+
+    assertThat(applyCommand(LogEntry.FORMAT, restore).error()).isNull();
   }
 
   @Test

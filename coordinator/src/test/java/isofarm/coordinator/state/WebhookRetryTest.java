@@ -10,9 +10,40 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class WebhookRetryTest {
   private static final int REFUSAL_COUNT = 20;
+
+  /** The receiver refuses every call, so a notification stays in the state. */
+  @Test
+  @ExpectedToFail(value = "admin-12", withExceptions = AssertionError.class)
+  void newGroupWithoutACaseIsAnnouncedWhenItsCampaignEnds() throws IOException {
+    HttpServer receiver =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    receiver.createContext(
+        "/",
+        exchange -> {
+          exchange.sendResponseHeaders(503, -1);
+          exchange.close();
+        });
+    receiver.start();
+    try {
+      NightDriver nights = new NightDriver();
+      nights.webhook = "http://127.0.0.1:" + receiver.getAddress().getPort();
+      nights.startNight(null);
+      nights.farm.addReducedFinding("c1", "x", "key");
+
+      nights.finishNight();
+      nights.farm.advanceSeconds(5);
+
+      assertThat(nights.farm.machine.readState(StateView::listNotifications))
+          .as("groups=%s", nights.listStatuses())
+          .isNotEmpty();
+    } finally {
+      receiver.stop(0);
+    }
+  }
 
   @Test
   void callOutlastsAnOutageOfItsReceiver() throws IOException {

@@ -2,14 +2,17 @@ package isofarm.execution.doctor;
 
 import static isofarm.execution.TestTargets.LONG_TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
 import isofarm.config.Campaign;
 import isofarm.config.CampaignFile;
 import isofarm.config.ConsistencyModel;
+import isofarm.config.ExecutionMode;
 import isofarm.config.FaultType;
 import isofarm.config.IsolationLevel;
 import isofarm.config.TargetSpec;
 import isofarm.execution.TestTargets;
+import isofarm.sandbox.Sandbox;
 import isofarm.shim.Feature;
 import isofarm.target.Target;
 import isofarm.target.Targets;
@@ -23,6 +26,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(180)
 class DoctorTest {
@@ -49,6 +53,30 @@ class DoctorTest {
     assertThat(diagnosis.missingFeatures()).isEmpty();
     assertThat(diagnosis.measurements().replayCount()).isPositive();
     assertThat(diagnosis.measurements().divergedReplayCount()).isZero();
+  }
+
+  /** A campaign with faults selects the sandbox, in which the sleep takes no real time. */
+  @Test
+  @ExpectedToFail(value = "doctor-start-time", withExceptions = AssertionError.class)
+  void startTimeInTheSandboxIncludesTheSleepsOfTheTarget(@TempDir Path buildDirectory)
+      throws Exception {
+    assumeThat(Sandbox.findUnavailabilityCause()).isEmpty();
+    String program = TestTargets.compileServer("fault_server.c", buildDirectory).toString();
+    TargetSpec spec =
+        TestTargets.createSpec(
+                List.of(
+                    "sh",
+                    "-c",
+                    "sleep 50; exec \"$0\" \"$@\"",
+                    program,
+                    "{port}",
+                    "{data_dir}",
+                    "plain"),
+                LONG_TIMEOUT)
+            .withExecution(ExecutionMode.SANDBOX);
+
+    assertThat(examineTarget(spec, "concurrent transactions").measurements().startMillis())
+        .isGreaterThanOrEqualTo(50_000);
   }
 
   @Test

@@ -2,15 +2,20 @@ package isofarm.execution.replay;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import isofarm.base.InconclusiveException;
 import isofarm.base.InvalidInputException;
+import isofarm.config.ExecutionMode;
 import isofarm.config.TargetSpec;
 import isofarm.execution.TestTargets;
+import isofarm.history.run.ReplayMode;
 import isofarm.history.step.Action;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Step;
 import isofarm.target.Deployment;
 import isofarm.target.Instance;
+import isofarm.target.InstancePool;
 import isofarm.target.Target;
 import isofarm.target.Targets;
 import isofarm.target.process.DirectoryInitializer;
@@ -20,6 +25,7 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AttachedReplayTest {
   private final TargetSpec spec = TestTargets.createStandinSpec("--engine locking");
@@ -32,6 +38,29 @@ class AttachedReplayTest {
           .steps()
           .get(steps.size() - 1)
           .reply();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(value = "connectors-11", withExceptions = AssertionError.class)
+  void sandboxedScheduleIsReplayedOrRefused(@TempDir Path directory) throws InterruptedException {
+    List<Step> steps = TestTargets.parseSteps("0 seed 1\n1 BEGIN\n1 COMMIT");
+    try (ProcessLauncher launcher = new ProcessLauncher(spec, directory, false);
+        Deployment server =
+            launcher.startDeployment(
+                spec.command(), DirectoryInitializer.EMPTY, started -> started)) {
+      InetSocketAddress address = server.connectNode(1, (process, timeout) -> process.getAddress());
+      try (Target target =
+              Targets.attachTarget(spec.withExecution(ExecutionMode.SANDBOX), address, true);
+          InstancePool pool = new InstancePool(target, 0);
+          LocalReplayer replayer = new LocalReplayer(pool, 1)) {
+        assertThat(catchThrowable(() -> replayer.runReplay(steps, ReplayMode.FRESH)))
+            .satisfiesAnyOf(
+                thrown -> assertThat(thrown).isNull(),
+                thrown ->
+                    assertThat(thrown)
+                        .isInstanceOfAny(InvalidInputException.class, InconclusiveException.class));
+      }
     }
   }
 

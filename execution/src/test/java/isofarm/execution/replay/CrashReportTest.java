@@ -15,6 +15,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Reports that the target prints, in replays on fresh and reused instances. */
 @Timeout(60)
@@ -77,6 +78,14 @@ class CrashReportTest {
     openServer("go-race-1", 0, "'{data_dir}/server.log'");
 
     assertThat(replaySteps("1 BEGIN\n1 PUT x 1\n1 COMMIT").failures()).isEmpty();
+    assertThat(replaySteps(DELETION).failures()).singleElement().asString().contains("data race");
+  }
+
+  @Test
+  @ExpectedToFail(value = "redirected-reports", withExceptions = AssertionError.class)
+  void reportInAFileOutsideTheNodesDirectoryIsFailure(@TempDir Path logDirectory) throws Exception {
+    openServer("go-race-1", 0, "'" + logDirectory.resolve("server.log") + "'");
+
     assertThat(replaySteps(DELETION).failures()).singleElement().asString().contains("data race");
   }
 

@@ -22,6 +22,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -31,6 +33,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which errors, unknown outcomes and delays are failures of the target. */
 @Timeout(120)
@@ -101,6 +104,20 @@ class ErrorClassificationTest {
     Replay replay = ScheduleReplay.replaySchedule(instance, schedule, ReplayObserver.NONE);
     assertThat(replay.steps()).isEqualTo(schedule);
     assertThat(replay.failures()).hasSize(failureCount);
+  }
+
+  /** Each signature gets its own findings and reductions. */
+  @Test
+  @ExpectedToFail(value = "limits-4", withExceptions = AssertionError.class)
+  void numberThatDiffersInEachRunGivesFewSignatures() throws Exception {
+    startServer("id-ERR", "");
+    Set<String> signatures = new TreeSet<>();
+
+    for (int index = 0; index < 40; index++) {
+      signatures.add(executeRun("1 BEGIN\n1 COMMIT", Map.of()).getFailure().signature());
+    }
+
+    assertThat(signatures).hasSizeLessThan(20);
   }
 
   @Test

@@ -218,6 +218,18 @@ class FaultReplayTest {
     assertThat(replaySteps(createSpec(2, ""), parseSteps(steps)).failures()).hasSize(failureCount);
   }
 
+  /** The write reaches the restarted node, so no stale connection explains the error. */
+  @Test
+  @ExpectedToFail(value = "core2-7", withExceptions = AssertionError.class)
+  void errorAfterAReplicatedCommitIsFailureOnAPeerOfARestartedNode() throws Exception {
+    String steps =
+        "0 kill 2; 0 start 2; 0 await 1; 0 await 2; "
+            + WRITE
+            + "; 1 BEGIN; 1 GET failing -> -ERR read failed";
+
+    assertThat(replaySteps(createSpec(2, ""), parseSteps(steps)).failures()).hasSize(1);
+  }
+
   @Test
   void exitDuringFaultOfAnotherNodeIsCrash() throws Exception {
     assertThat(

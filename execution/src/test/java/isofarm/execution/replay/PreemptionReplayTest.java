@@ -30,6 +30,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Replays that suspend the GET of session 1 in window_server.c. */
 class PreemptionReplayTest {
@@ -82,6 +83,14 @@ class PreemptionReplayTest {
   @Test
   void assertionOfARaceThatNeedsTwoTimersIsCrash() throws Exception {
     assertThat(replayWindow("epoch-race", WINDOW_END, LONG_WINDOW).failures())
+        .singleElement()
+        .isInstanceOf(TargetFailure.Crash.class);
+  }
+
+  @Test
+  @ExpectedToFail(value = "race-long-delay", withExceptions = AssertionError.class)
+  void plainExitOfARaceThatNeedsTwoTimersIsCrash() throws Exception {
+    assertThat(replayWindow("epoch-race-exit", WINDOW_END, LONG_WINDOW).failures())
         .singleElement()
         .isInstanceOf(TargetFailure.Crash.class);
   }

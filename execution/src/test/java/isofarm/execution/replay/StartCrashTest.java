@@ -14,6 +14,7 @@ import isofarm.target.Instance;
 import isofarm.target.InstancePool;
 import isofarm.target.Target;
 import isofarm.target.Targets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Starts of fault_server.c that fail, and are repeated. */
 class StartCrashTest {
@@ -78,6 +80,26 @@ class StartCrashTest {
           assertThat(replayTransaction(instance).failures()).hasSize(crashCount);
         }
       }
+    }
+  }
+
+  /** Every second start exits with code 1. */
+  @Test
+  @ExpectedToFail(value = "limits-3", withExceptions = AssertionError.class)
+  void frequentPlainExitDuringTheStartIsFailure() throws Exception {
+    Path marker = directory.resolve("marker");
+    List<TargetFailure> failures = new ArrayList<>();
+    try (Target target =
+            Targets.openTarget(createSpec("exit", "env", "MARKER=" + marker), directory);
+        InstancePool pool = new InstancePool(target, 0)) {
+      for (int index = 0; index < 20; index++) {
+        Files.deleteIfExists(marker);
+        try (Instance instance = pool.startFreshInstance()) {
+          failures.addAll(replayTransaction(instance).failures());
+        }
+      }
+
+      assertThat(failures).as("excuses=%s", target.getExcuses().takeCounts()).isNotEmpty();
     }
   }
 

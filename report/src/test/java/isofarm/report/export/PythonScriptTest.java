@@ -31,6 +31,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Records cases on the stand-in, and runs their scripts with the bug on and off. */
 class PythonScriptTest {
@@ -182,6 +183,30 @@ class PythonScriptTest {
     assertThat(broken.exitCode()).as(broken.output()).isEqualTo(runsAlone ? 1 : 3);
     assertThat(fixed.exitCode()).as(fixed.output()).isEqualTo(runsAlone ? 0 : 3);
     assertThat(fixed.output()).contains(runsAlone ? "not reproduced" : "needs `isofarm replay`");
+  }
+
+  @Test
+  @ExpectedToFail(value = "connectors-6", withExceptions = AssertionError.class)
+  void sandboxedCaseWithALongVirtualSleepDoesNotSleepInRealTime() {
+    List<Step> steps =
+        new ArrayList<>(Cases.parseSteps("1 BEGIN serializable\n1 PUT x 1 -> -CLOSED"));
+    steps.add(0, new Step(0, new Action.Seed(1), Reply.OK, 0));
+    steps.add(2, new Step(0, new Action.Sleep(7_200_000), Reply.OK, 0));
+    Case crash =
+        new Case(
+            "a",
+            "g1",
+            Cases.createCase("a", LOST_UPDATE).origin(),
+            new Counterexample(steps, new TargetFailure.Crash("it exited")),
+            Label.WITNESSED,
+            new ReplayCounts(10, 10, new ReplayCounts(4, 4)),
+            null,
+            0,
+            "");
+
+    assertThat(ExportFormat.PYTHON.exportCase(crash).lines())
+        .filteredOn(line -> line.contains("sleep=7200"))
+        .isEmpty();
   }
 
   @Test
