@@ -15,3 +15,6 @@
 **Cost.** A JVM with the agent loads one more class. That can change the execution of a stored case, which is then replayed under other seeds, as on a rebuilt target.
 
 **Open.** A jlink image without `java.instrument` or `jdk.unsupported` cannot run the agent: `runtimeWithoutTheAgentsModulesHasSites`.
+
+A tester of this fix found that it ended the start of a JVM with a security manager. The launcher now leaves such a JVM without sites, as before
+(`LanguagePreemptionTest.jvmWithASecurityManagerStarts`).

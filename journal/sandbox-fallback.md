@@ -20,7 +20,7 @@ The coordinator's `nativeWorkerIds` was never cleared either. A target that pass
   again after every eighth seed, and one sandboxed result clears the flag.
 - With `disk-error` or `clock` the repetition has no faults. After eight errors in a row the seed fails instead, so that a campaign whose fault is never tested exits 3 with the cause.
 - That rule alone was a false pass, which an independent model tester of the fix showed: a target ignored a failed `fsync` and made an unsupported call on that path, so exactly the
-  runs that would have failed were replaced. The error now says whether a node had met a disk error or a clock step. Such a seed fails once these errors number four, and
+  runs that would have failed were replaced. The error now says whether a node had met a disk error or a clock step, or was recovering; the next tester found that my first version forgot the recovery. Such a seed fails once these errors number four, and
   four more for each unsupported call without a fault. A worker that meets that path fewer than four times still only counts it. I rejected a control without the fault: without its restart,
   the rest of the run differs, and an unrelated rare call would be blamed on the fault.
 - A determinism check that fails within 15 s is repeated at once with another seed, because a rare unsupported call would otherwise hit the fixed seed on every worker. Later repetitions follow

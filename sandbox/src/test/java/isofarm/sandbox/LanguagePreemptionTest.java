@@ -203,6 +203,23 @@ class LanguagePreemptionTest {
   }
 
   @Test
+  void jvmWithASecurityManagerStarts() throws Exception {
+    try (Sandbox sandbox = Sandbox.create(options)) {
+      Programs.Result result =
+          Programs.runCommand(
+              sandbox,
+              JAVA.toString(),
+              "-Djava.security.manager",
+              "-cp",
+              directory.toString(),
+              "Races",
+              "plain");
+
+      assertThat(result.exitCode()).as(result.output()).isZero();
+    }
+  }
+
+  @Test
   void jvmRecordsTheCallersOfAHit() throws Exception {
     List<Frame> callers = new ArrayList<>();
     try (Sandbox sandbox = Sandbox.create(options)) {

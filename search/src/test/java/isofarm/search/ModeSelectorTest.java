@@ -157,7 +157,7 @@ class ModeSelectorTest {
     if (alsoOccursWithoutFault) {
       assertThat(executeRun(afterFault)).containsExactly(RunMode.SANDBOX, RunMode.PLAIN);
     } else {
-      assertThatThrownBy(() -> executeRun(afterFault)).hasMessageContaining("after a disk error");
+      assertThatThrownBy(() -> executeRun(afterFault)).hasMessageContaining("after a fault");
     }
   }
 

@@ -95,7 +95,7 @@ class AbsenceTest {
 
     assertThat(result.verdict()).isEqualTo(CaseVerdict.INCONCLUSIVE);
     assertThat(result.reason()).contains("did not pause with +YIELD commit-installing");
-    assertThat(result.undecidable()).isFalse();
+    assertThat(result.undecidable()).isTrue();
     assertThat(createRetest(finding, 20, fixedBuild).decideVerdict().verdict())
         .isEqualTo(CaseVerdict.ABSENT);
   }

@@ -8,11 +8,14 @@ import java.util.Objects;
 
 /** Classifies the exceptions of sandboxed instances. */
 public final class SandboxErrors {
-  private static final String AFTER_FAULT = ", after a disk error or a clock step";
+  private static final String AFTER_FAULT = ", after a fault";
 
   private SandboxErrors() {}
 
-  /** Returns {@code unsupported} for a node that has met a fault that no native run can inject. */
+  /**
+   * Returns {@code unsupported} for a node that is recovering, or has met a disk error or a clock
+   * step.
+   */
   public static InvalidInputException markAfterFault(RuntimeException unsupported) {
     return new InvalidInputException(
         unsupported.getMessage() + AFTER_FAULT, Objects.requireNonNull(unsupported.getCause()));

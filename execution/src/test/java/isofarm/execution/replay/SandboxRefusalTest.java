@@ -57,6 +57,10 @@ class SandboxRefusalTest {
                     Integer.toString(server.getLocalPort())),
                 actions.endsWith(" hang") ? Duration.ofSeconds(1) : Duration.ofMinutes(1))
             .withNodesAndFaults(1, List.of(FaultType.KILL));
+    return replayActions(spec, actions);
+  }
+
+  private List<TargetFailure> replayActions(TargetSpec spec, String actions) throws Exception {
     List<Step> steps = Stream.of(actions.split(" ")).flatMap(this::streamSteps).toList();
     try (Target target = Targets.openTarget(spec.withExecution(ExecutionMode.SANDBOX), directory);
         Instance instance = target.startInstance(1)) {
@@ -119,6 +123,28 @@ class SandboxRefusalTest {
     assertThat(performActions(startAction, actions))
         .extracting(TargetFailure::anomaly)
         .containsExactly(anomaly);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"test -e $1/marker, true", "true, false"})
+  void unsupportedCallNamesAFaultOnlyInARecovery(String condition, boolean isAfterFault)
+      throws Exception {
+    Path script = Path.of(getClass().getResource("/refusal_server.py").toURI());
+    String wrapper =
+        "if %s; then mkfifo $1/pipe; cat $1/pipe; fi; : >$1/marker; exec python3 -S %s $0 $1 none %d"
+            .formatted(condition, script, server.getLocalPort());
+    TargetSpec spec =
+        TestTargets.createSpec(
+                List.of("sh", "-c", wrapper, "{port}", "{data_dir}"), Duration.ofMinutes(1))
+            .withNodesAndFaults(1, List.of(FaultType.KILL));
+
+    assertThatThrownBy(() -> replayActions(spec, "x restart x"))
+        .isInstanceOfSatisfying(
+            RuntimeException.class,
+            error -> {
+              assertThat(error).hasMessageContaining("the sandbox cannot run this target");
+              assertThat(SandboxErrors.isAfterFault(error)).isEqualTo(isAfterFault);
+            });
   }
 
   @Test

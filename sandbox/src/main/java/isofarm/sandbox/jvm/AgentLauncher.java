@@ -18,6 +18,8 @@ public final class AgentLauncher {
       Class.forName("sun.misc.Unsafe", false, null);
     } catch (ClassNotFoundException e) {
       loadUnsupportedModule(instrumentation);
+    } catch (SecurityException e) {
+      return; // A security manager forbids the agent, and the application runs without sites.
     }
     JavaAgent.premain(jarPath, instrumentation);
   }

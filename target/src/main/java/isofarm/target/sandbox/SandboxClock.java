@@ -35,7 +35,7 @@ final class SandboxClock implements TargetClock {
     this.sandbox = sandbox;
   }
 
-  /** {@code check} returns whether a node has met a fault that only the sandbox can inject. */
+  /** {@code check} returns whether a node is reacting to a fault. */
   void setFaultCheck(BooleanSupplier check) {
     followsFault = check;
   }

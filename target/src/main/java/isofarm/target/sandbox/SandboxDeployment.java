@@ -90,13 +90,7 @@ final class SandboxDeployment implements Deployment {
     spec = launcher.getSpec();
     clock = host.getClock();
     started.nodes.forEach(setup -> nodes.add(new SandboxNode(host, setup)));
-    clock.setFaultCheck(
-        () ->
-            nodes.stream()
-                .anyMatch(
-                    node ->
-                        node.hasClockOffset()
-                            || (node.getDisk() != null && node.getDisk().hasFailedCall())));
+    clock.setFaultCheck(() -> nodes.stream().anyMatch(SandboxNode::isReactingToFault));
     links = new SandboxLinks(host.getSandbox(), nodes.stream().map(SandboxNode::getNode).toList());
     for (int index = 0; isStart && index < nodes.size(); index++) {
       nodes.get(index).startCommand();

@@ -44,6 +44,7 @@ final class SandboxNode implements Server {
   private final @Nullable SandboxDisk disk;
   private NodeState state = NodeState.RUNNING;
   private boolean isReady;
+  private boolean wasRestarted;
   private long startNanos;
   private int clockOffsetMillis;
   private boolean hasDeferredKill;
@@ -113,6 +114,7 @@ final class SandboxNode implements Server {
       log.awaitOutput(false);
       log.discardExitReport();
       log.appendNote(Deployment.RESTART_NOTE);
+      wasRestarted = true;
       startCommand();
       return;
     }
@@ -161,6 +163,11 @@ final class SandboxNode implements Server {
   void setClockOffset(int offsetMillis) {
     clockOffsetMillis = offsetMillis;
     node.setClockOffset(TimeUnit.MILLISECONDS.toNanos(offsetMillis));
+  }
+
+  /** Returns whether the node runs code that only a fault has led it to. */
+  boolean isReactingToFault() {
+    return hasClockOffset() || hasFailedDiskCall() || (wasRestarted && !isReady);
   }
 
   boolean hasClockOffset() {
