@@ -10,7 +10,6 @@ import isofarm.history.proof.TargetFailure;
 import isofarm.history.run.ReplayMode;
 import isofarm.history.step.Action;
 import isofarm.history.step.Step;
-import isofarm.history.step.Verb;
 import isofarm.shrinker.cause.CauseClassifier;
 import isofarm.shrinker.publication.ProgressTracker;
 import isofarm.shrinker.publication.Publisher;
@@ -253,7 +252,7 @@ public final class Shrinker {
     Counterexample minimal = published.get().schedule().counterexample();
     boolean isChecked =
         result == LateWriteCheck.Result.CONFIRMED
-            && listVerbs(minimal).equals(listVerbs(reduced.counterexample()));
+            && listActions(minimal).equals(listActions(reduced.counterexample()));
     // Misses are no evidence of a lag, and a rare case would not survive another reduction.
     return isChecked
             || check.checkFailure(minimal, LOSS_ATTEMPT_COUNT) != LateWriteCheck.Result.LATE
@@ -288,11 +287,8 @@ public final class Shrinker {
     }
   }
 
-  private static List<Verb> listVerbs(Counterexample failure) {
-    return failure.steps().stream()
-        .filter(Step::isRequest)
-        .map(step -> step.request().verb())
-        .toList();
+  private static List<Action> listActions(Counterexample failure) {
+    return failure.steps().stream().map(Step::action).toList();
   }
 
   private Optional<MinimalCase> publishReduction(

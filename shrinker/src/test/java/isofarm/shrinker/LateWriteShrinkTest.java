@@ -27,6 +27,7 @@ import org.junit.jupiter.api.Test;
 class LateWriteShrinkTest {
   private final InMemoryBuild engine = InMemoryBuild.withBugs(Bug.LOST_UPDATE);
   private Verb triggerVerb = Verb.SCAN;
+  private String lostKey = "x";
   private boolean missesFullWaits;
   private int fullWaitCount;
 
@@ -50,12 +51,22 @@ class LateWriteShrinkTest {
   }
 
   @Test
-  void lossWithoutLagWaitsForTheTimeoutOnce() throws Exception {
+  void caseKeepsAKeyThatTheLossNeeds() throws Exception {
+    triggerVerb = Verb.APPEND;
+    lostKey = "x".repeat(40);
+    List<Step> steps = shrinkLoss(4_000);
+
+    assertThat(engine.findAnomalies(replayOnStore(steps, 4_000, true).steps())).isNotEmpty();
+    assertThat(engine.findAnomalies(replayOnStore(steps, 4_000, false).steps())).isEmpty();
+  }
+
+  @Test
+  void lossWithoutLagWaitsForTheTimeoutAtMostTwice() throws Exception {
     List<Step> steps = shrinkLoss(0);
 
     assertThat(steps).anyMatch(step -> step.hasVerb(Verb.SCAN));
     assertThat(steps).extracting(Step::action).contains(new Action.Quiesce(2_000));
-    assertThat(fullWaitCount).isEqualTo(1);
+    assertThat(fullWaitCount).isBetween(1, 2);
   }
 
   @Test
@@ -68,10 +79,12 @@ class LateWriteShrinkTest {
   private List<Step> shrinkLoss(int lagMillis) throws InterruptedException {
     List<Step> schedule =
         Scripts.parseScript(
-            "1 GET w; 1 SCAN a b; 1 APPEND x 1,; 1 PUT z 1; 1 COMMIT; 1 PUT y 1; 1 COMMIT",
+            "1 GET w; 1 SCAN a b; 1 APPEND %s 1,; 1 PUT z 1; 1 COMMIT; 1 PUT y 1; 1 COMMIT"
+                .formatted(lostKey),
             engine.getIsolation());
     schedule.add(new Step(0, new Action.Quiesce(2_000), Reply.OK, 0));
-    schedule.addAll(Scripts.parseScript("2 GET y; 2 GET x; 2 COMMIT", engine.getIsolation()));
+    schedule.addAll(
+        Scripts.parseScript("2 GET y; 2 GET " + lostKey + "; 2 COMMIT", engine.getIsolation()));
     List<Step> history = replayOnStore(schedule, lagMillis, true).steps();
     SynchronousReplayer replayer =
         new SynchronousReplayer(
@@ -113,7 +126,7 @@ class LateWriteShrinkTest {
         for (Request request : own) {
           if (request.verb() != Verb.APPEND) {
             committed.add(new Write(request, nowMillis));
-          } else if (!dropsAppends) {
+          } else if (!dropsAppends || request.first().length() < lostKey.length()) {
             committed.add(new Write(request, nowMillis + lagMillis));
           }
         }
