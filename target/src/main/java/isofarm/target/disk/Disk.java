@@ -110,7 +110,10 @@ public final class Disk implements CallHandler, NodeDisk {
     defersRefusal = true;
   }
 
-  /** Returns whether a file in the directory has had a shared, writable mapping. */
+  /**
+   * Returns whether a file in the directory has had a shared mapping, which mprotect can make
+   * writable.
+   */
   public synchronized boolean hasMappedFile() {
     return hasMappedFile;
   }
@@ -208,11 +211,11 @@ public final class Disk implements CallHandler, NodeDisk {
 
   private void recordMapping(Notification call) throws IOException {
     long flags = call.getArgument(3);
-    if ((call.getArgument(2) & PROT_WRITE) != 0
-        && (flags & MAP_ANONYMOUS) == 0
-        && isInDirectory(call)) {
+    if ((flags & MAP_ANONYMOUS) == 0 && isInDirectory(call)) {
       hasMappedFile = true;
-      undoLog.recordMapping(getDescriptorPath(call), (flags & MAP_SYNC) != 0);
+      if ((call.getArgument(2) & PROT_WRITE) != 0) {
+        undoLog.recordMapping(getDescriptorPath(call), (flags & MAP_SYNC) != 0);
+      }
     }
   }
 

@@ -73,6 +73,12 @@ class DiskTest {
   }
 
   @Test
+  void readOnlyMappingCountsAsAMappedFile() throws Exception {
+    startScript("mmap.mmap(f, 3, prot=mmap.PROT_READ)").awaitSuccess();
+    assertThat(disk.hasMappedFile()).isTrue();
+  }
+
+  @Test
   void refusesSyncOfMappedFile() {
     assertThatThrownBy(() -> startScript("mmap.mmap(f, 3).flush()").awaitSuccess())
         .isInstanceOf(InvalidInputException.class)
