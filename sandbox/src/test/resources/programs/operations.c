@@ -77,6 +77,7 @@ static long execute_operation(const char *text) {
   if (IS("fallocate")) return fallocate(find_file(name), atoi(word), second, first);
   if (IS("map")) return (long)(mapping = mmap(NULL, atol(word), PROT_READ | PROT_WRITE, MAP_SHARED, find_file(name), 0));
   if (IS("map-read")) return (long)(mapping = mmap(NULL, atol(word), PROT_READ, MAP_SHARED, find_file(name), 0));
+  if (IS("protect")) return mprotect(mapping, atol(word), PROT_READ);
   if (IS("unprotect")) return mprotect(mapping, atol(word), PROT_READ | PROT_WRITE);
   if (IS("store")) return (long)memset(mapping + second, word[0], first);
   if (IS("store-in-child")) {

@@ -73,6 +73,7 @@ class DiskFaultTest {
           WRITEBACK_ERROR | map a 4096; store a x 4 0; msync a 1 0; msync a 1 0 | msync a 1 0: EIO | a=a
           WRITEBACK_ERROR | write a x 8192 0; map a 4096; msync a 1 0; syncfs | msync a 1 0: EIO | a=x8192
           WRITEBACK_ERROR | write a x 4 0; fsync a; drop-cache b; print-byte a; drop-cache a; print-byte a | fsync a: EIO; x; a | a=a
+          WRITEBACK_ERROR | truncate a 9; write a x 4 0; truncate a 20; fsync a; drop-cache a; print-byte a | fsync a: EIO; a | a=a9,_11
           """)
   void failedCallHasItsResultAndLeavesItsFileForTheNextStart(
       DiskFault.Kind kind, String text, String expectedOutput, String expectedFile)
@@ -122,6 +123,16 @@ class DiskFaultTest {
     DiskScript script =
         createScript(
             "map a 4096; store a x 4 0; msync a 1 0; " + text, DiskFault.Kind.WRITEBACK_ERROR, 0);
+
+    assertThat(script.runScript()).isEqualTo("msync a 1 0: EIO");
+    assertThat(script.losePower(LossPattern.ALL)).isEqualTo("a=x4,a4092 b=b");
+  }
+
+  @Test
+  void storeAfterMprotectMakesADiscardedPageDirty() throws Exception {
+    String text = "unprotect a 4096; store a x 4 0; protect a 4096; msync a 1 0";
+    DiskScript script =
+        createScript("map a 4096; " + text + "; " + text, DiskFault.Kind.WRITEBACK_ERROR, 0);
 
     assertThat(script.runScript()).isEqualTo("msync a 1 0: EIO");
     assertThat(script.losePower(LossPattern.ALL)).isEqualTo("a=x4,a4092 b=b");

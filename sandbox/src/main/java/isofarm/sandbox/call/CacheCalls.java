@@ -83,7 +83,10 @@ final class CacheCalls {
     for (GuestProcess process : call.thread.process.node.processes) {
       int hostTid = process.threads.get(0).tracee.hostTid;
       for (ProcFiles.Mapping mapping : ProcFiles.readMappings(hostTid)) {
-        if (!mapping.isShared() || !mapping.isWritable() || !file.isMappedBy(mapping)) {
+        if (!mapping.isShared() || !file.isMappedBy(mapping)) {
+          continue;
+        } else if (!mapping.isWritable()) {
+          call.disk.recordProtectedMapping();
           continue;
         }
         // Only the calling thread can execute a call that clears its page table.

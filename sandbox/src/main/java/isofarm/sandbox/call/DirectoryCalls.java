@@ -74,7 +74,7 @@ final class DirectoryCalls {
     PathArgument argument =
         pathArgumentCount == 1 ? fromPath(call.thread, 0) : fromDescriptorAndPath(call.thread, 0);
     Path path = argument.resolvePath(call.thread, /* followsLink= */ true);
-    DiskFile file = call.disk.findEntry(path);
+    DiskFile file = call.disk.findFile(path);
     CacheCalls.prepareDirectReads(call, file, flags);
     if (file == null && (flags & O_CREAT) != 0) {
       return createEntry(call, path);
@@ -101,7 +101,10 @@ final class DirectoryCalls {
   private static long createLink(DiskCall call, PathArgument from, PathArgument to)
       throws IOException {
     // The lookup registers the inode, by which the disk then recognizes it under any name.
-    var unused = call.findFile(from);
+    if (call.findFile(from) != null
+        && !call.disk.containsPath(to.resolvePath(call.thread, /* followsLink= */ false))) {
+      call.disk.directories.commitRenamesTo(from.resolvePath(call.thread, /* followsLink= */ true));
+    }
     return createEntry(call, to);
   }
 
@@ -137,11 +140,15 @@ final class DirectoryCalls {
       throws IOException {
     Path source = from.resolvePath(call.thread, /* followsLink= */ false);
     Path target = to.resolvePath(call.thread, /* followsLink= */ false);
-    if (!call.disk.containsPath(source) && !call.disk.containsPath(target)) {
-      return call.passCall();
-    }
     boolean isExchange =
         call.thread.isInCall(RENAMEAT2) && (call.thread.getIntArgument(4) & RENAME_EXCHANGE) != 0;
+    if (!call.disk.containsPath(source) && !call.disk.containsPath(target)) {
+      call.disk.directories.commitRenamesTo(source);
+      if (isExchange) {
+        call.disk.directories.commitRenamesTo(target);
+      }
+      return call.passCall();
+    }
     return call.recordOutput(
         call.disk.directories.renameEntry(source, target, isExchange, call),
         Output.RENAME,

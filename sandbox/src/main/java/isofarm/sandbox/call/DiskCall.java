@@ -135,7 +135,7 @@ final class DiskCall implements KernelCall {
     int descriptor = argument.findDescriptor(thread);
     return descriptor >= 0
         ? disk.findOpenFile(thread.tracee.hostTid, descriptor)
-        : disk.findEntry(argument.resolvePath(thread, /* followsLink= */ true));
+        : disk.findFile(argument.resolvePath(thread, /* followsLink= */ true));
   }
 
   /** Returns what identifies {@code descriptor} as a receiver of writeback errors. */

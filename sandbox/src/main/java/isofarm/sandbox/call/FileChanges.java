@@ -64,7 +64,6 @@ import isofarm.sandbox.network.Address;
 import isofarm.sandbox.network.Socket;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -78,8 +77,6 @@ final class FileChanges {
   private static final int TMPFS_ALLOCATION_MODES = 3;
 
   private static final int O_TMPFILE = 0x410000;
-
-  private static final Path SHARED_MEMORY_DIRECTORY = Path.of("/dev/shm");
 
   private final Machine machine;
   private final FileTimes times;
@@ -208,10 +205,7 @@ final class FileChanges {
 
   private void preparePath(GuestThread thread, PathArgument argument) {
     Path path = argument.findGuestPath(thread).orElse(PrivateMounts.DATA_ROOT);
-    if (SHARED_MEMORY_DIRECTORY.equals(path.getParent())
-        && !Files.exists(machine.init.getHostPath(path), LinkOption.NOFOLLOW_LINKS)) {
-      machine.ipcObjects.fileCreators.put(path, thread.process.node.number);
-    }
+    machine.ipcObjects.recordFileUse(machine.init, path, thread.process.node.number);
     if (!makeWritable(thread, argument, path)) {
       machine.refusals.recordRefusal(
           thread, "a change of a file of the host that has no private copy");

@@ -94,6 +94,11 @@ final class ContentChange implements Change {
     return !isJournaled() && oldSectors.isEmpty() && oldSize >= newSize;
   }
 
+  /** Returns whether this resize changes existing bytes, which an extension does not. */
+  boolean zeroesBytes() {
+    return start < Math.min(end, oldSize);
+  }
+
   boolean sharesPage(long rangeStart, long rangeEnd) {
     return start < roundUpToPage(rangeEnd) && end > roundDownToPage(rangeStart);
   }
@@ -108,7 +113,7 @@ final class ContentChange implements Change {
    * that it has zeroed in part has been written back whole.
    */
   void applyResize(ContentChange resize) {
-    if (resize.start < Math.min(resize.end, resize.oldSize)) {
+    if (resize.zeroesBytes()) {
       oldSectors.subMap(roundDownToPage(resize.start), roundUpToPage(resize.end)).clear();
     }
     if (resize.newSize != resize.oldSize) {

@@ -139,10 +139,12 @@ public final class ContentLog {
     ContentChange resize =
         new ContentChange(
             Kind.RESIZE, log.allocateSequence(), file, start, end, Files.size(file.hostPath));
-    oldPages.keySet().forEach(offset -> resize.saveSectors(offset, offset + PAGE_SIZE, oldPages));
+    if (resize.zeroesBytes()) {
+      oldPages.keySet().forEach(offset -> resize.saveSectors(offset, offset + PAGE_SIZE, oldPages));
+    }
     file.inode.markUnwritten(start, end, releasesBlocks);
     file.inode.recordMetadataChange(resize.getSequence());
-    if (resize.newSize != file.size || start < Math.min(end, file.size)) {
+    if (resize.newSize != file.size || resize.zeroesBytes()) {
       log.addChange(resize);
       updateMappedPages(file, start, end);
     }

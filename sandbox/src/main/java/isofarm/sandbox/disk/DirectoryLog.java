@@ -9,6 +9,7 @@ import isofarm.sandbox.disk.NameChange.ExchangedEntry;
 import isofarm.sandbox.disk.NameChange.MovedFile;
 import isofarm.sandbox.disk.NameChange.RetainedFile;
 import isofarm.sandbox.linux.FileAttributes;
+import isofarm.sandbox.linux.FileStatus;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * no symbolic link.
  */
 public final class DirectoryLog {
+  private static final int OWNER_WRITE_EXECUTE = 0300;
+
   private final ChangeLog log;
   private final InodeTable inodes;
   private final ContentLog contents;
@@ -90,7 +93,11 @@ public final class DirectoryLog {
     DiskFile replaced = inodes.findEntry(target);
     if (!inodes.containsPath(source) && !isExchange) {
       return moveEntryIn(source, target, replaced, call);
-    } else if (!inodes.containsPath(target) && !isExchange && moved != null && !moved.isDirectory) {
+    } else if (!inodes.containsPath(target)
+        && !isExchange
+        && moved != null
+        && !moved.isDirectory
+        && !Files.exists(inodes.getHostPath(target), NOFOLLOW_LINKS)) {
       return moveFileOut(source, target, moved, call);
     } else if (!inodes.containsPath(source) || !inodes.containsPath(target)) {
       // The model cannot undo this, so the journal happens to be committed after it.
@@ -135,6 +142,37 @@ public final class DirectoryLog {
    */
   void commitOutsideChanges() throws IOException {
     log.commitJournal(outsideSequence);
+  }
+
+  /**
+   * Called before an unlogged rename or link of {@code outsidePath}. Undoing the rename of a file
+   * to that path or below it would afterwards leave the file with two names.
+   */
+  public void commitRenamesTo(Path outsidePath) throws IOException {
+    Path hostPath = inodes.getHostPath(outsidePath).normalize();
+    for (Change change : log.listChanges()) {
+      if (change instanceof NameChange name
+          && name.removed() instanceof MovedFile moved
+          && moved.outsidePath().startsWith(hostPath)) {
+        log.commitJournal(name.sequence());
+      }
+    }
+  }
+
+  /** Commits each rename whose outside directory an unlogged chmod has since made read-only. */
+  void commitIrreversibleRenames() throws IOException {
+    for (Change change : log.listChanges()) {
+      if (change instanceof NameChange name) {
+        Path path = name.removed() instanceof MovedFile moved ? moved.outsidePath() : name.source();
+        if (path != null
+            && !path.startsWith(inodes.hostDirectory)
+            && FileStatus.findStatus(requireNonNull(path.getParent()))
+                .filter(parent -> (parent.mode() & OWNER_WRITE_EXECUTE) != OWNER_WRITE_EXECUTE)
+                .isPresent()) {
+          log.commitJournal(name.sequence());
+        }
+      }
+    }
   }
 
   private long moveFileOut(Path source, Path target, DiskFile moved, KernelCall call)

@@ -164,7 +164,7 @@ public final class DiscardedPages {
       if (change instanceof ContentChange write && isSelected.test(write.inode)) {
         if (write.isDiscarded) {
           restoreSectors(write, start, end, laterChanges);
-        } else {
+        } else if (!write.isJournaled() || write.zeroesBytes()) {
           laterChanges.add(write);
         }
       }

@@ -54,6 +54,22 @@ public final class Disk {
     return inodes.findEntry(guestPath);
   }
 
+  /** Like {@link #findEntry}, but also finds a file of this disk under an outside name. */
+  public @Nullable DiskFile findFile(Path guestPath) throws IOException {
+    if (containsPath(guestPath) || !isOnSameMount(guestPath)) {
+      return findEntry(guestPath);
+    }
+    Path hostPath = inodes.getHostPath(guestPath).normalize();
+    return inodes.findKnownInode(hostPath) == null
+        ? null
+        : inodes.findFile(guestPath, hostPath, /* isEntry= */ true);
+  }
+
+  /** Renames and hard links cannot cross mounts, and each private directory is one. */
+  private boolean isOnSameMount(Path guestPath) {
+    return guestPath.startsWith(Path.of("/").resolve(inodes.guestDirectory.getName(0)));
+  }
+
   /** Returns the regular file or directory on this disk that {@code descriptor} refers to. */
   public @Nullable DiskFile findOpenFile(int hostTid, int descriptor) throws IOException {
     Path link = ProcFiles.getPath(hostTid, "fd/" + descriptor);
@@ -91,7 +107,8 @@ public final class Disk {
 
   /** Called for an msync of {@code mapping}. Does nothing if its file is in the data directory. */
   public void recordOutsideSync(ProcFiles.Mapping mapping) throws IOException {
-    if (!containsMapping(mapping)) {
+    if (!containsMapping(mapping)
+        && ProcFiles.parsePath(mapping.path()).filter(this::isOnSameMount).isPresent()) {
       directories.commitOutsideChanges();
     }
     outsideFiles.recordMappingSync(parseInodeNumber(mapping));
@@ -99,7 +116,9 @@ public final class Disk {
 
   /** Called for a sync through {@code link}, whose file is not on this disk. */
   public void recordOutsideSync(Path link) throws IOException {
-    directories.commitOutsideChanges();
+    if (Files.isSymbolicLink(link) && isOnSameMount(Files.readSymbolicLink(link))) {
+      directories.commitOutsideChanges();
+    }
     outsideFiles.recordSync(link);
   }
 
@@ -226,6 +245,7 @@ public final class Disk {
     hasFailedCall = false;
     inodes.clearWritebackErrors();
     if (pendingLoss != null) {
+      directories.commitIrreversibleRenames();
       pendingLoss.applyLoss(log, inodes);
       pendingLoss = null;
       lossCount++;
