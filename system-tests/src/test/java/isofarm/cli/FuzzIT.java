@@ -12,6 +12,7 @@ import isofarm.history.format.FindingFormat;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -87,6 +88,11 @@ class FuzzIT {
     }
   }
 
+  private static int parseFindingNumber(Path file) {
+    String name = file.getFileName().toString();
+    return Integer.parseInt(name.substring(0, name.indexOf('-')));
+  }
+
   /** The seed fixes the finding, unlike in a campaign, whose cases depend on its duration. */
   @ParameterizedTest
   @CsvSource({
@@ -102,8 +108,7 @@ class FuzzIT {
     Path finding =
         DurableFiles.listDirectory(directory.resolve("out")).stream()
             .filter(file -> file.getFileName().toString().matches("\\d+-" + bug + "\\.finding"))
-            .sorted()
-            .findFirst()
+            .min(Comparator.comparingInt(FuzzIT::parseFindingNumber))
             .orElseThrow();
 
     Result result =
