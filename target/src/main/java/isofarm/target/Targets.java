@@ -111,25 +111,15 @@ public final class Targets {
    * only submits campaigns may lack the server, and gets the declared value.
    */
   public static boolean querySetting(TargetSpec spec, String name) {
-    try {
-      return requireSetting(spec, name);
+    try (ProcessLauncher launcher =
+        new ProcessLauncher(spec, Path.of(System.getProperty("java.io.tmpdir")), false)) {
+      return new SqlInstanceFactory(launcher.getSpec(), launcher).querySetting(name);
     } catch (InvalidInputException | InconclusiveException e) {
-      if (Thread.currentThread().isInterrupted()) {
-        throw e;
-      }
       LOGGER.warn(
           "cannot ask the server for {}, so target.settings decides the model: {}",
           name,
           e.getMessage());
       return SettingReader.DECLARED.isSettingEnabled(spec, name);
-    }
-  }
-
-  /** Like {@link #querySetting}, but throws if the server of {@code spec} does not start. */
-  public static boolean requireSetting(TargetSpec spec, String name) {
-    try (ProcessLauncher launcher =
-        new ProcessLauncher(spec, Path.of(System.getProperty("java.io.tmpdir")), false)) {
-      return new SqlInstanceFactory(launcher.getSpec(), launcher).querySetting(name);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new InconclusiveException("interrupted while reading " + name, e);

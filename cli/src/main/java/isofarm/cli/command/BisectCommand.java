@@ -72,7 +72,7 @@ public final class BisectCommand implements Callable<Integer> {
       if (!Files.exists(campaignFile)) {
         return reportVerdict("abort", "--campaign " + campaignFile + " does not exist", ABORT);
       }
-      Campaign campaign = CampaignFile.readCampaign(campaignFile, Targets::requireSetting);
+      Campaign campaign = CampaignFile.readCampaign(campaignFile, Targets::querySetting);
       Terminal.warnOfChangedModel(List.of(stored), campaign);
       TargetSpec spec = campaign.target().withListedSettingsOf(stored.origin().target());
       try (LocalTarget target = LocalTarget.openTemporary(spec, slots.count, 0);

@@ -166,17 +166,6 @@ class SqlSettingsIT {
   }
 
   @Test
-  void bisectSkipsAMariadbThatDoesNotStart() throws Exception {
-    writeCampaign(SqlExample.MARIADB, "loose_innodb_snapshot_isolation: ON, no_such_option: 1");
-    Path file = Path.of("src/test/resources/mariadb-case.json").toAbsolutePath();
-
-    IsofarmProcess.Result result =
-        IsofarmProcess.runIsofarm(directory, "bisect", file, "--campaign", "c.yaml");
-
-    assertThat(result.exitCode()).as(result.toString()).isEqualTo(125);
-  }
-
-  @Test
   void bisectSkipsAMariadbThatCannotBeAskedForItsModel() throws Exception {
     writeCampaign(SqlExample.MARIADB, "loose_innodb_snapshot_isolation: ON, no_such_option: 1");
     Path file = Path.of("src/test/resources/mariadb-case.json").toAbsolutePath();
