@@ -80,7 +80,9 @@ public final class SnapshotBenchmark implements Callable<Integer> {
                 .chooseParameters(seed, List.of(), true)
                 .withLength(Math.max(1, operationCount), Duration.ofDays(1));
         StartSeed start =
-            new StartSeed(SandboxSteps.deriveSeed(seed, parameters.races().needsSandbox()));
+            new StartSeed(
+                SandboxSteps.deriveSeed(
+                    seed, parameters.races().needsSandbox(), /* hasInstanceLimit= */ false));
         Sample first = runSeed(pool, checked, seed, start, parameters);
         restored.add(first);
         if (!omitsRealStarts) {

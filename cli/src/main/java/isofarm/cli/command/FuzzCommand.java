@@ -86,9 +86,13 @@ public final class FuzzCommand implements Callable<Integer> {
     }
   }
 
+  private int deriveSandboxSeed(Campaign campaign, boolean hasPreemptions) {
+    return SandboxSteps.deriveSeed(seed, hasPreemptions, campaign.target().maxInstances() != null);
+  }
+
   private Campaign checkSetup(Target target, Campaign campaign) throws InterruptedException {
     try (Instance instance =
-        target.startInstance(SandboxSteps.deriveSeed(seed, /* hasPreemptions= */ false))) {
+        target.startInstance(deriveSandboxSeed(campaign, /* hasPreemptions= */ false))) {
       return Preflight.checkInstance(instance, campaign);
     }
   }
@@ -99,7 +103,7 @@ public final class FuzzCommand implements Callable<Integer> {
     Target target = opened.withSettingsOf(spec);
     for (int attempt = 1; ; attempt++) {
       try (Instance instance =
-          target.startInstance(SandboxSteps.deriveSeed(seed, parameters.races().needsSandbox()))) {
+          target.startInstance(deriveSandboxSeed(campaign, parameters.races().needsSandbox()))) {
         RunOutput output =
             new RunOutput(
                 outputDirectory,

@@ -23,9 +23,14 @@ public final class SandboxSteps {
    * Returns the sandbox seed of the run of {@code runSeed}, which is not negative. Nearby runs draw
    * from the same {@link #VARIED_START_COUNT} starts, and so share snapshots. Every 512 seeds, a
    * new start replaces the oldest. A rotation would always miss a cache with fewer snapshots.
+   *
+   * @param hasInstanceLimit whether {@code max_instances} may leave room for only one snapshot, so
+   *     that four consecutive seeds share a draw
    */
-  public static int deriveSeed(long runSeed, boolean hasPreemptions) {
-    int offset = new SplittableRandom(runSeed).nextInt(VARIED_START_COUNT);
+  public static int deriveSeed(long runSeed, boolean hasPreemptions, boolean hasInstanceLimit) {
+    int offset =
+        new SplittableRandom(hasInstanceLimit ? runSeed >>> 2 : runSeed)
+            .nextInt(VARIED_START_COUNT);
     int startSeed = ((int) (runSeed >>> RUNS_PER_NEW_START_BITS) + offset) & (WITHOUT_AGENT - 1);
     return combineSeeds(hasPreemptions ? startSeed : startSeed | WITHOUT_AGENT, runSeed);
   }

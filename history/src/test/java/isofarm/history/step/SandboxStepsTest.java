@@ -5,6 +5,7 @@ import static isofarm.history.step.SandboxSteps.getStartSeed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -14,7 +15,9 @@ class SandboxStepsTest {
   @ValueSource(booleans = {false, true})
   void consecutiveRunsShareFewStarts(boolean hasPreemptions) {
     int[] seeds =
-        LongStream.range(0, 10_000).mapToInt(run -> deriveSeed(run, hasPreemptions)).toArray();
+        LongStream.range(0, 10_000)
+            .mapToInt(run -> deriveSeed(run, hasPreemptions, false))
+            .toArray();
 
     assertThat(Arrays.stream(seeds).distinct()).hasSize(seeds.length);
     assertThat(Arrays.stream(seeds).map(SandboxSteps::getStartSeed).distinct()).hasSize(27);
@@ -25,16 +28,29 @@ class SandboxStepsTest {
   void shortCampaignHasManyStarts(long baseSeed) {
     assertThat(
             LongStream.range(baseSeed, baseSeed + 20)
-                .map(run -> getStartSeed(deriveSeed(run, true)))
+                .map(run -> getStartSeed(deriveSeed(run, true, false)))
                 .distinct())
         .hasSizeBetween(5, SandboxSteps.VARIED_START_COUNT + 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 8193, 130294930032943L})
+  void targetWithAnInstanceLimitRestoresThreeOfFourRunsFromOneSnapshot(long baseSeed) {
+    int[] starts =
+        LongStream.range(baseSeed, baseSeed + 40)
+            .mapToInt(run -> getStartSeed(deriveSeed(run, true, true)))
+            .toArray();
+
+    assertThat(IntStream.range(1, 40).filter(index -> starts[index] != starts[index - 1]))
+        .hasSizeLessThanOrEqualTo(10);
+    assertThat(Arrays.stream(starts).distinct()).hasSizeGreaterThanOrEqualTo(4);
   }
 
   @ParameterizedTest
   @ValueSource(longs = {0, -1, 1 << 18, Long.MAX_VALUE})
   void exactlyTheRunsWithPreemptionsAndTheirVariationsUseTheAgent(long runSeed) {
     for (boolean hasPreemptions : new boolean[] {false, true}) {
-      int seed = deriveSeed(runSeed, hasPreemptions);
+      int seed = deriveSeed(runSeed, hasPreemptions, false);
 
       assertThat(seed).isNotNegative();
       assertThat(SandboxSteps.usesAgent(getStartSeed(seed))).isEqualTo(hasPreemptions);

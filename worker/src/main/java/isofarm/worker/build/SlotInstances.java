@@ -142,8 +142,10 @@ public final class SlotInstances implements AutoCloseable {
         .startSandboxedInstance(createStartSeed(races, seed).withRealStart(true));
   }
 
-  private static StartSeed createStartSeed(RaceMode races, long seed) {
-    return new StartSeed(SandboxSteps.deriveSeed(seed, races.needsSandbox()));
+  private StartSeed createStartSeed(RaceMode races, long seed) {
+    return new StartSeed(
+        SandboxSteps.deriveSeed(
+            seed, races.needsSandbox(), getCampaign().target().maxInstances() != null));
   }
 
   private SlotPool preparePoolForRun(RaceMode races) throws InterruptedException {
