@@ -13,3 +13,11 @@ discarded an archived rejection. Now only an absence or an `allowed` retest ends
 The tester also showed that a waived build ran with its own timeout and limits, so that its slow statement covered an added deadlock.
 
 **Test.** The three scenarios about limits in `verdict/src/test/scenarios/retests.txt`, and `BuildsTest`.
+
+**A third model tester broke that repair in three ways.**
+
+- A fix on an earlier build was dropped with the other evidence under the old limits, so a declared limit revived a muting. An absence on an earlier build now stays (`retests.txt`).
+- Once the rejecting campaign was archived, its rejection counted although a declared limit allowed the error: the same build exited 0, 0, 0, 1, 1, 1.
+  A retest under other limits or another timeout now ends it (`GroupEvidenceTest.declaredLimitStillAllowsAnErrorAfterItsRejectionIsArchived`).
+- Open, and worse than in the last release: a stored build gets the tested timeout for every type of failure, so after a lower `statement_timeout` a slow control hangs before its anomaly, and the campaign exits with 3.
+  The larger timeout would do for all but hangs. A slot opens a stored build before it knows the failure, and triage replays all types on the same instances.

@@ -65,6 +65,21 @@ final class FindingHistory {
           }
         });
     sightedPositions.or(failingPositions);
+    keepEarlierFixes(guarantee);
+  }
+
+  /** Other limits or another timeout do not undo a fix on an earlier build, which ends a waiver. */
+  private void keepEarlierFixes(Guarantee guarantee) {
+    for (Replay replay : replays) {
+      BitSet positions = campaigns.getPositions(replay.build());
+      if (replay.outcome() == ReplayOutcome.ABSENT
+          && replay.guarantee().hasSameModel(guarantee)
+          && !evidenceByBuild.containsKey(replay.build())
+          && !positions.get(campaigns.getTestedPosition())
+          && !positions.intersects(sightedPositions)) {
+        absentPositions.or(positions);
+      }
+    }
   }
 
   /**

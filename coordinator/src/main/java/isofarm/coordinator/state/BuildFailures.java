@@ -4,6 +4,8 @@ import isofarm.api.report.GateDecision;
 import isofarm.coordinator.command.ArchiveRef;
 import isofarm.verdict.ExitStatus;
 import isofarm.verdict.FailOn;
+import isofarm.verdict.FindingStatus;
+import isofarm.verdict.Guarantee;
 import isofarm.verdict.Waiver;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -73,6 +75,7 @@ final class BuildFailures {
     return archive.rejectedGroupIds().getOrDefault(failOn, List.of()).stream()
         .map(id -> GroupRules.resolveMerges(series.state, id))
         .filter(id -> result.findGroup(id).filter(GroupVerdict::isFailing).isEmpty())
+        .filter(id -> result.findGroup(id).filter(group -> isRefuted(group, earlier)).isEmpty())
         .filter(id -> !wasMutedSince(id, earlier))
         .findFirst()
         .map(
@@ -81,6 +84,15 @@ final class BuildFailures {
                     failOn,
                     ExitStatus.FAILED,
                     "campaign " + earlier.getId() + " has rejected this build for " + id));
+  }
+
+  /** Returns whether retests under other limits or another timeout have ended the failure. */
+  private boolean isRefuted(GroupVerdict group, CampaignRecord earlier) {
+    Guarantee tested = result.campaign.getGuarantee();
+    return group.verdicts().stream()
+            .noneMatch(each -> earlier.getGuarantee().agreesWith(tested, each.finding().anomaly()))
+        && Stream.of(FindingStatus.ALLOWED, FindingStatus.ABSENT, FindingStatus.FIXED)
+            .anyMatch(group::hasStatus);
   }
 
   private boolean isAccepted() {

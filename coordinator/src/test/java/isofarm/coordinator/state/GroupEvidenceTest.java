@@ -13,6 +13,8 @@ import isofarm.api.work.Verdict;
 import isofarm.base.Json;
 import isofarm.config.Campaign;
 import isofarm.config.FaultType;
+import isofarm.config.Limit;
+import isofarm.config.TargetSpec;
 import isofarm.coordinator.command.Outcome;
 import isofarm.coordinator.queue.Job;
 import isofarm.history.finding.ReplayCounts;
@@ -255,6 +257,28 @@ class GroupEvidenceTest {
     }
 
     assertThat(archiving.computeExitCode(FailOn.ANY)).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"ALLOWED,0", "REPRODUCED,1"})
+  void declaredLimitStillAllowsAnErrorAfterItsRejectionIsArchived(
+      Verdict verdict, int expected, @TempDir Path directory) {
+    NightDriver archiving = new NightDriver(new FarmDriver(directory));
+    String bundleHash = archiving.farm.createHash();
+    archiving.farm.anomaly = "error-reply";
+    archiving.startNight(bundleHash);
+    archiving.farm.publishCase("c1", "x", "key");
+    TargetSpec target = archiving.campaign.target();
+    archiving.campaign =
+        archiving.campaign.withTarget(
+            target.withTolerances(target.statementTimeout(), Map.of(Limit.VALUE_BYTES, 1000L)));
+    for (int night = 2; night <= 12; night++) {
+      archiving.startNight(bundleHash);
+      archiving.reportAllRetests(verdict);
+      archiving.farm.coordinator.archiveDueCampaigns();
+
+      assertThat(archiving.computeExitCode(FailOn.ANY)).as("night %d", night).isEqualTo(expected);
+    }
   }
 
   /** Returns the retest that a drain starts next. */
