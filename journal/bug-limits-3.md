@@ -7,4 +7,5 @@
 - **Test:** `StartCrashTest`
 - **First attempt:** An independent model tester showed that the instance of the set-up check lost its crash, and that a harmless "Address already in use" hid every abort.
   The next native run now reports the first of each crash, and the message counts only if the start that succeeded lacks it.
+- **Second attempt:** Only the last 15 log lines were searched for that message, so a long stack trace made a taken port a crash. The whole log is searched again (`bindErrorBeforeALongStackTraceIsNoCrash`).
 - **Cost:** A start that ends with a plain exit code and no crash report, or that times out, is still only counted.

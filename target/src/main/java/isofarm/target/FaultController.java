@@ -39,6 +39,11 @@ public interface FaultController {
     return false;
   }
 
+  /** Returns a checksum of the data of the native nodes with a read-only mapping; 0 for none. */
+  default long computeMappedDataChecksum() {
+    return 0;
+  }
+
   /** Completes the power loss {@code kill}, at the latest when its node starts again. */
   void dropUnsyncedData(Action.Kill kill);
 

@@ -93,7 +93,7 @@ final class StartRetries {
    */
   private static boolean followsBindError(StartCrashException crash, Instance started) {
     return !crash.getCrash().hasMemoryFault()
-        && BindErrors.hasBindError(String.valueOf(crash.getMessage()))
+        && crash.hasBindError()
         && !BindErrors.hasBindError(started.readLog());
   }
 

@@ -125,9 +125,22 @@ public final class Preflight {
     if (commitStatement(client, ScriptClient.createPut(client.createKey("disk"), "1")) == null) {
       return;
     }
+    boolean permitsSandbox = ExecutionRules.permitsSandbox(campaign);
+    // A read-only mapping counts only if a further commit changes the data, as after mprotect.
+    long checksum =
+        permitsSandbox
+                && driver.getDeployment().countDiskWrites() == writeCount
+                && !driver.getDeployment().hasUncountedWrites()
+            ? driver.getDeployment().computeMappedDataChecksum()
+            : 0;
+    if (checksum != 0
+        && commitStatement(client, ScriptClient.createPut(client.createKey("disk"), "2")) == null) {
+      return;
+    }
     long deadlineNanos = driver.getClock().getNanos() + target.statementTimeout().toNanos();
     while (driver.getDeployment().countDiskWrites() == writeCount) {
-      if (ExecutionRules.permitsSandbox(campaign) && driver.getDeployment().hasUncountedWrites()) {
+      if ((permitsSandbox && driver.getDeployment().hasUncountedWrites())
+          || (checksum != 0 && driver.getDeployment().computeMappedDataChecksum() != checksum)) {
         return;
       } else if (driver.getClock().getNanos() - deadlineNanos >= 0) {
         throw new InvalidInputException(

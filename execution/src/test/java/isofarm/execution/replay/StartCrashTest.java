@@ -68,6 +68,22 @@ class StartCrashTest {
   }
 
   @Test
+  void bindErrorBeforeALongStackTraceIsNoCrash() throws Exception {
+    String script =
+        "if mkdir $MARKER; then echo Address already in use; seq 40; kill -ABRT $$; fi; exec \"$@\"";
+    Path scriptFile = Files.writeString(directory.resolve("start.sh"), script);
+    TargetSpec spec =
+        createSpec(
+            "none", "env", "MARKER=" + directory.resolve("marker"), "sh", scriptFile.toString());
+    try (Target target = Targets.openTarget(spec, directory);
+        InstancePool pool = new InstancePool(target, 0);
+        Instance instance = pool.startFreshInstance()) {
+      assertThat(replayTransaction(instance).failures()).isEmpty();
+      assertThat(target.getExcuses().takeCounts()).isEqualTo(Map.of(Excuse.FAILED_START, 1L));
+    }
+  }
+
+  @Test
   void crashBeforeAnInstanceWithoutARunGoesToTheNextRun() throws Exception {
     TargetSpec spec = createSpec("segv", "env", "MARKER=" + directory.resolve("marker"));
     try (Target target = Targets.openTarget(spec, directory);

@@ -7,6 +7,7 @@ import isofarm.target.syscall.CallHandler;
 import isofarm.target.syscall.Notification;
 import isofarm.target.syscall.SystemCall;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -16,6 +17,9 @@ import java.util.EnumSet;
 import java.util.Locale;
 import java.util.Queue;
 import java.util.Set;
+import java.util.stream.Stream;
+import java.util.zip.CRC32;
+import java.util.zip.CheckedOutputStream;
 import org.jspecify.annotations.Nullable;
 
 /** Follows the writes and syncs of one node in its data directory. Thread-safe. */
@@ -52,6 +56,7 @@ public final class Disk implements CallHandler, NodeDisk {
   private int remainingHoldCount;
   private long writeCount;
   private boolean hasMappedFile;
+  private boolean hasReadOnlyMapping;
   private boolean defersRefusal;
   private @Nullable InvalidInputException refusal;
 
@@ -110,12 +115,31 @@ public final class Disk implements CallHandler, NodeDisk {
     defersRefusal = true;
   }
 
-  /**
-   * Returns whether a file in the directory has had a shared mapping, which mprotect can make
-   * writable.
-   */
+  /** Returns whether a file in the directory has had a shared, writable mapping. */
   public synchronized boolean hasMappedFile() {
     return hasMappedFile;
+  }
+
+  /**
+   * Returns a checksum of the files in the directory, or 0 if none has had a shared, read-only
+   * mapping. It detects stores after mprotect, which is not intercepted.
+   */
+  public long computeMappedDataChecksum() {
+    synchronized (this) {
+      if (!hasReadOnlyMapping) {
+        return 0;
+      }
+    }
+    CRC32 checksum = new CRC32();
+    try (Stream<Path> paths = Files.walk(directory)) {
+      for (Path file : paths.filter(Files::isRegularFile).sorted().toList()) {
+        Files.copy(file, new CheckedOutputStream(OutputStream.nullOutputStream(), checksum));
+      }
+    } catch (IOException | UncheckedIOException e) {
+      // The node has deleted or renamed a file during the traversal.
+      return -1;
+    }
+    return checksum.getValue() + 1;
   }
 
   private void refuseCall(Notification call) {
@@ -212,8 +236,10 @@ public final class Disk implements CallHandler, NodeDisk {
   private void recordMapping(Notification call) throws IOException {
     long flags = call.getArgument(3);
     if ((flags & MAP_ANONYMOUS) == 0 && isInDirectory(call)) {
-      hasMappedFile = true;
-      if ((call.getArgument(2) & PROT_WRITE) != 0) {
+      if ((call.getArgument(2) & PROT_WRITE) == 0) {
+        hasReadOnlyMapping = true;
+      } else {
+        hasMappedFile = true;
         undoLog.recordMapping(getDescriptorPath(call), (flags & MAP_SYNC) != 0);
       }
     }

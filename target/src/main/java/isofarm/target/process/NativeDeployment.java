@@ -217,7 +217,8 @@ public final class NativeDeployment implements Deployment {
     // Many servers abort if they cannot bind a port, which another program may have held briefly.
     return crash.isIndependentOfDiskSpace()
             || (crash.isAbnormalExit() && !hadFullDisk() && !hasLostPort())
-        ? new StartCrashException(message, crash)
+        ? new StartCrashException(
+            message, crash, BindErrors.hasBindError(message + process.readLog()))
         : new InconclusiveException(message);
   }
 
@@ -316,6 +317,13 @@ public final class NativeDeployment implements Deployment {
   @Override
   public boolean hasUncountedWrites() {
     return processes.stream().anyMatch(process -> process.getDisk().hasMappedFile());
+  }
+
+  @Override
+  public long computeMappedDataChecksum() {
+    return processes.stream()
+        .mapToLong(process -> process.getDisk().computeMappedDataChecksum())
+        .sum();
   }
 
   @Override

@@ -73,9 +73,19 @@ class DiskTest {
   }
 
   @Test
-  void readOnlyMappingCountsAsAMappedFile() throws Exception {
+  void readOnlyMappingCountsOnlyAfterAStore() throws Exception {
+    assertThat(disk.computeMappedDataChecksum()).isZero();
     startScript("mmap.mmap(f, 3, prot=mmap.PROT_READ)").awaitSuccess();
-    assertThat(disk.hasMappedFile()).isTrue();
+    long checksum = disk.computeMappedDataChecksum();
+    assertThat(disk.hasMappedFile()).isFalse();
+    assertThat(disk.computeMappedDataChecksum()).isPositive().isEqualTo(checksum);
+
+    startScript(
+            "import ctypes as c; libc = c.CDLL(None); libc.mmap.restype = c.c_void_p;"
+                + " address = c.c_void_p(libc.mmap(None, 3, mmap.PROT_READ, mmap.MAP_SHARED, f, c.c_long(0)));"
+                + " libc.mprotect(address, 3, mmap.PROT_WRITE); c.memmove(address, b'new', 3)")
+        .awaitSuccess();
+    assertThat(disk.computeMappedDataChecksum()).isPositive().isNotEqualTo(checksum);
   }
 
   @Test
