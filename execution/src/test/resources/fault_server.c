@@ -9,6 +9,7 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/mman.h>
 #include <sys/random.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
@@ -25,7 +26,20 @@ static int has_behavior(const char *name) { return !strcmp(behavior, name); }
 /* The sandbox does not support this call. */
 static void read_own_memory(void) { process_vm_readv(getpid(), NULL, 0, NULL, 0, 0); }
 
+/* The buffer is uninitialized, so it keeps a stale signal frame. */
+static __attribute__((noinline)) void exit_with_buffer(size_t byte_count) {
+  char buffer[byte_count];
+  __asm__ volatile("" : : "r"(buffer) : "memory");
+  syscall(SYS_exit_group, 1);
+}
+
+static char *protected_page;
+static void unprotect_page(int signal_number) { mprotect(protected_page, 4096, PROT_WRITE); }
+static void ignore_signal(int signal_number) {}
+
 static void handle_fault(int signal_number) {
+  if (has_behavior("large-handler")) exit_with_buffer(256 << 10);
+  if (has_behavior("nested-handler")) signal(SIGUSR1, ignore_signal), raise(SIGUSR1);
   if (has_behavior("recover")) siglongjmp(recovery, 1);
   if (has_behavior("dump") || (has_behavior("dump-in-child") && !fork())) read_own_memory();
   wait(NULL);
@@ -43,6 +57,12 @@ static void end_process(const char *key) {
     sigfillset(&signals);
     sigprocmask(SIG_BLOCK, &signals, NULL);
     _exit(1);
+  }
+  if (!strcmp(key, "barrier")) {
+    sigaction(SIGSEGV, &(struct sigaction){.sa_handler = unprotect_page, .sa_flags = SA_NODEFER}, NULL);
+    protected_page = mmap(NULL, 4096, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    *(volatile char *)protected_page = 1;
+    exit_with_buffer(16 << 10);
   }
   if (!strcmp(key, "bind")) fputs("bind: Address already in use\n", stderr), abort();
   if (!strcmp(key, "block")) syscall(SYS_rt_sigprocmask, SIG_BLOCK, &(long){-1}, NULL, 8);

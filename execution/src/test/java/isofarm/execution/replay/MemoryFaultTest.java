@@ -122,6 +122,8 @@ class MemoryFaultTest {
     "background, segv",
     "exit, segv",
     "nodefer, segv",
+    "large-handler, segv",
+    "nested-handler, segv",
     "plain, child",
     "plain, panic"
   })
@@ -132,7 +134,13 @@ class MemoryFaultTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"plain, exit", "background, exit", "plain, trap", "recover, repair"})
+  @CsvSource({
+    "plain, exit",
+    "background, exit",
+    "plain, trap",
+    "recover, repair",
+    "plain, barrier"
+  })
   void deliberateExitAfterADiskErrorIsCounted(String behavior, String key) throws Exception {
     assertThat(replayDiskError(behavior, key)).isEmpty();
     assertThat(excuseCounts)

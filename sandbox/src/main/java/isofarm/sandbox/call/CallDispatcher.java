@@ -24,6 +24,7 @@ import static isofarm.sandbox.linux.Syscall.READV;
 import static isofarm.sandbox.linux.Syscall.RECVFROM;
 import static isofarm.sandbox.linux.Syscall.RECVMMSG;
 import static isofarm.sandbox.linux.Syscall.RECVMSG;
+import static isofarm.sandbox.linux.Syscall.RT_SIGRETURN;
 import static isofarm.sandbox.linux.Syscall.RT_SIGSUSPEND;
 import static isofarm.sandbox.linux.Syscall.SCHED_YIELD;
 import static isofarm.sandbox.linux.Syscall.SENDMMSG;
@@ -113,7 +114,10 @@ public final class CallDispatcher {
    * kernel is to execute it at once.
    */
   public boolean observeCall(GuestThread thread) {
-    if (!thread.isInCall(FADVISE64) && !thread.isInCall(MADVISE)) {
+    if (thread.isInCall(RT_SIGRETURN)) {
+      thread.recordHandlerReturn();
+      return true;
+    } else if (!thread.isInCall(FADVISE64) && !thread.isInCall(MADVISE)) {
       return false;
     }
     CacheCalls.dropPages(thread);

@@ -71,6 +71,9 @@ public final class GuestThread extends Task {
 
   @Nullable MemoryFault latestFault;
 
+  /** The handlers that started after that of {@link #latestFault}, and have not returned. */
+  int nestedHandlerCount;
+
   boolean isWallDeadline;
 
   /** The identity for keyed choices: the node, its start, and the path in the tree of threads. */
@@ -98,6 +101,15 @@ public final class GuestThread extends Task {
     temporaryMaskAddress = 0;
     transferredByteCount = 0;
     lockOwnerPid = 0;
+  }
+
+  /** Called at rt_sigreturn, after which a stale signal frame can remain on the stack. */
+  public void recordHandlerReturn() {
+    if (nestedHandlerCount > 0) {
+      nestedHandlerCount--;
+    } else {
+      latestFault = null;
+    }
   }
 
   public long getCallNumber() {

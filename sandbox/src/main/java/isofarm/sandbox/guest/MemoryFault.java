@@ -14,8 +14,11 @@ import java.nio.ByteBuffer;
  * @param isDeferred whether the kernel blocks the signal while its handler runs
  */
 record MemoryFault(int signal, boolean isDeferred, long stackPointer, long instructionPointer) {
-  /** Bounds the stack that a crash handler uses. */
-  private static final int MAX_HANDLER_STACK_BYTES = 64 << 10;
+  /** The length of one read of the stack. */
+  private static final int CHUNK_BYTES = 64 << 10;
+
+  /** The default size of a thread's stack. */
+  private static final int MAX_HANDLER_STACK_BYTES = 8 << 20;
 
   static MemoryFault fromRegisters(int signal, boolean isDeferred, Tracee tracee) {
     tracee.loadRegisters();
@@ -36,13 +39,19 @@ record MemoryFault(int signal, boolean isDeferred, long stackPointer, long instr
   /** The kernel saves both registers side by side, above the frames of the handler. */
   private boolean hasSignalFrame(Tracee tracee) {
     tracee.loadRegisters();
-    ByteBuffer stack =
-        tracee.memory.readAvailableBytes(
-            tracee.registers.getValue(RSP) & -Long.BYTES, MAX_HANDLER_STACK_BYTES);
-    for (int offset = 0; offset + 2 * Long.BYTES <= stack.limit(); offset += Long.BYTES) {
-      if (stack.getLong(offset) == stackPointer
-          && stack.getLong(offset + Long.BYTES) == instructionPointer) {
-        return true;
+    long start = tracee.registers.getValue(RSP) & -Long.BYTES;
+    long previousWord = 0;
+    for (long address = start; address - start < MAX_HANDLER_STACK_BYTES; address += CHUNK_BYTES) {
+      ByteBuffer chunk = tracee.memory.readPrefix(address, CHUNK_BYTES);
+      while (chunk.hasRemaining()) {
+        long word = chunk.getLong();
+        if (previousWord == stackPointer && word == instructionPointer) {
+          return true;
+        }
+        previousWord = word;
+      }
+      if (chunk.limit() < CHUNK_BYTES) {
+        break;
       }
     }
     return false;

@@ -164,6 +164,9 @@ public final class ProcessSignals {
       thread.latestFault =
           MemoryFault.fromRegisters(
               signal, (actions[signal].flags() & SA_NODEFER) == 0, thread.tracee);
+      thread.nestedHandlerCount = 0;
+    } else if (actions[signal].hasHandler()) {
+      thread.nestedHandlerCount++;
     }
     if (actions[signal].hasHandler() && (actions[signal].flags() & SA_RESETHAND) != 0) {
       actions[signal] = Action.DEFAULT;

@@ -74,6 +74,12 @@ public final class Memory {
         .put(0, tracer.data, 0, transferBytes(address, length, false));
   }
 
+  /** Like {@link #readAvailableBytes}, but the buffer ends at the first unreadable byte. */
+  public ByteBuffer readPrefix(long address, int length) {
+    int byteCount = transferBytes(address, length, false);
+    return Libc.createStructure(byteCount).put(0, tracer.data, 0, byteCount);
+  }
+
   public void writeInt(long address, int value) {
     tracer.data.putInt(0, value);
     transferAll(address, Integer.BYTES, true);

@@ -35,7 +35,6 @@ import static isofarm.sandbox.linux.Syscall.READAHEAD;
 import static isofarm.sandbox.linux.Syscall.RSEQ;
 import static isofarm.sandbox.linux.Syscall.RT_SIGPENDING;
 import static isofarm.sandbox.linux.Syscall.RT_SIGPROCMASK;
-import static isofarm.sandbox.linux.Syscall.RT_SIGRETURN;
 import static isofarm.sandbox.linux.Syscall.SET_ROBUST_LIST;
 import static isofarm.sandbox.linux.Syscall.SET_TID_ADDRESS;
 import static isofarm.sandbox.linux.Syscall.SIGALTSTACK;
@@ -63,7 +62,6 @@ final class SeccompFilter {
           MUNLOCKALL,
           MEMBARRIER,
           RT_SIGPROCMASK,
-          RT_SIGRETURN,
           RT_SIGPENDING,
           SIGALTSTACK,
           GETPID,
