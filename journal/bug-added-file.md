@@ -7,3 +7,6 @@
   further one runs the copy. The working directory itself and directories outside it are not checked.
 - **Test:** `ImplicitBundleTest.fileThatIsAddedToAListedDirectoryIsDetected`.
 - **Cost:** One more `stat` for each such directory.
+- **Regression:** The same tester added an unrelated script beside a correct Python target with a subpackage, which gave exit code 1. The worker ran the copy, where
+  `TestedBuild` linked no directory beside a recorded one, so a table that the first scan opens was missing. The copy now omits only the entries whose addition the check
+  above detects. Test: `ImplicitBundleTest.copyOfTheTestedBuildHasUnusedEntriesThatAListedDirectoryHadAtSubmission`.

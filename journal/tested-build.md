@@ -27,7 +27,7 @@ not load, and the system's libraries, which were left out while a difference mad
 ## What an independent model tester found
 
 - The copy lacked a table that a correct target opens at its first scan, which gave exit code 1. The tested build's copy now links the data files and directories that were
-  not recorded. It links no code, and nothing to a listed directory such as `conf.d` from which the start has chosen.
+  not recorded. It links no code, and no entry of a used type that was added to a listed directory such as `conf.d` after the submission.
 - In place, the worker's `PATH` selected an installed program. The submitter's entries that it lacks now come first.
 
 ## What remains

@@ -34,8 +34,17 @@ final class Listings {
 
   /** Returns whether {@code directory} has a further entry of a type of {@code choices}. */
   static boolean hasAddedChoice(Path directory, List<String> choices) {
+    return !listAddedChoices(directory, choices).isEmpty();
+  }
+
+  /** Returns the entries of {@code directory} that have a type of {@code choices} and are new. */
+  static List<Path> listAddedChoices(Path directory, List<String> choices) {
     Set<String> types = choices.stream().map(Listings::getType).collect(Collectors.toSet());
-    return !Set.copyOf(choices).containsAll(listEntries(directory, types));
+    Set<String> recordedNames = Set.copyOf(choices);
+    return listEntries(directory, types).stream()
+        .filter(name -> !recordedNames.contains(name))
+        .map(directory::resolve)
+        .toList();
   }
 
   /** The name of a directory ends with a slash. */

@@ -54,12 +54,23 @@ public final class TestedBuild {
       manifest.directories().stream()
           .skip(1)
           .forEach(path -> listedDirectories.add(original.resolve(path).normalize()));
-      linkEntries(original.toRealPath(), Path.of(copy.directory()).toRealPath(), listedDirectories);
+      Map<Path, List<String>> choices = new TreeMap<>();
+      requireNonNullElse(manifest.choices(), Map.<String, List<String>>of())
+          .forEach((path, names) -> choices.put(original.resolve(path).normalize(), names));
+      linkEntries(
+          original.toRealPath(),
+          Path.of(copy.directory()).toRealPath(),
+          listedDirectories,
+          choices);
     }
   }
 
-  /** Where the target chooses among the entries of a directory, it gets no more of their kind. */
-  private static void linkEntries(Path original, Path copy, Set<Path> listedDirectories)
+  /**
+   * Where the target chooses among the entries of a directory, it gets none that was added since
+   * the submission. Without recorded {@code choices}, each entry of a chosen kind counts as added.
+   */
+  private static void linkEntries(
+      Path original, Path copy, Set<Path> listedDirectories, Map<Path, List<String>> choices)
       throws IOException {
     Set<Boolean> chosenKinds = new TreeSet<>();
     for (Path entry : listEntries(copy)) {
@@ -67,13 +78,20 @@ public final class TestedBuild {
         chosenKinds.add(Files.isDirectory(entry));
       }
     }
-    for (Path entry : listEntries(original)) {
+    List<Path> entries = listEntries(original);
+    List<String> recordedChoices = choices.get(original);
+    Set<Path> addedEntries =
+        Set.copyOf(
+            recordedChoices == null
+                ? entries
+                : Listings.listAddedChoices(original, recordedChoices));
+    for (Path entry : entries) {
       Path link = copy.resolve(original.relativize(entry));
       if (Files.isDirectory(link, LinkOption.NOFOLLOW_LINKS)) {
-        linkEntries(entry, link, listedDirectories);
+        linkEntries(entry, link, listedDirectories, choices);
       } else if (!Files.exists(link, LinkOption.NOFOLLOW_LINKS)
           && isData(entry)
-          && !chosenKinds.contains(Files.isDirectory(entry))) {
+          && !(chosenKinds.contains(Files.isDirectory(entry)) && addedEntries.contains(entry))) {
         Files.createSymbolicLink(link, entry);
       }
     }

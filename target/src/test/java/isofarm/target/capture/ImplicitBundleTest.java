@@ -205,6 +205,24 @@ class ImplicitBundleTest {
   }
 
   @Test
+  void copyOfTheTestedBuildHasUnusedEntriesThatAListedDirectoryHadAtSubmission() throws Exception {
+    writeFile("start.sh", "cat parts/*/used parts/*.conf && exec python3 lib/server.py $1\n");
+    for (String name : List.of("first/used", "first.conf", "collations/a.tbl", "a.tbl")) {
+      writeFile("parts/" + name, "");
+    }
+    Path content = storeBuild("sh", "start.sh");
+    writeFile("parts/added/used", "");
+    writeFile("parts/added.conf", "");
+    TargetSpec copy = restoreBuild(content, "sh", "start.sh");
+
+    TestedBuild.linkUnrecordedData(createSpec("sh", "start.sh"), copy, content);
+
+    assertThat(List.of("collations/a.tbl", "a.tbl", "added", "added.conf"))
+        .filteredOn(name -> Files.exists(Path.of(copy.directory(), "parts", name)))
+        .containsExactly("collations/a.tbl", "a.tbl");
+  }
+
+  @Test
   void fileThatIsAddedToAListedDirectoryIsDetected() throws Exception {
     writeFile("start.sh", "cat conf.d/* && exec python3 lib/server.py $1\n");
     writeFile("conf.d/first", "");
