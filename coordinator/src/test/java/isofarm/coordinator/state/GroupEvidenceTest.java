@@ -267,12 +267,17 @@ class GroupEvidenceTest {
     String bundleHash = archiving.farm.createHash();
     archiving.farm.anomaly = "error-reply";
     archiving.startNight(bundleHash);
-    archiving.farm.publishCase("c1", "x", "key");
+    archiving.farm.addFinding("c1", "x");
+    for (int night = 2; night <= 6; night++) {
+      archiving.startNight(bundleHash);
+      archiving.reportAllRetests(Verdict.REPRODUCED);
+      archiving.farm.coordinator.archiveDueCampaigns();
+    }
     TargetSpec target = archiving.campaign.target();
     archiving.campaign =
         archiving.campaign.withTarget(
             target.withTolerances(target.statementTimeout(), Map.of(Limit.VALUE_BYTES, 1000L)));
-    for (int night = 2; night <= 12; night++) {
+    for (int night = 7; night <= 12; night++) {
       archiving.startNight(bundleHash);
       archiving.reportAllRetests(verdict);
       archiving.farm.coordinator.archiveDueCampaigns();
