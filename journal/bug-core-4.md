@@ -7,3 +7,7 @@
   `spool/quarantine`. A file name starts with its campaign, so an unreadable file is still offered, and counts as lost. A stopping worker
   spools its sample. The files of a campaign that is lost for good stay until someone deletes them.
 - **Test.** `RestoreTest.spoolAndOfflineResultsOutlastTheEmptyCluster`, `OutboxTest`.
+
+**The tester's script for operator-3 no longer sets up.** It switches the defect on by editing a file of the build during the campaign, and workers now keep testing the submitted build.
+A copy whose server switches the defect on by a marker file outside the build passes, with the same assertions: four findings were spooled, and the restored campaign exited with 1.
+No second model has checked that copy.
