@@ -1,8 +1,8 @@
 package isofarm.shrinker.exchange;
 
-import isofarm.execution.replay.ReplayMode;
 import isofarm.execution.replay.Replayer;
 import isofarm.history.finding.Case;
+import isofarm.history.run.ReplayMode;
 import isofarm.history.step.Action.Preempt;
 import isofarm.history.step.PreemptionSteps;
 import isofarm.history.step.Suspension;
