@@ -33,7 +33,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The rules for labels, absence and 1-minimality, on targets with scripted misses. */
 class ClaimsTest {
@@ -109,7 +108,6 @@ class ClaimsTest {
   }
 
   @Test
-  @ExpectedToFail(value = "proofs-7", withExceptions = AssertionError.class)
   void removalThatLeavesNoReadIsReplayed() throws Exception {
     List<Step> history =
         replayWithoutOwnWrites(

@@ -26,7 +26,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Classifies failures of a scripted store that a kill damages. */
 class RecoveryTitleTest {
@@ -167,14 +166,13 @@ class RecoveryTitleTest {
               steps.stream()
                   .filter(step -> step.action() instanceof Action.Quiesce)
                   .forEach(step -> quietMillis.add(((Action.Quiesce) step.action()).millis()));
-              return replayWithoutOverwrites(steps);
+              return replayWithoutOverwrites(steps, /* keepsAfterRead= */ true);
             });
 
     assertThat(quietMillis).containsOnly(0);
   }
 
   @Test
-  @ExpectedToFail(value = "proofs-6", withExceptions = AssertionError.class)
   void permanentlyDroppedOverwriteIsALostCommit() throws Exception {
     Cause cause =
         classifySchedule(
@@ -182,18 +180,27 @@ class RecoveryTitleTest {
                 "1 PUT x 1; 1 COMMIT; 2 GET x; 2 PUT x 2; 2 PUT y 2; 2 COMMIT; 3 GET y; 3 GET x; 3 COMMIT",
                 IsolationLevel.SERIALIZABLE),
             ConsistencyModel.SERIALIZABLE,
-            RecoveryTitleTest::replayWithoutOverwrites);
+            steps -> replayWithoutOverwrites(steps, /* keepsAfterRead= */ false));
 
     assertThat(cause.title()).startsWith("lost commit");
   }
 
-  /** The store acknowledges a put of an existing key, and ignores it. */
-  private static Replay replayWithoutOverwrites(List<Step> schedule) {
+  /**
+   * The store acknowledges a put of an existing key, and ignores it. With {@code keepsAfterRead},
+   * it executes one whose session has read that key.
+   */
+  private static Replay replayWithoutOverwrites(List<Step> schedule, boolean keepsAfterRead) {
     Map<String, String> values = new HashMap<>();
     List<Step> steps = new ArrayList<>();
     for (Step step : schedule) {
       Reply reply = Reply.OK;
       if (step.hasVerb(Verb.PUT)) {
+        Request read = new Request(Verb.GET, step.request().first(), "");
+        if (keepsAfterRead
+            && steps.stream()
+                .anyMatch(each -> each.session() == step.session() && each.action().equals(read))) {
+          values.remove(step.request().first());
+        }
         values.putIfAbsent(step.request().first(), step.request().second());
       } else if (step.hasVerb(Verb.GET)) {
         String value = values.get(step.request().first());

@@ -41,6 +41,9 @@ final class LossExperiment {
   private final Access read;
   private boolean isDecided;
 
+  /** Whether the write stays missing, but could precede the version that the reads return. */
+  private boolean needsVersionOrder;
+
   /** {@code oracle} recognizes the stale read that is {@code symptom}. */
   LossExperiment(SearchContext context, Symptom symptom, Oracle oracle) {
     this.context = context;
@@ -54,15 +57,36 @@ final class LossExperiment {
 
   /** Returns the weakest model that the loss violates, or nothing if no replay proves a loss. */
   Optional<ConsistencyModel> proveLoss() throws InterruptedException {
+    Optional<ConsistencyModel> model = proveLoss(trace.getSteps());
+    return model.isEmpty() && needsVersionOrder ? proveLoss(addOrderingRead()) : model;
+  }
+
+  /** Without real-time order, only the writer's read shows which version its write replaces. */
+  private List<Step> addOrderingRead() {
+    int index =
+        write.transaction().operations().stream()
+            .filter(each -> each.request().verb().isWrite() && each.request().coversKey(read.key()))
+            .findFirst()
+            .orElseThrow()
+            .stepIndex();
+    List<Step> steps = new ArrayList<>(trace.getSteps());
+    steps.add(index, new Step(write.transaction().session(), createRead(), getStaleReply(), 0));
+    return steps;
+  }
+
+  private Optional<ConsistencyModel> proveLoss(List<Step> prefix) throws InterruptedException {
     int timeoutMillis = VisibilityTimeout.forEvaluator(context.evaluator()).getMillis();
     // The first period costs no time. The last proves a loss even if later writes are lost too.
     for (int millis :
         IntStream.of(0, timeoutMillis, Math.max(timeoutMillis, Action.Quiesce.MAXIMUM_LAG_MILLIS))
             .distinct()
             .toArray()) {
-      Optional<List<Step>> steps = replayStaleRead(millis);
-      isDecided = steps.isPresent();
-      if (steps.isEmpty() || !isStillMissing(steps.get()) || !isProvable(steps.get())) {
+      Optional<List<Step>> steps = replayStaleRead(createSchedule(prefix, millis), millis);
+      isDecided = steps.isPresent() || needsVersionOrder;
+      if (steps.isEmpty() || !isStillMissing(steps.get())) {
+        return Optional.empty();
+      } else if (!isProvable(steps.get())) {
+        needsVersionOrder = true;
         return Optional.empty();
       }
       Optional<ConsistencyModel> model = findViolatedModel(steps.get());
@@ -78,8 +102,8 @@ final class LossExperiment {
     return isDecided;
   }
 
-  private Optional<List<Step>> replayStaleRead(int quietMillis) throws InterruptedException {
-    Schedule schedule = createSchedule(quietMillis);
+  private Optional<List<Step>> replayStaleRead(Schedule schedule, int quietMillis)
+      throws InterruptedException {
     for (int attempt = 0; attempt < ATTEMPT_COUNT; attempt++) {
       Replay replay =
           quietMillis == 0
@@ -93,10 +117,10 @@ final class LossExperiment {
   }
 
   /** A write that its own node still has is not lost, so both nodes read it again. */
-  private Schedule createSchedule(int quietMillis) {
+  private Schedule createSchedule(List<Step> prefix, int quietMillis) {
     int writerNode = trace.getFaults().getNode(write.transaction().session());
     int readerNode = trace.getFaults().getNode(read.transaction().session());
-    List<Step> steps = new ArrayList<>(trace.getSteps());
+    List<Step> steps = new ArrayList<>(prefix);
     if (trace.getFaults().getFaultCount() > 0) {
       FaultSites.listRecoveryActions(
               trace, trace.countSteps(), Stream.of(writerNode, readerNode).distinct().toList())

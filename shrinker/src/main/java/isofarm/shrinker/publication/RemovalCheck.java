@@ -1,12 +1,8 @@
 package isofarm.shrinker.publication;
 
 import isofarm.history.finding.Minimality;
-import isofarm.history.proof.Anomaly;
 import isofarm.history.run.ReplayMode;
-import isofarm.history.step.Reply;
 import isofarm.history.step.SandboxSteps;
-import isofarm.history.step.Step;
-import isofarm.history.step.Verb;
 import isofarm.shim.Feature;
 import isofarm.shrinker.reduction.Reduction;
 import isofarm.shrinker.reduction.SearchContext;
@@ -304,8 +300,7 @@ final class RemovalCheck {
             unit ->
                 streamRemovals(unit)
                     .map(removal -> createTrial(unit, removal, matcher, chooseTest.apply(unit))))
-        .filter(
-            trial -> mayFail(trial.getSchedule()) && hashes.add(hashRemoval(trial.getSchedule())))
+        .filter(trial -> hashes.add(hashRemoval(trial.getSchedule())))
         .iterator();
   }
 
@@ -325,19 +320,5 @@ final class RemovalCheck {
     return unit.kind() == Unit.Kind.FAULT
         ? Stream.of(removal, recording.schedule().removeFaultOnly(unit))
         : Stream.of(removal);
-  }
-
-  /** Every anomaly cites a read. A write that reports its row count reads its key too. */
-  private boolean mayFail(Schedule removal) {
-    return !(recording.failure() instanceof Anomaly)
-        || removal.getSteps().stream()
-            .filter(Step::isOperation)
-            .anyMatch(
-                step ->
-                    step.request().verb().isRead()
-                        || step.hasVerb(Verb.DELETE)
-                        || step.hasVerb(Verb.PUTIF)
-                        || step.sql() != null
-                        || Reply.isRowCount(step.reply()));
   }
 }
