@@ -49,17 +49,23 @@ public final class Relocation {
     this.pool = pool;
   }
 
-  /** A new sandbox, and the steps to replay on it, which have the indexes of the given ones. */
-  public record PreparedReplay(Instance instance, List<Step> schedule) {}
+  /**
+   * A new sandbox, and the steps to replay on it, which have the indexes of the given ones.
+   *
+   * @param locations see {@link Replay#locations}
+   */
+  public record PreparedReplay(
+      Instance instance, List<Step> schedule, List<Action.Preempt> locations) {}
 
   /** Returns null if an ordinary instance of the pool can replay {@code schedule}. */
   public @Nullable PreparedReplay startRequiredSandbox(List<Step> schedule, boolean needsRealStart)
       throws InterruptedException {
     if (!PreemptionSteps.hasPreemption(schedule)) {
       Instance instance = LocalReplayer.startRequiredSandbox(pool, schedule, needsRealStart);
-      return instance == null ? null : new PreparedReplay(instance, schedule);
+      return instance == null ? null : new PreparedReplay(instance, schedule, List.of());
     }
     List<Step> relocated = schedule;
+    List<Action.Preempt> locations = List.of();
     Instance instance = startSandbox(schedule, needsRealStart);
     for (Suspension suspension : Suspension.listSuspensions(schedule)) {
       Action.Preempt preempt = suspension.preempt();
@@ -93,11 +99,14 @@ public final class Relocation {
         }
         instance = startSandbox(schedule, needsRealStart);
       }
+      if (preempt.move() == Action.Preempt.Move.SIMILAR && preempt.rank() == 0) {
+        locations = survey.listSimilarPoints(preempt);
+      }
       relocated =
           PreemptionSteps.replacePreemption(
               relocated, suspension.index(), survey.choosePoint(preempt));
     }
-    return new PreparedReplay(instance, relocated);
+    return new PreparedReplay(instance, relocated, locations);
   }
 
   /**

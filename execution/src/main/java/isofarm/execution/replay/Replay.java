@@ -1,6 +1,7 @@
 package isofarm.execution.replay;
 
 import isofarm.history.proof.TargetFailure;
+import isofarm.history.step.Action;
 import isofarm.history.step.RaceBlock;
 import isofarm.history.step.Step;
 import java.util.Comparator;
@@ -23,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  *     trace
  * @param traceHash null unless a sandbox started with the schedule's seed, and nothing in it
  *     depended on real time
+ * @param locations empty unless a preemption has the move {@code SIMILAR} and the rank 0; then that
+ *     preemption at each location of its step, the most similar first
  */
 public record Replay(
     List<Step> steps,
@@ -32,7 +35,8 @@ public record Replay(
     boolean isComplete,
     String targetLog,
     @Nullable Repetitions repetitions,
-    @Nullable String traceHash) {
+    @Nullable String traceHash,
+    List<Action.Preempt> locations) {
   public Replay(
       List<Step> steps,
       int[] sourceIndexes,
@@ -49,7 +53,21 @@ public record Replay(
         isComplete,
         targetLog,
         repetitions,
-        null);
+        null,
+        List.of());
+  }
+
+  public Replay withLocations(List<Action.Preempt> newLocations) {
+    return new Replay(
+        steps,
+        sourceIndexes,
+        firstDivergentStep,
+        failures,
+        isComplete,
+        targetLog,
+        repetitions,
+        traceHash,
+        newLocations);
   }
 
   public Replay withTraceHash(@Nullable String hash) {
@@ -61,7 +79,8 @@ public record Replay(
         isComplete,
         targetLog,
         repetitions,
-        hash);
+        hash,
+        locations);
   }
 
   public Replay(
@@ -113,7 +132,8 @@ public record Replay(
         isComplete,
         targetLog,
         mapped,
-        traceHash);
+        traceHash,
+        locations);
   }
 
   /** Returns the failure that ended the replay, or else the first error reply, or else null. */
@@ -131,6 +151,7 @@ public record Replay(
         isComplete,
         targetLog,
         repetitions,
-        traceHash);
+        traceHash,
+        locations);
   }
 }

@@ -38,41 +38,50 @@ record Survey(List<Point> points) {
     return point.orElseGet(preempt::asMissed);
   }
 
-  /** Plain accesses are many, so those of other functions follow all other points. */
   private Optional<Preempt> findSimilarPoint(Preempt preempt) {
+    List<Preempt> ranked = listSimilarPoints(preempt);
+    int index = Math.max(0, preempt.rank() - 1);
+    return ranked.isEmpty() || (index >= ranked.size() && preempt.move() == Preempt.Move.SIMILAR)
+        ? Optional.empty()
+        : Optional.of(ranked.get(index % ranked.size()));
+  }
+
+  /**
+   * Returns {@code preempt} at each point, the most similar first. Plain accesses are many, so
+   * those of other functions follow all other points.
+   */
+  List<Preempt> listSimilarPoints(Preempt preempt) {
     record RankedPoint(Point point, boolean isMinor, double similarity, int difference) {}
     String innermost = preempt.stack().isEmpty() ? "" : preempt.stack().get(0).function();
     Map<List<?>, Integer> counts = new HashMap<>();
-    List<RankedPoint> ranked =
-        points.stream()
-            .filter(
-                point ->
-                    counts.merge(List.of(point.hit.location(), point.stack), 1, Integer::sum)
-                        <= Math.max(MAX_SIMILAR_COUNT, preempt.hitCount()))
-            .map(
-                point ->
-                    new RankedPoint(
-                        point,
-                        point.hit.kind() == SiteKind.SHARED_ACCESS
-                            && point.stack.stream()
-                                .noneMatch(frame -> frame.function().equals(innermost)),
-                        StackSimilarity.computeSimilarity(preempt.stack(), point.stack),
-                        2 * Math.abs(point.hit.hitCount() - preempt.hitCount())
-                            + (haveOneKind(point.hit.location(), preempt.location()) ? 0 : 1)))
-            .sorted(
-                Comparator.comparing(RankedPoint::isMinor)
-                    .thenComparingDouble(each -> -each.similarity)
-                    .thenComparingInt(RankedPoint::difference))
-            .toList();
-    int index = Math.max(0, preempt.rank() - 1);
-    if (ranked.isEmpty() || (index >= ranked.size() && preempt.move() == Preempt.Move.SIMILAR)) {
-      return Optional.empty();
-    }
-    Point point = ranked.get(index % ranked.size()).point;
+    return points.stream()
+        .filter(
+            point ->
+                counts.merge(List.of(point.hit.location(), point.stack), 1, Integer::sum)
+                    <= Math.max(MAX_SIMILAR_COUNT, preempt.hitCount()))
+        .map(
+            point ->
+                new RankedPoint(
+                    point,
+                    point.hit.kind() == SiteKind.SHARED_ACCESS
+                        && point.stack.stream()
+                            .noneMatch(frame -> frame.function().equals(innermost)),
+                    StackSimilarity.computeSimilarity(preempt.stack(), point.stack),
+                    2 * Math.abs(point.hit.hitCount() - preempt.hitCount())
+                        + (haveOneKind(point.hit.location(), preempt.location()) ? 0 : 1)))
+        .sorted(
+            Comparator.comparing(RankedPoint::isMinor)
+                .thenComparingDouble(each -> -each.similarity)
+                .thenComparingInt(RankedPoint::difference))
+        .map(each -> movePreemption(preempt, each.point))
+        .toList();
+  }
+
+  private static Preempt movePreemption(Preempt preempt, Point point) {
     List<String> functions = point.stack.stream().map(PreemptionSteps::nameFrame).toList();
     int frameIndex =
         preempt.frameIndex() == 0 ? 0 : functions.indexOf(PreemptionSteps.nameFunction(preempt));
-    return Optional.of(point.toPreempt(preempt.id(), Math.max(0, frameIndex)));
+    return point.toPreempt(preempt.id(), Math.max(0, frameIndex));
   }
 
   /** The points before and after an atomic instruction have one stack. */
