@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = Task.Confirm.class, name = "confirm"),
   @JsonSubTypes.Type(value = Task.Retest.class, name = "retest"),
   @JsonSubTypes.Type(value = Task.Compare.class, name = "compare"),
+  @JsonSubTypes.Type(value = Task.Match.class, name = "match"),
   @JsonSubTypes.Type(value = Task.Backdate.class, name = "backdate")
 })
 public sealed interface Task {
@@ -180,6 +181,51 @@ public sealed interface Task {
     public Compare withTaskId(long newTaskId) {
       return new Compare(
           newTaskId, campaignId, findingId, retained, scheduleId, definitionId, expectedBuild);
+    }
+  }
+
+  /**
+   * Decide by experiment whether two findings with different causes have one bug.
+   *
+   * @param retained whether to use the finding's masked case instead of its 1-minimal one
+   * @param causeKey opaque to the worker, like {@code referenceKey}
+   * @param referenceId the other finding
+   * @param definitionId the build on which to run it: that of {@code campaignId}, or a muted one
+   */
+  record Match(
+      long taskId,
+      String campaignId,
+      String findingId,
+      boolean retained,
+      String causeKey,
+      String referenceId,
+      boolean referenceRetained,
+      String referenceKey,
+      String definitionId)
+      implements FindingTask {
+    @Override
+    public String getJobId() {
+      return "match/" + definitionId + "/" + sortKeys(causeKey, referenceKey);
+    }
+
+    public static List<String> sortKeys(String firstKey, String secondKey) {
+      return firstKey.compareTo(secondKey) <= 0
+          ? List.of(firstKey, secondKey)
+          : List.of(secondKey, firstKey);
+    }
+
+    @Override
+    public Match withTaskId(long newTaskId) {
+      return new Match(
+          newTaskId,
+          campaignId,
+          findingId,
+          retained,
+          causeKey,
+          referenceId,
+          referenceRetained,
+          referenceKey,
+          definitionId);
     }
   }
 

@@ -10,6 +10,7 @@ import isofarm.history.finding.Label;
 import isofarm.history.finding.ReplayCounts;
 import isofarm.history.run.RunFeedback;
 import isofarm.history.run.RunStatistics;
+import isofarm.verdict.MatchOutcome;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -27,6 +28,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = TaskResult.Replayed.class, name = "replayed"),
   @JsonSubTypes.Type(value = TaskResult.Retested.class, name = "retested"),
   @JsonSubTypes.Type(value = TaskResult.Compared.class, name = "compared"),
+  @JsonSubTypes.Type(value = TaskResult.Matched.class, name = "matched"),
   @JsonSubTypes.Type(value = TaskResult.Backdated.class, name = "backdated"),
   @JsonSubTypes.Type(value = TaskResult.Released.class, name = "released"),
   @JsonSubTypes.Type(value = TaskResult.Failed.class, name = "failed")
@@ -194,6 +196,13 @@ public sealed interface TaskResult {
    */
   record Compared(BaselineResult result, ReplayCounts replays, ReplayCounts testedReplays)
       implements TaskResult {}
+
+  /**
+   * The result of a match task.
+   *
+   * @param reason one sentence that justifies {@code outcome}
+   */
+  record Matched(MatchOutcome outcome, String reason) implements TaskResult {}
 
   /**
    * The result of a backdate task.

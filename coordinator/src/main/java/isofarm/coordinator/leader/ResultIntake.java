@@ -161,6 +161,10 @@ public final class ResultIntake {
       return convertShrunk(((Task.Publish) task).findingId(), shrunk, blobs);
     } else if (result instanceof TaskResult.ReplayOutput) {
       return new Outcome.Plain(new TaskResult.ReplayOutput(new byte[0]));
+    } else if (result instanceof TaskResult.Matched matched) {
+      return new Outcome.Plain(
+          new TaskResult.Matched(
+              matched.outcome(), Inputs.keepHead(matched.reason(), Inputs.MAX_TEXT_LENGTH)));
     } else if (result instanceof TaskResult.Failed failed) {
       return new Outcome.Failed(
           new TaskResult.Failed(

@@ -3,6 +3,8 @@ package isofarm.coordinator.state;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import isofarm.api.work.BaselineResult;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.TreeMap;
@@ -14,6 +16,10 @@ import java.util.TreeSet;
 final class CampaignGrouping {
   /** The groups for which a webhook call has been queued. */
   final NavigableSet<String> announcedGroupIds = new TreeSet<>();
+
+  /** The results of this campaign's experiments between causes. They are only appended. */
+  @JsonInclude(JsonInclude.Include.NON_EMPTY)
+  final List<MatchRecord> matches = new ArrayList<>();
 
   /** By case id, the results on the campaign's baseline; only for {@link Format4Rules}. */
   @JsonInclude(JsonInclude.Include.NON_EMPTY)

@@ -24,6 +24,7 @@ final class CampaignSeries {
   final FarmState state;
   final List<CampaignRecord> campaigns;
   final EvidenceTable evidence;
+  final MatchTable matches;
 
   private final Map<String, GroupMember> membersById = new LinkedHashMap<>();
   private final Map<String, FindingRecord> successorsById = new HashMap<>();
@@ -35,6 +36,7 @@ final class CampaignSeries {
     this.state = state;
     campaigns = state.listCampaigns(name);
     evidence = new EvidenceTable(state, campaigns);
+    matches = new MatchTable(campaigns);
     for (CampaignRecord campaign : campaigns) {
       for (GroupMember member : GroupMember.listMembers(state, campaign.findingIds)) {
         membersById.put(member.getId(), member);

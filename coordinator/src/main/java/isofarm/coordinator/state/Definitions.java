@@ -56,6 +56,8 @@ final class Definitions {
       Optional.ofNullable(retest.controlCampaignId()).ifPresent(ids::add);
     } else if (task instanceof Task.Compare compare) {
       ids.add(compare.definitionId());
+    } else if (task instanceof Task.Match match) {
+      ids.add(match.definitionId());
     }
     return ids.stream()
         .collect(Collectors.toMap(id -> id, id -> getDefinition(state, id).formatQualifiedId()));

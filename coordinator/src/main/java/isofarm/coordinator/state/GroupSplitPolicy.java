@@ -52,7 +52,7 @@ final class GroupSplitPolicy {
     }
     edits.addAll(policy.listMerges());
     edits.addAll(policy.listInheritedNotes());
-    return edits;
+    return edits.isEmpty() ? GroupMergePolicy.listMerges(result) : edits;
   }
 
   /** Moves those of the campaign's members that belong in one other group. */

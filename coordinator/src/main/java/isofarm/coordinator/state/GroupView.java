@@ -36,10 +36,16 @@ final class GroupView {
     result = state.evaluateGate(campaign);
     series = result.series;
     replays = new ReplayView(result);
+    // Of the causes in a merged group, one with a location says most, and a rare one least.
+    Map<String, Integer> findingCounts = new HashMap<>();
+    GroupMember.listMembers(state, campaign.findingIds)
+        .forEach(member -> findingCounts.merge(getCauseKey(member), 1, Integer::sum));
     bestCaseOrder =
         Comparator.comparing((GroupMember member) -> !replays.isIntroduced(member))
             .thenComparing(GroupMember::masked)
             .thenComparing(member -> member.getCase().label() == Label.FLAKY)
+            .thenComparing(member -> !getCauseKey(member).contains("+preemption:"))
+            .thenComparingInt(member -> -findingCounts.getOrDefault(getCauseKey(member), 0))
             .thenComparing(member -> member.getCase().label())
             .thenComparing(member -> member.getCase().schedule().size())
             .thenComparingDouble(member -> member.finding().publishedAfterSeconds);
@@ -213,6 +219,10 @@ final class GroupView {
     successorIds
         .keySet()
         .removeIf(id -> result.findGroup(GroupRules.resolveMerges(state, id)).isPresent());
+  }
+
+  private static String getCauseKey(GroupMember member) {
+    return member.findCause().map(Cause::getPlainKey).orElse("");
   }
 
   private List<GroupMember> sortCases(Stream<GroupMember> members) {

@@ -132,6 +132,9 @@ final class LeaseRules {
     if (grant.task() instanceof Task.Retest || grant.task() instanceof Task.Compare) {
       return ReplayRules.isUnfinished(state, grant.task());
     }
+    if (grant.task() instanceof Task.Match match) {
+      return MatchRules.isUnfinished(state, match);
+    }
     FindingRecord finding = state.findings.get(((Task.FindingTask) grant.task()).findingId());
     if (finding == null) {
       return false;

@@ -1,7 +1,6 @@
 package isofarm.coordinator.state;
 
 import isofarm.api.campaign.CampaignState;
-import isofarm.api.work.Task;
 import isofarm.coordinator.command.Command;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -10,10 +9,11 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** Decides which groups a webhook is told about, and when. */
 final class NotificationPolicy {
+  private static final double MERGE_TIMEOUT_SECONDS = 15;
+
   private NotificationPolicy() {}
 
   /**
@@ -26,7 +26,8 @@ final class NotificationPolicy {
     if (campaign.getCampaign().webhook() == null) {
       return List.of();
     }
-    Set<String> awaitedIds = listGroupsAwaitingReplays(result);
+    Set<String> awaitedIds = ReplayJobs.listGroupsAwaitingReplays(result);
+    Set<String> mergingIds = listGroupsAwaitingMerges(result);
     boolean mayFindIntroducedGroup =
         result
                 .findAcceptedBuild()
@@ -39,6 +40,7 @@ final class NotificationPolicy {
       Boolean isIntroduced = group.decideIntroduced();
       if (!campaign.grouping.announcedGroupIds.contains(group.id())
           && !awaitedIds.contains(group.id())
+          && !mergingIds.contains(group.id())
           && !group.isMuted()
           && (Boolean.TRUE.equals(isIntroduced) || !mayFindIntroducedGroup)
           && isNews(result, group)) {
@@ -91,20 +93,15 @@ final class NotificationPolicy {
     };
   }
 
-  /** A replay of a case can still move it to another group, or show that it is muted. */
-  private static Set<String> listGroupsAwaitingReplays(CampaignGate result) {
-    CampaignSeries series = result.series;
-    return series.state.getBacklog(result.campaign).listJobs().stream()
+  /** Returns the groups of recent cases that an experiment may merge into another. */
+  private static Set<String> listGroupsAwaitingMerges(CampaignGate result) {
+    FarmState state = result.series.state;
+    double seconds = result.campaign.getElapsedSeconds(state.getNow());
+    return GroupMergePolicy.streamAwaitedTasks(state, result.campaign)
         .filter(unused -> !result.campaign.state.hasEnded())
-        .flatMap(
-            job ->
-                job.task() instanceof Task.Compare compare
-                    ? Stream.of(
-                        new GroupMember(
-                            series.state.getFinding(compare.findingId()), compare.retained()))
-                    : Stream.empty())
-        .filter(GroupMember::isCase)
-        .map(series::getGroupId)
+        .map(task -> new GroupMember(state.getFinding(task.findingId()), task.retained()))
+        .filter(member -> seconds - member.finding().publishedAfterSeconds < MERGE_TIMEOUT_SECONDS)
+        .map(result.series::getGroupId)
         .collect(Collectors.toSet());
   }
 

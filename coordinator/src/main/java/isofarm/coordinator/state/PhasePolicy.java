@@ -142,7 +142,10 @@ final class PhasePolicy {
                 >= campaign.getElapsedSeconds(state.getNow())
             || (campaign.openRetestIds == null
                 && streamRequiredJobs(state, campaign)
-                    .anyMatch(job -> job.task() instanceof Task.Compare)));
+                    .anyMatch(
+                        job ->
+                            job.task() instanceof Task.Compare
+                                || job.task() instanceof Task.Match)));
   }
 
   private static CampaignState choosePhase(
@@ -221,7 +224,9 @@ final class PhasePolicy {
             && (awaitsUploads
                 || awaitsWorkers
                 || hasRequiredWork(state, campaign)
-                || awaitsLabels(state, campaign))
+                || awaitsLabels(state, campaign)
+                || (campaign.state == CampaignState.DRAINING
+                    && GroupMergePolicy.awaitsExperiments(state, campaign)))
         ? CampaignState.DRAINING
         : CampaignState.FINISHED;
   }

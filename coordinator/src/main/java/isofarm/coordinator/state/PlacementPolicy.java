@@ -125,6 +125,11 @@ final class PlacementPolicy implements Placement {
       Lease owner = state.leases.get(replay.ownerTaskId());
       return owner != null && needsSandbox(owner.getTask(), campaign);
     }
+    FindingRecord reference =
+        task instanceof Task.Match match ? state.findings.get(match.referenceId()) : null;
+    if (reference != null && reference.upload.origin().target().usesSandbox()) {
+      return true;
+    }
     return task instanceof Task.FindingTask findingTask
         && (state.getFinding(findingTask.findingId()).upload.origin().target().usesSandbox()
             || !Collections.disjoint(

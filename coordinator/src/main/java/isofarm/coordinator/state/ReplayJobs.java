@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -63,7 +64,25 @@ final class ReplayJobs {
       }
     }
     result.listGroups().forEach(jobs::addRangeSearch);
+    GroupMergePolicy.listJobs(result).forEach(job -> jobs.jobsById.putIfAbsent(job.getId(), job));
     return List.copyOf(jobs.jobsById.values());
+  }
+
+  /** A replay of a case can still move it to another group, or show that it is muted. */
+  static Set<String> listGroupsAwaitingReplays(CampaignGate result) {
+    CampaignSeries series = result.series;
+    return series.state.getBacklog(result.campaign).listJobs().stream()
+        .filter(unused -> !result.campaign.state.hasEnded())
+        .flatMap(
+            job ->
+                job.task() instanceof Task.Compare compare
+                    ? Stream.of(
+                        new GroupMember(
+                            series.state.getFinding(compare.findingId()), compare.retained()))
+                    : Stream.empty())
+        .filter(GroupMember::isCase)
+        .map(series::getGroupId)
+        .collect(Collectors.toSet());
   }
 
   private void addRetest(GroupMember member, CampaignRecord control, boolean isRepetition) {

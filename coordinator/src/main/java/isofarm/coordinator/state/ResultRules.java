@@ -12,6 +12,7 @@ import isofarm.config.TargetSpec;
 import isofarm.coordinator.command.Command;
 import isofarm.coordinator.command.Outcome;
 import isofarm.history.finding.ReplayCounts;
+import isofarm.verdict.MatchOutcome;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -76,6 +77,9 @@ final class ResultRules {
                 Verdict.UNUSABLE, abandon.cause(), new ReplayCounts(0, 0), null, null));
         LeaseRules.completeJob(state, retest);
       }
+    } else if (abandon.task() instanceof Task.Match match) {
+      MatchRules.recordOutcome(state, match, MatchOutcome.UNDECIDED);
+      LeaseRules.completeJob(state, match);
     } else if (ReplayRules.isUnfinished(state, abandon.task())) {
       ReplayRules.recordFailure(state, abandon.task(), abandon.cause());
       LeaseRules.completeJob(state, abandon.task());
@@ -152,6 +156,8 @@ final class ResultRules {
     } else if (task instanceof Task.Compare compare
         && plain instanceof TaskResult.Compared compared) {
       ReplayRules.recordComparison(state, compare, compared);
+    } else if (task instanceof Task.Match match && plain instanceof TaskResult.Matched matched) {
+      MatchRules.recordOutcome(state, match, matched.outcome());
     } else if (task instanceof Task.Retest retest
         && plain instanceof TaskResult.Retested retested) {
       if (state.isEntryBeforeFormat5()) {

@@ -1,10 +1,14 @@
 package isofarm.coordinator.state;
 
 import isofarm.api.work.Task;
+import isofarm.api.work.TaskResult;
 import isofarm.api.work.Verdict;
+import isofarm.coordinator.command.Outcome;
+import isofarm.verdict.MatchOutcome;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiFunction;
 
 /** Runs campaigns on builds with named bugs, and answers each replay as such a build would. */
 final class BuildDriver {
@@ -58,9 +62,14 @@ final class BuildDriver {
 
   /** Publishes a case whose fingerprint and variant are {@code bug}, and runs its comparisons. */
   String publishCase(String bug, String causeKey) {
+    String id = addUncomparedCase(bug, causeKey);
+    runReplays();
+    return id;
+  }
+
+  String addUncomparedCase(String bug, String causeKey) {
     String id = farm.publishCase(nights.campaignId, bug, causeKey);
     bugsByFindingId.put(id, bug);
-    runReplays();
     return id;
   }
 
@@ -73,6 +82,28 @@ final class BuildDriver {
       nights.reportAllComparisons(task -> replayFinding(task.findingId(), task.definitionId()));
       farm.advanceSeconds(3);
     } while (!nights.listRetests().isEmpty() || !nights.listComparisons().isEmpty());
+  }
+
+  /** Runs the experiments between cases until the campaign needs no more. Returns their number. */
+  int runMatches() {
+    return runMatches(
+        (first, second) -> first.equals(second) ? MatchOutcome.SAME_BUG : MatchOutcome.DIFFERENT);
+  }
+
+  /** {@code experiment} gets the bugs of the two cases. */
+  int runMatches(BiFunction<String, String, MatchOutcome> experiment) {
+    int count = 0;
+    do {
+      for (Task.Match task : nights.listTasks(Task.Match.class)) {
+        MatchOutcome outcome =
+            experiment.apply(
+                bugsByFindingId.get(task.findingId()), bugsByFindingId.get(task.referenceId()));
+        farm.runTask(task, new Outcome.Plain(new TaskResult.Matched(outcome, "")));
+        count++;
+      }
+      runReplays();
+    } while (!nights.listTasks(Task.Match.class).isEmpty());
+    return count;
   }
 
   private Verdict replayFinding(String findingId, String campaignId) {

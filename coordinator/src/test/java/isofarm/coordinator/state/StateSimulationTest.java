@@ -24,6 +24,7 @@ import isofarm.history.finding.Cause;
 import isofarm.history.finding.Label;
 import isofarm.history.finding.ReplayCounts;
 import isofarm.verdict.FindingStatus;
+import isofarm.verdict.MatchOutcome;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.time.Duration;
@@ -164,7 +165,9 @@ class StateSimulationTest {
 
   private Outcome createOutcome(Task task) {
     ReplayCounts replays = new ReplayCounts(10, 10);
-    Cause cause = FarmDriver.createCause("key" + random.nextInt(3), "variant" + random.nextInt(3));
+    Cause cause =
+        FarmDriver.createCause(
+            "key+preemption:" + random.nextInt(3), "variant" + random.nextInt(3));
     if (task instanceof Task.Fuzz) {
       return FarmDriver.SEED_OUTCOME;
     } else if (task instanceof Task.Compare) {
@@ -173,6 +176,9 @@ class StateSimulationTest {
               new BaselineResult("", pickElement(List.of(Verdict.values())), "", null),
               replays,
               replays));
+    } else if (task instanceof Task.Match) {
+      return new Outcome.Plain(
+          new TaskResult.Matched(pickElement(List.of(MatchOutcome.values())), ""));
     } else if (task instanceof Task.Confirm) {
       return new Outcome.Plain(new TaskResult.Replayed(Label.CONFIRMED, replays));
     } else if (task instanceof Task.Retest) {

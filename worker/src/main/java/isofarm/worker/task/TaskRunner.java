@@ -73,6 +73,8 @@ public record TaskRunner(
         return findings.confirmFinding(confirm);
       } else if (task instanceof Task.Compare compare) {
         return new CompareTask(this, compare, instances, replayer).compareBuilds(held);
+      } else if (task instanceof Task.Match match) {
+        return new MatchTask(this, match, instances.getCampaign(), replayer).matchCases(held);
       }
       return new RetestTask(this, (Task.Retest) task, instances).retestCase(replayer, held);
     } catch (CoordinatorUnavailableException e) {

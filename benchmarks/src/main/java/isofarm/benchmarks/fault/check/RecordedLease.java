@@ -1,6 +1,7 @@
 package isofarm.benchmarks.fault.check;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import isofarm.api.work.Task;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -91,6 +92,14 @@ record RecordedLease(RecordedCall grant, List<Report> reports) {
 
   /** Returns a name that all leases of the same work share. */
   String getJobName() {
+    if (getType().equals("match")) {
+      // Any cases of the two causes can stand for them.
+      return getCampaignId()
+          + " match "
+          + getTask().path("definition_id").asText()
+          + Task.Match.sortKeys(
+              getTask().path("cause_key").asText(), getTask().path("reference_key").asText());
+    }
     return getCampaignId()
         + " "
         + getType()
