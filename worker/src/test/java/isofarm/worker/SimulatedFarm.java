@@ -279,7 +279,7 @@ final class SimulatedFarm implements TimeSource, AutoCloseable {
   private Object sendRequest(Method method, Object[] arguments) throws Throwable {
     if (arguments[0] instanceof ReplayBatch) {
       // No other slot can run while the driver is in this task.
-      return new ReplayBatchReply(List.of(), List.of(), 0);
+      return new ReplayBatchReply(List.of(), List.of(), 0, 0);
     } else if (hasMaskedCases
         && method.getName().equals("getRetestCase")
         && (boolean) arguments[1]) {

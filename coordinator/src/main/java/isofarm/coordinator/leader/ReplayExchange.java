@@ -79,7 +79,7 @@ final class ReplayExchange {
     return polls.addWaiter(batch, hasSettledReplay(batch) ? Duration.ZERO : batch.maxWait());
   }
 
-  ReplayBatchReply takeResults(ReplayBatch batch, int helperCount) {
+  ReplayBatchReply takeResults(ReplayBatch batch, int helperCount, int idleCount) {
     Owner owner = getOwner(batch.taskId());
     List<Long> lostIds =
         Stream.concat(
@@ -95,7 +95,7 @@ final class ReplayExchange {
         owner.removeReplay(id);
       }
     }
-    return new ReplayBatchReply(taken, lostIds, helperCount);
+    return new ReplayBatchReply(taken, lostIds, helperCount, idleCount);
   }
 
   /**

@@ -326,7 +326,11 @@ public final class TaskDispatcher {
         .awaitResults(batch)
         .thenApply(
             unused ->
-                replays.takeResults(
-                    batch, state.readScheduling(policy -> policy.countHelpers(batch.taskId()))));
+                state.readScheduling(
+                    policy ->
+                        replays.takeResults(
+                            batch,
+                            policy.countHelpers(batch.taskId()),
+                            policy.countIdleSlots(batch.taskId()))));
   }
 }

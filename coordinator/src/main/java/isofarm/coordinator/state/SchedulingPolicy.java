@@ -152,6 +152,32 @@ public final class SchedulingPolicy {
   }
 
   /**
+   * Returns how many speculative replays the lease {@code taskId} may have. The jobs for which a
+   * drain waits share the slots that no other job holds.
+   */
+  public int countIdleSlots(long taskId) {
+    Lease lease = state.leases.get(taskId);
+    if (lease == null || getJob(lease).urgency() == Urgency.OPTIONAL) {
+      return 0;
+    }
+    CampaignRecord campaign = state.getCampaign(lease.getTask().campaignId());
+    if (isFuzzing(campaign)) {
+      return 0;
+    }
+    int idleCount = countHelpers(taskId) + 1;
+    int ownerCount = 0;
+    for (Lease other : state.getLeaseIndex().getLeases(campaign)) {
+      if (!(other.getTask() instanceof Task.Replay)) {
+        idleCount--;
+        boolean isOwner =
+            !(other.getTask() instanceof Task.Fuzz) && getJob(other).urgency() != Urgency.OPTIONAL;
+        ownerCount += isOwner ? 1 : 0;
+      }
+    }
+    return (Math.max(0, idleCount) + ownerCount - 1) / Math.max(1, ownerCount);
+  }
+
+  /**
    * Returns the leases whose slots a waiting job can get, best first: runs that are about to end,
    * other runs from the oldest, which lose no result, and jobs on findings. The stream reads the
    * state on demand.

@@ -378,6 +378,22 @@ class SchedulingTest {
   }
 
   @Test
+  void jobsOfADrainShareTheSlotsWithoutAJob() {
+    Task owner = leasePublishTask();
+    assertThat(addReplays(owner).idleCount()).isZero();
+
+    farm.advanceSeconds(601, "a", "b");
+    int slotCount = addReplays(owner).helperCount() + 1;
+    assertThat(addReplays(owner, 1).idleCount()).isEqualTo(slotCount - 1).isPositive();
+    assertThat(farm.leaseTask("b")).isInstanceOf(Task.Replay.class);
+    assertThat(addReplays(owner).idleCount()).isEqualTo(slotCount - 1);
+
+    farm.addReducedFinding(campaignId, "w", "h");
+    assertThat(farm.leaseTask("b")).isInstanceOf(Task.Publish.class);
+    assertThat(addReplays(owner).idleCount()).isEqualTo((slotCount - 1) / 2);
+  }
+
+  @Test
   void replayBeyondTheMemoryLimitIsRefusedUntilMemoryIsFree() {
     long ownerId = leasePublishTask().taskId();
     byte[] content = new byte[1 << 20];

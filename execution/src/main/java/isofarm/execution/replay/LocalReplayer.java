@@ -247,6 +247,11 @@ public final class LocalReplayer implements Replayer, AutoCloseable {
     return parallelism;
   }
 
+  @Override
+  public int countIdleSlots() {
+    return parallelism - 1;
+  }
+
   /** Cancels the queued replays and interrupts the running ones. */
   @Override
   public void close() {

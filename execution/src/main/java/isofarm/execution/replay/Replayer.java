@@ -13,6 +13,11 @@ public interface Replayer {
   /** Returns how many replays can make progress at the same time. */
   int getParallelism();
 
+  /** Returns how many speculative replays can run beside a needed one, and delay no other work. */
+  default int countIdleSlots() {
+    return 0;
+  }
+
   /** Reads the monotonic clock by which callers time replays. By default, replays take no time. */
   default long getNanos() {
     return 0;

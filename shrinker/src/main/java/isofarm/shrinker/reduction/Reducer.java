@@ -38,13 +38,31 @@ public record Reducer(List<ReductionPass> passes) {
       new Reducer(List.of(FINDINGS::runPasses, UnitRemoval::removeEachUnit));
 
   public void runPasses(Reduction reduction) throws InterruptedException {
+    Position position = new Position(0, reduction.getGainCount());
+    reduction.runPass(
+        own -> continuePasses(own, position),
+        copy -> continuePasses(copy, new Position(position.passIndex, position.gainCount)));
+  }
+
+  /** The running pass, and the number of gains before the current round of passes. */
+  private static final class Position {
+    int passIndex;
     int gainCount;
-    do {
-      gainCount = reduction.getGainCount();
-      for (ReductionPass pass : passes) {
-        pass.runPass(reduction);
+
+    Position(int passIndex, int gainCount) {
+      this.passIndex = passIndex;
+      this.gainCount = gainCount;
+    }
+  }
+
+  private void continuePasses(Reduction reduction, Position position) throws InterruptedException {
+    while (position.passIndex < passes.size()) {
+      passes.get(position.passIndex).runPass(reduction);
+      if (++position.passIndex == passes.size() && reduction.getGainCount() > position.gainCount) {
+        position.passIndex = 0;
+        position.gainCount = reduction.getGainCount();
       }
-    } while (reduction.getGainCount() > gainCount);
+    }
   }
 
   /**

@@ -13,8 +13,10 @@ import isofarm.shrinker.statistics.SequentialTest;
 import isofarm.shrinker.statistics.SequentialTest.Decision;
 import isofarm.shrinker.trial.FailureMatcher;
 import isofarm.shrinker.trial.FailureMatcher.Criterion;
+import isofarm.shrinker.trial.Forecast;
 import isofarm.shrinker.trial.Neighborhood;
 import isofarm.shrinker.trial.Oracle;
+import isofarm.shrinker.trial.ReplayEvaluator;
 import isofarm.shrinker.trial.Trial;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -66,6 +68,7 @@ public final class Reduction {
   private final TriedEdits triedEdits = new TriedEdits();
   private final Set<Map<Integer, String>> usualErrors = new HashSet<>();
   private GainListener gainListener = unused -> {};
+  private Runnable changeListener = () -> {};
   private SequentialTest test = SINGLE_REPLAY_TEST;
   private Recording current;
   private @Nullable List<Unit> roots;
@@ -128,6 +131,48 @@ public final class Reduction {
       reduction.setTest(DETERMINISM_TEST);
     }
     return reduction;
+  }
+
+  /** Runs {@code pass} with a forecast of its replays, so it must change only its argument. */
+  public void runPass(ReductionPass pass) throws InterruptedException {
+    runPass(pass, pass);
+  }
+
+  /**
+   * Runs {@code pass}, with a forecast of the replays of {@code expected}. That starts again from
+   * each recording that the pass adopts.
+   */
+  void runPass(ReductionPass pass, ReductionPass expected) throws InterruptedException {
+    Runnable outerListener = changeListener;
+    try (Forecast forecast = context.evaluator().openForecast(createDryRun(expected))) {
+      changeListener =
+          () -> {
+            outerListener.run();
+            forecast.setDryRun(createDryRun(expected));
+          };
+      pass.runPass(this);
+    } finally {
+      changeListener = outerListener;
+    }
+  }
+
+  private Forecast.DryRun createDryRun(ReductionPass pass) {
+    Reduction start = copyForDryRun(context.evaluator());
+    return evaluator -> pass.runPass(start.copyForDryRun(evaluator));
+  }
+
+  private Reduction copyForDryRun(ReplayEvaluator evaluator) {
+    Reduction copy =
+        new Reduction(context.forDryRun(evaluator), current, mode, createOracle, gainTest);
+    copy.rejectedHashes.addAll(rejectedHashes);
+    copy.triedEdits.addAll(triedEdits);
+    copy.test = test;
+    copy.rate = rate;
+    copy.gainCount = gainCount;
+    copy.retriedGainCount = retriedGainCount;
+    copy.needsDeterminism = needsDeterminism;
+    copy.acceptsSingleSeed = acceptsSingleSeed;
+    return copy;
   }
 
   SearchContext getContext() {
@@ -354,8 +399,8 @@ public final class Reduction {
         .filter(Predicate.not(accepted.stream().toList()::contains))
         .forEach(trial -> rejectedHashes.add(trial.getSchedule().hashActions()));
     if (accepted.isPresent()) {
-      setCurrent(accepted.get().findAcceptedHit().orElseThrow());
       gainCount++;
+      setCurrent(accepted.get().findAcceptedHit().orElseThrow());
       gainListener.acceptGain(current);
     }
     return accepted.map(editsByTrial::get);
@@ -419,6 +464,7 @@ public final class Reduction {
     current = recording;
     roots = null;
     sites = null;
+    changeListener.run();
   }
 
   void setTest(SequentialTest newTest) {

@@ -11,11 +11,13 @@ import isofarm.shrinker.statistics.SequentialTest;
 import isofarm.shrinker.trial.BaselineCheck;
 import isofarm.shrinker.trial.FailureMatcher;
 import isofarm.shrinker.trial.FailureMatcher.Criterion;
+import isofarm.shrinker.trial.Forecast;
 import isofarm.shrinker.trial.ReplayEvaluator;
 import isofarm.shrinker.trial.Trial;
 import isofarm.target.TargetInfo;
 import java.util.Iterator;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,6 +57,11 @@ public record SearchContext(
     return new SearchContext(evaluator, model, target, begin, newEffort, baseline);
   }
 
+  /** Returns the context of a {@link Forecast.DryRun} on {@code dryEvaluator}. */
+  public SearchContext forDryRun(ReplayEvaluator dryEvaluator) {
+    return new SearchContext(dryEvaluator, model, target, begin, effort, null);
+  }
+
   public SearchContext withoutBaseline() {
     return new SearchContext(evaluator, model, target, begin, effort, null);
   }
@@ -92,6 +99,17 @@ public record SearchContext(
         return accepted;
       }
     }
+  }
+
+  /** Like {@link #searchTrials}, with a forecast from new copies of all of {@code trials}. */
+  public Optional<Trial> searchTrials(
+      Iterator<Trial> trials, Supplier<Iterator<Trial>> copyTrials, ReplayMode mode)
+      throws InterruptedException {
+    return evaluator.runWithForecast(
+        () -> searchTrials(trials, mode),
+        dryEvaluator -> {
+          var unused = dryEvaluator.searchTrials(copyTrials.get(), mode);
+        });
   }
 
   /** Returns true if there is no baseline. */

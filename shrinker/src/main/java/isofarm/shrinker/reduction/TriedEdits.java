@@ -14,6 +14,11 @@ final class TriedEdits {
   private final Set<Object> edits = new HashSet<>();
   private final List<BitSet> removals = new ArrayList<>();
 
+  void addAll(TriedEdits other) {
+    edits.addAll(other.edits);
+    removals.addAll(other.removals);
+  }
+
   boolean addEdit(Object edit) {
     return edits.add(edit);
   }

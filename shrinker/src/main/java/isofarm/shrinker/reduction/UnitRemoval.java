@@ -192,9 +192,14 @@ public final class UnitRemoval {
             .collect(groupingBy(root -> getAction.apply(root).getName(), TreeMap::new, toList()))
             .values());
     new UnitRemoval(reduction).listOutages().forEach(outage -> removals.add(List.of(outage)));
-    return reduction
-        .adoptFirstCandidate(removals, units -> FaultEdits.mergeSleeps(schedule.removeUnits(units)))
-        .isPresent();
+    int gainCount = reduction.getGainCount();
+    reduction.runPass(
+        own -> {
+          var unused =
+              own.adoptFirstCandidate(
+                  removals, units -> FaultEdits.mergeSleeps(schedule.removeUnits(units)));
+        });
+    return reduction.getGainCount() > gainCount;
   }
 
   /** Returns the sets of several faults that start in consecutive steps, as a partition does. */

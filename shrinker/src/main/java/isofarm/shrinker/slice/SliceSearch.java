@@ -479,22 +479,15 @@ public final class SliceSearch {
 
   private Optional<Recording> runStage(Stage stage) throws InterruptedException {
     context.startBudget(scaleByEffort(stage.isDense ? FIRST_DENSE_BUDGET : FIRST_SPARSE_BUDGET));
-    LongSet triedHashes = new LongOpenHashSet();
-    long stepLimit =
-        stage.criterion == Criterion.SAME_KIND ? Long.MAX_VALUE : scaleByEffort(FIRST_STEP_LIMIT);
-    Iterator<Trial> trials =
-        stage.slices.stream()
-            .map(slice -> Insertions.insertSeedOf(slice.get(), finding.schedule()))
-            .filter(
-                slice -> slice.countSteps() <= stepLimit && triedHashes.add(slice.hashActions()))
-            .map(slice -> createTrial(slice, stage))
-            .iterator();
+    Iterator<Trial> trials = createTrials(stage);
     Optional<Recording> result = Optional.empty();
     for (int count = 0;
         count < CONTINUATION_LIMIT && result.isEmpty() && trials.hasNext();
         count++) {
       Optional<Recording> hit =
-          context.searchTrials(trials, stage.mode).flatMap(Trial::findAcceptedHit);
+          context
+              .searchTrials(trials, () -> createTrials(stage), stage.mode)
+              .flatMap(Trial::findAcceptedHit);
       if (hit.isPresent()) {
         hasHit = true;
         // To abandon a cheap reduction would cost more, since the next effort repeats it.
@@ -510,6 +503,17 @@ public final class SliceSearch {
       }
     }
     return result;
+  }
+
+  private Iterator<Trial> createTrials(Stage stage) {
+    LongSet triedHashes = new LongOpenHashSet();
+    long stepLimit =
+        stage.criterion == Criterion.SAME_KIND ? Long.MAX_VALUE : scaleByEffort(FIRST_STEP_LIMIT);
+    return stage.slices.stream()
+        .map(slice -> Insertions.insertSeedOf(slice.get(), finding.schedule()))
+        .filter(slice -> slice.countSteps() <= stepLimit && triedHashes.add(slice.hashActions()))
+        .map(slice -> createTrial(slice, stage))
+        .iterator();
   }
 
   private void startReductionBudget(Recording slice) {

@@ -6,6 +6,8 @@ import isofarm.history.step.SandboxSteps;
 import isofarm.shrinker.schedule.Schedule;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * The executions that a schedule stands for. A native schedule has another one in each replay. A
@@ -44,6 +46,23 @@ public final class Neighborhood {
     return isStored || !hasMembers(schedule)
         ? schedule
         : createMember(schedule, scope, memberCounts.addTo(schedule.hashActions(), 1) + 1);
+  }
+
+  /** Returns the next {@code count} results of {@link #chooseSchedule} after a first one. */
+  List<Schedule> peekRepetitions(Schedule schedule, Scope scope, int count) {
+    boolean isStored = count <= 0 || scope == Scope.STORED || !hasMembers(schedule);
+    int latestNumber = isStored ? 0 : memberCounts.get(schedule.hashActions());
+    return IntStream.rangeClosed(1, count)
+        .mapToObj(
+            index -> isStored ? schedule : createMember(schedule, scope, latestNumber + index))
+        .toList();
+  }
+
+  Neighborhood copyNeighborhood() {
+    Neighborhood copy = new Neighborhood();
+    copy.memberCounts.putAll(memberCounts);
+    copy.salt = salt;
+    return copy;
   }
 
   /** Returns member {@code number}, from 1. Each step keeps its index and its identifier. */

@@ -49,6 +49,11 @@ public record RealStarts(Replayer build) implements Replayer {
   }
 
   @Override
+  public int countIdleSlots() {
+    return build.countIdleSlots();
+  }
+
+  @Override
   public long getNanos() {
     return build.getNanos();
   }

@@ -8,16 +8,18 @@ import isofarm.execution.replay.Replay;
 import isofarm.execution.replay.Replayer;
 import isofarm.history.run.ReplayMode;
 import isofarm.history.step.Action;
-import isofarm.history.step.Step;
 import isofarm.shrinker.schedule.Recording;
 import isofarm.shrinker.schedule.Schedule;
 import isofarm.shrinker.statistics.SequentialTest.Decision;
 import isofarm.shrinker.trial.Neighborhood.Scope;
+import isofarm.shrinker.trial.Prefetcher.Request;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.EnumMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -25,6 +27,7 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -48,11 +51,25 @@ public final class ReplayEvaluator {
 
   private static final int WAIT_SAMPLE_SIZE = 16;
 
+  /**
+   * A job may have one speculative replay for each this much of a replay's time. Faster replays
+   * gain little on another slot, and their leases would overload the coordinator.
+   */
+  private static final Duration TIME_PER_PREFETCH = Duration.ofMillis(10);
+
+  private static final int MINIMUM_PREFETCH_WIDTH = 3;
+
   /** By mode, how long the caller waited for each of the latest replays. */
   private final Map<ReplayMode, Deque<Long>> waitNanos = new EnumMap<>(ReplayMode.class);
 
   private final Replayer replayer;
-  private final Neighborhood neighborhood = new Neighborhood();
+  private final Prefetcher prefetcher;
+
+  /** The open ones, innermost first. */
+  private final Deque<Forecast> forecasts = new ArrayDeque<>();
+
+  private boolean isDryRun;
+  private Neighborhood neighborhood = new Neighborhood();
   private ReplayCache cache = new ReplayCache();
   private final Consumer<ReplayCost> costListener;
   private BiConsumer<Schedule, Replay> freshReplayListener = (schedule, replay) -> {};
@@ -70,10 +87,76 @@ public final class ReplayEvaluator {
   public ReplayEvaluator(Replayer replayer, Consumer<ReplayCost> costListener) {
     this.replayer = replayer;
     this.costListener = costListener;
+    prefetcher = new Prefetcher(replayer);
   }
 
   public ReplayEvaluator(Replayer replayer) {
     this(replayer, unusedCost -> {});
+  }
+
+  /**
+   * Until the result is closed, starts the replays that {@code dryRun} predicts on idle slots. That
+   * changes neither the order of the trials, nor their results or cost. A dry run ends at the first
+   * call that returns a {@link Replay}.
+   */
+  public Forecast openForecast(Forecast.DryRun dryRun) {
+    Forecast forecast =
+        new Forecast(
+            dryRun,
+            () -> {
+              forecasts.pop();
+              cancelUnexpectedReplays();
+            });
+    forecasts.push(forecast);
+    return forecast;
+  }
+
+  /** A search on this evaluator. */
+  public interface Search<T> {
+    T runSearch() throws InterruptedException;
+  }
+
+  /** Runs {@code search} with the forecast of {@code dryRun}; see {@link #openForecast}. */
+  public <T> T runWithForecast(Search<T> search, Forecast.DryRun dryRun)
+      throws InterruptedException {
+    Forecast forecast = openForecast(dryRun);
+    try {
+      return search.runSearch();
+    } finally {
+      forecast.close();
+    }
+  }
+
+  private void cancelUnexpectedReplays() {
+    if (forecasts.isEmpty()) {
+      prefetcher.prefetchReplays(List.of(), 0);
+    }
+  }
+
+  private ReplayEvaluator copyForDryRun(Replayer recorder) {
+    ReplayEvaluator copy = new ReplayEvaluator(recorder);
+    copy.isDryRun = true;
+    copy.waitNanos.putAll(waitNanos);
+    copy.neighborhood = neighborhood.copyNeighborhood();
+    copy.sandboxCheck = sandboxCheck;
+    copy.targetSpec = targetSpec;
+    copy.skipsQuietPeriods = skipsQuietPeriods;
+    return copy;
+  }
+
+  /** Returns how many speculative replays like those of {@code schedule} are worth their slots. */
+  public int computePrefetchWidth(Schedule schedule, ReplayMode mode) {
+    // A reused instance needs a start on each further slot, and its first wait may include one.
+    boolean reusesInstance = mode == ReplayMode.ACCELERATED && !Neighborhood.hasMembers(schedule);
+    double meanNanos =
+        reusesInstance
+            ? computeMeanWaitNanos(mode) / (double) MINIMUM_PREFETCH_WIDTH
+            : getWaitNanos(mode).stream()
+                .mapToLong(nanos -> nanos)
+                .average()
+                .orElse((double) MINIMUM_PREFETCH_WIDTH * TIME_PER_PREFETCH.toNanos());
+    int width = (int) (meanNanos / TIME_PER_PREFETCH.toNanos());
+    return width < MINIMUM_PREFETCH_WIDTH ? 0 : Math.min(width, replayer.countIdleSlots());
   }
 
   /** Sets the cache of the trials that {@linkplain Trial#shareEvidence share evidence}. */
@@ -158,11 +241,13 @@ public final class ReplayEvaluator {
    * wait is ignored, since it may include the start of a reused process.
    */
   public long countAffordableReplays(ReplayMode mode) {
+    return OPTIONAL_REPLAY_TIME.toNanos() / Math.max(1, computeMeanWaitNanos(mode));
+  }
+
+  private long computeMeanWaitNanos(ReplayMode mode) {
     LongSummaryStatistics waits =
         getWaitNanos(mode).stream().mapToLong(nanos -> nanos).summaryStatistics();
-    long meanNanos =
-        waits.getCount() < 2 ? 0 : (waits.getSum() - waits.getMax()) / (waits.getCount() - 1);
-    return OPTIONAL_REPLAY_TIME.toNanos() / Math.max(1, meanNanos);
+    return waits.getCount() < 2 ? 0 : (waits.getSum() - waits.getMax()) / (waits.getCount() - 1);
   }
 
   private Deque<Long> getWaitNanos(ReplayMode mode) {
@@ -185,7 +270,8 @@ public final class ReplayEvaluator {
   /**
    * Returns the first of {@code trials} to be accepted. An acceptance wastes the other replays in
    * flight, so their number starts at one and grows with each completed replay. Accelerated replays
-   * run one at a time, because each further one would need a process.
+   * run one at a time, because each further one would need a process. See {@link #openForecast} for
+   * the use of idle slots.
    */
   public Optional<Trial> searchTrials(Iterator<Trial> trials, ReplayMode mode)
       throws InterruptedException {
@@ -197,7 +283,7 @@ public final class ReplayEvaluator {
             mode == ReplayMode.FRESH
                 ? Math.min(getParallelism(), 1 + cost.replayCount() - firstCount)
                 : 1,
-        decision -> decision == Decision.HIGH);
+        trial -> trial.getDecision() == Decision.HIGH);
   }
 
   /** Replays the stored execution of {@code schedule}, or another if the last call had that. */
@@ -207,7 +293,7 @@ public final class ReplayEvaluator {
     try (ReplayQueue<Schedule> queue = new ReplayQueue<>(mode)) {
       queue.submitReplay(
           neighborhood.chooseSchedule(schedule, Scope.ALL, isRepetition ? 1 : 0), schedule);
-      return queue.awaitReplay().getValue();
+      return queue.awaitRawReplay();
     }
   }
 
@@ -226,6 +312,7 @@ public final class ReplayEvaluator {
   public boolean extendTrial(Trial trial, ReplayMode mode) throws InterruptedException {
     try (ReplayQueue<Trial> queue = new ReplayQueue<>(mode)) {
       queue.submitTrial(trial, trial);
+      queue.minimumRepetitionCount = Math.max(MINIMUM_PREFETCH_WIDTH, 2 * trial.getCounts().runs());
       return trial.addReplay(queue.awaitReplay().getValue()).isPresent();
     }
   }
@@ -246,10 +333,22 @@ public final class ReplayEvaluator {
   public Optional<Trial> rejectTrials(Iterator<Trial> trials, ReplayMode mode)
       throws InterruptedException {
     return runTrials(
-        trials,
-        mode,
-        () -> Math.max(MINIMUM_BATCH_WIDTH, 2L * getParallelism()),
-        decision -> decision != Decision.LOW);
+        trials, mode, this::computeBatchWidth, trial -> trial.getDecision() != Decision.LOW);
+  }
+
+  /** Receives each trial that has ended, and returns whether it is the result. */
+  public interface TrialCheck {
+    boolean acceptTrial(Trial ended) throws InterruptedException;
+  }
+
+  /** Runs {@code trials} side by side on fresh instances, until {@code check} accepts one. */
+  public Optional<Trial> findTrial(Iterator<Trial> trials, TrialCheck check)
+      throws InterruptedException {
+    return runTrials(trials, ReplayMode.FRESH, this::computeBatchWidth, check);
+  }
+
+  private long computeBatchWidth() {
+    return Math.max(MINIMUM_BATCH_WIDTH, 2L * getParallelism());
   }
 
   /** Returns {@code count} replays of {@code schedule} on fresh instances, queued together. */
@@ -271,13 +370,13 @@ public final class ReplayEvaluator {
       }
       boolean needsReplay = true;
       while (needsReplay && !queue.owners.isEmpty()) {
-        needsReplay = consumer.test(queue.awaitReplay().getValue());
+        needsReplay = consumer.test(queue.awaitRawReplay());
       }
     }
   }
 
   private Optional<Trial> runTrials(
-      Iterator<Trial> trials, ReplayMode mode, LongSupplier width, Predicate<Decision> isResult)
+      Iterator<Trial> trials, ReplayMode mode, LongSupplier width, TrialCheck check)
       throws InterruptedException {
     Map<Trial, Integer> pendingCounts = new LinkedHashMap<>();
     try (ReplayQueue<Trial> queue = new ReplayQueue<>(mode)) {
@@ -292,12 +391,13 @@ public final class ReplayEvaluator {
         } else {
           Map.Entry<Trial, Replay> result = queue.awaitReplay();
           Trial trial = result.getKey();
-          if (completeReplay(pendingCounts, trial, result.getValue())
-              && isResult.test(trial.getDecision())) {
+          if (completeReplay(pendingCounts, trial, result.getValue()) && check.acceptTrial(trial)) {
             return Optional.of(trial);
           }
         }
       }
+    } finally {
+      cancelUnexpectedReplays();
     }
   }
 
@@ -328,7 +428,13 @@ public final class ReplayEvaluator {
     private final BlockingQueue<CompletableFuture<Replay>> completed = new LinkedBlockingQueue<>();
     private final IdentityHashMap<CompletableFuture<Replay>, Replay> cachedReplays =
         new IdentityHashMap<>();
+    private final Set<CompletableFuture<Replay>> prefetched = new HashSet<>();
     private final ReplayMode mode;
+
+    /** The trial of the latest request, and how many further replays it gets in any case. */
+    private @Nullable Trial latestTrial;
+
+    int minimumRepetitionCount;
 
     /** A label must not rest on a restored snapshot. */
     boolean needsRealStarts;
@@ -349,6 +455,7 @@ public final class ReplayEvaluator {
         cachedReplays.put(future, cached.get());
         completed.add(future);
       } else {
+        latestTrial = trial;
         submitReplay(
             neighborhood.chooseSchedule(trial.getSchedule(), trial.getScope(), earlierCount),
             owner);
@@ -359,18 +466,72 @@ public final class ReplayEvaluator {
       if (cost.countStatementEquivalents(statementsPerLockWait) >= costLimit) {
         throw new BudgetExceededException();
       }
-      List<Step> steps = schedule.getSteps();
+      Request request = createRequest(schedule);
+      forecasts.forEach(forecast -> forecast.addRequest(request));
+      boolean isPrefetched = prefetcher.hasReplay(request);
+      CompletableFuture<Replay> result = prefetcher.takeReplay(request);
       CompletableFuture<Replay> future =
           skipsWaitsOf(schedule)
-              ? replayer
-                  .replaySchedule(QuietPeriods.removeWaits(steps), mode)
-                  .thenApply(replay -> QuietPeriods.restoreWaits(steps, replay))
-              : replayer.replaySchedule(steps, needsRealStarts ? ReplayMode.REAL_START : mode);
+              ? result.thenApply(replay -> QuietPeriods.restoreWaits(schedule.getSteps(), replay))
+              : result;
       owners.put(future, owner);
+      if (isPrefetched) {
+        prefetched.add(future);
+      }
       var unused = future.whenComplete((replay, exception) -> completed.add(future));
     }
 
+    private Request createRequest(Schedule schedule) {
+      return skipsWaitsOf(schedule)
+          ? new Request(QuietPeriods.removeWaits(schedule.getSteps()), mode)
+          : new Request(schedule.getSteps(), needsRealStarts ? ReplayMode.REAL_START : mode);
+    }
+
+    /** Starts the further replays of the latest trial, and then those of the forecast. */
+    private void prefetchReplays(Schedule schedule) throws InterruptedException {
+      int width = computePrefetchWidth(schedule, mode) + 1 - owners.size();
+      if (width <= 0) {
+        return;
+      }
+      List<Request> expected =
+          new ArrayList<>(
+              forecasts.isEmpty()
+                  ? List.of()
+                  : forecasts.element().listExpected(width, ReplayEvaluator.this::copyForDryRun));
+      Trial trial = latestTrial;
+      if (trial != null) {
+        int count =
+            Math.max(
+                minimumRepetitionCount,
+                trial.countLikelyRuns() - Collections.frequency(owners.values(), trial));
+        List<Request> repetitions =
+            neighborhood
+                .peekRepetitions(trial.getSchedule(), trial.getScope(), Math.min(width, count))
+                .stream()
+                .map(this::createRequest)
+                .toList();
+        repetitions.forEach(expected::remove);
+        expected.addAll(0, repetitions);
+      }
+      prefetcher.prefetchReplays(expected, width);
+    }
+
+    /** The caller may read any part of the result, which a dry run cannot predict. */
+    Replay awaitRawReplay() throws InterruptedException {
+      if (isDryRun) {
+        throw new Forecast.EndException();
+      }
+      return awaitReplay().getValue();
+    }
+
+    private Schedule getSchedule(T owner) {
+      return owner instanceof Trial trial ? trial.getSchedule() : (Schedule) owner;
+    }
+
     Map.Entry<T, Replay> awaitReplay() throws InterruptedException {
+      if (cachedReplays.isEmpty()) {
+        prefetchReplays(getSchedule(owners.values().iterator().next()));
+      }
       long startNanos = replayer.getNanos();
       CompletableFuture<Replay> future = completed.take();
       T owner = requireNonNull(owners.remove(future));
@@ -378,7 +539,9 @@ public final class ReplayEvaluator {
         replayListener.accept(future.join());
         return Map.entry(owner, future.join());
       }
-      getWaitNanos(mode).add(replayer.getNanos() - startNanos);
+      if (!prefetched.remove(future) && !isDryRun) {
+        getWaitNanos(mode).add(replayer.getNanos() - startNanos);
+      }
       if (getWaitNanos(mode).size() > WAIT_SAMPLE_SIZE) {
         getWaitNanos(mode).remove();
       }
@@ -388,7 +551,7 @@ public final class ReplayEvaluator {
       } catch (CompletionException e) {
         throw e.getCause() instanceof RuntimeException cause ? cause : e;
       }
-      Schedule schedule = owner instanceof Trial trial ? trial.getSchedule() : (Schedule) owner;
+      Schedule schedule = getSchedule(owner);
       if (!Neighborhood.hasMembers(schedule)
           && (mode == ReplayMode.ACCELERATED || skipsQuietPeriods)) {
         replay = skippedWaitFilter.filterReplay(schedule, replay);

@@ -241,6 +241,11 @@ public final class Trial {
     return missCount;
   }
 
+  /** Returns the replays that the trial still takes if they continue like the earlier ones. */
+  int countLikelyRuns() {
+    return hitCount > missCount ? test.countHitsToHigh(hitCount, missCount) : countMissingRuns();
+  }
+
   /** Returns the replays that a rejection still takes, or 0 if the trial has ended. */
   int countMissingRuns() {
     if (runCount == suspectRunCount) {

@@ -3,6 +3,7 @@ package isofarm.worker.replay;
 import isofarm.base.TimeSource;
 import isofarm.execution.replay.Replay;
 import isofarm.history.run.ReplayMode;
+import isofarm.history.step.SandboxSteps;
 import isofarm.history.step.Step;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -36,11 +37,19 @@ final class ReplayQueue {
   /** The second replay spares a helper the round trip through the owner. */
   private static final int POSTED_PER_HELPER = 2;
 
-  private static final int MAX_HELPER_COUNT = 63;
+  private static final int MAX_HELPER_COUNT = 127;
   private static final long OVERDUE_POLL_MILLIS = 10;
 
+  /** The age at which the counts of slots are requested again during a long replay. */
+  private static final Duration MAX_COUNT_AGE = Duration.ofSeconds(1);
+
   /** One requested replay. */
-  record Entry(long id, List<Step> schedule, ReplayMode mode, CompletableFuture<Replay> result) {}
+  record Entry(
+      long id,
+      List<Step> schedule,
+      ReplayMode mode,
+      boolean reusesInstance,
+      CompletableFuture<Replay> result) {}
 
   /** The content of the next exchange with the coordinator. */
   record Changes(List<Entry> added, List<Long> cancelledIds, List<Long> awaitedIds) {}
@@ -51,9 +60,11 @@ final class ReplayQueue {
   private final Set<Long> localOnlyIds = new HashSet<>();
   private final List<Long> cancelledIds = new ArrayList<>();
   private final Map<ReplayMode, Deque<Duration>> localDurations = new EnumMap<>(ReplayMode.class);
-  private ReplayMode latestMode = ReplayMode.ACCELERATED;
+  private boolean latestReusesInstance = true;
   private long entryCount;
   private int helperCount;
+  private int idleCount;
+  private long exchangeNanos;
   private boolean isHelperCountStale = true;
   private boolean isLocalSlotIdle = true;
 
@@ -62,9 +73,11 @@ final class ReplayQueue {
   }
 
   synchronized CompletableFuture<Replay> addReplay(List<Step> schedule, ReplayMode mode) {
-    Entry entry = new Entry(++entryCount, schedule, mode, new CompletableFuture<>());
+    latestReusesInstance =
+        mode == ReplayMode.ACCELERATED && SandboxSteps.findSeed(schedule).isEmpty();
+    Entry entry =
+        new Entry(++entryCount, schedule, mode, latestReusesInstance, new CompletableFuture<>());
     entries.put(entry.id(), entry);
-    latestMode = mode;
     var unused = entry.result().whenComplete((replay, failure) -> removeEntry(entry.id()));
     notifyAll();
     return entry.result();
@@ -72,7 +85,12 @@ final class ReplayQueue {
 
   /** Returns how many replays like the latest one can run at once. */
   synchronized int getParallelism() {
-    return isSpread(latestMode) ? 1 + helperCount : 1;
+    return isSpread(latestReusesInstance) ? 1 + helperCount : 1;
+  }
+
+  /** Returns how many speculative replays like the latest one can run on other slots. */
+  synchronized int countIdleSlots() {
+    return Math.min(idleCount, getParallelism() - 1);
   }
 
   /**
@@ -110,7 +128,7 @@ final class ReplayQueue {
     }
     isHelperCountStale = true;
     isLocalSlotIdle = true;
-    if (isSpread(mode)) {
+    if (isSpread(latestReusesInstance)) {
       notifyAll();
     }
   }
@@ -120,33 +138,36 @@ final class ReplayQueue {
     List<Entry> added =
         streamWaitingEntries()
             .skip(isLocalSlotIdle ? 1 : 0)
-            .filter(entry -> !localOnlyIds.contains(entry.id()) && isSpread(entry.mode()))
+            .filter(entry -> !localOnlyIds.contains(entry.id()) && isSpread(entry.reusesInstance()))
             .limit(Math.max(0, POSTED_PER_HELPER * helperCount - postNanosById.size()))
             .toList();
     added.forEach(entry -> postNanosById.put(entry.id(), clock.getNanos()));
+    isHelperCountStale |= !isLocalSlotIdle && clock.hasElapsed(exchangeNanos, MAX_COUNT_AGE);
     if (postNanosById.isEmpty()
         && cancelledIds.isEmpty()
-        && !(isHelperCountStale && isSpread(latestMode))) {
+        && !(isHelperCountStale && isSpread(latestReusesInstance))) {
       return Optional.empty();
     }
     Changes changes =
         new Changes(added, List.copyOf(cancelledIds), List.copyOf(postNanosById.keySet()));
     cancelledIds.clear();
     isHelperCountStale = false;
+    exchangeNanos = clock.getNanos();
     return Optional.of(changes);
   }
 
   synchronized Changes takeChanges() throws InterruptedException {
     Optional<Changes> changes = pollChanges();
     while (changes.isEmpty()) {
-      wait();
+      wait(MAX_COUNT_AGE.toMillis());
       changes = pollChanges();
     }
     return changes.get();
   }
 
   /** Records an exchange. The replays of {@code lostIds} will run locally. */
-  synchronized void applyReply(List<Long> lostIds, int newHelperCount) {
+  synchronized void applyReply(List<Long> lostIds, int newHelperCount, int newIdleCount) {
+    idleCount = newIdleCount;
     helperCount = Math.min(MAX_HELPER_COUNT, newHelperCount);
     lostIds.forEach(postNanosById::remove);
     localOnlyIds.addAll(lostIds);
@@ -182,9 +203,9 @@ final class ReplayQueue {
   }
 
   /** One slow accelerated replay is no evidence, because it may have started an instance. */
-  private boolean isSpread(ReplayMode mode) {
-    Deque<Duration> durations = getDurations(mode);
-    return mode != ReplayMode.ACCELERATED
+  private boolean isSpread(boolean reusesInstance) {
+    Deque<Duration> durations = getDurations(ReplayMode.ACCELERATED);
+    return !reusesInstance
         || durations.stream()
                 .filter(duration -> duration.compareTo(MIN_REMOTE_DURATION) >= 0)
                 .count()

@@ -13,6 +13,7 @@ import isofarm.worker.outbox.CoordinatorLink;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -30,6 +31,10 @@ public final class SpreadReplayer implements Replayer, AutoCloseable {
 
   /** A replay that is queued during a long poll is posted after at most this delay. */
   private static final Duration POLL_WAIT = ReplayQueue.MIN_REMOTE_DURATION.dividedBy(2);
+
+  /** An interrupt discards the instance, so a cancelled local replay gets this long to end. */
+  private static final Duration CANCELLATION_DELAY =
+      ReplayQueue.MIN_REMOTE_DURATION.multipliedBy(5);
 
   private final LocalSlot local;
   private final TimeSource clock;
@@ -93,6 +98,11 @@ public final class SpreadReplayer implements Replayer, AutoCloseable {
     return queue.getParallelism();
   }
 
+  @Override
+  public int countIdleSlots() {
+    return queue.countIdleSlots();
+  }
+
   /** Returns a future that completes when the loop has ended. */
   private CompletableFuture<Void> startLoop(LoopBody body) {
     return CompletableFuture.runAsync(
@@ -117,17 +127,52 @@ public final class SpreadReplayer implements Replayer, AutoCloseable {
 
   private void replayLocally(ReplayQueue.Entry entry) throws InterruptedException {
     long startNanos = clock.getNanos();
-    localReplay = new CompletableFuture<>();
+    CompletableFuture<Void> completion = new CompletableFuture<>();
+    localReplay = completion;
+    interruptAfterCancellation(entry, completion);
     try {
       Replay replay = local.replaySchedule(entry.schedule(), entry.mode());
       queue.recordLocalDuration(entry.mode(), Duration.ofNanos(clock.getNanos() - startNanos));
       completeEntry(entry, replay);
+    } catch (InterruptedException e) {
+      if (!entry.result().isCancelled()) {
+        throw e;
+      }
     } catch (RuntimeException | Error e) {
       entry.result().completeExceptionally(e);
     } finally {
+      synchronized (completion) {
+        completion.complete(null);
+        // The loop reads isClosed next, so this cannot lose the interrupt of close.
+        var unused = Thread.interrupted();
+      }
       entry.result().cancel(false);
-      localReplay.complete(null);
     }
+  }
+
+  /** Interrupts the calling thread if {@code entry} is cancelled, unless it completes in time. */
+  private static void interruptAfterCancellation(
+      ReplayQueue.Entry entry, CompletableFuture<Void> completion) {
+    Thread thread = Thread.currentThread();
+    Runnable interrupt =
+        () -> {
+          synchronized (completion) {
+            if (!completion.isDone()) {
+              thread.interrupt();
+            }
+          }
+        };
+    var unused =
+        entry
+            .result()
+            .whenComplete(
+                (replay, failure) -> {
+                  if (failure instanceof CancellationException) {
+                    CompletableFuture.delayedExecutor(
+                            CANCELLATION_DELAY.toMillis(), TimeUnit.MILLISECONDS, Runnable::run)
+                        .execute(interrupt);
+                  }
+                });
   }
 
   private static ReplayBatch createBatch(
@@ -152,8 +197,8 @@ public final class SpreadReplayer implements Replayer, AutoCloseable {
       throws InterruptedException {
     ReplayBatchReply reply =
         link.tryCall(api -> api.exchangeReplays(batch))
-            .orElseGet(() -> new ReplayBatchReply(List.of(), batch.awaitedIds(), 0));
-    queue.applyReply(reply.lostIds(), reply.helperCount());
+            .orElseGet(() -> new ReplayBatchReply(List.of(), batch.awaitedIds(), 0, 0));
+    queue.applyReply(reply.lostIds(), reply.helperCount(), reply.idleCount());
     for (ReplayBatch.Entry result : reply.results()) {
       Replay replay = ReplayCodec.decodeReplay(result.content());
       queue.takePostedEntry(result.id()).ifPresent(entry -> completeEntry(entry, replay));

@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import isofarm.base.TimeSource;
 import isofarm.execution.replay.Replay;
 import isofarm.history.run.ReplayMode;
+import isofarm.history.step.Action;
+import isofarm.history.step.Reply;
+import isofarm.history.step.Step;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -33,7 +36,7 @@ class ReplayQueueTest implements TimeSource {
   }
 
   private List<Long> postReplays(int helperCount) {
-    queue.applyReply(List.of(), helperCount);
+    queue.applyReply(List.of(), helperCount, helperCount);
     return queue.pollChanges().map(ReplayQueue.Changes::awaitedIds).orElse(List.of());
   }
 
@@ -58,6 +61,28 @@ class ReplayQueueTest implements TimeSource {
   }
 
   @Test
+  void spreadsSandboxedReplaysInAnyMode() {
+    List<Step> schedule = List.of(new Step(0, new Action.Seed(1), Reply.OK, 0));
+    var unusedFirst = queue.addReplay(schedule, ReplayMode.ACCELERATED);
+    var unusedSecond = queue.addReplay(schedule, ReplayMode.ACCELERATED);
+
+    assertThat(postReplays(3)).containsExactly(2L);
+    assertThat(queue.countIdleSlots()).isEqualTo(3);
+  }
+
+  @Test
+  void asksForIdleSlotsDuringALongLocalReplay() {
+    addReplays(1, ReplayMode.FRESH);
+    assertThat(queue.pollLocalEntry()).isPresent();
+    assertThat(queue.pollChanges()).isPresent();
+    assertThat(queue.pollChanges()).isEmpty();
+
+    nanos += SLOW.toNanos();
+
+    assertThat(queue.pollChanges()).isPresent();
+  }
+
+  @Test
   void ignoresRemoteResultOfOverdueReplay() {
     addReplays(2, ReplayMode.FRESH);
     assertThat(queue.pollLocalEntry()).isPresent();
@@ -77,7 +102,7 @@ class ReplayQueueTest implements TimeSource {
     assertThat(queue.pollLocalEntry()).isPresent();
     assertThat(postReplays(2)).containsExactly(2L, 3L);
 
-    queue.applyReply(List.of(3L), 2);
+    queue.applyReply(List.of(3L), 2, 2);
     results.get(1).cancel(false);
 
     assertThat(queue.pollChanges())

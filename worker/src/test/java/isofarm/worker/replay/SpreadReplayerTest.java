@@ -57,7 +57,8 @@ class SpreadReplayerTest {
                                     id, ReplayCodec.encodeReplay(createReplay("helper"))))
                         .toList(),
                     List.of(),
-                    1));
+                    1,
+                    0));
 
     assertThat(replays.subList(1, REPLAY_COUNT))
         .extracting(replay -> replay.join().targetLog())
@@ -73,13 +74,35 @@ class SpreadReplayerTest {
         startReplays(
             batch -> {
               if (batch.added().isEmpty()) {
-                return new ReplayBatchReply(List.of(), List.of(), 1);
+                return new ReplayBatchReply(List.of(), List.of(), 1, 0);
               }
               localLatch.countDown();
               throw new CoordinatorUnavailableException("no leader");
             });
 
     assertThat(replays).extracting(replay -> replay.join().targetLog()).containsOnly("local");
+  }
+
+  @Test
+  void cancellationInterruptsALongLocalReplay() throws InterruptedException {
+    CountDownLatch startLatch = new CountDownLatch(1);
+    SpreadReplayer.LocalSlot slot =
+        (schedule, mode) -> {
+          if (mode == ReplayMode.FRESH) {
+            startLatch.countDown();
+            localLatch.await();
+          }
+          return createReplay("local");
+        };
+    try (SpreadReplayer own = new SpreadReplayer(slot, TimeSource.SYSTEM, () -> {})) {
+      CompletableFuture<Replay> endless = own.replaySchedule(List.of(), ReplayMode.FRESH);
+      startLatch.await();
+
+      endless.cancel(false);
+
+      assertThat(own.replaySchedule(List.of(), ReplayMode.ACCELERATED).join().targetLog())
+          .isEqualTo("local");
+    }
   }
 
   private List<CompletableFuture<Replay>> startReplays(

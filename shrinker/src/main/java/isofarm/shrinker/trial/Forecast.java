@@ -1,0 +1,129 @@
+package isofarm.shrinker.trial;
+
+import isofarm.execution.replay.Replay;
+import isofarm.execution.replay.Replayer;
+import isofarm.history.run.ReplayMode;
+import isofarm.history.step.Step;
+import isofarm.shrinker.trial.Prefetcher.Request;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Predicts the replays of a serial search by a <em>dry run</em>, in which each replay is a miss and
+ * takes no time. Most candidates are rejected, so the search then needs one round of replays for
+ * each accepted one, as in C-Reduce (Regehr et al., PLDI 2012).
+ */
+public final class Forecast implements AutoCloseable {
+  /** A dry run may repeat this many replays that the search has already made. */
+  private static final int MAXIMUM_REQUEST_COUNT = 1000;
+
+  /** A dry run predicts this many rounds, so that it need not be repeated after each replay. */
+  private static final int ROUND_COUNT = 3;
+
+  private static final Replay MISS = new Replay(List.of(), new int[0], -1, List.of(), true, "");
+
+  /** Repeats a search on {@code evaluator}. It must not change the state of the real search. */
+  public interface DryRun {
+    void runSearch(ReplayEvaluator evaluator) throws InterruptedException;
+  }
+
+  /** Ends a dry run. */
+  static final class EndException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    EndException() {
+      super(null, null, /* enableSuppression= */ false, /* writableStackTrace= */ false);
+    }
+  }
+
+  private final Runnable onClose;
+  private DryRun dryRun;
+
+  /** The replays that are expected next. */
+  private List<Request> expected = List.of();
+
+  private boolean isStale = true;
+  private boolean isTruncated;
+  private @Nullable Request latest;
+
+  Forecast(DryRun dryRun, Runnable onClose) {
+    this.dryRun = dryRun;
+    this.onClose = onClose;
+  }
+
+  /** Replaces the dry run, because the search has accepted a candidate. */
+  public void setDryRun(DryRun newDryRun) {
+    dryRun = newDryRun;
+    isStale = true;
+  }
+
+  /** Records a request of the real search. */
+  void addRequest(Request request) {
+    latest = request;
+    expected = expected.subList(expected.indexOf(request) + 1, expected.size());
+  }
+
+  /** Returns the replays that follow the latest request, or all if the dry run lacks that one. */
+  List<Request> listExpected(int width, Function<Replayer, ReplayEvaluator> createEvaluator)
+      throws InterruptedException {
+    if (isStale || (isTruncated && expected.size() < width)) {
+      Recorder recorder = new Recorder(latest, ROUND_COUNT * width);
+      try {
+        dryRun.runSearch(createEvaluator.apply(recorder));
+      } catch (EndException | BudgetExceededException e) {
+        // The recorded requests are still a prediction.
+      }
+      expected = recorder.requests;
+      isTruncated = recorder.isTruncated;
+      isStale = false;
+    }
+    return expected;
+  }
+
+  @Override
+  public void close() {
+    onClose.run();
+  }
+
+  /** Records up to {@code limit} requests that follow {@code start}. */
+  private static final class Recorder implements Replayer {
+    final List<Request> requests = new ArrayList<>();
+    boolean isTruncated;
+    private final int limit;
+    private @Nullable Request start;
+    private long stepCount;
+
+    Recorder(@Nullable Request start, int limit) {
+      this.start = start;
+      this.limit = limit;
+    }
+
+    @Override
+    public CompletableFuture<Replay> replaySchedule(List<Step> schedule, ReplayMode mode) {
+      Request request = new Request(schedule, mode);
+      if (request.equals(start)) {
+        start = null;
+        requests.clear();
+        stepCount = 0;
+        return CompletableFuture.completedFuture(MISS);
+      }
+      requests.add(request);
+      stepCount += schedule.size();
+      isTruncated = start == null && requests.size() >= limit;
+      if (isTruncated
+          || requests.size() >= MAXIMUM_REQUEST_COUNT
+          || stepCount >= ROUND_COUNT * Prefetcher.MAXIMUM_STEP_COUNT) {
+        throw new EndException();
+      }
+      return CompletableFuture.completedFuture(MISS);
+    }
+
+    @Override
+    public int getParallelism() {
+      return 1;
+    }
+  }
+}
