@@ -43,6 +43,7 @@ public final class Schedule {
   private final int nextId;
 
   private int @Nullable [] controlIndexes;
+  private @Nullable Long actionHash;
 
   private Schedule(List<Step> steps, int[] ids, int nextId) {
     this.steps = steps;
@@ -124,6 +125,15 @@ public final class Schedule {
    * value of a sandbox seed.
    */
   public long hashActions() {
+    Long hash = actionHash;
+    if (hash == null) {
+      hash = computeActionHash();
+      actionHash = hash;
+    }
+    return hash;
+  }
+
+  private long computeActionHash() {
     long hash = steps.size();
     for (Step step : steps) {
       hash = HashCommon.murmurHash3(hash + 2L * step.session() + (step.raced() ? 1 : 0));

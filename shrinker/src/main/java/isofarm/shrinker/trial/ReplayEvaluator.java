@@ -19,7 +19,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.EnumMap;
-import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -27,7 +26,6 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -428,7 +426,8 @@ public final class ReplayEvaluator {
     private final BlockingQueue<CompletableFuture<Replay>> completed = new LinkedBlockingQueue<>();
     private final IdentityHashMap<CompletableFuture<Replay>, Replay> cachedReplays =
         new IdentityHashMap<>();
-    private final Set<CompletableFuture<Replay>> prefetched = new HashSet<>();
+    private final IdentityHashMap<CompletableFuture<Replay>, T> prefetchedOwners =
+        new IdentityHashMap<>();
     private final ReplayMode mode;
 
     /** The trial of the latest request, and how many further replays it gets in any case. */
@@ -446,7 +445,7 @@ public final class ReplayEvaluator {
     void submitTrial(Trial trial, T owner) {
       int earlierCount = trial.countRequest();
       Optional<Replay> cached =
-          trial.usesCache()
+          trial.usesCache() && !isDryRun
               ? cache.findReplay(trial.getSchedule(), mode, earlierCount)
               : Optional.empty();
       if (cached.isPresent()) {
@@ -476,7 +475,7 @@ public final class ReplayEvaluator {
               : result;
       owners.put(future, owner);
       if (isPrefetched) {
-        prefetched.add(future);
+        prefetchedOwners.put(future, owner);
       }
       var unused = future.whenComplete((replay, exception) -> completed.add(future));
     }
@@ -534,13 +533,14 @@ public final class ReplayEvaluator {
       }
       long startNanos = replayer.getNanos();
       CompletableFuture<Replay> future = completed.take();
+      long elapsedNanos = replayer.getNanos() - startNanos;
       T owner = requireNonNull(owners.remove(future));
       if (cachedReplays.remove(future) != null) {
         replayListener.accept(future.join());
         return Map.entry(owner, future.join());
       }
-      if (!prefetched.remove(future) && !isDryRun) {
-        getWaitNanos(mode).add(replayer.getNanos() - startNanos);
+      if (prefetchedOwners.remove(future) == null && !isDryRun) {
+        getWaitNanos(mode).add(elapsedNanos);
       }
       if (getWaitNanos(mode).size() > WAIT_SAMPLE_SIZE) {
         getWaitNanos(mode).remove();
@@ -556,7 +556,7 @@ public final class ReplayEvaluator {
           && (mode == ReplayMode.ACCELERATED || skipsQuietPeriods)) {
         replay = skippedWaitFilter.filterReplay(schedule, replay);
       }
-      if (owner instanceof Trial trial && trial.usesCache()) {
+      if (owner instanceof Trial trial && trial.usesCache() && !isDryRun) {
         cache.addReplay(trial.getSchedule(), mode, replay);
       }
       if (mode == ReplayMode.FRESH && !skipsWaitsOf(schedule)) {
