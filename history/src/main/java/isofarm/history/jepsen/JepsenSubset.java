@@ -1,5 +1,6 @@
 package isofarm.history.jepsen;
 
+import isofarm.history.step.Action;
 import isofarm.history.step.Effect;
 import isofarm.history.step.Effects;
 import isofarm.history.step.Outcome;
@@ -68,6 +69,10 @@ final class JepsenSubset {
         recordLoss(
             !effects.listKeysWithOmittedDeletes().isEmpty(),
             "range deletes of a key that are far from its other accesses");
+    unused =
+        recordLoss(
+            steps.stream().anyMatch(step -> step.action() instanceof Action.Quiesce),
+            "the quiet periods, which show that a commit is lost");
   }
 
   /** Returns what the calls so far have omitted. */

@@ -13,6 +13,9 @@ public final class SandboxSteps {
    */
   public static final int VARIED_START_COUNT = 8;
 
+  /** A case whose sleeps total more than this is not replayed in real time. */
+  private static final int MAX_REAL_SLEEP_MILLIS = 10_000;
+
   private static final int START_SHIFT = 24;
   private static final int WITHOUT_AGENT = 1 << 6;
   private static final int RUNS_PER_NEW_START_BITS = 9;
@@ -74,6 +77,15 @@ public final class SandboxSteps {
         || (action instanceof Action.Kill kill
             && (kill.afterOutputCount() > 0 || !kill.loss().equals(DiskLoss.ALL)))
         || (action instanceof Action.Stall stall && stall.holdsOneMessage());
+  }
+
+  /** Returns whether {@code steps} ran in a sandbox, and sleep too long for a real clock. */
+  public static boolean needsVirtualTime(List<Step> steps) {
+    return findSeed(steps).isPresent()
+        && steps.stream()
+                .mapToLong(step -> step.action() instanceof Action.Sleep sleep ? sleep.millis() : 0)
+                .sum()
+            > MAX_REAL_SLEEP_MILLIS;
   }
 
   public static OptionalInt findSeed(List<Step> steps) {

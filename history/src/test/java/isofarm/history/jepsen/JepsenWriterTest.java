@@ -10,7 +10,6 @@ import isofarm.history.step.Verb;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class JepsenWriterTest {
   @Test
@@ -32,7 +31,6 @@ class JepsenWriterTest {
 
   /** Without the quiet period, the last transaction can precede the first. */
   @Test
-  @ExpectedToFail(value = "connectors-10", withExceptions = AssertionError.class)
   void omittedEvidenceOfALostCommitIsReported() throws IOException {
     Request begin = new Request(Verb.BEGIN, "serializable", "");
     List<Step> steps =

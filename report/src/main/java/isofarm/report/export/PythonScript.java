@@ -11,6 +11,7 @@ import isofarm.history.proof.TargetFailure;
 import isofarm.history.step.Action;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
+import isofarm.history.step.SandboxSteps;
 import isofarm.history.step.Step;
 import isofarm.history.step.Transactions;
 import isofarm.report.table.Resources;
@@ -41,6 +42,7 @@ public final class PythonScript {
     TargetSpec target = exportedCase.origin().target();
     Counterexample counterexample = exportedCase.counterexample();
     if (target.nodes() > 1
+        || SandboxSteps.needsVirtualTime(counterexample.steps())
         || !isPlain(counterexample.steps(), failsUnderAnySeed(exportedCase.replays()))) {
       return ReplayScript.renderScript(exportedCase);
     }

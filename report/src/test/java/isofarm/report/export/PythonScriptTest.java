@@ -31,7 +31,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Records cases on the stand-in, and runs their scripts with the bug on and off. */
 class PythonScriptTest {
@@ -186,7 +185,6 @@ class PythonScriptTest {
   }
 
   @Test
-  @ExpectedToFail(value = "connectors-6", withExceptions = AssertionError.class)
   void sandboxedCaseWithALongVirtualSleepDoesNotSleepInRealTime() {
     List<Step> steps =
         new ArrayList<>(Cases.parseSteps("1 BEGIN serializable\n1 PUT x 1 -> -CLOSED"));

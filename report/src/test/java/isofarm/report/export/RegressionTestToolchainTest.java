@@ -17,14 +17,12 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Exported tests under the commands with which users build and run them. */
 class RegressionTestToolchainTest {
   @TempDir private Path directory;
 
   @Test
-  @ExpectedToFail(value = "connectors-8", withExceptions = AssertionError.class)
   void goTestFailsOnABrokenBuildAfterAPassOnACorrectOne() throws Exception {
     List<Step> steps = new ArrayList<>(Cases.parseSteps(Cases.WRITE_SKEW));
     steps.add(0, new Step(0, new Action.Seed(1), Reply.OK, 0));
@@ -47,7 +45,6 @@ class RegressionTestToolchainTest {
   }
 
   @Test
-  @ExpectedToFail(value = "connectors-12", withExceptions = AssertionError.class)
   void cppTestCompilesAsCpp11LikeTheShimLibrary() throws Exception {
     writeFile("case.cpp", ExportFormat.CPP.exportCase(Cases.createCase("a", Cases.WRITE_SKEW)));
     String includeOption = "-I" + Path.of("../shims/c").toAbsolutePath();
