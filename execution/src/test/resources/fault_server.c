@@ -35,6 +35,7 @@ static __attribute__((noinline)) void exit_with_buffer(size_t byte_count) {
 
 static char *protected_page;
 static void unprotect_page(int signal_number) { mprotect(protected_page, 4096, PROT_WRITE); }
+static void leave_handler(int signal_number) { siglongjmp(recovery, 1); }
 static void ignore_signal(int signal_number) {}
 
 static void handle_fault(int signal_number) {
@@ -62,6 +63,13 @@ static void end_process(const char *key) {
     sigaction(SIGSEGV, &(struct sigaction){.sa_handler = unprotect_page, .sa_flags = SA_NODEFER}, NULL);
     protected_page = mmap(NULL, 4096, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
     *(volatile char *)protected_page = 1;
+    exit_with_buffer(16 << 10);
+  }
+  if (!strcmp(key, "jump")) {
+    sigaction(SIGSEGV, &(struct sigaction){.sa_handler = leave_handler, .sa_flags = SA_NODEFER}, NULL);
+    sched_yield(); /* The lazy binding of a first call would overwrite the frame. */
+    if (!sigsetjmp(recovery, 1)) *null_pointer = 1;
+    sched_yield();
     exit_with_buffer(16 << 10);
   }
   if (!strcmp(key, "bind")) fputs("bind: Address already in use\n", stderr), abort();

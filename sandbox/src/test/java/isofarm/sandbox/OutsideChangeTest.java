@@ -55,6 +55,15 @@ class OutsideChangeTest {
           mkdir $TMP/d; create $TMP/d/c; rename $TMP/d/c c; chmod $TMP/d 500 | a=a b=b c=
           rename a $TMP/c; create $TMP/d; rename $TMP/d $TMP/e     | a=a b=b
           mkdir d; rename a d/c; chmod d 500                       | a=a b=b
+          # A sync commits only the renames before its file's creation, growth or rename.
+          create $TMP/s; append $TMP/s x 9; fsync $TMP/s; create $TMP/c; rename $TMP/c c; write $TMP/s y 1 0; fsync $TMP/s | a=a b=b
+          create $TMP/s; truncate $TMP/s 9; map $TMP/s 9; rename a $TMP/c; store s y 1 0; msync s 9 0 | a=a b=b
+          create $TMP/s; append $TMP/s x 9; rename a $TMP/c; write-sync $TMP/s y 1 0 | a=a b=b
+          create $TMP/s; rename a $TMP/c; append $TMP/s x 9; rename b $TMP/d; fsync $TMP/s | b=b
+          create $TMP/s; rename a $TMP/c; write-sync $TMP/s x 9 0 | b=b
+          rename a $TMP/c; create $TMP/s; fsync $TMP/s | b=b
+          rename a $TMP/c; create $TMP/s; truncate $TMP/s 9; map $TMP/s 9; msync s 9 0 | b=b
+          create $TMP/s; append $TMP/s x 9; rename a $TMP/c; rename $TMP/s $TMP/t; fsync $TMP/s | b=b
           # A sync on another file system commits no rename.
           rename a $TMP/c; create /dev/shm/s; fsync /dev/shm/s     | a=a b=b
           create $TMP/c; rename $TMP/c c; create /dev/shm/s; map /dev/shm/s 9; msync s 9 0 | a=a b=b

@@ -139,7 +139,8 @@ class MemoryFaultTest {
     "background, exit",
     "plain, trap",
     "recover, repair",
-    "plain, barrier"
+    "plain, barrier",
+    "plain, jump"
   })
   void deliberateExitAfterADiskErrorIsCounted(String behavior, String key) throws Exception {
     assertThat(replayDiskError(behavior, key)).isEmpty();

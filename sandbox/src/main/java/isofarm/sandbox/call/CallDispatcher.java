@@ -117,7 +117,9 @@ public final class CallDispatcher {
     if (thread.isInCall(RT_SIGRETURN)) {
       thread.recordHandlerReturn();
       return true;
-    } else if (!thread.isInCall(FADVISE64) && !thread.isInCall(MADVISE)) {
+    }
+    thread.clearAbandonedFault();
+    if (!thread.isInCall(FADVISE64) && !thread.isInCall(MADVISE)) {
       return false;
     }
     CacheCalls.dropPages(thread);

@@ -62,10 +62,9 @@ final class WriteCalls {
     Path link = file == null ? call.findDescriptorLink(index) : null;
     if (link != null && Files.isRegularFile(link)) {
       WriteArguments write = WriteArguments.readArguments(call.thread, Files.size(link));
+      call.disk.outsideFiles.recordWrite(link, write.offset(), write.length());
       if (write.syncsData() || write.isDirect()) {
         call.disk.recordOutsideSync(link);
-      } else {
-        call.disk.outsideFiles.recordWrite(link, write.offset(), write.length());
       }
     }
     return holdCall(call, index, file, WriteCalls::writeFile);

@@ -29,9 +29,6 @@ public final class DirectoryLog {
   private final OutsideFiles outsideFiles;
   private int retainedCount;
 
-  /** The latest rename from or to another directory. */
-  private long outsideSequence;
-
   DirectoryLog(ChangeLog log, InodeTable inodes, ContentLog contents, OutsideFiles outsideFiles) {
     this.contents = contents;
     this.outsideFiles = outsideFiles;
@@ -138,18 +135,12 @@ public final class DirectoryLog {
   }
 
   /**
-   * A rename between file systems fails, so a sync in the other directory uses the same journal.
-   */
-  void commitOutsideChanges() throws IOException {
-    log.commitJournal(outsideSequence);
-  }
-
-  /**
    * Called before an unlogged rename or link of {@code outsidePath}. Undoing the rename of a file
    * to that path or below it would afterwards leave the file with two names.
    */
   public void commitRenamesTo(Path outsidePath) throws IOException {
     Path hostPath = inodes.getHostPath(outsidePath).normalize();
+    outsideFiles.recordMetadataChange(hostPath);
     for (Change change : log.listChanges()) {
       if (change instanceof NameChange name
           && name.removed() instanceof MovedFile moved
@@ -183,11 +174,12 @@ public final class DirectoryLog {
       retained.releaseEntry();
       return result;
     }
-    outsideSequence = log.allocateSequence();
-    moved.inode.syncSequence = outsideSequence;
+    long sequence = log.allocateSequence();
+    outsideFiles.renameSequence = sequence;
+    moved.inode.syncSequence = sequence;
     moved.inode.hasOutsideName = true;
     addChange(
-        outsideSequence,
+        sequence,
         "the renaming of %s to %s".formatted(moved.name, target),
         source,
         null,
@@ -214,7 +206,7 @@ public final class DirectoryLog {
       }
     }
     long sequence = log.allocateSequence();
-    outsideSequence = sequence;
+    outsideFiles.renameSequence = sequence;
     // The creation was not logged, so any sync of the file commits its new name.
     moved.inode.recordMetadataChange(sequence);
     moved.inode.path = moved.hostPath;

@@ -107,19 +107,22 @@ public final class Disk {
 
   /** Called for an msync of {@code mapping}. Does nothing if its file is in the data directory. */
   public void recordOutsideSync(ProcFiles.Mapping mapping) throws IOException {
+    long sequence = outsideFiles.recordMappingSync(parseInodeNumber(mapping));
     if (!containsMapping(mapping)
         && ProcFiles.parsePath(mapping.path()).filter(this::isOnSameMount).isPresent()) {
-      directories.commitOutsideChanges();
+      log.commitJournal(sequence);
     }
-    outsideFiles.recordMappingSync(parseInodeNumber(mapping));
   }
 
-  /** Called for a sync through {@code link}, whose file is not on this disk. */
+  /**
+   * Called for a sync through {@code link}, whose file is not on this disk. A rename between file
+   * systems fails, so the other directory of a rename uses the same journal.
+   */
   public void recordOutsideSync(Path link) throws IOException {
+    long sequence = outsideFiles.recordSync(link);
     if (Files.isSymbolicLink(link) && isOnSameMount(Files.readSymbolicLink(link))) {
-      directories.commitOutsideChanges();
+      log.commitJournal(sequence);
     }
-    outsideFiles.recordSync(link);
   }
 
   /**

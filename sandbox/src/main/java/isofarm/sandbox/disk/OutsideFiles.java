@@ -3,6 +3,7 @@ package isofarm.sandbox.disk;
 import static isofarm.sandbox.disk.HostFile.PAGE_SIZE;
 import static isofarm.sandbox.disk.HostFile.ZERO_PAGE;
 import static isofarm.sandbox.disk.HostFile.roundDownToPage;
+import static java.util.Objects.requireNonNullElse;
 
 import isofarm.sandbox.linux.FileStatus;
 import java.io.IOException;
@@ -45,7 +46,23 @@ public final class OutsideFiles {
   private final Map<Key, Growth> growthsByKey = new HashMap<>();
   private final Set<Key> mappedKeys = new HashSet<>();
 
+  /**
+   * For each file with an unsynced change of size or name, {@link #renameSequence} at that time.
+   */
+  private final Map<Key, Long> sequencesByKey = new HashMap<>();
+
+  /** The latest rename from or to another directory than the data directory. */
+  long renameSequence;
+
   OutsideFiles() {}
+
+  /** Called before a change of the size or the name of the file at {@code path}. */
+  void recordMetadataChange(Path path) {
+    FileStatus file = renameSequence == 0 ? null : findRegularFile(path);
+    if (file != null) {
+      sequencesByKey.put(Key.ofFile(file), renameSequence);
+    }
+  }
 
   /** Called before a write of {@code length} bytes at {@code start}. */
   public void recordWrite(Path link, long start, long length) throws IOException {
@@ -55,6 +72,9 @@ public final class OutsideFiles {
     }
     Growth growth = getGrowth(file);
     growthsByKey.put(Key.ofFile(file), growth);
+    if (start < 0 || length > file.size() - start) {
+      recordMetadataChange(link);
+    }
     if (start < 0 || start >= growth.durableSize || length <= 0) {
       return;
     }
@@ -77,6 +97,7 @@ public final class OutsideFiles {
    */
   public long resizeFile(Path link, KernelCall call) throws IOException {
     recordWrite(link, /* start= */ 0, /* length= */ 0);
+    recordMetadataChange(link);
     long result = call.executeCall();
     FileStatus file = findRegularFile(link);
     if (file != null) {
@@ -86,16 +107,30 @@ public final class OutsideFiles {
     return result;
   }
 
-  void recordSync(Path link) {
+  /**
+   * Returns the sequence of the latest rename that the journal commits with the file. A directory
+   * or an empty file may have changed at any time, because no creation is logged here.
+   */
+  long recordSync(Path link) {
     FileStatus file = findRegularFile(link);
-    if (file != null) {
-      growthsByKey.remove(Key.ofFile(file));
+    if (file == null) {
+      return renameSequence;
     }
+    growthsByKey.remove(Key.ofFile(file));
+    long sequence = requireNonNullElse(sequencesByKey.remove(Key.ofFile(file)), 0L);
+    return file.size() == 0 ? renameSequence : sequence;
   }
 
-  /** Called for an msync of any part of the file. /proc/PID/maps may show another device. */
-  void recordMappingSync(long inodeNumber) {
+  /** Like {@link #recordSync}, for an msync of any part. /proc/PID/maps may show another device. */
+  long recordMappingSync(long inodeNumber) {
     growthsByKey.keySet().removeIf(key -> key.inode == inodeNumber);
+    return sequencesByKey.keySet().stream()
+        .filter(key -> key.inode == inodeNumber)
+        .toList()
+        .stream()
+        .mapToLong(key -> requireNonNullElse(sequencesByKey.remove(key), 0L))
+        .max()
+        .orElse(0);
   }
 
   public void recordMapping(Path link) {
@@ -107,6 +142,7 @@ public final class OutsideFiles {
 
   void markAllDurable() {
     growthsByKey.clear();
+    sequencesByKey.clear();
   }
 
   /** See {@link Disk#renumberInodes}. */
@@ -114,6 +150,10 @@ public final class OutsideFiles {
     Growth growth = growthsByKey.remove(new Key(device, oldNumber));
     if (growth != null) {
       growthsByKey.put(new Key(device, newNumber), growth);
+    }
+    Long sequence = sequencesByKey.remove(new Key(device, oldNumber));
+    if (sequence != null) {
+      sequencesByKey.put(new Key(device, newNumber), sequence);
     }
     if (mappedKeys.remove(new Key(device, oldNumber))) {
       mappedKeys.add(new Key(device, newNumber));
@@ -128,6 +168,7 @@ public final class OutsideFiles {
     }
     Growth growth = getGrowth(status);
     growthsByKey.remove(Key.ofFile(status));
+    sequencesByKey.remove(Key.ofFile(status));
     contents.logGrowth(
         file,
         growth.durableSize,

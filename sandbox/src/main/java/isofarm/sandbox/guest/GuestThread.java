@@ -112,6 +112,19 @@ public final class GuestThread extends Task {
     }
   }
 
+  /**
+   * Called at any other system call. A handler that leaves by siglongjmp makes no rt_sigreturn, and
+   * with SA_NODEFER no mask shows its end. A deeper stack could later contain its stale frame.
+   */
+  public void clearAbandonedFault() {
+    if (latestFault != null
+        && !latestFault.isDeferred()
+        && nestedHandlerCount == 0
+        && !latestFault.isBeingHandled(tracee)) {
+      latestFault = null;
+    }
+  }
+
   public long getCallNumber() {
     return tracee.registers.getValue(ORIG_RAX);
   }
