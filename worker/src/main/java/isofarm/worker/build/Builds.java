@@ -6,6 +6,8 @@ import isofarm.config.FaultTolerance;
 import isofarm.config.FaultType;
 import isofarm.config.Limit;
 import isofarm.config.TargetSpec;
+import isofarm.history.proof.Failure;
+import isofarm.history.proof.TargetFailure;
 import isofarm.target.InstanceLimit;
 import isofarm.target.Target;
 import isofarm.target.capture.ChangeDetector;
@@ -56,24 +58,46 @@ public final class Builds implements AutoCloseable {
    */
   record Key(String qualifiedId, boolean isStored, @Nullable Conditions conditions) {}
 
-  /** What a campaign injects and tolerates. Its stored builds run alike, whatever their own had. */
+  /**
+   * What a campaign injects and tolerates. Its stored builds run alike, whatever their own had.
+   *
+   * @param judgesHang whether {@code statementTimeout} also replaces a longer one. Otherwise a slow
+   *     build would hang before the failure for which it is replayed
+   */
   record Conditions(
       int nodeCount,
       List<FaultType> faults,
       FaultTolerance tolerance,
       Duration statementTimeout,
-      Map<Limit, Long> limits) {
+      Map<Limit, Long> limits,
+      boolean judgesHang) {
     static Conditions fromTarget(TargetSpec spec) {
       return new Conditions(
           spec.nodes(),
           spec.faults(),
           spec.faultTolerance(),
           spec.statementTimeout(),
-          spec.limits());
+          spec.limits(),
+          /* judgesHang= */ false);
+    }
+
+    Conditions adaptToFailure(Failure failure) {
+      return new Conditions(
+          nodeCount,
+          faults,
+          tolerance,
+          statementTimeout,
+          limits,
+          failure instanceof TargetFailure.Hang);
     }
 
     TargetSpec applyToTarget(TargetSpec own) {
-      TargetSpec spec = own.withTolerances(statementTimeout, limits);
+      TargetSpec spec =
+          own.withTolerances(
+              judgesHang || statementTimeout.compareTo(own.statementTimeout()) > 0
+                  ? statementTimeout
+                  : own.statementTimeout(),
+              limits);
       return spec.nodes() != nodeCount || spec.faults().containsAll(faults)
           ? spec
           : spec.withNodesAndFaults(

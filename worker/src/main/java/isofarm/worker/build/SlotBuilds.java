@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import isofarm.base.TimeSource;
 import isofarm.config.TargetSpec;
+import isofarm.history.proof.Failure;
 import isofarm.worker.load.SlotCores;
 import isofarm.worker.load.StartConcurrency;
 import java.io.IOException;
@@ -77,6 +78,11 @@ public final class SlotBuilds implements AutoCloseable {
       throws IOException, InterruptedException {
     return openInstances(
         new Builds.Key(qualifyId(definitionId), /* isStored= */ true, testedConditions));
+  }
+
+  /** Names the failure that the present task replays on the stored builds that it opens later. */
+  public void selectFailure(Failure failure) {
+    testedConditions = requireNonNull(testedConditions).adaptToFailure(failure);
   }
 
   private SlotInstances openInstances(Builds.Key key) throws IOException, InterruptedException {

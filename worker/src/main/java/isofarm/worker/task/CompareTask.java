@@ -42,6 +42,7 @@ record CompareTask(
                 campaign.model())
             .migrateCase();
     runner.builds().selectSettings(stored.origin().target());
+    runner.builds().selectFailure(stored.counterexample().failure());
     try (SpreadReplayer olderBuild = runner.openStoredBuild(task.definitionId(), held)) {
       SlotInstances older = runner.builds().getStoredInstances(task.definitionId());
       String reply = older.fetchBuildReply();

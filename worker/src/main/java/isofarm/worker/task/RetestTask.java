@@ -112,6 +112,7 @@ record RetestTask(TaskRunner runner, Task.Retest task, SlotInstances instances) 
             .target()
             .withSettingsOf(stored.origin().target().restrictSettingsTo(campaign.target()));
     runner.builds().selectSettings(stored.origin().target());
+    runner.builds().selectFailure(stored.counterexample().failure());
     TargetInfo info = instances.fetchTargetInfo();
     Optional<String> problem = instances.findUnsupportedStep(stored.counterexample().steps());
     if (problem.isPresent()) {

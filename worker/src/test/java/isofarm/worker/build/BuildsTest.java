@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import isofarm.config.Limit;
 import isofarm.config.TargetSpec;
+import isofarm.history.proof.TargetFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -21,5 +22,23 @@ class BuildsTest {
         .isEqualTo(stored.withTolerances(timeout, limits))
         .extracting(TargetSpec::statementTimeout, TargetSpec::limits)
         .containsExactly(timeout, limits);
+  }
+
+  @Test
+  void lowerTimeoutAppliesToAStoredBuildOnlyForAHang() {
+    TargetSpec stored = TargetSpec.forCommand(List.of("old"));
+    Duration timeout = stored.statementTimeout().dividedBy(10);
+    Builds.Conditions conditions =
+        Builds.Conditions.fromTarget(stored.withStatementTimeout(timeout));
+
+    assertThat(conditions.applyToTarget(stored)).isEqualTo(stored);
+    assertThat(conditions.adaptToFailure(new TargetFailure.Crash("exit")).applyToTarget(stored))
+        .isEqualTo(stored);
+    assertThat(
+            conditions
+                .adaptToFailure(new TargetFailure.Hang("no reply"))
+                .applyToTarget(stored)
+                .statementTimeout())
+        .isEqualTo(timeout);
   }
 }
