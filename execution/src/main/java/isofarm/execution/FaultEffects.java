@@ -9,11 +9,12 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
- * What the disk faults and deferred kills of a run have done, which becomes known only after their
- * steps.
+ * What the disk faults, stalls and deferred kills of a run have done, which becomes known only
+ * after their steps.
  */
 final class FaultEffects {
   /** A reduced case needs few, and the others only lengthen its page. */
@@ -21,6 +22,7 @@ final class FaultEffects {
 
   private final NavigableMap<Integer, Step> stepsByIndex = new TreeMap<>();
   private final Map<Integer, Action.Kill> reachedKills = new TreeMap<>();
+  private final Map<Integer, Step> idleStalls = new TreeMap<>();
 
   /** Returns the receiver of the effects of the step {@code action} at {@code stepIndex}. */
   Consumer<String> createListener(int stepIndex, Action action) {
@@ -45,10 +47,22 @@ final class FaultEffects {
     reachedKills.put(stepIndex, kill);
   }
 
-  /** Returns the steps that have had an effect. */
-  NavigableMap<Integer, Step> getStepsByIndex() {
+  /** Records that no link has had a message before the stall at {@code stepIndex}. */
+  void recordIdleStall(int stepIndex, Action.Stall stall) {
+    idleStalls.put(
+        stepIndex,
+        new Step(0, stall, Reply.OK, 0).withEffects(List.of(Action.Stall.NO_TRAFFIC_EFFECT)));
+  }
+
+  /** Returns the steps that have had an effect, and without any traffic the stalls. */
+  NavigableMap<Integer, Step> getStepsByIndex(BooleanSupplier hasLinkTraffic) {
     reachedKills.forEach(this::addOccurrence);
-    return stepsByIndex;
+    if (idleStalls.isEmpty() || hasLinkTraffic.getAsBoolean()) {
+      return stepsByIndex;
+    }
+    NavigableMap<Integer, Step> steps = new TreeMap<>(stepsByIndex);
+    steps.putAll(idleStalls);
+    return steps;
   }
 
   /** Only the disk describes the output at which a kill occurred, and only for a power loss. */

@@ -142,6 +142,9 @@ final class FaultInjector implements FaultState {
       executeNodeAction(nodeAction);
     } else if (action instanceof Action.LinkAction linkAction) {
       executeLinkAction(linkAction);
+      if (action instanceof Action.Stall stall && !hasLinkTraffic()) {
+        effects.recordIdleStall(stepIndex, stall);
+      }
     }
     // The source of an AwaitLeader or Rotate step has executed it.
 
@@ -260,10 +263,10 @@ final class FaultInjector implements FaultState {
     }
   }
 
-  /** Returns the steps of disk faults that have had an effect, with that. */
+  /** Returns the steps of faults whose effect is known, with that effect. */
   NavigableMap<Integer, Step> getStepsWithEffects() {
     recordReachedKills();
-    return effects.getStepsByIndex();
+    return effects.getStepsByIndex(this::hasLinkTraffic);
   }
 
   private void recordReachedKills() {

@@ -15,6 +15,18 @@ public interface FaultState {
    */
   long getMessageCount(int from, int to);
 
+  /** A stall holds nothing if the nodes communicate by other means, such as Unix sockets. */
+  default boolean hasLinkTraffic() {
+    for (int from = 1; from <= getNodeCount(); from++) {
+      for (int to = 1; to <= getNodeCount(); to++) {
+        if (from != to && getMessageCount(from, to) > 0) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
   /**
    * Returns the leader, or 0 if none is recognized within {@code timeoutMillis}. Commits
    * transactions outside the history.

@@ -91,23 +91,11 @@ final class RunTally implements StatementSource {
     } else if (release.action() instanceof Action.Disconnect) {
       countDisconnect(release.session());
     } else if (release.action().startsFault()
-        && (!(release.action() instanceof Action.Stall) || hasLinkTraffic())) {
+        && (!(release.action() instanceof Action.Stall)
+            || (faultState != null && faultState.hasLinkTraffic()))) {
       faultCounts.merge(release.action().getName(), 1L, Long::sum);
     }
     return release;
-  }
-
-  /** A stall holds nothing if the nodes communicate by other means, such as Unix sockets. */
-  private boolean hasLinkTraffic() {
-    FaultState state = faultState;
-    for (int from = 1; state != null && from <= state.getNodeCount(); from++) {
-      for (int to = 1; to <= state.getNodeCount(); to++) {
-        if (from != to && state.getMessageCount(from, to) > 0) {
-          return true;
-        }
-      }
-    }
-    return false;
   }
 
   private void countDisconnect(int session) {

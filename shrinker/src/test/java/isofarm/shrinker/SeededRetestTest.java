@@ -195,6 +195,28 @@ class SeededRetestTest {
     assertThat(compareStalls(stalled, Set.of(2), Set.of(12))).isEqualTo(ReplayOutcome.REPRODUCED);
   }
 
+  @ParameterizedTest
+  @CsvSource({"true, ABSENT", "false, DIVERGED"})
+  void stallShowsAFixOnlyOnABuildWithLinkTraffic(boolean hasTraffic, ReplayReport.Outcome expected)
+      throws Exception {
+    Case stalled =
+        createCase(new ReplayCounts(10, 10, new ReplayCounts(4, 4)), new Action.Stall(1, 2, 1));
+    UnaryOperator<Step> addEffect =
+        step ->
+            hasTraffic || !(step.action() instanceof Action.Stall)
+                ? step
+                : step.withEffects(List.of(Action.Stall.NO_TRAFFIC_EFFECT));
+    Replayer build =
+        new SynchronousReplayer(
+            (schedule, mode) ->
+                fixed
+                    .replaySchedule(schedule, mode)
+                    .join()
+                    .mapSteps(steps -> steps.stream().map(addEffect).toList()));
+
+    assertThat(new Retest(stalled, build).replayCase(null).outcome()).isEqualTo(expected);
+  }
+
   private ReplayOutcome compareStalls(
       Case stalled, Set<Integer> testedPositions, Set<Integer> olderPositions) throws Exception {
     return BuildComparator.compareBuilds(

@@ -13,6 +13,7 @@ import isofarm.target.routing.RoutingDriver;
 import isofarm.target.thread.NativeThreadScheduler;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
@@ -118,6 +119,11 @@ public final class Instance implements AutoCloseable {
   /** Returns whether this instance is sandboxed, and only a timer or a client can make it run. */
   public boolean isSandboxIdle() {
     return deployment != null && getSeed().isPresent() && deployment.isIdle();
+  }
+
+  /** Returns the target time since the start of node 1; zero for an attached server. */
+  public Duration getUptime() {
+    return deployment == null ? Duration.ZERO : deployment.getUptime(1);
   }
 
   /** See {@link Deployment#recordReplay}. */

@@ -20,6 +20,8 @@ import isofarm.execution.replay.Replayer;
 import isofarm.history.finding.Case;
 import isofarm.history.finding.Counterexample;
 import isofarm.history.finding.Finding;
+import isofarm.history.step.SandboxSteps;
+import isofarm.history.step.Step;
 import isofarm.shrinker.retest.ReplayReport;
 import isofarm.shrinker.retest.ReplayReport.Outcome;
 import isofarm.shrinker.retest.ReplaySeries;
@@ -30,6 +32,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -176,14 +179,28 @@ public final class ReplayCaseCommand implements Callable<Integer> {
       original =
           original == null || target.findMissingFeature(original).isPresent() ? null : original;
     }
-    if (!isRepeatable()) {
+    List<Step> steps = stored.counterexample().steps();
+    boolean lacksSandbox = attachedAddress != null && SandboxSteps.findSeed(steps).isPresent();
+    if (lacksSandbox
+        && (SandboxSteps.needsSandbox(steps) || SandboxSteps.needsVirtualTime(steps))) {
+      throw new InvalidInputException(
+          "the case needs the sandbox, which a server given by --attach is not in; omit --attach,"
+              + " and use --core-at to debug");
+    }
+    if (!isRepeatable() || lacksSandbox) {
       TargetSpec spec = campaign == null ? stored.origin().target() : campaign.target();
       Finding finding =
           new Finding(
               stored.origin(),
               new VisibilityTimeout(spec.statementTimeout())
                   .extendQuietPeriods(stored.counterexample()));
-      return new ReplaySeries(finding, null, replayer).replayOnce();
+      ReplaySeries series = new ReplaySeries(finding, null, replayer);
+      ReplayReport report =
+          runCount == null || runCount == 1 ? series.replayOnce() : series.replayRuns(runCount);
+      return lacksSandbox && report.doubt() != null
+          ? ReplayReport.forDoubt(
+              report.runs(), "no run failed, but an attached server lacks the case's sandbox seed")
+          : report;
     }
     try (LocalTarget control = ControlOption.openTarget(controlOption.readTarget(), stored)) {
       ReplayReport report =

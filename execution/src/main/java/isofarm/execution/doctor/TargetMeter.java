@@ -54,7 +54,9 @@ final class TargetMeter {
   Instance startInstance() throws InterruptedException {
     long startNanos = TimeSource.SYSTEM.getNanos();
     Instance instance = target.startInstance();
-    startNanosSamples.add(TimeSource.SYSTEM.getNanos() - startNanos);
+    // A sandbox skips the sleeps of a start, which count against start_timeout.
+    startNanosSamples.add(
+        Math.max(TimeSource.SYSTEM.getNanos() - startNanos, instance.getUptime().toNanos()));
     return instance;
   }
 

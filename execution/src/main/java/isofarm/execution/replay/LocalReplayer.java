@@ -111,7 +111,11 @@ public final class LocalReplayer implements Replayer, AutoCloseable {
   public Replay runReplay(List<Step> schedule, ReplayMode mode) throws InterruptedException {
     boolean needsRealStart = mode == ReplayMode.REAL_START;
     Relocation.PreparedReplay sandboxed = relocation.startRequiredSandbox(schedule, needsRealStart);
-    if (sandboxed != null) {
+    if (sandboxed != null && sandboxed.instance().getSeed().isEmpty()) {
+      // An attached server is in no sandbox, so it ignores the seed.
+      return Objects.requireNonNull(
+          replayOnInstance(sandboxed.instance(), schedule, ReplayMode.FRESH, false, () -> {}));
+    } else if (sandboxed != null) {
       // A skipped wait would give another execution.
       Replay replay = replayExactly(sandboxed, MAX_LEARNING_REPLAY_COUNT, needsRealStart);
       List<Step> moved = Relocation.moveMissedPreemptions(schedule, replay);

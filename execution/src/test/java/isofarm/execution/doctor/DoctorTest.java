@@ -26,7 +26,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(180)
 class DoctorTest {
@@ -57,7 +56,6 @@ class DoctorTest {
 
   /** A campaign with faults selects the sandbox, in which the sleep takes no real time. */
   @Test
-  @ExpectedToFail(value = "doctor-start-time", withExceptions = AssertionError.class)
   void startTimeInTheSandboxIncludesTheSleepsOfTheTarget(@TempDir Path buildDirectory)
       throws Exception {
     assumeThat(Sandbox.findUnavailabilityCause()).isEmpty();

@@ -25,7 +25,6 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AttachedReplayTest {
   private final TargetSpec spec = TestTargets.createStandinSpec("--engine locking");
@@ -42,7 +41,6 @@ class AttachedReplayTest {
   }
 
   @Test
-  @ExpectedToFail(value = "connectors-11", withExceptions = AssertionError.class)
   void sandboxedScheduleIsReplayedOrRefused(@TempDir Path directory) throws InterruptedException {
     List<Step> steps = TestTargets.parseSteps("0 seed 1\n1 BEGIN\n1 COMMIT");
     try (ProcessLauncher launcher = new ProcessLauncher(spec, directory, false);

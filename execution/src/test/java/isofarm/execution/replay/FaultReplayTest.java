@@ -13,6 +13,7 @@ import isofarm.config.TargetSpec;
 import isofarm.execution.Executor;
 import isofarm.execution.TestTargets;
 import isofarm.history.proof.TargetFailure;
+import isofarm.history.step.Action;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
 import isofarm.history.step.Step;
@@ -161,6 +162,16 @@ class FaultReplayTest {
         3 BEGIN; 3 PUT y 3; 3 COMMIT; 2 BEGIN; 2 GET x -> nil; 2 GET y -> 3
         0 heal 1 2; 2 GET x -> 1
         """);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"bypass, true", "'', false"})
+  void stallRecordsThatNoLinkHadAMessage(String option, boolean isIdle) throws Exception {
+    Replay replay =
+        replaySteps(createSpec(2, option), parseSteps("0 stall 1 2; 0 heal 1 2;" + WRITE));
+
+    assertThat(replay.steps().get(0).effects())
+        .isEqualTo(isIdle ? List.of(Action.Stall.NO_TRAFFIC_EFFECT) : List.of());
   }
 
   @Test

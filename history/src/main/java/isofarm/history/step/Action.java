@@ -503,6 +503,9 @@ public sealed interface Action
    */
   record Stall(int from, int to, int afterMessageCount, @JsonIgnore boolean holdsOneMessage)
       implements LinkAction, FaultStart {
+    /** The effect of a stall in a run whose links had no message at all. */
+    public static final String NO_TRAFFIC_EFFECT = "held nothing, because no link had a message";
+
     public Stall(int from, int to, int afterMessageCount) {
       this(from, to, afterMessageCount, false);
     }

@@ -34,7 +34,10 @@ final class TriggerCheck {
     ENDED_BY_FAULT,
     /** The build has other pause points, so fuzzing can test it but this schedule cannot. */
     OTHER_PAUSE_POINT,
-    /** The build refuses a statement, or lacks a pause point or a location. Fuzzing can test it. */
+    /**
+     * The build refuses a statement, or lacks a pause point, a location or link traffic. Fuzzing
+     * can test it.
+     */
     NOT_EXECUTED,
     /** The replay says nothing about the build, and one on another machine might. */
     UNSUPPORTED_BY_HOST
@@ -83,6 +86,9 @@ final class TriggerCheck {
                 step -> step.action() instanceof Action.Preempt preempt && preempt.isMissed())) {
       return new Result(Status.NOT_EXECUTED, "no thread reached the location of a preemption");
     }
+    if (hasIdleStall(replay.steps()) && !hasIdleStall(stored.getSteps())) {
+      return new Result(Status.NOT_EXECUTED, "a stall " + Action.Stall.NO_TRAFFIC_EFFECT);
+    }
     Transactions transactions = Transactions.splitSteps(replay.steps());
     int[] sourceIndexes = replay.sourceIndexes();
     return IntStream.range(0, replay.steps().size())
@@ -100,6 +106,10 @@ final class TriggerCheck {
             })
         .max(Comparator.comparing(Result::status))
         .orElse(Result.EXECUTED);
+  }
+
+  private static boolean hasIdleStall(List<Step> steps) {
+    return steps.stream().anyMatch(step -> step.effects().contains(Action.Stall.NO_TRAFFIC_EFFECT));
   }
 
   private Result checkPause(int sourceIndex, Step actual) {
