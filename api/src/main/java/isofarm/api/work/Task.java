@@ -52,6 +52,10 @@ public sealed interface Task {
       implements Task {
     @Override
     public String getJobId() {
+      return formatJobId(seed);
+    }
+
+    public static String formatJobId(long seed) {
       return "fuzz/" + seed;
     }
 

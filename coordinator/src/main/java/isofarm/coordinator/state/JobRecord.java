@@ -1,5 +1,6 @@
 package isofarm.coordinator.state;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import isofarm.history.finding.ReplayCounts;
 import java.util.NavigableSet;
 import java.util.TreeSet;
@@ -43,6 +44,13 @@ final class JobRecord {
 
   /** The age of the lease that the campaign's end revoked, or 0. */
   long interruptedMillis;
+
+  /**
+   * The longest time for which a lost run of a seed is known to have run, within its time limit. 0
+   * before format 6.
+   */
+  @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+  long lostRunMillis;
 
   void resetFailures() {
     failureCount = 0;

@@ -86,6 +86,11 @@ final class LeaseRules {
     if (task instanceof Task.Fuzz fuzz) {
       campaign.seeds.pending.put(fuzz.seed(), fuzz.parameters());
       campaign.work.recordLostRun(state, lease);
+      if (!state.isEntryBeforeFormat6()) {
+        long heardMillis = state.getHolder(lease).heardMillis - lease.startMillis;
+        job.lostRunMillis =
+            Math.max(job.lostRunMillis, Math.min(heardMillis, fuzz.timeLimit().toMillis()));
+      }
     } else if (task instanceof Task.Replay && job.taskIds.isEmpty()) {
       // The job exists only in the leader's memory, so no later command would remove its record.
       campaign.jobs.remove(task.getJobId());

@@ -200,12 +200,12 @@ public final class SchedulingPolicy {
 
   /** Returns the time limit of a new seed that is leased now. */
   public Duration computeRunLimit(String campaignId) {
-    return WorkPolicy.computeRunLimit(state, state.getCampaign(campaignId), true);
+    return WorkPolicy.computeRunLimit(state, state.getCampaign(campaignId));
   }
 
   private Task.Fuzz createRerunTask(CampaignRecord campaign, long seed, RunParameters parameters) {
     return new Task.Fuzz(
-        0, campaign.getId(), seed, parameters, WorkPolicy.computeRunLimit(state, campaign, false));
+        0, campaign.getId(), seed, parameters, WorkPolicy.computeRerunLimit(state, campaign, seed));
   }
 
   /**

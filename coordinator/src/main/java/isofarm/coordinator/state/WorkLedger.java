@@ -1,5 +1,6 @@
 package isofarm.coordinator.state;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import isofarm.api.campaign.CampaignState;
 import isofarm.history.run.Excuse;
@@ -12,15 +13,13 @@ import org.jspecify.annotations.Nullable;
 
 /** The facts about a campaign's work that its other records lack. Empty before format 5. */
 @Stored
+@JsonIgnoreProperties("longest_lost_run_millis") // Stored by format 5.
 final class WorkLedger {
   /** The time of the submission by the cluster's clocks, of which the leader's can be wrong. */
   @Nullable Instant agreedSubmissionTime;
 
   /** The core time of the fuzz leases that does not count as work. */
   long uncountedMillis;
-
-  /** The longest fuzz lease that ended without a result. */
-  long longestLostRunMillis;
 
   /** The runs whose result arrived in the drain, which ends them early. */
   long shortenedRunCount;
@@ -38,7 +37,6 @@ final class WorkLedger {
   void recordLostRun(FarmState state, Lease lease) {
     if (!state.isEntryBeforeFormat5()) {
       discountLease(state, lease, lease.startMillis);
-      longestLostRunMillis = Math.max(longestLostRunMillis, state.getNow() - lease.startMillis);
     }
   }
 

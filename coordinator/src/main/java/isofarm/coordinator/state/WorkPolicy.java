@@ -26,6 +26,9 @@ final class WorkPolicy {
 
   private static final long MIN_RERUN_MILLIS = 10_000;
 
+  /** A run can go on for the longest interval of heartbeats after its worker's last one. */
+  private static final long UNHEARD_RUN_MILLIS = 5_000;
+
   private WorkPolicy() {}
 
   /** Returns the core time of the completed and the running seeds. */
@@ -102,8 +105,8 @@ final class WorkPolicy {
         .or(() -> ExtensionPolicy.findShortfall(state, campaign));
   }
 
-  /** Returns the time limit of a run that starts now. */
-  static Duration computeRunLimit(FarmState state, CampaignRecord campaign, boolean isNewSeed) {
+  /** Returns the time limit of the run of a new seed that starts now. */
+  static Duration computeRunLimit(FarmState state, CampaignRecord campaign) {
     long limitMillis = 0;
     if (campaign.state == CampaignState.FUZZING) {
       long missingMillis = computeMissingMillis(state, campaign);
@@ -114,14 +117,23 @@ final class WorkPolicy {
                   campaign.fuzzEndMillis - state.getNow(),
                   missingMillis / campaign.getCampaign().target().getCoreCount());
     }
+    return Duration.ofMillis(Math.max(0, limitMillis));
+  }
+
+  /** Returns the time limit of a run of the lost {@code seed} that starts now. */
+  static Duration computeRerunLimit(FarmState state, CampaignRecord campaign, long seed) {
     return Duration.ofMillis(
-        Math.max(limitMillis, isNewSeed ? 0 : computeRerunMillis(state, campaign, state.getNow())));
+        Math.max(
+            computeRunLimit(state, campaign).toMillis(),
+            computeRerunMillis(state, campaign, seed, state.getNow())));
   }
 
   /** Returns whether a run of a draining campaign must end now. */
   static boolean isOverdue(FarmState state, CampaignRecord campaign, Lease run) {
+    long seed = ((Task.Fuzz) run.getTask()).seed();
     return run.grant.newSeed()
-        || state.getNow() - run.startMillis >= computeRerunMillis(state, campaign, run.startMillis);
+        || state.getNow() - run.startMillis
+            >= computeRerunMillis(state, campaign, seed, run.startMillis);
   }
 
   /** A drain may be too short to wait for the expiry of a silent worker's seeds. */
@@ -135,9 +147,10 @@ final class WorkPolicy {
             .toList();
   }
 
-  /** A rerun may take as long as the lost run did, but only half of the remaining time. */
+  /** A rerun may take as long as its seed's lost run did, but only half of the remaining time. */
   private static long computeRerunMillis(
-      FarmState state, CampaignRecord campaign, long startMillis) {
+      FarmState state, CampaignRecord campaign, long seed, long startMillis) {
+    long lostMillis = campaign.getJob(Task.Fuzz.formatJobId(seed)).lostRunMillis;
     long endMillis =
         campaign.state == CampaignState.DRAINING
             ? Math.max(campaign.drainEndMillis, campaign.fuzzEndMillis + SEED_GRACE_MILLIS)
@@ -150,8 +163,7 @@ final class WorkPolicy {
               state.getNow() + Duration.between(state.clock.getAgreedTime(), deadline).toMillis());
     }
     return Math.min(
-        Math.max(MIN_RERUN_MILLIS, campaign.work.longestLostRunMillis),
-        (endMillis - startMillis) / 2);
+        Math.max(MIN_RERUN_MILLIS, lostMillis + UNHEARD_RUN_MILLIS), (endMillis - startMillis) / 2);
   }
 
   private static long countUnfinishedSeeds(CampaignRecord campaign) {

@@ -235,6 +235,43 @@ class WorkPolicyTest {
   }
 
   @Test
+  void rerunInTheDrainLastsAsLongAsItsOwnRunWasHeardOf() {
+    runSeconds = 1000;
+    String id = submitCampaign(createCampaign(300, null));
+    runWorkers(200, "a", "early");
+    runWorkers(40, "a");
+    runWorkers(12, "a", "late");
+    long lateSeed = runsByWorkerId.get("late").task().seed();
+    // The seed of the worker "early" ran for 200 s, and the one of "late" for 12 s.
+    runSeconds = 1;
+    runWorkers(48, "a", "b");
+    runSeconds = 1000;
+
+    runWorkers(3, "a", "b");
+
+    Task.Fuzz rerun = runsByWorkerId.get("a").task();
+    assertThat(rerun.seed()).isEqualTo(lateSeed);
+    assertThat(rerun.timeLimit()).isBetween(Duration.ofSeconds(12), Duration.ofSeconds(17));
+    runWorkers(20, "a", "b");
+    assertThat(farm.getSummary(id).seeds().reassigned()).isEqualTo(2);
+    assertVerdict(id, 0, "No anomaly");
+  }
+
+  @Test
+  void rerunOfAStalledRunDoesNotExceedTheTimeLimitOfThatRun() {
+    runSeconds = 1000;
+    submitCampaign(createCampaign(30, null));
+    Task.Fuzz stalled = (Task.Fuzz) farm.leaseTask("stuck");
+    farm.advanceSeconds(100, "stuck");
+
+    farm.coordinator.deregisterWorker("stuck");
+
+    Task.Fuzz rerun = (Task.Fuzz) farm.leaseTask("a");
+    assertThat(rerun.seed()).isEqualTo(stalled.seed());
+    assertThat(rerun.timeLimit()).isBetween(Duration.ofSeconds(30), Duration.ofSeconds(35));
+  }
+
+  @Test
   void seedThatIsLostAtTheEndOfANightRunsAgain() {
     String id = submitCampaign(createCampaign(300, 300));
     runWorkers(199, "a", "b", "c");
