@@ -2,25 +2,23 @@ package isofarm.execution.replay;
 
 import static java.util.Objects.requireNonNull;
 
-import isofarm.execution.Executor;
 import isofarm.history.step.Action;
 import isofarm.history.step.PreemptionSteps;
 import isofarm.history.step.Reply;
 import isofarm.history.step.SandboxSteps;
-import isofarm.history.step.SourceFrame;
 import isofarm.history.step.Step;
 import isofarm.history.step.Suspension;
-import isofarm.sandbox.preempt.SiteKind;
 import isofarm.target.Instance;
 import isofarm.target.InstancePool;
-import isofarm.target.Preemptor;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,8 +29,13 @@ import org.jspecify.annotations.Nullable;
 public final class Relocation {
   private static final int MAX_CACHED_SURVEY_COUNT = 16;
 
-  /** Bounds the points of a location in a long loop. */
-  private static final int MAX_HIT_COUNT = 64;
+  /**
+   * So many preemptions each get a survey of their own, with all earlier ones in effect. For the
+   * hundreds of an unreduced finding, that would take quadratic time.
+   */
+  private static final int MAX_SINGLE_SURVEY_COUNT = 4;
+
+  private static final int MAX_SHARED_SURVEY_COUNT = 4;
 
   /** Sampling every access takes up to a second for each step. */
   private static final int MAX_SAMPLED_STEP_COUNT = 200;
@@ -42,8 +45,11 @@ public final class Relocation {
   /** The locations of other builds for whose schedule the racing accesses have been learned. */
   private final Set<String> learnedLocations = ConcurrentHashMap.newKeySet();
 
-  /** By the actions up to the surveyed step, without the seed; the oldest first. */
-  private final Map<Long, Survey> surveys = new LinkedHashMap<>();
+  /** By the actions up to the surveyed step, without the seed. */
+  private final Map<Long, Survey> surveys = createCache();
+
+  /** The results of {@link #findSharedPoints}, by the actions of the schedule without the seed. */
+  private final Map<Long, Map<Integer, Action.Preempt>> sharedPoints = createCache();
 
   public Relocation(InstancePool pool) {
     this.pool = pool;
@@ -64,49 +70,89 @@ public final class Relocation {
       Instance instance = LocalReplayer.startRequiredSandbox(pool, schedule, needsRealStart);
       return instance == null ? null : new PreparedReplay(instance, schedule, List.of());
     }
-    List<Step> relocated = schedule;
-    List<Action.Preempt> locations = List.of();
     Instance instance = startSandbox(schedule, needsRealStart);
+    List<Step> relocated = new ArrayList<>(schedule);
+    List<Suspension> pending = new ArrayList<>();
     for (Suspension suspension : Suspension.listSuspensions(schedule)) {
       Action.Preempt preempt = suspension.preempt();
-      if (preempt.move() == Action.Preempt.Move.NONE
-          && (preempt.stack().isEmpty()
-              || preempt.isMissed()
-              || getPreemptor(instance).isOwnLocation(preempt.location()))) {
-        if (preempt.rank() != 0) {
-          relocated =
-              PreemptionSteps.replacePreemption(
-                  relocated, suspension.index(), preempt.withMove(Action.Preempt.Move.NONE, 0));
-        }
-        continue;
+      if (needsSurvey(instance, preempt)) {
+        pending.add(suspension);
+      } else if (preempt.rank() != 0) {
+        setPreemption(relocated, suspension.index(), preempt.withMove(Action.Preempt.Move.NONE, 0));
       }
-      if (needsAccesses(instance, schedule, preempt)) {
-        try {
-          learnAccesses(instance, schedule);
-        } finally {
-          pool.discardInstance(instance);
-        }
-        learnedLocations.add(preempt.location());
-        instance = startSandbox(schedule, needsRealStart);
-      }
-      List<Step> prefix = relocated.subList(0, suspension.index() + 1);
-      Survey survey = findSurvey(prefix);
+    }
+    Surveyor surveyor = new Surveyor(pool, instance, () -> startSandbox(schedule, needsRealStart));
+    learnAccesses(surveyor, schedule, pending);
+    if (pending.size() > MAX_SINGLE_SURVEY_COUNT) {
+      Map<Integer, Action.Preempt> points = findSharedPoints(surveyor, relocated, pending);
+      points.forEach((index, point) -> setPreemption(relocated, index, point));
+      pending.removeIf(suspension -> points.containsKey(suspension.index()));
+    }
+    List<Action.Preempt> locations = List.of();
+    for (Suspension suspension : pending) {
+      Action.Preempt preempt = suspension.preempt();
+      long key = hashSteps(relocated.subList(0, suspension.index()));
+      Survey survey = surveys.get(key);
       if (survey == null) {
-        try {
-          survey = surveyStep(instance, prefix, preempt);
-        } finally {
-          pool.discardInstance(instance);
-        }
-        instance = startSandbox(schedule, needsRealStart);
+        survey = surveyor.surveyStep(relocated, suspension);
+        surveys.put(key, survey);
       }
       if (preempt.move() == Action.Preempt.Move.SIMILAR && preempt.rank() == 0) {
         locations = survey.listSimilarPoints(preempt);
       }
-      relocated =
-          PreemptionSteps.replacePreemption(
-              relocated, suspension.index(), survey.choosePoint(preempt));
+      setPreemption(relocated, suspension.index(), survey.choosePoint(preempt));
     }
-    return new PreparedReplay(instance, relocated, locations);
+    return new PreparedReplay(surveyor.takeInstance(), relocated, locations);
+  }
+
+  private static boolean needsSurvey(Instance instance, Action.Preempt preempt) {
+    return preempt.move() != Action.Preempt.Move.NONE
+        || !(preempt.stack().isEmpty()
+            || preempt.isMissed()
+            || requireNonNull(instance.getPreemptor()).isOwnLocation(preempt.location()));
+  }
+
+  /**
+   * Returns by step index the points of all but {@link #MAX_SINGLE_SURVEY_COUNT} of {@code
+   * pending}, from replays that each survey all of those that are left. A step can reach its
+   * location only because of an earlier suspension, so a preemption is left for the next replay
+   * until its step has reached the functions of its stack.
+   */
+  private Map<Integer, Action.Preempt> findSharedPoints(
+      Surveyor surveyor, List<Step> schedule, List<Suspension> pending)
+      throws InterruptedException {
+    long key = hashSteps(schedule);
+    Map<Integer, Action.Preempt> cached = sharedPoints.get(key);
+    if (cached != null) {
+      return cached;
+    }
+    Map<Integer, Action.Preempt> points = new HashMap<>();
+    List<Step> steps = new ArrayList<>(schedule);
+    List<Suspension> left = pending;
+    for (int passCount = 1; left.size() > MAX_SINGLE_SURVEY_COUNT; passCount++) {
+      List<Survey> passSurveys = surveyor.surveySteps(steps, left);
+      List<Suspension> unmatched = new ArrayList<>();
+      for (int position = 0; position < left.size(); position++) {
+        Suspension suspension = left.get(position);
+        Survey survey = passSurveys.get(position);
+        Action.Preempt point = survey.choosePoint(suspension.preempt());
+        points.put(suspension.index(), point);
+        if (reachesFunctions(survey, suspension.preempt())) {
+          setPreemption(steps, suspension.index(), point);
+        } else {
+          unmatched.add(suspension);
+        }
+      }
+      // A finding ends with its failure, so the last preemptions matter most.
+      boolean isLast = passCount == MAX_SHARED_SURVEY_COUNT || unmatched.size() == left.size();
+      left =
+          unmatched.subList(
+              isLast ? Math.max(0, unmatched.size() - MAX_SINGLE_SURVEY_COUNT) : 0,
+              unmatched.size());
+    }
+    left.forEach(suspension -> points.remove(suspension.index()));
+    sharedPoints.put(key, points);
+    return points;
   }
 
   /**
@@ -143,77 +189,62 @@ public final class Relocation {
    * A survey offers only the plain accesses that are known to race, and no run may have sampled
    * this build. A partial fix can move any window to such an access.
    */
-  private boolean needsAccesses(Instance instance, List<Step> schedule, Action.Preempt preempt) {
-    return schedule.size() <= MAX_SAMPLED_STEP_COUNT
-        && !preempt.stack().isEmpty()
-        && !learnedLocations.contains(preempt.location())
-        && !getPreemptor(instance).isOwnLocation(preempt.location())
-        && (preempt.isAtPlainAccess() || preempt.move() == Action.Preempt.Move.SIMILAR);
-  }
-
-  private void learnAccesses(Instance instance, List<Step> schedule) throws InterruptedException {
-    getPreemptor(instance).sampleAllAccesses();
-    ScheduleSource source = new ScheduleSource(schedule, ReplayObserver.NONE, false);
-    source.observeSteps(0, Set.of(SiteKind.SHARED_ACCESS));
-    new Executor(instance, source).executeAllSteps();
-    synchronized (this) {
+  private void learnAccesses(Surveyor surveyor, List<Step> schedule, List<Suspension> pending)
+      throws InterruptedException {
+    List<String> newLocations =
+        pending.stream()
+            .map(Suspension::preempt)
+            .filter(
+                preempt ->
+                    !preempt.stack().isEmpty()
+                        && !learnedLocations.contains(preempt.location())
+                        && !surveyor.isOwnLocation(preempt.location())
+                        && (preempt.isAtPlainAccess()
+                            || preempt.move() == Action.Preempt.Move.SIMILAR))
+            .map(Action.Preempt::location)
+            .toList();
+    if (schedule.size() <= MAX_SAMPLED_STEP_COUNT && !newLocations.isEmpty()) {
+      surveyor.sampleAccesses(schedule);
       surveys.clear();
+      sharedPoints.clear();
+      learnedLocations.addAll(newLocations);
     }
   }
 
-  private static Preemptor getPreemptor(Instance instance) {
-    return requireNonNull(instance.getPreemptor());
+  /** A stack of a JVM has no callers unless a survey has recorded it. */
+  private static boolean reachesFunctions(Survey survey, Action.Preempt preempt) {
+    List<String> expected = preempt.stack().stream().map(PreemptionSteps::nameFrame).toList();
+    return survey.points().stream()
+        .anyMatch(
+            point ->
+                point.stack().size() >= expected.size()
+                    && IntStream.range(0, expected.size())
+                        .allMatch(
+                            index ->
+                                PreemptionSteps.nameFrame(point.stack().get(index))
+                                    .equals(expected.get(index))));
   }
 
-  private synchronized @Nullable Survey findSurvey(List<Step> prefix) {
-    return surveys.get(hashPrefix(prefix));
+  private static void setPreemption(List<Step> steps, int index, Action.Preempt preempt) {
+    steps.set(index, new Step(0, preempt, Reply.OK, 0));
   }
 
-  private synchronized void storeSurvey(List<Step> prefix, Survey survey) {
-    if (surveys.size() == MAX_CACHED_SURVEY_COUNT) {
-      surveys.remove(surveys.keySet().iterator().next());
-    }
-    surveys.put(hashPrefix(prefix), survey);
-  }
-
-  private static long hashPrefix(List<Step> prefix) {
+  private static long hashSteps(List<Step> steps) {
     long hash = 0;
-    for (Step step :
-        SandboxSteps.replaceSeed(prefix.subList(0, prefix.size() - 1), new Action.Seed(0))) {
+    for (Step step : SandboxSteps.replaceSeed(steps, new Action.Seed(0))) {
       hash = Traces.hashAction(hash + step.session(), step.action());
     }
     return hash;
   }
 
-  /** Returns the points that the anchor of {@code preempt}, the last of {@code prefix}, reaches. */
-  private Survey surveyStep(Instance instance, List<Step> prefix, Action.Preempt preempt)
-      throws InterruptedException {
-    Preemptor preemptor = getPreemptor(instance);
-    Supplier<List<SourceFrame>> callers = preemptor.recordCallers();
-    List<Survey.Point> partialPoints = new ArrayList<>();
-    List<Step> steps = new ArrayList<>(prefix);
-    int anchorIndex = steps.size() - 2;
-    if (anchorIndex >= 0 && steps.get(anchorIndex).action() instanceof Action.Sleep sleep) {
-      Action extended = new Action.Sleep(sleep.millis() + PreemptionSteps.SLEEP_EXTENSION_MILLIS);
-      steps.set(anchorIndex, new Step(0, extended, Reply.OK, 0));
-    }
-    ScheduleSource source = new ScheduleSource(steps, ReplayObserver.NONE, false);
-    source.observeLastPreemption(
-        hit -> {
-          if (hit.hitCount() <= Math.max(MAX_HIT_COUNT, preempt.hitCount())) {
-            partialPoints.add(new Survey.Point(hit, callers.get()));
+  /** Returns a thread-safe map that drops its oldest entry. */
+  private static <T> Map<Long, T> createCache() {
+    return Collections.synchronizedMap(
+        new LinkedHashMap<>() {
+          @Override
+          protected boolean removeEldestEntry(Map.Entry<Long, T> eldest) {
+            return size() > MAX_CACHED_SURVEY_COUNT;
           }
         });
-    new Executor(instance, source).executeAllSteps();
-    List<Survey.Point> points = new ArrayList<>();
-    for (Survey.Point partial : partialPoints) {
-      List<SourceFrame> stack =
-          new ArrayList<>(preemptor.describeLocation(partial.hit().location()));
-      stack.addAll(partial.stack());
-      points.add(new Survey.Point(partial.hit(), List.copyOf(stack)));
-    }
-    Survey survey = new Survey(points);
-    storeSurvey(prefix, survey);
-    return survey;
   }
 }

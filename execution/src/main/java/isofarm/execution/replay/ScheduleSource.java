@@ -73,7 +73,7 @@ final class ScheduleSource implements StatementSource {
   private boolean isRacing;
   private @Nullable ThreadControl threads;
   private final BitSet armedIndexes = new BitSet();
-  private @Nullable Consumer<Hit> hitObserver;
+  private final Map<Integer, Consumer<Hit>> hitObserversByIndex = new HashMap<>();
   private @Nullable Set<SiteKind> observedKinds;
   private int firstObservedIndex;
   private int remainingRaceCount = Integer.MAX_VALUE;
@@ -113,9 +113,11 @@ final class ScheduleSource implements StatementSource {
     roles.acceptLeaderFinder(state::findLeader);
   }
 
-  /** Makes the last step, a preemption, report the hits of its step instead of suspending one. */
-  void observeLastPreemption(Consumer<Hit> observer) {
-    hitObserver = observer;
+  /**
+   * Makes the preemption at {@code index} report the hits of its step instead of suspending one.
+   */
+  void observePreemption(int index, Consumer<Hit> observer) {
+    hitObserversByIndex.put(index, observer);
   }
 
   /**
@@ -147,7 +149,7 @@ final class ScheduleSource implements StatementSource {
     for (int index = releasedIndex + 1;
         index < schedule.size() && schedule.get(index).action() instanceof Action.Preempt preempt;
         index++) {
-      Consumer<Hit> observer = index == schedule.size() - 1 ? hitObserver : null;
+      Consumer<Hit> observer = hitObserversByIndex.get(index);
       if (observer == null && !preempt.isMissed()) {
         control.armLocation(preempt);
         armedIndexes.set(index);

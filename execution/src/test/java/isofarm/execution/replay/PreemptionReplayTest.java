@@ -18,12 +18,17 @@ import isofarm.history.step.SourceFrame;
 import isofarm.history.step.Step;
 import isofarm.history.step.Suspension;
 import isofarm.sandbox.Sandbox;
+import isofarm.target.Instance;
+import isofarm.target.InstanceFactory;
 import isofarm.target.InstancePool;
+import isofarm.target.StartSeed;
 import isofarm.target.Target;
 import isofarm.target.Targets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -44,6 +49,16 @@ class PreemptionReplayTest {
           1,
           false,
           List.of(new SourceFrame("enter_window", "", 28, false)));
+
+  private static final Preempt WINDOW_START =
+      new Preempt(
+          2,
+          "atomic:00000000+2",
+          1,
+          false,
+          List.of(new SourceFrame("enter_window", "", 26, false)));
+
+  private final AtomicInteger startCount = new AtomicInteger();
 
   @TempDir private Path directory;
 
@@ -203,6 +218,31 @@ class PreemptionReplayTest {
     assertThat(relocated.stack().get(0).function()).isEqualTo("count_read");
   }
 
+  @Test
+  void preemptionsOfALongHistoryShareTheirSurveys() throws Exception {
+    List<Step> steps = new ArrayList<>(parseSteps("0 seed 1"));
+    for (int count = 0; count < 30; count++) {
+      steps.addAll(parseSteps("1 BEGIN; 1 GET x -> nil"));
+      steps.add(new Step(0, WINDOW_START, Reply.OK, 0));
+      steps.add(new Step(0, new Action.ResumeThread(2), Reply.OK, 0));
+      // The thread reaches this location during a resumption only after the first suspension.
+      steps.add(new Step(0, WINDOW_END, Reply.OK, 0));
+      steps.add(new Step(0, new Action.ResumeThread(1), Reply.OK, 0));
+      steps.addAll(parseSteps("1 COMMIT"));
+    }
+
+    List<Preempt> relocated =
+        Suspension.listSuspensions(replaySteps("none", steps).steps()).stream()
+            .map(Suspension::preempt)
+            .toList();
+
+    assertThat(relocated).hasSize(60).noneMatch(Preempt::isMissed);
+    assertThat(relocated.stream().map(preempt -> preempt.stack().get(0).line()))
+        .containsExactlyElementsOf(
+            IntStream.range(0, 60).mapToObj(index -> index % 2 == 0 ? 26 : 28).toList());
+    assertThat(startCount).hasValue(3);
+  }
+
   private Replay replayWindow(String behavior, Preempt preempt, String window) throws Exception {
     return replaySteps(behavior, createSteps(0, preempt, window));
   }
@@ -229,10 +269,25 @@ class PreemptionReplayTest {
                 TestTargets.LONG_TIMEOUT)
             .withExecution(ExecutionMode.SANDBOX);
     try (Target target = Targets.openTarget(spec, directory);
-        InstancePool pool = new InstancePool(target, 0);
+        InstancePool pool = new InstancePool(new Target(spec, countStarts(target), () -> {}), 0);
         LocalReplayer replayer = new LocalReplayer(pool, 1)) {
       return replayer.runReplay(steps, ReplayMode.FRESH);
     }
+  }
+
+  private InstanceFactory countStarts(Target target) {
+    return new InstanceFactory() {
+      @Override
+      public Instance startInstance() {
+        throw new AssertionError("expected a start with a seed");
+      }
+
+      @Override
+      public Instance startInstance(StartSeed seed) throws InterruptedException {
+        startCount.incrementAndGet();
+        return target.startInstance(seed);
+      }
+    };
   }
 
   private static List<Step> parseSteps(String text) {
