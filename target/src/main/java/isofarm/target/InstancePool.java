@@ -123,7 +123,7 @@ public final class InstancePool implements AutoCloseable {
 
   /**
    * Unless a fresh instance is ready, replaces the used instances with up to {@code count} fresh
-   * ones and waits for their starts. Returns how many it started.
+   * ones and waits for their starts. Returns how many it started. An interrupt ends the starts.
    */
   public int prepareFreshInstances(int count) throws InterruptedException {
     List<CompletableFuture<Instance>> fresh;
@@ -136,10 +136,20 @@ public final class InstancePool implements AutoCloseable {
       }
       fresh = List.copyOf(spares);
     }
-    for (CompletableFuture<Instance> spare : fresh) {
-      awaitStart(spare);
+    try {
+      for (CompletableFuture<Instance> spare : fresh) {
+        awaitStart(spare);
+      }
+    } catch (InterruptedException e) {
+      cancelStarts();
+      throw e;
     }
     return needsStart ? fresh.size() : 0;
+  }
+
+  private synchronized void cancelStarts() {
+    evictIdleInstances();
+    startingThreads.forEach(Thread::interrupt);
   }
 
   /** Returns an instance without keys, which may have been used before. */
@@ -305,9 +315,8 @@ public final class InstancePool implements AutoCloseable {
   public void close() {
     limit.removePool(this);
     synchronized (this) {
-      evictIdleInstances();
+      cancelStarts();
       isClosed = true;
-      startingThreads.forEach(Thread::interrupt);
       background.shutdown();
     }
     try {

@@ -61,6 +61,11 @@ final class OfflineFuzzer {
           .outbox()
           .queueOfflineResult(builds.qualifyId(campaignId), seed, runner.runSeed(task, run));
       return true;
+    } catch (InterruptedException e) {
+      if (!run.isEnding() || context.state().isStopping()) {
+        throw e;
+      }
+      return true; // The outage has ended during the start of the target.
     } catch (IOException | RuntimeException e) {
       LOGGER.warn("fuzzing pauses until the coordinator is available: {}", e.toString());
       lastTask = null;

@@ -184,7 +184,9 @@ final class WorkerState {
                   .contains(campaignIdsByRequestId.getOrDefault(requestId, ""))) {
             task.markDraining();
           }
-          if (isExpiring || reply.droppedTaskIds().contains(taskId)) {
+          if (reply.droppedTaskIds().contains(taskId)) {
+            task.markDropped();
+          } else if (isExpiring) {
             task.requestEnd();
           }
         });

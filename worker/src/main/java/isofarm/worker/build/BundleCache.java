@@ -110,6 +110,10 @@ final class BundleCache {
     try {
       unpackBundle(hash, downloadArchive(hash, partialArchive), partial.resolve("content"));
     } catch (IOException | RuntimeException e) {
+      if (Thread.interrupted()) {
+        // The interrupt has closed a channel. Another slot continues with the stored chunks.
+        throw new InterruptedException("interrupted while storing bundle " + hash);
+      }
       FileUtils.cleanDirectory(partial.toFile());
       deleteArchive(hash);
       throw e;

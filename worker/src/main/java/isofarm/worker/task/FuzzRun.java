@@ -114,6 +114,7 @@ final class FuzzRun implements RunListener {
 
   private RunResult executeOnInstance(
       Instance instance, TargetSpec target, RunParameters parameters) throws InterruptedException {
+    held.allowInterrupts(HeldTask.Interrupts.IF_DROPPED);
     isAttemptRejected = false;
     boolean isReusable = false;
     try {

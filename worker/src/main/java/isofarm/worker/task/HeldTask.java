@@ -9,11 +9,28 @@ import org.jspecify.annotations.Nullable;
 
 /** A leased task, from its lease reply until its result is acknowledged. Thread-safe. */
 public final class HeldTask {
+  /** A run ends by itself within this time, unless it is in an audit, a control or a timeout. */
+  private static final Duration RUN_GRACE_PERIOD = Duration.ofSeconds(3);
+
+  /** Which requests to end interrupt the task's thread. */
+  enum Interrupts {
+    ALWAYS,
+
+    /** For the start of a seed, which a drain would lease again if it had no result. */
+    UNLESS_DRAINING,
+
+    /** For a run, whose steps must be checked unless another slot repeats its seed. */
+    IF_DROPPED
+  }
+
   private final long taskId;
   private final AtomicLong progress = new AtomicLong();
   private volatile long transactionCount;
   private volatile boolean isEnding;
   private volatile boolean isDraining;
+  private boolean isDropped;
+  private boolean isGracePeriodOver;
+  private Interrupts interrupts = Interrupts.ALWAYS;
   private @Nullable Thread interruptibleThread;
 
   public HeldTask(long taskId) {
@@ -23,9 +40,13 @@ public final class HeldTask {
   /** Creates a task without a lease, which is asked to end after {@code timeout}. */
   public static HeldTask createWithTimeout(Duration timeout) {
     HeldTask task = new HeldTask(0);
-    CompletableFuture.delayedExecutor(timeout.toNanos(), TimeUnit.NANOSECONDS, Runnable::run)
-        .execute(task::requestEnd);
+    runAfterDelay(timeout, task::requestEnd);
     return task;
+  }
+
+  private static void runAfterDelay(Duration delay, Runnable action) {
+    CompletableFuture.delayedExecutor(delay.toNanos(), TimeUnit.NANOSECONDS, Runnable::run)
+        .execute(action);
   }
 
   void recordProgress() {
@@ -55,19 +76,53 @@ public final class HeldTask {
 
   /**
    * Asks the task to end. A run ends at its next progress call and still delivers its sightings;
-   * any other task is interrupted.
+   * anything else is interrupted.
    */
   public synchronized void requestEnd() {
     isEnding = true;
-    if (interruptibleThread != null) {
-      interruptibleThread.interrupt();
+    interruptIfDue();
+  }
+
+  /** Asks the task to end because it has lost its lease, so that its result would not count. */
+  public synchronized void markDropped() {
+    if (!isDropped) {
+      isDropped = true;
+      runAfterDelay(RUN_GRACE_PERIOD, this::endGracePeriod);
     }
+    requestEnd();
+  }
+
+  private synchronized void endGracePeriod() {
+    isGracePeriodOver = true;
+    interruptIfDue();
   }
 
   /** Lets {@link #requestEnd} interrupt the calling thread. */
-  public synchronized void allowInterrupts() {
+  public void allowInterrupts() {
+    allowInterrupts(Interrupts.ALWAYS);
+  }
+
+  /** Replaces an earlier call, and clears an interrupt that it delivered. */
+  synchronized void allowInterrupts(Interrupts allowed) {
+    if (interruptibleThread != null) {
+      forbidInterrupts();
+    }
+    interrupts = allowed;
     interruptibleThread = Thread.currentThread();
-    if (isEnding) {
+    // Each heartbeat reply repeats a preemption, so a fast start can still give its seed a result.
+    if (allowed != Interrupts.UNLESS_DRAINING || isDropped) {
+      interruptIfDue();
+    }
+  }
+
+  private void interruptIfDue() {
+    boolean isDue =
+        switch (interrupts) {
+          case ALWAYS -> isEnding;
+          case UNLESS_DRAINING -> isDropped || (isEnding && !isDraining);
+          case IF_DROPPED -> isGracePeriodOver;
+        };
+    if (isDue && interruptibleThread != null) {
       interruptibleThread.interrupt();
     }
   }

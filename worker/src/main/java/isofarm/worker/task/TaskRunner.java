@@ -15,11 +15,13 @@ import isofarm.worker.outbox.CoordinatorLink;
 import isofarm.worker.outbox.Outbox;
 import isofarm.worker.replay.ReplayCodec;
 import isofarm.worker.replay.SpreadReplayer;
+import isofarm.worker.task.HeldTask.Interrupts;
 import isofarm.worker.triage.SightingExaminer;
 import isofarm.worker.triage.Triage;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -46,16 +48,23 @@ public record TaskRunner(
     if (task instanceof Task.Fuzz fuzz) {
       return runSeed(fuzz, held);
     }
-    // An interrupt would discard a bundle download for which other slots wait.
+    held.allowInterrupts();
+    try {
+      return runOnBuild(task, held);
+    } finally {
+      held.forbidInterrupts();
+    }
+  }
+
+  private TaskResult runOnBuild(Task task, HeldTask held) throws IOException, InterruptedException {
     SlotInstances instances = builds.getInstances(task.campaignId());
     if (task instanceof Task.Replay replay) {
-      return runReplay(replay, held, instances);
+      return runReplay(replay, instances);
     }
     Map<String, SlotInstances> waivedBuilds =
         task instanceof Task.Reduce || task instanceof Task.Publish
             ? builds.openWaivedBuilds(instances, clock)
             : Map.of();
-    held.allowInterrupts();
     try (SpreadReplayer replayer =
         new SpreadReplayer(instances::replaySchedule, clock, held::recordProgress)) {
       replayer.startExchange(link, worker.id(), task.taskId(), builds::getSelection);
@@ -79,8 +88,6 @@ public record TaskRunner(
       return new RetestTask(this, (Task.Retest) task, instances).retestCase(replayer, held);
     } catch (CoordinatorUnavailableException e) {
       return new TaskResult.Released();
-    } finally {
-      held.forbidInterrupts();
     }
   }
 
@@ -94,6 +101,16 @@ public record TaskRunner(
   /** Runs a seed, and then examines the worker's queued sightings on the run's instance. */
   public TaskResult.Fuzzed runSeed(Task.Fuzz task, HeldTask held)
       throws IOException, InterruptedException {
+    held.allowInterrupts(Interrupts.UNLESS_DRAINING);
+    try {
+      return runAndExamine(task, held);
+    } finally {
+      held.forbidInterrupts();
+    }
+  }
+
+  private TaskResult.Fuzzed runAndExamine(Task.Fuzz task, HeldTask held)
+      throws IOException, InterruptedException {
     long leaseNanos = clock.getNanos();
     SlotInstances instances = builds.getInstances(task.campaignId());
     long startNanos = clock.getNanos();
@@ -104,11 +121,12 @@ public record TaskRunner(
     RunResult result = run.executeRun();
     triage.addRun(clock.getNanos() - startNanos, result.statistics().statementCount());
     LOGGER.debug(
-        "{} ran {} statements with {} sightings in {} ms, in mode {} with races {}",
+        "{} ran {} statements with {} sightings in {} of {} ms, in mode {} with races {}",
         task.getJobId(),
         result.statistics().statementCount(),
         result.sightingCount(),
         Duration.ofNanos(clock.getNanos() - startNanos).toMillis(),
+        task.timeLimit().toMillis(),
         task.parameters().mode(),
         task.parameters().races());
     List<Triage> triages = held.isDraining() ? instances.getBuild().listTriages() : List.of(triage);
@@ -117,20 +135,27 @@ public record TaskRunner(
           .withOpenMillis(openTime.toMillis());
     }
     long triageNanos = clock.getNanos();
-    SlotReplays replays =
-        new SlotReplays(
-            instances, builds.openWaivedBuilds(instances, clock), clock, held::recordProgress);
+    Map<String, SlotInstances> waivedBuilds = new LinkedHashMap<>();
+    runUntilEnd(
+        held,
+        Interrupts.UNLESS_DRAINING,
+        () -> waivedBuilds.putAll(builds.openWaivedBuilds(instances, clock)));
+    SlotReplays replays = new SlotReplays(instances, waivedBuilds, clock, held::recordProgress);
     openTime = openTime.plusNanos(clock.getNanos() - triageNanos);
     Consumer<Candidate> sender =
         candidate -> outbox.addCandidate(builds.qualifyId(task.campaignId()), candidate);
     SightingExaminer examiner = new SightingExaminer(triage, replays, sender);
-    runUntilEnd(held, examiner::examineSightings);
+    if (!held.isEnding()) {
+      runUntilEnd(held, Interrupts.ALWAYS, examiner::examineSightings);
+    }
     if (held.isDraining() && replays.hasWaivedBuild()) {
       Duration timeout =
           computeGracePeriod(
               instances.getCampaign(), startAge.plusNanos(clock.getNanos() - startNanos));
+      held.allowInterrupts(Interrupts.IF_DROPPED);
       runUntilEnd(
           HeldTask.createWithTimeout(timeout),
+          Interrupts.ALWAYS,
           () -> {
             examiner.finishComparisons();
             for (Triage other : instances.getBuild().listTriages()) {
@@ -163,11 +188,9 @@ public record TaskRunner(
   }
 
   /** The end of {@code held} ends {@code action}, but keeps the run's result. */
-  private static void runUntilEnd(HeldTask held, TriageAction action) throws InterruptedException {
-    if (held.isEnding()) {
-      return;
-    }
-    held.allowInterrupts();
+  private static void runUntilEnd(HeldTask held, Interrupts interrupts, TriageAction action)
+      throws InterruptedException {
+    held.allowInterrupts(interrupts);
     try {
       action.runStages();
     } catch (InterruptedException e) {
@@ -179,17 +202,12 @@ public record TaskRunner(
     }
   }
 
-  private TaskResult runReplay(Task.Replay task, HeldTask held, SlotInstances instances)
+  private TaskResult runReplay(Task.Replay task, SlotInstances instances)
       throws InterruptedException {
     ReplayCodec.Request request = ReplayCodec.decodeRequest(task.content());
     builds.selectSettings(request.recordedTarget());
-    held.allowInterrupts();
-    try {
-      return new TaskResult.ReplayOutput(
-          ReplayCodec.encodeReplay(
-              instances.replaySchedule(request.decodeSchedule(), request.mode())));
-    } finally {
-      held.forbidInterrupts();
-    }
+    return new TaskResult.ReplayOutput(
+        ReplayCodec.encodeReplay(
+            instances.replaySchedule(request.decodeSchedule(), request.mode())));
   }
 }
