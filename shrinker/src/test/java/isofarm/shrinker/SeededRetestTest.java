@@ -28,13 +28,17 @@ import isofarm.standin.engine.Bug;
 import isofarm.verdict.ReplayOutcome;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -242,17 +246,15 @@ class SeededRetestTest {
   /** Retests a race on a build whose statement has 100 locations, and fails at one of them. */
   private RetestResult retestRace(Duration replayTime, int failingRank) throws Exception {
     AtomicLong clock = new AtomicLong();
+    List<Action.Preempt> locations = createLocations("commit serve");
     Replayer build =
         new Replayer() {
           @Override
           public CompletableFuture<Replay> replaySchedule(List<Step> steps, ReplayMode mode) {
             clock.addAndGet(replayTime.toNanos());
             return CompletableFuture.completedFuture(
-                replayWithPreemptions(
-                    findRank(steps) == failingRank ? buggy : fixed,
-                    findRank(steps) <= 100
-                        ? steps
-                        : PreemptionSteps.mapPreemptions(steps, Action.Preempt::asMissed)));
+                replayAtLocations(
+                    steps, locations, each -> locations.indexOf(each) + 1 == failingRank));
           }
 
           @Override
@@ -273,11 +275,78 @@ class SeededRetestTest {
     return new Retest(race, build).decideVerdict();
   }
 
-  private static int findRank(List<Step> steps) {
-    return Suspension.listSuspensions(steps).stream()
-        .mapToInt(each -> each.preempt().rank())
-        .max()
-        .orElse(0);
+  private static List<Action.Preempt> createLocations(String stack) {
+    return new ArrayList<>(
+        IntStream.range(0, 100)
+            .mapToObj(index -> createPreemption("atomic:at" + index, stack))
+            .toList());
+  }
+
+  /** Replays on a build whose suspended step has {@code locations}, the most similar first. */
+  private Replay replayAtLocations(
+      List<Step> steps, List<Action.Preempt> locations, Predicate<Action.Preempt> hasRace) {
+    List<Suspension> suspensions = Suspension.listSuspensions(steps);
+    if (suspensions.isEmpty()) {
+      return replayWithPreemptions(fixed, steps);
+    }
+    Action.Preempt requested = suspensions.get(0).preempt();
+    Action.Preempt actual =
+        locations.stream()
+            .filter(each -> each.location().equals(requested.location()))
+            .findFirst()
+            .orElse(locations.get(Math.max(0, requested.rank() - 1) % locations.size()));
+    boolean isListed = requested.move() == Action.Preempt.Move.SIMILAR && requested.rank() == 0;
+    return replayWithPreemptions(
+            hasRace.test(actual) ? buggy : fixed,
+            PreemptionSteps.mapPreemptions(steps, unused -> actual))
+        .withLocations(isListed ? List.copyOf(locations) : List.of());
+  }
+
+  private Case createRace() {
+    return createCase(
+        new ReplayCounts(10, 10, new ReplayCounts(4, 4)),
+        createPreemption("atomic:new", "commit serve"),
+        new Action.ResumeThread(1));
+  }
+
+  @Test
+  void eachLocationIsTriedIfTheSlotsRankThemDifferently() throws Exception {
+    List<Action.Preempt> locations = createLocations("commit serve");
+    Set<Action.Preempt> tried = new HashSet<>();
+    Random random = new Random(1);
+    Replayer build =
+        new SynchronousReplayer(
+            (steps, mode) -> {
+              Collections.shuffle(locations, random);
+              Replay replay = replayAtLocations(steps, locations, unused -> false);
+              Suspension.listSuspensions(replay.steps()).forEach(each -> tried.add(each.preempt()));
+              return replay;
+            });
+
+    assertThat(new Retest(createRace(), build).decideVerdict().verdict())
+        .isEqualTo(CaseVerdict.ABSENT);
+    assertThat(tried).containsAll(locations);
+  }
+
+  @Test
+  void comparisonOmitsTheLocationsAtWhichAFailureWouldBeAnotherRace() throws Exception {
+    List<Action.Preempt> locations = createLocations("begin serve");
+    Set<Action.Preempt> tried = new HashSet<>();
+    Replayer tested = new SynchronousReplayer((steps, mode) -> replayWithPreemptions(buggy, steps));
+    Replayer older =
+        new SynchronousReplayer(
+            (steps, mode) ->
+                replayAtLocations(
+                    steps,
+                    locations,
+                    each -> {
+                      tried.add(each);
+                      return false;
+                    }));
+
+    assertThat(BuildComparator.compareBuilds(createRace(), tested, older).outcome())
+        .isEqualTo(ReplayOutcome.ABSENT);
+    assertThat(tried).isNotEmpty().doesNotContainAnyElementsOf(locations.subList(20, 100));
   }
 
   @Test
@@ -340,29 +409,14 @@ class SeededRetestTest {
   })
   void raceIsComparedAtTheOlderBuildsLocationInItsFunction(
       String olderStack, int failingRank, String expectedReason) throws Exception {
-    Case race =
-        createCase(
-            new ReplayCounts(10, 10, new ReplayCounts(4, 4)),
-            createPreemption("atomic:new", "commit serve"),
-            new Action.ResumeThread(1));
+    Case race = createRace();
     Action.Preempt olderPoint = createPreemption("atomic:old", olderStack);
     Replayer tested = new SynchronousReplayer((steps, mode) -> replayWithPreemptions(buggy, steps));
+    List<Action.Preempt> locations = createLocations("commit serve");
+    locations.set(failingRank - 1, olderPoint);
     Replayer older =
         new SynchronousReplayer(
-            (steps, mode) ->
-                findRank(steps) == failingRank
-                        || steps.stream()
-                            .anyMatch(
-                                step ->
-                                    step.action() instanceof Action.Preempt each
-                                        && each.location().equals(olderPoint.location()))
-                    ? replayWithPreemptions(
-                        buggy, PreemptionSteps.mapPreemptions(steps, unused -> olderPoint))
-                    : replayWithPreemptions(
-                        fixed,
-                        findRank(steps) <= 100
-                            ? steps
-                            : PreemptionSteps.mapPreemptions(steps, Action.Preempt::asMissed)));
+            (steps, mode) -> replayAtLocations(steps, locations, olderPoint::equals));
 
     assertThat(BuildComparator.compareBuilds(race, tested, older).reason())
         .contains(expectedReason);
@@ -377,10 +431,7 @@ class SeededRetestTest {
           boolean isFirst =
               Suspension.listSuspensions(steps).stream().allMatch(each -> each.anchorIndex() == 0);
           Action.Preempt point = isFirst ? firstPoint : laterPoint;
-          return replayWithPreemptions(
-              fixed,
-              PreemptionSteps.mapPreemptions(
-                  steps, preempt -> preempt.rank() <= 1 ? point : preempt.asMissed()));
+          return replayAtLocations(steps, List.of(point), unused -> false);
         });
   }
 

@@ -119,7 +119,9 @@ public final class LocalReplayer implements Replayer, AutoCloseable {
       // A skipped wait would give another execution.
       Replay replay = replayExactly(sandboxed, MAX_LEARNING_REPLAY_COUNT, needsRealStart);
       List<Step> moved = Relocation.moveMissedPreemptions(schedule, replay);
-      return moved.equals(schedule) ? replay : runReplay(moved, mode);
+      return moved.equals(schedule)
+          ? replay.withLocations(sandboxed.locations())
+          : runReplay(moved, mode);
     } else if (needsRealStart) {
       return runReplay(schedule, ReplayMode.FRESH);
     }

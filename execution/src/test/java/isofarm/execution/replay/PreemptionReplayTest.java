@@ -243,6 +243,25 @@ class PreemptionReplayTest {
     assertThat(startCount).hasValue(3);
   }
 
+  @Test
+  void listedLocationIsReplayedWithoutASurvey() throws Exception {
+    List<Preempt> locations =
+        replayWindow("none", WINDOW_END.withMove(Preempt.Move.SIMILAR, 0), "2 GET x -> nil")
+            .locations();
+    assertThat(locations.get(0).stack().get(0).line()).isEqualTo(28);
+    Preempt access =
+        locations.stream()
+            .filter(each -> each.stack().get(0).function().equals("count_read"))
+            .findFirst()
+            .orElseThrow();
+    startCount.set(0);
+
+    Replay replay = replayWindow("none", access, "2 GET x -> nil");
+
+    assertThat(Suspension.listSuspensions(replay.steps()).get(0).preempt()).isEqualTo(access);
+    assertThat(startCount).hasValue(1);
+  }
+
   private Replay replayWindow(String behavior, Preempt preempt, String window) throws Exception {
     return replaySteps(behavior, createSteps(0, preempt, window));
   }

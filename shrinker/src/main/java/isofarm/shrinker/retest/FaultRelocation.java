@@ -4,8 +4,9 @@ import isofarm.execution.replay.Replayer;
 import isofarm.history.finding.AbsenceRule;
 import isofarm.history.finding.Case;
 import isofarm.history.finding.Counterexample;
-import isofarm.shrinker.retest.VariantSearch.Variant;
 import isofarm.shrinker.schedule.Recording;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -21,13 +22,17 @@ record FaultRelocation(Case stored, Replayer testedBuild, Replayer olderBuild) {
     }
     VariantSearch older = new VariantSearch(stored, olderBuild, AbsenceRule.HIGHEST_FLOOR);
     VariantSearch tested = new VariantSearch(stored, testedBuild, AbsenceRule.HIGHEST_FLOOR);
-    for (Variant variant : older.replayInAdvance(older.listCallVariants())) {
-      Optional<Counterexample> failure = older.findFailure(variant).filter(variant::expectsFailure);
-      if (failure.isPresent()
-          && tested.findFailure(variant).filter(variant::expectsFailure).isEmpty()) {
-        return failure;
-      }
-    }
-    return Optional.empty();
+    List<Counterexample> failures = new ArrayList<>();
+    var unused =
+        older.findVariant(
+            older.listCallVariants(),
+            variant -> {
+              Optional<Counterexample> failure =
+                  older.findFailure(variant).filter(variant::expectsFailure);
+              return failure.isPresent()
+                  && tested.findFailure(variant).filter(variant::expectsFailure).isEmpty()
+                  && failures.add(failure.get());
+            });
+    return failures.stream().findFirst();
   }
 }

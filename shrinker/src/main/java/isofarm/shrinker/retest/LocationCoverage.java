@@ -36,7 +36,7 @@ final class LocationCoverage {
   }
 
   /** A fix can replace a system call or a plain access with a lock. */
-  private boolean isEvidence(Preempt actual) {
+  boolean isEvidence(Preempt actual) {
     return !actual.isMissed()
         && (!isInShim(actual) || isInShim(stored))
         && (isAtSynchronization(actual) || getKind(actual).equals(getKind(stored)));

@@ -40,17 +40,17 @@ record RaceRelocation(Case stored, Replayer build, VariantSearch search) {
     }
     List<Counterexample> failures = new ArrayList<>();
     var unused =
-        new LocationSearch()
-            .findFailingVariant(
-                schedule,
-                search,
-                build,
-                variant ->
-                    search
-                        .findFailure(variant)
-                        .filter(each -> variant.expectsFailure(each) && isSameRace(each))
-                        .map(failures::add)
-                        .isPresent());
+        LocationSearch.findFailingVariant(
+            schedule,
+            search,
+            build,
+            RaceRelocation::isSameWindow,
+            variant ->
+                search
+                    .findFailure(variant)
+                    .filter(each -> variant.expectsFailure(each) && isSameRace(each))
+                    .map(failures::add)
+                    .isPresent());
     return failures.stream().findFirst();
   }
 
@@ -59,10 +59,11 @@ record RaceRelocation(Case stored, Replayer build, VariantSearch search) {
     List<Preempt> moved = listPreemptions(failure);
     return own.size() == moved.size()
         && IntStream.range(0, own.size())
-            .allMatch(
-                index ->
-                    isInCall(moved.get(index), own.get(index))
-                        || isInCall(own.get(index), moved.get(index)));
+            .allMatch(index -> isSameWindow(own.get(index), moved.get(index)));
+  }
+
+  private static boolean isSameWindow(Preempt own, Preempt moved) {
+    return isInCall(moved, own) || isInCall(own, moved);
   }
 
   /**

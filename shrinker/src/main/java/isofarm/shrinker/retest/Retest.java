@@ -15,6 +15,7 @@ import isofarm.shrinker.ShrinkListener;
 import isofarm.shrinker.Shrinker;
 import isofarm.shrinker.cause.CauseClassifier;
 import isofarm.shrinker.retest.VariantSearch.Variant;
+import isofarm.shrinker.retest.VariantSearch.VariantCheck;
 import isofarm.shrinker.schedule.Recording;
 import isofarm.shrinker.trial.RealStarts;
 import isofarm.shrinker.trial.ReplayEvaluator;
@@ -268,28 +269,24 @@ public final class Retest {
     try {
       // This comes first, since the other variants would all use the location that has passed.
       Recording stored = Recording.fromCounterexample(storedCase.counterexample());
-      Optional<Variant> relocated =
+      VariantCheck relatedCheck = variant -> showsOwnBug(search, variant, /* isRelated= */ true);
+      VariantCheck equivalentCheck =
+          variant -> showsOwnBug(search, variant, /* isRelated= */ false);
+      Optional<Variant> failing =
           stored.schedule().isShort() && mayBeAbsent
-              ? new LocationSearch()
-                  .findFailingVariant(
-                      stored.schedule(),
-                      search,
-                      build,
-                      variant -> showsOwnBug(search, variant, /* isRelated= */ true))
+              ? LocationSearch.findFailingVariant(
+                  stored.schedule(), search, build, (own, moved) -> true, relatedCheck)
               : Optional.empty();
-      if (relocated.isPresent()) {
-        return relocated;
+      if (failing.isEmpty()) {
+        failing = search.findVariant(search.listEquivalentVariants(), equivalentCheck);
       }
-      for (Variant variant : search.replayInAdvance(search.listEquivalentVariants())) {
-        if (showsOwnBug(search, variant, /* isRelated= */ false)) {
-          return Optional.of(variant);
-        }
+      if (failing.isEmpty()) {
+        failing =
+            search.findVariant(
+                search.listRelatedVariants(original, includesNeighbors), relatedCheck);
       }
-      for (Variant variant :
-          search.replayInAdvance(search.listRelatedVariants(original, includesNeighbors))) {
-        if (showsOwnBug(search, variant, /* isRelated= */ true)) {
-          return Optional.of(variant);
-        }
+      if (failing.isPresent()) {
+        return failing;
       }
       if (includesOtherAnomalies && original != null && reproduction == null) {
         reproduction = search.findAnyFailure(original).orElse(null);
@@ -302,7 +299,7 @@ public final class Retest {
                 search,
                 build,
                 storedCase.origin().parameters().path("operation_count").asInt(),
-                variant -> showsOwnBug(search, variant, /* isRelated= */ false))
+                equivalentCheck)
             .findFailingVariant();
       }
     } catch (InconclusiveException e) {

@@ -15,6 +15,7 @@ import isofarm.history.step.Transaction;
 import isofarm.history.step.Transactions;
 import isofarm.history.step.Verb;
 import isofarm.shrinker.retest.VariantSearch.Variant;
+import isofarm.shrinker.retest.VariantSearch.VariantCheck;
 import isofarm.shrinker.schedule.FaultEdits;
 import isofarm.shrinker.schedule.Recording;
 import isofarm.shrinker.schedule.Schedule;
@@ -64,11 +65,6 @@ record ThresholdSearch(
 
   /** Room for what a copy adds to its key. */
   private static final int KEY_AFFIX_BYTES = 16;
-
-  /** Replays a variant. */
-  interface VariantCheck {
-    boolean showsOwnBug(Variant variant) throws InterruptedException;
-  }
 
   Optional<Variant> findFailingVariant() throws InterruptedException {
     Schedule schedule = stored.schedule();

@@ -2,9 +2,11 @@ package isofarm.shrinker.retest;
 
 import static isofarm.history.step.NodePermutation.createRotation;
 import static isofarm.history.step.NodePermutation.renumberNodes;
+import static java.util.Objects.requireNonNull;
 
 import isofarm.base.InconclusiveException;
 import isofarm.base.InvalidInputException;
+import isofarm.execution.replay.Replay;
 import isofarm.execution.replay.Replayer;
 import isofarm.history.finding.Case;
 import isofarm.history.finding.Counterexample;
@@ -22,15 +24,18 @@ import isofarm.shrinker.schedule.Schedule;
 import isofarm.shrinker.statistics.SequentialTest;
 import isofarm.shrinker.trial.FailureMatcher;
 import isofarm.shrinker.trial.FailureMatcher.Criterion;
+import isofarm.shrinker.trial.Neighborhood;
 import isofarm.shrinker.trial.Oracle;
 import isofarm.shrinker.trial.ReplayEvaluator;
 import isofarm.shrinker.trial.Trial;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -51,6 +56,11 @@ final class VariantSearch {
     boolean expectsFailure(Counterexample actual) {
       return ReplaySeries.haveSameType(actual.failure(), matcher.reference().failure());
     }
+  }
+
+  /** Decides whether a variant shows the case's bug, usually by {@link #findFailure}. */
+  interface VariantCheck {
+    boolean showsOwnBug(Variant variant) throws InterruptedException;
   }
 
   private final Case storedCase;
@@ -107,6 +117,11 @@ final class VariantSearch {
 
   void recordDoubt(String reason) {
     doubt = reason;
+  }
+
+  /** Returns {@link Replay#locations} of one replay of {@code schedule}. */
+  List<Action.Preempt> listLocations(Schedule schedule) throws InterruptedException {
+    return evaluator.runReplay(schedule, ReplayMode.FRESH).locations();
   }
 
   List<Step> replaySteps(Schedule schedule) throws InterruptedException {
@@ -206,31 +221,63 @@ final class VariantSearch {
   }
 
   /**
-   * Replays side by side those of {@code variants} that each need a start, until one fails. {@link
-   * #findFailure} then returns their results.
+   * Returns one of {@code variants} that passes {@code check}, or nothing after checking them all.
+   * Those that each need a start are replayed side by side, and are checked as they end.
    */
-  List<Variant> replayInAdvance(List<Variant> variants) throws InterruptedException {
+  Optional<Variant> findVariant(List<Variant> variants, VariantCheck check)
+      throws InterruptedException {
+    Set<Variant> checked = Collections.newSetFromMap(new IdentityHashMap<>());
+    boolean isBatchPending = true;
+    for (Variant variant : variants) {
+      if (isBatchPending && !canReuseProcess(variant)) {
+        isBatchPending = false;
+        Optional<Variant> found = findInBatch(variants, check, checked);
+        if (found.isPresent()) {
+          return found;
+        }
+      }
+      if (!checked.contains(variant) && check.showsOwnBug(variant)) {
+        return Optional.of(variant);
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** Adds each variant for which {@code check} has returned to {@code checked}. */
+  private Optional<Variant> findInBatch(
+      List<Variant> variants, VariantCheck check, Set<Variant> checked)
+      throws InterruptedException {
     Map<Trial, Variant> variantsByTrial = new LinkedHashMap<>();
     variants.stream()
         .filter(variant -> !canReuseProcess(variant))
         .forEach(variant -> variantsByTrial.put(createTrial(variant, variant.oracle()), variant));
     try {
-      var unused = evaluator.rejectTrials(variantsByTrial.keySet().iterator());
+      return evaluator
+          .findTrial(
+              variantsByTrial.keySet().iterator(),
+              trial -> {
+                Variant variant = requireNonNull(variantsByTrial.get(trial));
+                if (trial.getDecision() != SequentialTest.Decision.UNDECIDED) {
+                  decidedTrials.put(variant, trial);
+                }
+                boolean isFound = check.showsOwnBug(variant);
+                checked.add(variant);
+                return isFound;
+              })
+          .map(variantsByTrial::get);
     } catch (InvalidInputException | InconclusiveException e) {
       // The variant that caused it is replayed again in its turn.
+      return Optional.empty();
     }
-    variantsByTrial.forEach(
-        (trial, variant) -> {
-          if (trial.getDecision() != SequentialTest.Decision.UNDECIDED) {
-            decidedTrials.put(variant, trial);
-          }
-        });
-    return variants;
   }
 
-  /** A long schedule needs accumulated state, which a reset may not clear. */
+  /**
+   * A long schedule needs accumulated state, which a reset may not clear, and one with a seed
+   * always gets a new sandbox.
+   */
   private static boolean canReuseProcess(Variant variant) {
-    return variant.schedule().isShort() && !variant.schedule().hasFault();
+    Schedule schedule = variant.schedule();
+    return schedule.isShort() && !schedule.hasFault() && !Neighborhood.hasMembers(schedule);
   }
 
   private Trial createTrial(Variant variant, Oracle oracle) {

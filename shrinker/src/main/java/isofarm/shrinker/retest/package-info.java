@@ -61,8 +61,8 @@
  * a {@code --control} build fails under other seeds, and a campaign lets the case lapse.
  *
  * <p>A race is absent only if it stays away under other seeds, and at all locations of its
- * statement. The retest is inconclusive if that search takes over 10 minutes, or if the statement
- * reaches no location.
+ * statement, which idle slots try side by side. The retest is inconclusive if that search takes
+ * over 10 minutes, or if the statement reaches no location.
  *
  * <p>Another build can make other calls. A retest therefore tries a counted fault at each call that
  * the build makes there, and a power loss with 16 other seeds. With more than 2,048 such calls, it

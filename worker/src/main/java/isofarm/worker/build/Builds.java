@@ -137,6 +137,9 @@ public final class Builds implements AutoCloseable {
       return holdBuild(key, definition, content);
     } catch (IOException | InterruptedException | RuntimeException e) {
       bundles.releaseBundle(hash);
+      if (Thread.interrupted()) {
+        throw new InterruptedException("interrupted while opening " + key.qualifiedId());
+      }
       throw e;
     }
   }
