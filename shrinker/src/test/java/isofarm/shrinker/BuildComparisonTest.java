@@ -295,6 +295,7 @@ class BuildComparisonTest {
                     olderCounts.hits(),
                     false)),
             List.of(new Waiver(Waiver.Kind.ACCEPTED, older, 0, List.of())),
+            null,
             null);
     return Gate.evaluateCampaign(input, 0).decideExit(List.of(FailOn.INTRODUCED));
   }

@@ -15,6 +15,7 @@ public record Coverage(Reason reason, @Nullable Waiver waiver) {
     NEEDS_REPLAY("its replay on the waived build is missing"),
     NEEDS_RETEST_SINCE(
         "its retest on a build since the waiver, which may have fixed it, is missing"),
+    NEEDS_MATCH("the experiment that compares it with a muted race is missing"),
     NEEDS_TRIAGE("the waived build did not start for the triage of its sightings"),
     LATE_WAIVER(
         "its waiver was written after the campaign's start, so no sighting was compared with the waived build"),
@@ -22,11 +23,13 @@ public record Coverage(Reason reason, @Nullable Waiver waiver) {
     NEEDS_LISTED_CAUSE("a waived finding that may have its cause is not reduced"),
     TOO_RARE("it replays too rarely for a comparison with the waived build"),
     INCOMPARABLE("the waived build cannot run its schedule, or fails it in another way"),
+    UNDECIDED_MATCH("no experiment on the muted build could tell whether it is the muted race"),
     NEEDS_ACCEPTANCE("no build has been accepted"),
     ENDED("a build tested since the waiver has passed it"),
     CHANGED_SINCE(
         "the stored accepted build has it now, but its campaign would have sighted it, so an input that is not stored has changed"),
     LOWER_RATE("the waived build fails far less often"),
+    OTHER_RACE("the muted build has it too, but an experiment did not show it to be a muted race"),
     NOT_ON_BUILD("the waived build does not have it"),
     NOT_SIGHTED("it does not replay, and the waived build had no such sighting"),
     BUILD_UNUSABLE("the build on which it was reported cannot run it"),
@@ -56,6 +59,10 @@ public record Coverage(Reason reason, @Nullable Waiver waiver) {
 
   boolean needsReplay() {
     return reason == Reason.NEEDS_REPLAY || reason == Reason.NEEDS_RETEST_SINCE;
+  }
+
+  boolean needsMatch() {
+    return reason == Reason.NEEDS_MATCH;
   }
 
   Coverage chooseBetter(Coverage other) {

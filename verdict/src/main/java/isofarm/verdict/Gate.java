@@ -41,7 +41,8 @@ public final class Gate {
             campaigns,
             findings,
             lapses,
-            new SightingComparison(campaigns, input.searchComparison()));
+            new SightingComparison(campaigns, input.searchComparison()),
+            input.raceMatches());
   }
 
   public static Gate evaluateCampaign(GateInput input, int campaignIndex) {
@@ -116,9 +117,7 @@ public final class Gate {
             history.requestReplay(
                 MissingReplay.Purpose.REPETITION, tested.build(), tested.index()));
       }
-      if (verdict.status().isFailing()
-          || verdict.status() == FindingStatus.AWAITING_LAPSE
-          || verdict.status() == FindingStatus.OTHER_FAILURE) {
+      if (dependsOnCoverage(verdict)) {
         for (Coverage coverage : List.of(verdict.muted(), verdict.accepted(), verdict.reported())) {
           if (coverage.needsReplay() && coverage.waiver() != null) {
             waivers.streamMissingReplays(coverage.waiver().kind(), history).forEach(collector);
@@ -135,6 +134,22 @@ public final class Gate {
           .forEach(collector);
     }
     return List.copyOf(missing.values());
+  }
+
+  /** Returns the experiments that are needed now, to compare races with muted ones. */
+  public List<MissingMatch> listMissingMatches() {
+    return verdicts.values().stream()
+        .filter(verdict -> dependsOnCoverage(verdict) && verdict.muted().needsMatch())
+        .map(verdict -> findings.findHistory(verdict.finding().id()).orElseThrow())
+        .flatMap(waivers::streamMissingMatches)
+        .distinct()
+        .toList();
+  }
+
+  private static boolean dependsOnCoverage(FindingVerdict verdict) {
+    return verdict.status().isFailing()
+        || verdict.status() == FindingStatus.AWAITING_LAPSE
+        || verdict.status() == FindingStatus.OTHER_FAILURE;
   }
 
   /**

@@ -13,4 +13,5 @@ public record GateInput(
     List<FindingFacts> findings,
     List<Replay> replays,
     List<Waiver> waivers,
-    SearchComparison searchComparison) {}
+    SearchComparison searchComparison,
+    RaceMatches raceMatches) {}

@@ -1,15 +1,20 @@
 package isofarm.verdict;
 
+import static java.util.Objects.requireNonNull;
+
 import isofarm.verdict.Coverage.Reason;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Decides whether one waiver covers a finding. */
 final class WaiverRule {
@@ -30,12 +35,13 @@ final class WaiverRule {
   private final FindingIndex findings;
   private final LapseRule lapses;
   private final SightingComparison sightings;
+  private final RaceMatches matches;
   private final BitSet laterPositions = new BitSet();
   private final List<FindingHistory> listedFindings;
   private final Set<String> listedKeys = new HashSet<>();
   private final Set<String> listedFingerprints = new HashSet<>();
   private final Set<String> listedAnomalies = new HashSet<>();
-  private final Set<String> listedRaceKinds = new HashSet<>();
+  private final Map<String, Set<String>> listedRacesByKind = new HashMap<>();
   private final Map<List<String>, BitSet> passingPositionsByKey = new HashMap<>();
   private final Map<List<Object>, Boolean> hasUnreliableSighting = new HashMap<>();
 
@@ -44,7 +50,9 @@ final class WaiverRule {
       CampaignSequence campaigns,
       FindingIndex findings,
       LapseRule lapses,
-      SightingComparison sightings) {
+      SightingComparison sightings,
+      RaceMatches matches) {
+    this.matches = matches;
     this.sightings = sightings;
     this.waiver = waiver;
     this.campaigns = campaigns;
@@ -62,7 +70,9 @@ final class WaiverRule {
       if (waiver.kind() == Waiver.Kind.MUTED
           && listed.finding.raceKind() != null
           && !hasKeyEnded(listed)) {
-        listedRaceKinds.add(listed.finding.raceKind());
+        listedRacesByKind
+            .computeIfAbsent(listed.finding.raceKind(), unused -> new TreeSet<>())
+            .add(requireNonNull(listed.finding.cause()));
       }
     }
   }
@@ -97,7 +107,7 @@ final class WaiverRule {
     // One race has anomalies of many types, also in runs that schedule no race.
     boolean mayGetListedKey =
         successor.orElse(history).finding.cause() == null
-            ? listedAnomalies.contains(history.finding.anomaly()) || !listedRaceKinds.isEmpty()
+            ? listedAnomalies.contains(history.finding.anomaly()) || !listedRacesByKind.isEmpty()
             : awaitsListedCause(history.finding.fingerprint());
     if (!isListed && !mayGetListedKey) {
       return Coverage.NONE;
@@ -111,6 +121,10 @@ final class WaiverRule {
     }
     if (coverage.reason() == Reason.NEEDS_REDUCTION && successor.isPresent()) {
       return decideCoverage(successor.get());
+    }
+    Reason match = findUnlistedRace(history).map(this::matchRace).orElse(Reason.SAME_FAILURE);
+    if (coverage.isCovered() && match != Reason.SAME_FAILURE) {
+      return new Coverage(match, waiver);
     }
     if (isListed && coverage.isCovered() && history.isFailing()) {
       CampaignFacts tested = campaigns.getTestedCampaign();
@@ -198,23 +212,72 @@ final class WaiverRule {
         || listedFindings.stream().anyMatch(listed -> !hasKeyEnded(listed));
   }
 
+  /** Also holds for a race that only an experiment can tell from a listed one. */
   boolean listsKey(FindingFacts finding) {
+    return listsOwnKey(finding) || mayBeListedRace(finding);
+  }
+
+  private boolean listsOwnKey(FindingFacts finding) {
     return waiver.kind() == Waiver.Kind.ACCEPTED
         || (finding.cause() == null
             ? listedFingerprints.contains(finding.fingerprint())
-            : listedKeys.contains(FindingIndex.formatKey(finding)) || mayBeListedRace(finding));
+            : listedKeys.contains(FindingIndex.formatKey(finding)));
   }
 
   /**
-   * The location of a race is no reliable key, so the replay on the waived build decides alone. A
-   * cause that the waived campaign has reported and the waiver omits was omitted on purpose.
+   * One race has many keys, and they change with the build. A cause that the waived campaign has
+   * reported and the waiver omits was omitted on purpose.
    */
   private boolean mayBeListedRace(FindingFacts finding) {
     int waivedPosition = campaigns.getPosition(waiver.campaignIndex());
-    return listedRaceKinds.contains(finding.raceKind())
+    return listedRacesByKind.containsKey(finding.raceKind())
         && findings.listPeers(finding).stream()
             .filter(peer -> peer.finding.cause() != null && peer.originPosition <= waivedPosition)
             .noneMatch(peer -> peer.failingPositions.get(waivedPosition));
+  }
+
+  /** Returns the finding or its successor, if the waiver lists it only as a possible race. */
+  private Optional<FindingFacts> findUnlistedRace(FindingHistory history) {
+    List<FindingFacts> candidates =
+        Stream.concat(Stream.of(history), findings.findSuccessor(history).stream())
+            .map(each -> each.finding)
+            .toList();
+    return candidates.stream().anyMatch(this::listsOwnKey)
+        ? Optional.empty()
+        : candidates.stream().filter(this::mayBeListedRace).findFirst();
+  }
+
+  /** Only a match with a listed cause counts, so no chain of matches widens the waiver. */
+  private Reason matchRace(FindingFacts race) {
+    return streamExperiments(race)
+        .map(
+            experiment ->
+                findOutcome(experiment)
+                    .map(
+                        outcome ->
+                            switch (outcome) {
+                              case SAME_BUG -> Reason.SAME_FAILURE;
+                              case DIFFERENT -> Reason.OTHER_RACE;
+                              case UNDECIDED -> Reason.UNDECIDED_MATCH;
+                            })
+                    .orElse(Reason.NEEDS_MATCH))
+        .min(Comparator.naturalOrder())
+        .orElseThrow();
+  }
+
+  Stream<MissingMatch> streamMissingMatches(FindingHistory history) {
+    return findUnlistedRace(history).filter(unused -> decideCoverage(history).needsMatch()).stream()
+        .flatMap(this::streamExperiments)
+        .filter(experiment -> findOutcome(experiment).isEmpty());
+  }
+
+  private Stream<MissingMatch> streamExperiments(FindingFacts race) {
+    return listedRacesByKind.getOrDefault(race.raceKind(), Set.of()).stream()
+        .map(listed -> new MissingMatch(waiver.build(), requireNonNull(race.cause()), listed));
+  }
+
+  private Optional<MatchOutcome> findOutcome(MissingMatch experiment) {
+    return matches.findOutcome(experiment.build(), experiment.cause(), experiment.mutedCause());
   }
 
   /** A bug that the stored build lacks can explain the sightings of an old bug's fingerprint. */

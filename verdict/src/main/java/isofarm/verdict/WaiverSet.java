@@ -26,7 +26,8 @@ final class WaiverSet {
       CampaignSequence campaigns,
       FindingIndex findings,
       LapseRule lapses,
-      SightingComparison sightings) {
+      SightingComparison sightings,
+      RaceMatches matches) {
     testedIndex = campaigns.getTestedCampaign().index();
     List<Waiver> applicable = new ArrayList<>();
     Waiver accepted = null;
@@ -58,7 +59,7 @@ final class WaiverSet {
     for (Waiver waiver : applicable) {
       rulesByKind
           .computeIfAbsent(waiver.kind(), unused -> new ArrayList<>())
-          .add(new WaiverRule(waiver, campaigns, findings, lapses, sightings));
+          .add(new WaiverRule(waiver, campaigns, findings, lapses, sightings, matches));
     }
     isFirstCampaign = accepted == null && firstPosition == campaigns.getTestedPosition();
   }
@@ -80,6 +81,12 @@ final class WaiverSet {
   Stream<MissingReplay> streamMissingReplays(Waiver.Kind kind, FindingHistory history) {
     return rulesByKind.getOrDefault(kind, List.of()).stream()
         .flatMap(rule -> rule.findMissingReplay(history).stream());
+  }
+
+  /** Returns the experiments after which a muting may cover {@code history}. */
+  Stream<MissingMatch> streamMissingMatches(FindingHistory history) {
+    return rulesByKind.getOrDefault(Waiver.Kind.MUTED, List.of()).stream()
+        .flatMap(rule -> rule.streamMissingMatches(history));
   }
 
   /** Returns the latest campaign that reported or muted the key of {@code finding}, if any. */

@@ -88,7 +88,8 @@ class GateTest {
                     createReplay("third", ReplayOutcome.REPRODUCED, runCount, hitCount),
                     createReplay("added", ReplayOutcome.UNDECIDABLE, 20, 0)),
                 input.waivers(),
-                input.searchComparison()),
+                input.searchComparison(),
+                input.raceMatches()),
             1);
 
     assertThat(gate.decideExit(List.of(FailOn.INTRODUCED))).isEqualTo(expected);
@@ -116,7 +117,8 @@ class GateTest {
                       createReplay("case", ReplayOutcome.REPRODUCED, 20, 20),
                       createReplay("untried", outcome, 0, 0)),
                   input.waivers(),
-                  input.searchComparison()),
+                  input.searchComparison(),
+                  input.raceMatches()),
               1);
 
       assertThat(gate.decideExit(List.of(FailOn.INTRODUCED))).isEqualTo(ExitStatus.INCONCLUSIVE);
@@ -143,7 +145,8 @@ class GateTest {
                     createFinding("unreduced", 1, null, false)),
                 List.of(createReplay("case", ReplayOutcome.REPRODUCED, 20, 20)),
                 List.of(new Waiver(Waiver.Kind.MUTED, muted.build.getId(), 0, List.of("case"))),
-                input.searchComparison()),
+                input.searchComparison(),
+                input.raceMatches()),
             1);
 
     assertThat(gate.decideExit(List.of(FailOn.ANY))).isEqualTo(expected);
@@ -161,7 +164,6 @@ class GateTest {
 
   /** Both races are in the muted build, but the user has seen only the first. */
   @Test
-  @ExpectedToFail(value = "muted-race-covers-others", withExceptions = AssertionError.class)
   void mutedRaceCoversNoOtherRace() {
     ScenarioScript script = new ScenarioScript();
     Stream.of(

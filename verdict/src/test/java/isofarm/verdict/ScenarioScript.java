@@ -75,6 +75,7 @@ final class ScenarioScript {
 
   private void defineBug(String name) {
     String cause = takeOption("cause", name);
+    takeList("form-of").forEach(other -> farm.firstForms.put(cause, bugs.get(other).cause()));
     bugs.put(
         name,
         new Bug(
@@ -128,6 +129,7 @@ final class ScenarioScript {
   private SimulatedFarm.Conditions takeConditions() {
     boolean reduces = takeFlag("reduces", true);
     boolean startsControl = takeFlag("control", true);
+    String match = takeOption("match", "decided");
     List<String> skipped = takeList("skips");
     Map<String, ReplayOutcome> outcomes = new HashMap<>();
     for (ReplayOutcome outcome : ReplayOutcome.values()) {
@@ -151,6 +153,16 @@ final class ScenarioScript {
             .map(outcomes::get)
             .findFirst()
             .orElse(null);
+      }
+
+      @Override
+      public MatchOutcome changeMatch(MatchOutcome outcome) {
+        return switch (match) {
+          case "decided" -> outcome;
+          case "undecided" -> MatchOutcome.UNDECIDED;
+          case "no" -> null;
+          default -> throw new IllegalArgumentException("unknown value of match: " + match);
+        };
       }
 
       @Override

@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.UnaryOperator;
@@ -103,6 +104,11 @@ final class SimulatedFarm {
       return null;
     }
 
+    /** Returns the outcome of an experiment between two races, or null if it does not run. */
+    default MatchOutcome changeMatch(MatchOutcome outcome) {
+      return outcome;
+    }
+
     default boolean startsControl() {
       return true;
     }
@@ -114,6 +120,10 @@ final class SimulatedFarm {
   final List<Replay> replays = new ArrayList<>();
   final List<Waiver> waivers = new ArrayList<>();
 
+  /** By cause, the cause of which it is another form. */
+  final Map<String, String> firstForms = new HashMap<>();
+
+  private final Map<MissingMatch, MatchOutcome> matches = new HashMap<>();
   private final Random random;
   private final UnaryOperator<GateInput> inputFilter;
 
@@ -158,7 +168,18 @@ final class SimulatedFarm {
               .filter(each -> attempts.add(List.of(each.scheduleId(), each.build())))
               .filter(conditions::runsReplay)
               .toList();
-      if (missing.isEmpty()) {
+      List<MissingMatch> experiments =
+          gate.listMissingMatches().stream().filter(attempts::add).toList();
+      for (MissingMatch experiment : experiments) {
+        boolean isSame =
+            firstForms
+                .getOrDefault(experiment.cause(), experiment.cause())
+                .equals(firstForms.getOrDefault(experiment.mutedCause(), experiment.mutedCause()));
+        matches.put(
+            experiment,
+            conditions.changeMatch(isSame ? MatchOutcome.SAME_BUG : MatchOutcome.DIFFERENT));
+      }
+      if (missing.isEmpty() && experiments.isEmpty()) {
         campaign.openRetestIds = gate.listOpenRetestIds();
         return gate;
       }
@@ -202,7 +223,9 @@ final class SimulatedFarm {
           public boolean coversSearch(int laterIndex, int earlierIndex) {
             return campaigns.get(laterIndex).searchWidth >= campaigns.get(earlierIndex).searchWidth;
           }
-        });
+        },
+        (build, cause, mutedCause) ->
+            Optional.ofNullable(matches.get(new MissingMatch(build, cause, mutedCause))));
   }
 
   void acceptBuild(Build build, Campaign campaign) {

@@ -165,7 +165,8 @@ enum Weakening {
               .toList(),
           input.replays(),
           input.waivers(),
-          input.searchComparison());
+          input.searchComparison(),
+          input.raceMatches());
     }
   };
 
@@ -205,7 +206,8 @@ enum Weakening {
             input.findings().stream().map(each -> changeFinding(each, input)).toList(),
             input.replays().stream().map(each -> changeReplay(each, input)).toList(),
             input.waivers().stream().map(each -> changeWaiver(each, input)).toList(),
-            changeComparison(input.searchComparison()));
+            changeComparison(input.searchComparison()),
+            input.raceMatches());
   }
 
   private static boolean isComparison(Replay replay, GateInput input) {

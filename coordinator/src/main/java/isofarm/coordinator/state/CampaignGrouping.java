@@ -21,6 +21,10 @@ final class CampaignGrouping {
   @JsonInclude(JsonInclude.Include.NON_EMPTY)
   final List<MatchRecord> matches = new ArrayList<>();
 
+  /** Whether the campaign has ended since format 6, when a muted race stopped covering others. */
+  @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+  boolean matchesRaces;
+
   /** By case id, the results on the campaign's baseline; only for {@link Format4Rules}. */
   @JsonInclude(JsonInclude.Include.NON_EMPTY)
   final NavigableMap<String, BaselineResult> baselineResults = new TreeMap<>();

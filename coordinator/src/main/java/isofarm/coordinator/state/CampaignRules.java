@@ -230,6 +230,7 @@ final class CampaignRules {
       campaign.fuzzEndMillis = state.getNow();
     }
     campaign.state = endState;
+    campaign.grouping.matchesRaces = !state.isEntryBeforeFormat6();
     campaign.endedAt = state.clock.getWallTime();
     campaign.endMillis = state.getNow();
     campaign.setupFailures.clear();

@@ -10,11 +10,14 @@ import isofarm.verdict.CampaignFacts;
 import isofarm.verdict.FindingFacts;
 import isofarm.verdict.Gate;
 import isofarm.verdict.GateInput;
+import isofarm.verdict.MatchOutcome;
+import isofarm.verdict.RaceMatches;
 import isofarm.verdict.Replay;
 import isofarm.verdict.ReplayOutcome;
 import isofarm.verdict.SearchComparison;
 import isofarm.verdict.Waiver;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -25,7 +28,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Converts the stored facts of a name to the input of the {@link Gate} for one campaign. */
-final class GateInputs implements SearchComparison {
+final class GateInputs implements SearchComparison, RaceMatches {
   private final CampaignSeries series;
   private final FarmState state;
   private final CampaignRecord tested;
@@ -60,7 +63,8 @@ final class GateInputs implements SearchComparison {
   Gate evaluateGate() {
     List<CampaignFacts> campaigns = series.campaigns.stream().map(this::describeCampaign).toList();
     return Gate.evaluateCampaign(
-        new GateInput(campaigns, findings, replays, listWaivers(), this), tested.header.index());
+        new GateInput(campaigns, findings, replays, listWaivers(), this, this),
+        tested.header.index());
   }
 
   @Override
@@ -72,6 +76,20 @@ final class GateInputs implements SearchComparison {
   public boolean coversSearch(int laterIndex, int earlierIndex) {
     return SearchCoverage.coversSearch(
         getSettings(laterIndex).search(), getSettings(earlierIndex).search());
+  }
+
+  /** Each campaign repeats an undecided experiment. An upgrade changes no final verdict. */
+  @Override
+  public Optional<MatchOutcome> findOutcome(BuildId build, String cause, String mutedCause) {
+    if (tested.state.hasEnded() && !tested.grouping.matchesRaces) {
+      return Optional.of(MatchOutcome.SAME_BUG);
+    }
+    return series.matches.listRows(cause, mutedCause).stream()
+        .filter(row -> series.evidence.getBuild(row.match().definitionId()).equals(build))
+        .filter(
+            row -> row.match().outcome() != MatchOutcome.UNDECIDED || row.campaign().equals(tested))
+        .map(row -> row.match().outcome())
+        .min(Comparator.naturalOrder());
   }
 
   private Campaign getSettings(int campaignIndex) {

@@ -64,6 +64,7 @@ final class ReplayJobs {
       }
     }
     result.listGroups().forEach(jobs::addRangeSearch);
+    MatchJobs.listJobs(result).forEach(job -> jobs.jobsById.putIfAbsent(job.getId(), job));
     GroupMergePolicy.listJobs(result).forEach(job -> jobs.jobsById.putIfAbsent(job.getId(), job));
     return List.copyOf(jobs.jobsById.values());
   }
