@@ -23,12 +23,6 @@ record Survey(List<Point> points) {
       return new Preempt(id, hit.location(), hit.hitCount(), !hit.isClientThread(), stack)
           .withFrameIndex(frameIndex);
     }
-
-    boolean isClientSynchronization() {
-      return hit.isClientThread()
-          && hit.kind() != SiteKind.SHARED_ACCESS
-          && hit.kind() != SiteKind.AFTER_ATOMIC;
-    }
   }
 
   /** Returns the point that {@code preempt} asks for. It is never reached if there is none. */
@@ -40,7 +34,6 @@ record Survey(List<Point> points) {
           case AFTER_CALL -> findPointOutsideCall(preempt, 1);
           case CLIENT -> findClientPoint(preempt);
           case BLOCKING -> findBlockingPoint(preempt);
-          case ORDINAL -> findPointByOrdinal(preempt);
         };
     return point.orElseGet(preempt::asMissed);
   }
@@ -141,21 +134,16 @@ record Survey(List<Point> points) {
     return index;
   }
 
-  /** Plain accesses do not count, because each worker has learned other ones. */
-  private Optional<Preempt> findPointByOrdinal(Preempt preempt) {
-    return points.stream()
-        .filter(Point::isClientSynchronization)
-        .skip(Math.max(0, preempt.rank() - 1))
-        .findFirst()
-        .map(point -> point.toPreempt(preempt.id(), 0));
-  }
-
   /** The ranks count backwards from the point of {@code preempt}. */
   private Optional<Preempt> findClientPoint(Preempt preempt) {
     List<Point> earlier =
         points.stream()
             .limit(Math.max(0, findIndex(preempt)))
-            .filter(Point::isClientSynchronization)
+            .filter(
+                point ->
+                    point.hit.isClientThread()
+                        && point.hit.kind() != SiteKind.SHARED_ACCESS
+                        && point.hit.kind() != SiteKind.AFTER_ATOMIC)
             .toList();
     int index = earlier.size() - preempt.rank();
     return index < 0 || index >= earlier.size()

@@ -227,9 +227,7 @@ public sealed interface Action
       BLOCKING,
 
       /** One that the thread of the step's client has passed before this one, by its rank. */
-      CLIENT,
-      /** The atomic instruction or system call of the client's thread whose number is the rank. */
-      ORDINAL
+      CLIENT
     }
 
     public Preempt(
