@@ -25,6 +25,7 @@ import isofarm.shrinker.reduction.Stabilizer;
 import isofarm.shrinker.retest.VisibilityTimeout;
 import isofarm.shrinker.schedule.Recording;
 import isofarm.shrinker.schedule.ScheduleOrder;
+import isofarm.shrinker.slice.BackgroundConversion;
 import isofarm.shrinker.slice.FailingSlice;
 import isofarm.shrinker.slice.SliceSearch;
 import isofarm.shrinker.trial.BaselineCheck;
@@ -42,6 +43,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,6 +66,8 @@ public final class Shrinker {
   private final ReproductionCounter reproductions;
   private final ErrorCodeCounter errorCodes = new ErrorCodeCounter();
   private @Nullable BaselineCheck baseline;
+  private final LongSupplier clock;
+  private @Nullable BackgroundConversion conversion;
   private int flakyCaseCount;
   private boolean confirmsCauses;
 
@@ -77,6 +81,8 @@ public final class Shrinker {
     this.model = model;
     this.target = target;
     this.classifier = classifier;
+    clock = replayer::getNanos;
+    conversion = new BackgroundConversion(clock, null);
     progress = new ProgressTracker(listener);
     evaluator = new ReplayEvaluator(replayer, progress::reportCost);
     reproductions = new ReproductionCounter(model);
@@ -112,6 +118,18 @@ public final class Shrinker {
   /** Lets a native race become a preemption if {@code check} permits the sandbox. */
   public void setSandboxCheck(ReplayEvaluator.SandboxCheck check) {
     evaluator.setSandboxCheck(check);
+  }
+
+  /**
+   * Omits the {@link BackgroundConversion}, whose hundreds of replays a single slot cannot afford.
+   */
+  public void disableBackgroundConversion() {
+    conversion = null;
+  }
+
+  /** Makes the {@link BackgroundConversion} prefer a bug that none of {@code waivedBuilds} has. */
+  public void setWaivedBuilds(List<Replayer> waivedBuilds) {
+    conversion = new BackgroundConversion(clock, new BaselineCheck(waivedBuilds));
   }
 
   /** Lets a reduction replace a fault by a weaker one among the faults of {@code spec}. */
@@ -444,9 +462,10 @@ public final class Shrinker {
     Recording withoutId = maskId(context, finding);
     SliceSearch search =
         new SliceSearch(
-            context,
-            context.effort() == 0 ? withoutId : maskVaryingWords(context, withoutId),
-            slice -> reduceSlice(context, slice));
+                context,
+                context.effort() == 0 ? withoutId : maskVaryingWords(context, withoutId),
+                slice -> reduceSlice(context, slice))
+            .setConversion(conversion);
     Optional<ReplayMode> knownMode =
         classifier
             .getCache()

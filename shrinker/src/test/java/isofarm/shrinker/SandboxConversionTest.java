@@ -15,7 +15,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Native findings that only the sandbox can reduce. */
 class SandboxConversionTest {
@@ -58,7 +57,6 @@ class SandboxConversionTest {
   }
 
   @Test
-  @ExpectedToFail("native-background-race")
   void nativeFindingThatNeedsASuspendedBackgroundThreadIsReduced() throws Exception {
     Finding finding = build.recordFinding(Scripts.LOST_UPDATE);
     Replayer replayer =

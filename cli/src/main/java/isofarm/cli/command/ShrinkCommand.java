@@ -20,6 +20,7 @@ import isofarm.history.format.FindingFormat;
 import isofarm.history.format.StepCodec;
 import isofarm.report.table.ReplayCommand;
 import isofarm.report.text.CaseText;
+import isofarm.search.ModeSelector;
 import isofarm.shrinker.MinimalCase;
 import isofarm.shrinker.ShrinkListener;
 import isofarm.shrinker.ShrinkProgress;
@@ -77,6 +78,7 @@ public final class ShrinkCommand implements Callable<Integer> {
     try (LocalTarget target = LocalTarget.openTemporary(spec, slots.count, 0)) {
       RunOrigin origin = stored.origin().withTarget(spec, target.readBuild());
       Shrinker shrinker = target.createShrinker(origin, createListener(directory, origin));
+      shrinker.setSandboxCheck(new ModeSelector(target.getTarget(), campaign)::awaitSandbox);
       Optional<MinimalCase> result;
       try {
         result =

@@ -40,6 +40,10 @@ public final class LocalTarget implements AutoCloseable {
     return new LocalTarget(Targets.openTemporaryTarget(spec), slotCount, spareCount);
   }
 
+  public Target getTarget() {
+    return target;
+  }
+
   public Replayer getReplayer() {
     return replayer;
   }

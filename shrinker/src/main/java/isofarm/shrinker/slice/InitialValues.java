@@ -57,7 +57,8 @@ final class InitialValues {
         .max(Comparator.comparingInt(String::length));
   }
 
-  private static Stream<String> streamReadValues(Step step, String key) {
+  /** Returns the value of {@code key} that {@code step} has read, if it has read one. */
+  static Stream<String> streamReadValues(Step step, String key) {
     if (step.reply() instanceof Reply.Rows rows) {
       List<String> cells = rows.keysAndValues();
       return IntStream.range(0, cells.size() / 2)

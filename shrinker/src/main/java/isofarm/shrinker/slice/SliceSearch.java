@@ -1,7 +1,10 @@
 package isofarm.shrinker.slice;
 
+import static java.util.Objects.requireNonNull;
+
 import isofarm.base.InconclusiveException;
 import isofarm.base.InvalidInputException;
+import isofarm.history.finding.ReplayCounts;
 import isofarm.history.proof.Anomaly;
 import isofarm.history.proof.TargetFailure;
 import isofarm.history.run.ReplayMode;
@@ -39,6 +42,7 @@ import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Replays ever wider slices of a finding, and yields those that fail. The reduction of a dense
@@ -79,6 +83,11 @@ public final class SliceSearch {
   /** Finds a slice that fails under 2% of the sandbox seeds in 19 of 20 searches. */
   private static final int RARE_SLICE_SEED_COUNT = 150;
 
+  /** A history passes this test in 69% of the attempts at a rate of 0.5, and in 0.5% at 0.03. */
+  private static final int HISTORY_REPLAY_COUNT = 4;
+
+  private static final int HISTORY_HIT_COUNT = 2;
+
   /** Continues from a failing slice. If it returns nothing, the search tries the next slice. */
   public interface Continuation {
     Optional<Recording> continueFrom(FailingSlice slice) throws InterruptedException;
@@ -95,12 +104,19 @@ public final class SliceSearch {
   private final SearchContext context;
   private final Recording finding;
   private final Continuation continuation;
+  private @Nullable BackgroundConversion conversion;
   private boolean hasHit;
 
   public SliceSearch(SearchContext context, Recording finding, Continuation continuation) {
     this.context = context;
     this.finding = finding;
     this.continuation = continuation;
+  }
+
+  /** Lets a native finding that no slice reproduces move into the sandbox; null forbids that. */
+  public SliceSearch setConversion(@Nullable BackgroundConversion newConversion) {
+    conversion = newConversion;
+    return this;
   }
 
   /** Returns the first result of the continuation. Races and faults choose their own modes. */
@@ -187,6 +203,20 @@ public final class SliceSearch {
         context.effort() <= 1 ? RaceConversion.convertRace(context, raced) : Optional.empty();
     return converted.isEmpty() || !context.passesOnBaseline(converted.get())
         ? Optional.empty()
+        : resumeFrom(new FailingSlice(converted.get(), ReplayMode.ACCELERATED));
+  }
+
+  private boolean isConvertible(Recording start) throws InterruptedException {
+    return conversion != null && BackgroundConversion.isConvertible(context, start);
+  }
+
+  private Optional<Recording> convertBackgroundRace(Recording start) throws InterruptedException {
+    Optional<Recording> converted =
+        isConvertible(start)
+            ? requireNonNull(conversion).convertFinding(context, start)
+            : Optional.empty();
+    return converted.isEmpty()
+        ? converted
         : resumeFrom(new FailingSlice(converted.get(), ReplayMode.ACCELERATED));
   }
 
@@ -308,6 +338,9 @@ public final class SliceSearch {
       return reducedPlain;
     }
     Optional<Recording> converted = convertRace(start);
+    if (converted.isEmpty() && finding.failure() instanceof Anomaly) {
+      converted = convertBackgroundRace(start);
+    }
     if (converted.isPresent()) {
       return converted;
     }
@@ -385,7 +418,10 @@ public final class SliceSearch {
     // A proof that took several coincidences seldom recurs, but its keys show the same bug.
     Stage sameKey = new Stage(firstMode, Criterion.SAME_KEY, false, slices.listSparseSlices());
     if (context.effort() == 0) {
-      return runStages(List.of(dense.get(0), sameKey));
+      result = runStages(List.of(dense.get(0), sameKey));
+      return result.isPresent() || !isConvertible(finding) || isHistoryFailing()
+          ? result
+          : convertBackgroundRace(finding);
     }
     result = runStages(List.of(sameKey));
     for (int index = 1; index < modes.size() && result.isEmpty(); index++) {
@@ -401,12 +437,31 @@ public final class SliceSearch {
     result = result.isPresent() ? result : runStages(List.of(sleeping));
     result = result.isPresent() ? result : searchRepeatedSlice();
     // Long dense slices are worth their replays only if the whole history fails.
-    return result.isPresent() || !isHistoryFailing() ? result : runStages(dense);
+    return result.isPresent()
+        ? result
+        : isHistoryFailing() ? runStages(dense) : convertBackgroundRace(finding);
   }
 
+  /** One hit of a long native history can be chance, and no reduction would keep its rate. */
   private boolean isHistoryFailing() throws InterruptedException {
-    Trial trial = createTrial(finding.schedule(), new Stage(ReplayMode.FRESH, true, List.of()));
-    return context.evaluator().runTrial(trial, ReplayMode.FRESH).isPresent();
+    Schedule history = finding.schedule();
+    Trial trial = createTrial(history, new Stage(ReplayMode.FRESH, true, List.of()));
+    if (history.isShort() || Neighborhood.hasMembers(history)) {
+      return context.evaluator().runTrial(trial, ReplayMode.FRESH).isPresent();
+    }
+    context
+        .evaluator()
+        .consumeFreshReplays(
+            history,
+            Neighborhood.Scope.ALL,
+            HISTORY_REPLAY_COUNT,
+            replay -> {
+              var unused = trial.addReplay(replay);
+              ReplayCounts counts = trial.getCounts();
+              return counts.hits() < HISTORY_HIT_COUNT
+                  && counts.runs() - counts.hits() <= HISTORY_REPLAY_COUNT - HISTORY_HIT_COUNT;
+            });
+    return trial.getCounts().hits() >= HISTORY_HIT_COUNT;
   }
 
   /** Inserted background steps can trigger another bug, so they follow slices of similar cost. */

@@ -3,7 +3,6 @@ package isofarm.shrinker.slice;
 import isofarm.history.run.ReplayMode;
 import isofarm.history.step.Action;
 import isofarm.history.step.PreemptionSteps;
-import isofarm.history.step.Request;
 import isofarm.history.step.Step;
 import isofarm.history.step.Suspension;
 import isofarm.history.step.TransactionMode;
@@ -45,19 +44,18 @@ final class WarmUps {
 
   private final Schedule slice;
   private final int session;
-  private final Optional<Request> begin;
-  private int fillerNumber;
+  private final Optional<Fillers> fillers;
 
   WarmUps(Schedule slice) {
     this.slice = slice;
     session = slice.findUnusedSession();
-    begin = TransactionMode.findDefaultBegin(slice.getSteps());
+    fillers = TransactionMode.findDefaultBegin(slice.getSteps()).map(Fillers::new);
   }
 
   /** Returns variants of the slice, the most likely first. It can take one replay to find them. */
   List<Supplier<Schedule>> listSlices(SearchContext context) throws InterruptedException {
     List<Supplier<Schedule>> slices = new ArrayList<>();
-    if (begin.isEmpty()
+    if (fillers.isEmpty()
         || slice.getSteps().stream().noneMatch(VolumeFiller::startsBackgroundWork)) {
       return slices;
     }
@@ -147,13 +145,7 @@ final class WarmUps {
   }
 
   private List<Step> createStimulus(int fillerCount, int sleepMillis) {
-    List<Step> steps = new ArrayList<>();
-    for (int count = 0; count < fillerCount; count++) {
-      for (Request request :
-          List.of(begin.orElseThrow(), VolumeFiller.createWrite(fillerNumber++), Request.COMMIT)) {
-        steps.add(ScheduleEditor.createStep(session, request));
-      }
-    }
+    List<Step> steps = fillers.orElseThrow().createTransactions(session, fillerCount, 1);
     if (sleepMillis > 0) {
       steps.add(ScheduleEditor.createStep(0, new Action.Sleep(sleepMillis)));
     }

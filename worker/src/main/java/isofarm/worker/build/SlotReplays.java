@@ -97,8 +97,11 @@ public final class SlotReplays {
     budgetNanos = nanos;
   }
 
+  /** Creates a shrinker for triage, which has only this slot. */
   public Shrinker createShrinker(ShrinkListener listener) throws InterruptedException {
-    return createShrinker(listener, new DirectReplayer(instances, null));
+    Shrinker shrinker = createShrinker(listener, new DirectReplayer(instances, null));
+    shrinker.disableBackgroundConversion();
+    return shrinker;
   }
 
   /** Creates a shrinker whose replays on the tested build go to {@code replayer}. */
@@ -115,6 +118,9 @@ public final class SlotReplays {
     shrinker.setConfirmsCauses(!instances.getBuild().listWaivedIds().isEmpty());
     shrinker.setTargetSpec(instances.getCampaign().target());
     shrinker.setSandboxCheck(instances.getBuild().getModes()::awaitSandbox);
+    if (hasWaivedBuild()) {
+      shrinker.setWaivedBuilds(List.copyOf(waivedBuilds.values()));
+    }
     return shrinker;
   }
 

@@ -1,0 +1,180 @@
+package isofarm.shrinker.slice;
+
+import isofarm.history.run.ReplayMode;
+import isofarm.history.step.Action;
+import isofarm.history.step.RaceBlock;
+import isofarm.shrinker.reduction.SearchContext;
+import isofarm.shrinker.schedule.Linearizations;
+import isofarm.shrinker.schedule.Recording;
+import isofarm.shrinker.schedule.Schedule;
+import isofarm.shrinker.slice.ProofSlice.UncitedReads;
+import isofarm.shrinker.trial.BaselineCheck;
+import isofarm.shrinker.trial.FailureMatcher;
+import isofarm.shrinker.trial.FailureMatcher.Criterion;
+import isofarm.shrinker.trial.Neighborhood;
+import isofarm.shrinker.trial.Oracle;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns a native finding in which a thread lost a race by chance into a sandboxed schedule. It
+ * searches the {@link BackgroundWindows} of the {@link ProofSlice} for the finding's own failure,
+ * as {@link ObservationMatcher} defines it (journal/background-conversion.md).
+ *
+ * <p>Two bugs of one build can both give that anomaly. The finding must not then pass as the one
+ * that a waived build has, so a hit that fails there too is used only if the search finds no other.
+ */
+public final class BackgroundConversion {
+  /** The effort multiplies both limits. A later attempt or the native search follows a miss. */
+  private static final Duration TIME_LIMIT = Duration.ofSeconds(20);
+
+  private static final int MAX_REPLAY_COUNT = 6_000;
+
+  /** The search with witnesses gets this part of each limit, since they can hide the failure. */
+  private static final int WITNESS_LIMIT_DIVISOR = 3;
+
+  /** The orders of a slice's raced statements in which their overlaps are tried. */
+  private static final int ORDER_COUNT = 8;
+
+  // The total weights of the kinds of window.
+  private static final double STALE_READ_WEIGHT = 8;
+  private static final double OVERLAP_WEIGHT = 3;
+  private static final double BACKGROUND_OVERLAP_WEIGHT = 1;
+  private static final double OTHER_WEIGHT = 1;
+
+  /** Multiplies those for the slice that keeps its own uncited reads. */
+  private static final double WIDE_SLICE_FACTOR = 0.2;
+
+  private final LongSupplier clock;
+  private final @Nullable BaselineCheck waivedBuilds;
+
+  /** {@code clock} reads monotonic nanoseconds. */
+  public BackgroundConversion(LongSupplier clock, @Nullable BaselineCheck waivedBuilds) {
+    this.clock = clock;
+    this.waivedBuilds = waivedBuilds;
+  }
+
+  static boolean isConvertible(SearchContext context, Recording finding)
+      throws InterruptedException {
+    return !finding.schedule().hasFault()
+        && !Neighborhood.hasMembers(finding.schedule())
+        && context.evaluator().canPreempt();
+  }
+
+  /** Returns a sandboxed recording with the failure of {@code finding}, which is convertible. */
+  Optional<Recording> convertFinding(SearchContext context, Recording finding)
+      throws InterruptedException {
+    ProofSlice proof = new ProofSlice(finding);
+    Oracle oracle = new ObservationMatcher(context.model(), finding, proof);
+    List<Recording> waivedHits = new ArrayList<>();
+    Optional<Recording> hit =
+        proof.getWitnesses().isEmpty()
+            ? Optional.empty()
+            : searchWindows(
+                context,
+                oracle,
+                listWitnessWindows(context, proof),
+                WITNESS_LIMIT_DIVISOR,
+                waivedHits);
+    if (hit.isEmpty()) {
+      hit = searchWindows(context, oracle, listWindows(context, proof), 1, waivedHits);
+    }
+    return hit.or(() -> waivedHits.stream().findFirst());
+  }
+
+  /** Returns the first hit that no waived build has, and adds the others to {@code waivedHits}. */
+  private Optional<Recording> searchWindows(
+      SearchContext context,
+      Oracle oracle,
+      List<RaceWindow> windows,
+      int limitDivisor,
+      List<Recording> waivedHits)
+      throws InterruptedException {
+    long endNanos =
+        clock.getAsLong() + TIME_LIMIT.toNanos() * context.getEffortFactor() / limitDivisor;
+    int replayLimit = MAX_REPLAY_COUNT * context.getEffortFactor() / limitDivisor;
+    WindowSearch search =
+        new WindowSearch(
+            context.evaluator(),
+            oracle,
+            windows,
+            replayCount -> replayCount < replayLimit && clock.getAsLong() - endNanos < 0);
+    for (Optional<Recording> hit = search.findNextHit();
+        hit.isPresent();
+        hit = search.findNextHit()) {
+      if (context.passesOnBaseline(hit.get())) {
+        Oracle own = new FailureMatcher(context.model(), hit.get(), Criterion.OWN_PROOF);
+        if (waivedBuilds == null || waivedBuilds.isPassing(hit.get(), own, ReplayMode.FRESH)) {
+          return hit;
+        }
+        waivedHits.add(hit.get());
+      }
+    }
+    return Optional.empty();
+  }
+
+  private static List<RaceWindow> listWitnessWindows(SearchContext context, ProofSlice proof) {
+    Schedule slice = proof.createSlice(UncitedReads.WITNESSES);
+    return slice.isShort()
+        ? BackgroundWindows.listStaleReadWindows(context, proof, slice)
+        : List.of();
+  }
+
+  private static List<RaceWindow> listWindows(SearchContext context, ProofSlice proof) {
+    Schedule history = proof.getHistory();
+    Schedule wide =
+        RaceBlock.isRepeated(history.getSteps())
+            ? history.removeSteps(step -> step.action() instanceof Action.Repeat)
+            : proof.createSlice(UncitedReads.OWN);
+    List<RaceWindow> windows = new ArrayList<>();
+    addWindows(context, proof, proof.createSlice(UncitedReads.NONE), 1, windows);
+    addWindows(context, proof, wide, WIDE_SLICE_FACTOR, windows);
+    return windows;
+  }
+
+  private static void addWindows(
+      SearchContext context,
+      ProofSlice proof,
+      Schedule slice,
+      double factor,
+      List<RaceWindow> windows) {
+    if (!slice.isShort()) {
+      return;
+    }
+    Schedule history = proof.getHistory();
+    List<RaceWindow> overlapping = new ArrayList<>();
+    for (Schedule order : listOrders(history, slice)) {
+      Overlap.listOverlaps(history, order)
+          .forEach(each -> overlapping.add(RaceConversion.createWindow(order, each)));
+    }
+    BiConsumer<List<RaceWindow>, Double> addKind =
+        (added, weight) -> windows.addAll(RaceWindow.scaleWeights(added, factor * weight));
+    addKind.accept(
+        BackgroundWindows.listStaleReadWindows(context, proof, slice), STALE_READ_WEIGHT);
+    addKind.accept(overlapping, OVERLAP_WEIGHT);
+    addKind.accept(
+        BackgroundWindows.listOverlapWindows(context, slice, Overlap.listOverlaps(history, slice)),
+        BACKGROUND_OVERLAP_WEIGHT);
+    addKind.accept(BackgroundWindows.listAllWindows(context, slice), OTHER_WEIGHT);
+  }
+
+  /**
+   * The statements that one overlaps can have taken effect in another order than they were sent.
+   */
+  private static List<Schedule> listOrders(Schedule history, Schedule slice) {
+    LongSet hashes = new LongOpenHashSet();
+    return Linearizations.listOrders(history, slice).stream()
+        .map(Supplier::get)
+        .filter(order -> hashes.add(order.hashActions()))
+        .limit(ORDER_COUNT)
+        .toList();
+  }
+}

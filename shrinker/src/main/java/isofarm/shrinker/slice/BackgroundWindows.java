@@ -1,0 +1,200 @@
+package isofarm.shrinker.slice;
+
+import isofarm.history.step.Action;
+import isofarm.history.step.Request;
+import isofarm.history.step.Step;
+import isofarm.history.step.Verb;
+import isofarm.shrinker.reduction.SearchContext;
+import isofarm.shrinker.schedule.Schedule;
+import isofarm.shrinker.schedule.ScheduleEditor;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * The ways in which background work can interleave with the statements of one short slice:
+ *
+ * <ul>
+ *   <li>It runs between two statements.
+ *   <li>It is suspended while a statement runs. After a commit, other background work runs too, as
+ *       a flush does during a compaction.
+ *   <li>It runs while a statement is suspended.
+ * </ul>
+ *
+ * <p>Fillers, sleeps and tasks start that work.
+ */
+final class BackgroundWindows {
+  /** A window without a suspension takes one replay. It comes first, as the simplest trigger. */
+  private static final double SERIAL_WEIGHT = 4;
+
+  /** Enough for several flushes of a small buffer, and so for a compaction. */
+  private static final int OUTER_TRANSACTION_COUNT = 8;
+
+  /** Each has its own session, since its commit can wait for a suspended one. */
+  private static final int INNER_TRANSACTION_COUNT = 3;
+
+  /** About 1 MB, and the number of the fillers' keys. */
+  private static final int MAX_WRITE_COUNT = 32;
+
+  private static final int OUTER_SLEEP_MILLIS = 2_500;
+
+  /** Fires every timer of up to a second, and is shorter than a suspension. */
+  private static final int INNER_SLEEP_MILLIS = 1_100;
+
+  /** Steps that start background work. The last one, the trigger, can have a preemption. */
+  private record Stimulus(Supplier<List<Step>> steps, boolean isTask, double weight) {}
+
+  private final SearchContext context;
+  private final Schedule slice;
+  private Fillers fillers;
+  private final int unusedSession;
+
+  /** Multiplies the volume and the longest sleep, for larger buffers and slower timers. */
+  private final int scale;
+
+  private final List<RaceWindow> windows = new ArrayList<>();
+
+  private BackgroundWindows(SearchContext context, Schedule slice) {
+    this.context = context;
+    this.slice = slice;
+    fillers = new Fillers(context.begin());
+    unusedSession = slice.findUnusedSession();
+    scale = Math.min(MAX_WRITE_COUNT, context.getEffortFactor() * context.getEffortFactor());
+  }
+
+  /** Returns the windows around each stale read of {@code proof}, and the commit that it lacks. */
+  static List<RaceWindow> listStaleReadWindows(
+      SearchContext context, ProofSlice proof, Schedule slice) {
+    BackgroundWindows builder = new BackgroundWindows(context, slice);
+    Schedule history = proof.getHistory();
+    for (StaleRead stale : proof.listStaleReads()) {
+      int readIndex = slice.findIndex(history.getId(stale.readIndex()));
+      int commitIndex = slice.findIndex(history.getId(stale.findCommitIndex(history.getSteps())));
+      builder.insertBackgroundWork(IntStream.of(commitIndex));
+      builder.insertBackgroundWork(IntStream.of(readIndex - 1));
+      builder.suspendBackgroundWork(readIndex, readIndex, 2);
+      builder.suspendBackgroundWork(commitIndex, readIndex - 1, 1);
+      builder.suspendBackgroundWork(commitIndex, commitIndex, 1);
+      builder.suspendStatement(commitIndex, commitIndex, 1);
+      // An earlier witness that lacks the write shows that the loss came before it.
+      proof.getWitnesses().keySet().stream()
+          .filter(index -> index < stale.readIndex() && !stale.isVisibleIn(history.getStep(index)))
+          .map(index -> slice.findIndex(history.getId(index)))
+          .filter(index -> index > commitIndex)
+          .forEach(
+              index -> {
+                builder.suspendBackgroundWork(commitIndex, index - 1, 1);
+                builder.suspendBackgroundWork(index, readIndex, 1);
+              });
+    }
+    return builder.windows;
+  }
+
+  /** Returns the windows around every statement of {@code slice}. */
+  static List<RaceWindow> listAllWindows(SearchContext context, Schedule slice) {
+    BackgroundWindows builder = new BackgroundWindows(context, slice);
+    builder.insertBackgroundWork(
+        IntStream.range(0, slice.countSteps())
+            .filter(index -> slice.getStep(index).hasVerb(Verb.COMMIT)));
+    for (int index = 0; index < slice.countSteps(); index++) {
+      if (slice.getStep(index).isRequest()) {
+        builder.insertBackgroundWork(IntStream.of(index));
+        builder.suspendBackgroundWork(index, index, slice.getStep(index).isOperation() ? 2 : 1);
+        builder.suspendStatement(index, index, 1);
+      }
+    }
+    return builder.windows;
+  }
+
+  /** Returns the windows in which a statement overlaps others, and background work too. */
+  static List<RaceWindow> listOverlapWindows(
+      SearchContext context, Schedule slice, List<Overlap> overlaps) {
+    BackgroundWindows builder = new BackgroundWindows(context, slice);
+    overlaps.forEach(each -> builder.suspendStatement(each.index(), each.endIndex(), 1));
+    return builder.windows;
+  }
+
+  /** Runs background work to its end after each step of {@code indexes}. */
+  private void insertBackgroundWork(IntStream indexes) {
+    ScheduleEditor editor = RaceWindow.createEditor(slice);
+    indexes.forEach(index -> insertSteps(editor, index, createTimerStimulus()));
+    addWindow(editor, SERIAL_WEIGHT);
+  }
+
+  /** Suspends background work during the steps from {@code firstIndex} to {@code lastIndex}. */
+  private void suspendBackgroundWork(int firstIndex, int lastIndex, double weight) {
+    for (Stimulus stimulus : listOuterStimuli()) {
+      ScheduleEditor editor = RaceWindow.createEditor(slice);
+      insertSteps(editor, firstIndex - 1, stimulus.steps.get());
+      editor.insertAfter(firstIndex - 1, RaceWindow.createPreemption(!stimulus.isTask));
+      if (slice.getStep(firstIndex).hasVerb(Verb.COMMIT)) {
+        insertSteps(editor, firstIndex, createInnerStimulus());
+      }
+      addWindow(editor.insertAfter(lastIndex, RaceWindow.RESUMPTION), weight * stimulus.weight);
+    }
+  }
+
+  /** Suspends the statement at {@code index} during the steps up to {@code lastIndex}. */
+  private void suspendStatement(int index, int lastIndex, double weight) {
+    ScheduleEditor editor =
+        RaceWindow.createEditor(slice).insertAfter(index, RaceWindow.createPreemption(false));
+    insertSteps(editor, lastIndex, createInnerStimulus());
+    addWindow(editor.insertAfter(lastIndex, RaceWindow.RESUMPTION), weight);
+  }
+
+  /** Background work starts at a timer, at the commit that fills a buffer, or on request. */
+  private List<Stimulus> listOuterStimuli() {
+    List<String> tasks = context.target().tasks();
+    return Stream.concat(
+            Stream.of(
+                new Stimulus(this::createTimerStimulus, false, 1),
+                new Stimulus(
+                    () -> fillers.createTransactions(unusedSession, scale, MAX_WRITE_COUNT),
+                    false,
+                    0.5)),
+            tasks.stream()
+                .map(
+                    task ->
+                        new Stimulus(
+                            () -> List.of(createTask(unusedSession, task)),
+                            true,
+                            1.0 / tasks.size())))
+        .toList();
+  }
+
+  private List<Step> createTimerStimulus() {
+    List<Step> steps = fillers.createTransactions(unusedSession, OUTER_TRANSACTION_COUNT, scale);
+    steps.add(ScheduleEditor.createStep(0, new Action.Sleep(OUTER_SLEEP_MILLIS * scale)));
+    return steps;
+  }
+
+  private List<Step> createInnerStimulus() {
+    List<Step> steps = new ArrayList<>();
+    int session = unusedSession;
+    for (int count = 0; count < INNER_TRANSACTION_COUNT; count++) {
+      steps.addAll(fillers.createTransactions(++session, 1, scale));
+    }
+    for (String task : context.target().tasks()) {
+      steps.add(createTask(session + 1, task));
+    }
+    steps.add(ScheduleEditor.createStep(0, new Action.Sleep(INNER_SLEEP_MILLIS)));
+    return steps;
+  }
+
+  private static Step createTask(int session, String task) {
+    return ScheduleEditor.createStep(session, new Request(Verb.MAINTAIN, task, ""));
+  }
+
+  private static ScheduleEditor insertSteps(ScheduleEditor editor, int index, List<Step> steps) {
+    steps.forEach(step -> editor.insertAfter(index, step));
+    return editor;
+  }
+
+  /** The next window has its own fillers, so that equal windows have equal steps. */
+  private void addWindow(ScheduleEditor editor, double weight) {
+    windows.add(new RaceWindow(editor.buildSchedule(), weight));
+    fillers = new Fillers(context.begin());
+  }
+}

@@ -1,0 +1,152 @@
+package isofarm.shrinker.slice;
+
+import static java.util.Objects.requireNonNull;
+
+import isofarm.history.proof.Anomaly;
+import isofarm.history.proof.Observation;
+import isofarm.history.step.Request;
+import isofarm.history.step.Step;
+import isofarm.history.step.Transaction;
+import isofarm.history.step.Transactions;
+import isofarm.history.step.Verb;
+import isofarm.shrinker.schedule.Recording;
+import isofarm.shrinker.schedule.Schedule;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/**
+ * The few statements of a history that its proof rests on: those of the cited transactions on the
+ * cited keys, and the nearest other writes of those keys. Its size depends only on the proof. The
+ * proof of a target failure is the transaction in which the history ends.
+ */
+final class ProofSlice {
+  /**
+   * The uncited reads of the cited keys that a slice keeps. They can be the trigger or evidence,
+   * but can also fill a cache that the rest of the history had evicted.
+   */
+  enum UncitedReads {
+    NONE,
+    /** See {@link StaleRead#listWitnessIndexes}. */
+    WITNESSES,
+    /** Those of the slice's own transactions. */
+    OWN
+  }
+
+  /** The committed writers of its key that are kept before each cited operation. */
+  private static final int EARLIER_WRITER_COUNT = 2;
+
+  private final Schedule history;
+  private final Transactions transactions;
+
+  /** By cited key. */
+  private final Map<String, List<Transaction>> writers = new TreeMap<>();
+
+  private final BitSet citedIndexes = new BitSet();
+  private final BitSet transactionIndexes = new BitSet();
+  private final List<StaleRead> staleReads = new ArrayList<>();
+  private final Map<Integer, StaleRead> witnesses = new TreeMap<>();
+
+  ProofSlice(Recording finding) {
+    history = finding.schedule();
+    transactions = Transactions.splitSteps(history.getSteps());
+    for (Observation cited : listObservations(finding)) {
+      Transaction transaction = transactions.getTransaction(cited.transaction());
+      int index = transactions.getStatement(cited).stepIndex();
+      List<Transaction> keyWriters =
+          writers.computeIfAbsent(cited.key(), key -> StaleRead.listWriters(transactions, key));
+      int earlierCount = (int) keyWriters.stream().filter(each -> each.endIndex() < index).count();
+      keyWriters
+          .subList(
+              Math.max(0, earlierCount - EARLIER_WRITER_COUNT),
+              Math.min(keyWriters.size(), earlierCount + 1))
+          .forEach(writer -> addTransaction(transactionIndexes, writer.id()));
+      addTransaction(transactionIndexes, index);
+      citedIndexes.set(index);
+      if (finding.failure() instanceof Anomaly && cited.verb().isRead()) {
+        StaleRead.findStaleRead(cited, transaction, keyWriters).ifPresent(this::addStaleRead);
+      }
+    }
+    finding
+        .failure()
+        .proof()
+        .listTransactions()
+        .forEach(id -> addTransaction(transactionIndexes, id.intValue()));
+  }
+
+  private List<Observation> listObservations(Recording finding) {
+    if (finding.failure() instanceof Anomaly) {
+      return finding.failure().proof().listEvidence().stream().distinct().toList();
+    }
+    int lastIndex = history.countSteps() - 1;
+    Transaction last = lastIndex < 0 ? null : transactions.findTransactionOfStep(lastIndex);
+    List<Observation> observations = new ArrayList<>();
+    for (int index = 0; last != null && index < last.operations().size(); index++) {
+      Request request = last.operations().get(index).request();
+      observations.add(new Observation(last.id(), index, request.verb(), request.first(), null));
+    }
+    return observations;
+  }
+
+  /** Adds the steps of the transaction that has the step {@code stepIndex}. */
+  private void addTransaction(BitSet indexes, int stepIndex) {
+    requireNonNull(transactions.findTransactionOfStep(stepIndex))
+        .stepIndexes()
+        .intStream()
+        .forEach(indexes::set);
+  }
+
+  private void addStaleRead(StaleRead stale) {
+    staleReads.add(stale);
+    addTransaction(transactionIndexes, stale.readIndex());
+    addTransaction(transactionIndexes, stale.writer().id());
+    stale
+        .listWitnessIndexes(history.getSteps(), transactions)
+        .forEach(index -> witnesses.put(index, stale));
+  }
+
+  Schedule getHistory() {
+    return history;
+  }
+
+  Transactions getTransactions() {
+    return transactions;
+  }
+
+  List<StaleRead> listStaleReads() {
+    return staleReads;
+  }
+
+  /** Returns the stale read that each witness concerns, by the witness's index in the history. */
+  Map<Integer, StaleRead> getWitnesses() {
+    return witnesses;
+  }
+
+  /** Returns the slice after a put of its initial values. Its steps keep their identifiers. */
+  Schedule createSlice(UncitedReads reads) {
+    BitSet candidates = (BitSet) transactionIndexes.clone();
+    BitSet indexes = (BitSet) citedIndexes.clone();
+    if (reads == UncitedReads.WITNESSES) {
+      witnesses.keySet().forEach(index -> addTransaction(candidates, index));
+      witnesses.keySet().forEach(indexes::set);
+    }
+    candidates.stream()
+        .filter(index -> isKept(history.getStep(index), reads == UncitedReads.OWN))
+        .forEach(indexes::set);
+    // The tasks before the first transaction create indexes.
+    IntStream.range(0, history.countSteps())
+        .takeWhile(index -> history.getStep(index).hasVerb(Verb.MAINTAIN))
+        .forEach(indexes::set);
+    return InitialValues.insertInitialValues(history.selectWithSetUp(indexes), writers.keySet());
+  }
+
+  private boolean isKept(Step step, boolean keepsReads) {
+    return !step.isOperation()
+        || step.request().verb().namesSavepoint()
+        || ((keepsReads || step.request().verb().isWrite())
+            && writers.keySet().stream().anyMatch(step.request()::coversKey));
+  }
+}

@@ -1,0 +1,133 @@
+package isofarm.shrinker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import isofarm.execution.replay.Replay;
+import isofarm.execution.replay.Replayer;
+import isofarm.history.finding.Finding;
+import isofarm.history.run.ReplayMode;
+import isofarm.history.step.Action.Preempt;
+import isofarm.history.step.SandboxSteps;
+import isofarm.history.step.Step;
+import isofarm.history.step.Suspension;
+import isofarm.standin.engine.Bug;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Long native findings in which a thread lost a race by chance. */
+class BackgroundConversionTest {
+  private static final int LOCATION_COUNT = 40;
+
+  private final InMemoryBuild build = InMemoryBuild.withBugs(Bug.LOST_UPDATE);
+  private final Finding finding =
+      build.recordFinding(Scripts.createFiller("key", 2_000) + Scripts.LOST_UPDATE);
+  private final List<List<Step>> replayed = new ArrayList<>();
+
+  private static String formatLocation(int number) {
+    return "atomic:server+" + number;
+  }
+
+  private static List<String> listLocations(List<Step> schedule) {
+    return Suspension.listSuspensions(schedule).stream()
+        .map(each -> each.preempt().location())
+        .toList();
+  }
+
+  private static Predicate<List<Step>> isSuspendedAt(Integer... numbers) {
+    return schedule ->
+        Set.of(numbers).stream()
+            .map(BackgroundConversionTest::formatLocation)
+            .anyMatch(listLocations(schedule)::contains);
+  }
+
+  /** Returns a build whose background thread has the same locations in each step. */
+  private Replayer createReplayer(Predicate<List<Step>> isBugOn) {
+    Replayer engine = build.failWhen((schedule, mode) -> isBugOn.test(schedule));
+    List<Preempt> locations =
+        IntStream.range(0, LOCATION_COUNT)
+            .mapToObj(number -> new Preempt(1, formatLocation(number), 1, true, List.of()))
+            .toList();
+    return new SynchronousReplayer(
+        (schedule, mode) -> {
+          replayed.add(schedule);
+          Replay replay = engine.replaySchedule(schedule, ReplayMode.FRESH).join();
+          return listLocations(schedule).contains("") ? replay.withLocations(locations) : replay;
+        });
+  }
+
+  private Shrinker createShrinker(Predicate<List<Step>> isBugOn) {
+    Shrinker shrinker =
+        Shrunk.createShrinker(finding, createReplayer(isBugOn), ShrinkListener.NONE);
+    shrinker.setSandboxCheck(() -> true);
+    return shrinker;
+  }
+
+  private Optional<List<String>> findReducedLocations(Shrinker shrinker) throws Exception {
+    return shrinker
+        .reduceFinding(finding.counterexample(), 0)
+        .map(reduced -> listLocations(reduced.counterexample().steps()));
+  }
+
+  private boolean hasReplayedInSandbox() {
+    return replayed.stream().anyMatch(schedule -> SandboxSteps.findSeed(schedule).isPresent());
+  }
+
+  @Test
+  void firstAttemptFindsTheOnlyLocationOfTheRace() throws Exception {
+    assertThat(findReducedLocations(createShrinker(isSuspendedAt(17))))
+        .contains(List.of(formatLocation(17)));
+  }
+
+  @Test
+  void raceThatTheWaivedBuildLacksIsPreferred() throws Exception {
+    for (int added : List.of(3, 17)) {
+      Shrinker shrinker = createShrinker(isSuspendedAt(3, 17));
+      shrinker.setWaivedBuilds(List.of(createReplayer(isSuspendedAt(3 + 17 - added))));
+
+      assertThat(findReducedLocations(shrinker)).contains(List.of(formatLocation(added)));
+    }
+  }
+
+  @Test
+  void raceOfTheWaivedBuildIsUsedIfThereIsNoOther() throws Exception {
+    Shrinker shrinker = createShrinker(isSuspendedAt(3));
+    shrinker.setWaivedBuilds(List.of(createReplayer(isSuspendedAt(3))));
+
+    assertThat(findReducedLocations(shrinker)).contains(List.of(formatLocation(3)));
+  }
+
+  @Test
+  void historyThatFailsNativelyIsNotAttributedToARace() throws Exception {
+    int stepCount = finding.counterexample().steps().size();
+    Shrinker shrinker = createShrinker(isSuspendedAt(3).or(steps -> steps.size() >= stepCount));
+
+    assertThat(findReducedLocations(shrinker)).isEmpty();
+    assertThat(hasReplayedInSandbox()).isFalse();
+  }
+
+  @Test
+  void chanceHitOfTheHistoryDoesNotPreventTheConversion() throws Exception {
+    int stepCount = finding.counterexample().steps().size();
+    Predicate<List<Step>> isFirstWholeReplay =
+        steps ->
+            steps.size() >= stepCount
+                && replayed.stream().filter(each -> each.size() >= stepCount).count() == 1;
+
+    assertThat(findReducedLocations(createShrinker(isSuspendedAt(3).or(isFirstWholeReplay))))
+        .contains(List.of(formatLocation(3)));
+  }
+
+  @Test
+  void triageMakesNoConversion() throws Exception {
+    Shrinker shrinker = createShrinker(isSuspendedAt(3));
+    shrinker.disableBackgroundConversion();
+
+    assertThat(findReducedLocations(shrinker)).isEmpty();
+    assertThat(hasReplayedInSandbox()).isFalse();
+  }
+}
