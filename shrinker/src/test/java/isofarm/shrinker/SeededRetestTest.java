@@ -309,6 +309,30 @@ class SeededRetestTest {
         new Action.ResumeThread(1));
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "server+0x1f server+0x80, STILL_FAILING",
+    "validate commit serve, STILL_FAILING",
+    "begin serve, ABSENT"
+  })
+  void raceWhoseCauseHasAnotherNameInItsWindowIsNotFixed(String stack, CaseVerdict expected)
+      throws Exception {
+    List<Action.Preempt> locations = createLocations("commit serve");
+    Action.Preempt moved = createPreemption("atomic:moved", stack);
+    locations.add(moved);
+    Replayer build =
+        new SynchronousReplayer(
+            (steps, mode) -> replayAtLocations(steps, locations, moved::equals));
+
+    RetestResult result =
+        new Retest(createRace(), build)
+            .withNeighbors(buggy.startInstance().getInfo(), "intermediate-state+preemption:commit")
+            .decideVerdict();
+
+    assertThat(result.verdict()).isEqualTo(expected);
+    assertThat(result.reproduction()).isNotNull();
+  }
+
   @Test
   void eachLocationIsTriedIfTheSlotsRankThemDifferently() throws Exception {
     List<Action.Preempt> locations = createLocations("commit serve");

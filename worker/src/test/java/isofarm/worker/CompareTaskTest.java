@@ -6,10 +6,14 @@ import isofarm.api.campaign.Submission;
 import isofarm.api.work.Task;
 import isofarm.api.work.TaskResult;
 import isofarm.api.work.Verdict;
+import isofarm.base.InconclusiveException;
+import isofarm.base.Json;
 import isofarm.config.Campaign;
 import isofarm.config.FaultType;
 import isofarm.config.TargetSpec;
 import isofarm.history.finding.ReplayCounts;
+import isofarm.history.format.StepCodec;
+import isofarm.history.run.ReplayMode;
 import isofarm.history.step.Action;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Step;
@@ -18,8 +22,10 @@ import isofarm.standin.engine.Bug;
 import isofarm.worker.build.SlotBuilds;
 import isofarm.worker.load.SlotCores;
 import isofarm.worker.load.StartConcurrency;
+import isofarm.worker.replay.ReplayCodec;
 import isofarm.worker.task.HeldTask;
 import isofarm.worker.task.TaskRunner;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.EnumSet;
@@ -63,6 +69,50 @@ class CompareTaskTest {
       assertThat(runTask(farm, createTask(caseId, badId, "an earlier reply")).result().verdict())
           .isEqualTo(Verdict.UNUSABLE);
     }
+  }
+
+  @Test
+  void helperReplaysOnTheStoredBuildThatItsJobNames(@TempDir Path directory) throws Exception {
+    try (SimulatedFarm farm =
+        new SimulatedFarm(directory, 1, Set.of(Bug.LOST_UPDATE), Duration.ofHours(1), 1)) {
+      farm.runUntil(report -> !report.cases().isEmpty());
+      List<Step> steps =
+          farm.coordinator
+              .getRetestCase(farm.getReport().cases().get(0).id(), false)
+              .counterexample()
+              .steps();
+      farm.addProgram("correct", () -> farm.startInstance(Set.of(), EnumSet.allOf(Feature.class)));
+      farm.addProgram(
+          "broken",
+          () -> {
+            throw new InconclusiveException("the target exited during its start");
+          });
+      farm.submitCampaign("correct", "snapshot-isolation", "snapshot-isolation");
+      farm.submitCampaign("broken", "snapshot-isolation", "snapshot-isolation");
+
+      assertThat(readDivergentStep(runAnyTask(farm, createReplayTask(steps, null)))).isEqualTo(-1);
+      assertThat(readDivergentStep(runAnyTask(farm, createReplayTask(steps, "c2"))))
+          .isNotNegative();
+      assertThat(runAnyTask(farm, createReplayTask(steps, "c3")))
+          .isInstanceOf(TaskResult.Released.class);
+    }
+  }
+
+  private static Task createReplayTask(List<Step> steps, String storedId) throws IOException {
+    ReplayCodec.Request request =
+        new ReplayCodec.Request(
+            StepCodec.encodeSteps(steps),
+            ReplayMode.FRESH,
+            null,
+            storedId == null ? null : new SlotBuilds.StoredBuild(storedId, false));
+    return new Task.Replay(0, "c1", 1, 1, Json.MAPPER.writeValueAsBytes(request));
+  }
+
+  private static int readDivergentStep(TaskResult result) throws IOException {
+    return Json.MAPPER
+        .readTree(((TaskResult.ReplayOutput) result).content())
+        .findValue("first_divergent_step")
+        .asInt();
   }
 
   private static Task createTask(String caseId, String definitionId, String expectedBuild) {
@@ -137,13 +187,16 @@ class CompareTaskTest {
   }
 
   private static TaskResult.Compared runTask(SimulatedFarm farm, Task task) throws Exception {
+    return (TaskResult.Compared) runAnyTask(farm, task);
+  }
+
+  private static TaskResult runAnyTask(SimulatedFarm farm, Task task) throws Exception {
     WorkerContext context = farm.workers.get(0).context();
     farm.workers.get(0).slots().forEach(Slot::close);
     try (SlotBuilds builds = openSlotBuilds(context)) {
-      return (TaskResult.Compared)
-          new TaskRunner(
-                  context.link(), context.outbox(), builds, context.state().getIdentity(), farm)
-              .runTask(task, new HeldTask(0));
+      return new TaskRunner(
+              context.link(), context.outbox(), builds, context.state().getIdentity(), farm)
+          .runTask(task, new HeldTask(0));
     }
   }
 }

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +32,15 @@ final class ReplayExchange {
   /** Schedules below this encoded size have the same rank. */
   private static final int SHORT_SCHEDULE_BYTES = 4096;
 
+  /** A revocation discards the helper's instance, which costs more than a short replay. */
+  private static final Duration MIN_REVOKED_AGE = Duration.ofSeconds(1);
+
+  private record LeasedReplay(Task.Replay task, long startNanos) {}
+
+  /** By task id, oldest first. */
+  private final Map<Long, LeasedReplay> leasedReplays = new LinkedHashMap<>();
+
+  private final TimeSource clock;
   private final WaitQueue<ReplayBatch> polls;
   private final Map<Long, Owner> ownersByTaskId = new TreeMap<>();
   private long byteCount;
@@ -59,6 +69,7 @@ final class ReplayExchange {
   }
 
   ReplayExchange(TimeSource clock) {
+    this.clock = clock;
     this.polls = new WaitQueue<>(clock);
   }
 
@@ -114,8 +125,29 @@ final class ReplayExchange {
 
   /** Returns the logged task {@code leased} with its content, unless the job has ended. */
   Optional<Task> restoreContent(Task.Replay leased) {
+    leasedReplays.putIfAbsent(leased.taskId(), new LeasedReplay(leased, clock.getNanos()));
     return Optional.ofNullable(getOwner(leased.ownerTaskId()).jobs.get(leased.replayId()))
         .map(job -> job.withTaskId(leased.taskId()));
+  }
+
+  /**
+   * Returns the task ids of the long replays that are still leased although their job has ended.
+   */
+  List<Long> listAbandonedIds(Predicate<Long> isLeased) {
+    List<Long> taskIds = new ArrayList<>();
+    Iterator<LeasedReplay> replays = leasedReplays.values().iterator();
+    while (replays.hasNext()) {
+      LeasedReplay replay = replays.next();
+      Owner owner = ownersByTaskId.get(replay.task.ownerTaskId());
+      if (!clock.hasElapsed(replay.startNanos, MIN_REVOKED_AGE)) {
+        break;
+      } else if (!isLeased.test(replay.task.taskId())) {
+        replays.remove();
+      } else if (owner == null || !owner.jobs.containsKey(replay.task.replayId())) {
+        taskIds.add(replay.task.taskId());
+      }
+    }
+    return taskIds;
   }
 
   /** Ends the job of {@code task}. It is lost unless {@code result} is an output. */

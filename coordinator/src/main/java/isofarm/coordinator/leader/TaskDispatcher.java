@@ -143,6 +143,9 @@ public final class TaskDispatcher {
     heartbeats.expirePolls();
     idleSlots.expireSlots();
     replays.retainOwners(taskId -> state.readLocal(view -> view.isLeased(taskId)));
+    if (pendingRevocations.isDone()) {
+      revokeLeases(state.readLocal(view -> replays.listAbandonedIds(view::isLeased)));
+    }
   }
 
   /** Ends every long poll and forgets the replays, because the leader has changed. */
@@ -290,13 +293,20 @@ public final class TaskDispatcher {
     heartbeats.preemptRuns(
         victims.stream().filter(victim -> victim.task() instanceof Task.Fuzz).toList());
     if (pendingRevocations.isDone()) {
-      pendingRevocations =
-          state.submitCommands(
-              victims.stream()
-                  .filter(victim -> !(victim.task() instanceof Task.Fuzz))
-                  .<Command>map(victim -> new Command.RevokeLease(victim.task().taskId(), null))
-                  .toList());
+      revokeLeases(
+          victims.stream()
+              .filter(victim -> !(victim.task() instanceof Task.Fuzz))
+              .map(victim -> victim.task().taskId())
+              .toList());
     }
+  }
+
+  private void revokeLeases(List<Long> taskIds) {
+    pendingRevocations =
+        state.submitCommands(
+            taskIds.stream()
+                .<Command>map(taskId -> new Command.RevokeLease(taskId, null))
+                .toList());
   }
 
   /** Takes a job for as many of {@code slots} as possible, and returns those slots. */

@@ -365,6 +365,23 @@ class SchedulingTest {
   }
 
   @Test
+  void helperIsToldToDropAReplayWhoseResultIsNoLongerNeeded() {
+    Task owner = leasePublishTask();
+    addReplays(owner, 1, 2);
+    Task cancelled = farm.leaseTask("b");
+    Task needed = farm.leaseTask("b");
+
+    farm.coordinator.exchangeReplays(
+        new ReplayBatch("a", owner.taskId(), List.of(), List.of(1L), List.of(), Duration.ZERO));
+    farm.advanceSeconds(2, "a", "b");
+    assertThat(farm.sendHeartbeat("b").droppedTaskIds()).containsExactly(cancelled.taskId());
+
+    farm.reportResult("a", owner, new TaskResult.Released());
+    farm.advanceSeconds(2, "a", "b");
+    assertThat(farm.sendHeartbeat("b").droppedTaskIds()).contains(needed.taskId());
+  }
+
+  @Test
   void replaysEndWithTheirCancellationOrTheirOwnersLease() {
     Task owner = leasePublishTask();
     addReplays(owner, 1, 2, 3);

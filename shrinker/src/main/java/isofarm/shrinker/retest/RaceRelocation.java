@@ -31,7 +31,7 @@ record RaceRelocation(Case stored, Replayer build, VariantSearch search) {
   Optional<Counterexample> findFailure(@Nullable Counterexample knownFailure)
       throws InterruptedException {
     List<Preempt> own = listPreemptions(stored.counterexample());
-    if (knownFailure != null && isSameRace(knownFailure)) {
+    if (knownFailure != null && isSameRace(stored, knownFailure)) {
       return Optional.of(knownFailure).filter(each -> !own.equals(listPreemptions(each)));
     }
     Schedule schedule = Recording.fromCounterexample(stored.counterexample()).schedule();
@@ -48,13 +48,14 @@ record RaceRelocation(Case stored, Replayer build, VariantSearch search) {
             variant ->
                 search
                     .findFailure(variant)
-                    .filter(each -> variant.expectsFailure(each) && isSameRace(each))
+                    .filter(each -> variant.expectsFailure(each) && isSameRace(stored, each))
                     .map(failures::add)
                     .isPresent());
     return failures.stream().findFirst();
   }
 
-  private boolean isSameRace(Counterexample failure) {
+  /** Returns whether each suspension of {@code failure} can be in the window of the stored one. */
+  static boolean isSameRace(Case stored, Counterexample failure) {
     List<Preempt> own = listPreemptions(stored.counterexample());
     List<Preempt> moved = listPreemptions(failure);
     return own.size() == moved.size()

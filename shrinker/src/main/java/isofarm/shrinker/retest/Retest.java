@@ -269,13 +269,20 @@ public final class Retest {
     try {
       // This comes first, since the other variants would all use the location that has passed.
       Recording stored = Recording.fromCounterexample(storedCase.counterexample());
-      VariantCheck relatedCheck = variant -> showsOwnBug(search, variant, /* isRelated= */ true);
-      VariantCheck equivalentCheck =
-          variant -> showsOwnBug(search, variant, /* isRelated= */ false);
+      VariantCheck equivalentCheck = variant -> showsOwnBug(search, variant, failure -> true);
+      VariantCheck relatedCheck = variant -> showsOwnBug(search, variant, this::hasOwnCause);
+      // Inlining, stripping and a partial fix each change the function that names a cause.
+      VariantCheck locationCheck =
+          variant ->
+              showsOwnBug(
+                  search,
+                  variant,
+                  failure ->
+                      RaceRelocation.isSameRace(storedCase, failure) || hasOwnCause(failure));
       Optional<Variant> failing =
           stored.schedule().isShort() && mayBeAbsent
               ? LocationSearch.findFailingVariant(
-                  stored.schedule(), search, build, (own, moved) -> true, relatedCheck)
+                  stored.schedule(), search, build, (own, moved) -> true, locationCheck)
               : Optional.empty();
       if (failing.isEmpty()) {
         failing = search.findVariant(search.listEquivalentVariants(), equivalentCheck);
@@ -311,11 +318,15 @@ public final class Retest {
     return Optional.empty();
   }
 
-  private boolean showsOwnBug(VariantSearch search, Variant variant, boolean isRelated)
+  /** Judges a failure that has the type of the stored one. */
+  private interface FailureCheck {
+    boolean isOwnBug(Counterexample failure) throws InterruptedException;
+  }
+
+  private boolean showsOwnBug(VariantSearch search, Variant variant, FailureCheck check)
       throws InterruptedException {
     Counterexample failure = search.findFailure(variant).orElse(null);
-    boolean isOwn =
-        failure != null && variant.expectsFailure(failure) && !(isRelated && isOtherBug(failure));
+    boolean isOwn = failure != null && variant.expectsFailure(failure) && check.isOwnBug(failure);
     // A crash, hang or error reply takes precedence over another bug's anomaly.
     if (isOwn
         || reproduction == null
@@ -326,15 +337,22 @@ public final class Retest {
   }
 
   /** Compares the causes if both can be found, and otherwise the types of the failures. */
-  private boolean isOtherBug(Counterexample failure) throws InterruptedException {
+  private boolean hasOwnCause(Counterexample failure) throws InterruptedException {
     replayControl();
     if (causeKey == null && control != null && controlCounts != null) {
       causeKey = findCauseKey(storedCase.counterexample(), control);
     }
     String otherKey = causeKey == null ? null : findCauseKey(failure, build);
-    return otherKey == null
-        ? !ReplaySeries.haveSameType(failure.failure(), storedCase.counterexample().failure())
-        : !otherKey.equals(causeKey);
+    return (causeKey == null || otherKey == null || !areComparable(causeKey, otherKey))
+        ? ReplaySeries.haveSameType(failure.failure(), storedCase.counterexample().failure())
+        : otherKey.equals(causeKey);
+  }
+
+  /** A race in a stripped binary is named by an offset, which says nothing about another build. */
+  private static boolean areComparable(String firstKey, String secondKey) {
+    return !(firstKey.contains("+preemption:")
+        && secondKey.contains("+preemption:")
+        && (firstKey + secondKey).contains("+0x"));
   }
 
   private @Nullable String findCauseKey(Counterexample failure, Replayer replayer)

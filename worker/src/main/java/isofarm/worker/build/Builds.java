@@ -82,13 +82,11 @@ public final class Builds implements AutoCloseable {
     }
 
     Conditions adaptToFailure(Failure failure) {
-      return new Conditions(
-          nodeCount,
-          faults,
-          tolerance,
-          statementTimeout,
-          limits,
-          failure instanceof TargetFailure.Hang);
+      return withJudgesHang(failure instanceof TargetFailure.Hang);
+    }
+
+    Conditions withJudgesHang(boolean newJudgesHang) {
+      return new Conditions(nodeCount, faults, tolerance, statementTimeout, limits, newJudgesHang);
     }
 
     TargetSpec applyToTarget(TargetSpec own) {

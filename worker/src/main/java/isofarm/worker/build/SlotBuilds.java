@@ -80,6 +80,20 @@ public final class SlotBuilds implements AutoCloseable {
         new Builds.Key(qualifyId(definitionId), /* isStored= */ true, testedConditions));
   }
 
+  /** Names the build of {@link #getStoredInstances} for another slot of the same campaign. */
+  public record StoredBuild(String qualifiedId, boolean judgesHang) {}
+
+  public StoredBuild describeStoredBuild(String definitionId) {
+    return new StoredBuild(qualifyId(definitionId), requireNonNull(testedConditions).judgesHang());
+  }
+
+  /** Returns the instances of the build that another slot has described. */
+  public SlotInstances getDescribedInstances(StoredBuild build)
+      throws IOException, InterruptedException {
+    testedConditions = requireNonNull(testedConditions).withJudgesHang(build.judgesHang());
+    return getStoredInstances(build.qualifiedId());
+  }
+
   /** Names the failure that the present task replays on the stored builds that it opens later. */
   public void selectFailure(Failure failure) {
     testedConditions = requireNonNull(testedConditions).adaptToFailure(failure);

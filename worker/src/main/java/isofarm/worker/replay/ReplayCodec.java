@@ -6,6 +6,7 @@ import isofarm.execution.replay.Replay;
 import isofarm.history.format.StepCodec;
 import isofarm.history.run.ReplayMode;
 import isofarm.history.step.Step;
+import isofarm.worker.build.SlotBuilds.StoredBuild;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -16,8 +17,14 @@ public final class ReplayCodec {
   /**
    * A replay job; {@code schedule} is in {@code StepCodec} form, and runs with the settings of
    * {@code recordedTarget}.
+   *
+   * @param storedBuild null for the build of the job's campaign
    */
-  public record Request(byte[] schedule, ReplayMode mode, @Nullable TargetSpec recordedTarget) {
+  public record Request(
+      byte[] schedule,
+      ReplayMode mode,
+      @Nullable TargetSpec recordedTarget,
+      @Nullable StoredBuild storedBuild) {
     public List<Step> decodeSchedule() {
       return StepCodec.decodeSteps(schedule);
     }
@@ -29,8 +36,12 @@ public final class ReplayCodec {
   private ReplayCodec() {}
 
   static byte[] encodeRequest(
-      List<Step> schedule, ReplayMode mode, @Nullable TargetSpec recordedTarget) {
-    return writeJson(new Request(StepCodec.encodeSteps(schedule), mode, recordedTarget));
+      List<Step> schedule,
+      ReplayMode mode,
+      @Nullable TargetSpec recordedTarget,
+      @Nullable StoredBuild storedBuild) {
+    return writeJson(
+        new Request(StepCodec.encodeSteps(schedule), mode, recordedTarget, storedBuild));
   }
 
   public static Request decodeRequest(byte[] content) {

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 
 /**
@@ -55,20 +56,21 @@ final class ReplayQueue {
   record Changes(List<Entry> added, List<Long> cancelledIds, List<Long> awaitedIds) {}
 
   private final TimeSource clock;
+  private final AtomicLong lastId;
   private final Map<Long, Entry> entries = new LinkedHashMap<>();
   private final Map<Long, Long> postNanosById = new LinkedHashMap<>();
   private final Set<Long> localOnlyIds = new HashSet<>();
   private final List<Long> cancelledIds = new ArrayList<>();
   private final Map<ReplayMode, Deque<Duration>> localDurations = new EnumMap<>(ReplayMode.class);
   private boolean latestReusesInstance = true;
-  private long entryCount;
   private int helperCount;
   private int idleCount;
   private long exchangeNanos;
   private boolean isHelperCountStale = true;
   private boolean isLocalSlotIdle = true;
 
-  ReplayQueue(TimeSource clock) {
+  ReplayQueue(TimeSource clock, AtomicLong lastId) {
+    this.lastId = lastId;
     this.clock = clock;
   }
 
@@ -76,7 +78,12 @@ final class ReplayQueue {
     latestReusesInstance =
         mode == ReplayMode.ACCELERATED && SandboxSteps.findSeed(schedule).isEmpty();
     Entry entry =
-        new Entry(++entryCount, schedule, mode, latestReusesInstance, new CompletableFuture<>());
+        new Entry(
+            lastId.incrementAndGet(),
+            schedule,
+            mode,
+            latestReusesInstance,
+            new CompletableFuture<>());
     entries.put(entry.id(), entry);
     var unused = entry.result().whenComplete((replay, failure) -> removeEntry(entry.id()));
     notifyAll();

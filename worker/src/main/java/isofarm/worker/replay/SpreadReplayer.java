@@ -9,6 +9,7 @@ import isofarm.execution.replay.Replayer;
 import isofarm.history.run.ReplayMode;
 import isofarm.history.step.Step;
 import isofarm.target.DaemonThreadFactory;
+import isofarm.worker.build.SlotBuilds.StoredBuild;
 import isofarm.worker.outbox.CoordinatorLink;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -35,6 +37,9 @@ public final class SpreadReplayer implements Replayer, AutoCloseable {
   /** An interrupt discards the instance, so a cancelled local replay gets this long to end. */
   private static final Duration CANCELLATION_DELAY =
       ReplayQueue.MIN_REMOTE_DURATION.multipliedBy(5);
+
+  /** A task can have a replayer for each of several builds, whose ids must differ. */
+  private static final AtomicLong LAST_REPLAY_ID = new AtomicLong();
 
   private final LocalSlot local;
   private final TimeSource clock;
@@ -62,25 +67,29 @@ public final class SpreadReplayer implements Replayer, AutoCloseable {
     this.local = local;
     this.clock = clock;
     this.onReplayed = onReplayed;
-    queue = new ReplayQueue(clock);
+    queue = new ReplayQueue(clock, LAST_REPLAY_ID);
     localTermination = startLoop(() -> replayLocally(queue.takeLocalEntry()));
   }
 
   /**
    * Lets other slots run replays, as jobs of the lease {@code taskId}, with the settings of {@code
    * recordedTarget}.
+   *
+   * @param storedBuild null if the local slot replays on the build of the task's campaign
    */
   public void startExchange(
       CoordinatorLink link,
       String workerId,
       long taskId,
-      Supplier<@Nullable TargetSpec> recordedTarget) {
+      Supplier<@Nullable TargetSpec> recordedTarget,
+      @Nullable StoredBuild storedBuild) {
     var unused =
         startLoop(
             () ->
                 exchangeReplays(
                     link,
-                    createBatch(workerId, taskId, queue.takeChanges(), recordedTarget.get())));
+                    createBatch(
+                        workerId, taskId, queue.takeChanges(), recordedTarget.get(), storedBuild)));
   }
 
   @Override
@@ -179,14 +188,16 @@ public final class SpreadReplayer implements Replayer, AutoCloseable {
       String workerId,
       long taskId,
       ReplayQueue.Changes changes,
-      @Nullable TargetSpec recordedTarget) {
+      @Nullable TargetSpec recordedTarget,
+      @Nullable StoredBuild storedBuild) {
     List<ReplayBatch.Entry> added =
         changes.added().stream()
             .map(
                 entry ->
                     new ReplayBatch.Entry(
                         entry.id(),
-                        ReplayCodec.encodeRequest(entry.schedule(), entry.mode(), recordedTarget)))
+                        ReplayCodec.encodeRequest(
+                            entry.schedule(), entry.mode(), recordedTarget, storedBuild)))
             .toList();
     Duration maxWait = changes.awaitedIds().isEmpty() ? Duration.ZERO : POLL_WAIT;
     return new ReplayBatch(

@@ -49,6 +49,10 @@ public final class HeldTask {
         .execute(action);
   }
 
+  long getTaskId() {
+    return taskId;
+  }
+
   void recordProgress() {
     progress.incrementAndGet();
   }

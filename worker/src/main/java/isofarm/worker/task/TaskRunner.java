@@ -1,9 +1,12 @@
 package isofarm.worker.task;
 
+import isofarm.api.ApiException;
 import isofarm.api.CoordinatorUnavailableException;
 import isofarm.api.work.Task;
 import isofarm.api.work.TaskResult;
 import isofarm.api.work.WorkerIdentity;
+import isofarm.base.InconclusiveException;
+import isofarm.base.InvalidInputException;
 import isofarm.base.TimeSource;
 import isofarm.config.Campaign;
 import isofarm.search.RunResult;
@@ -67,7 +70,7 @@ public record TaskRunner(
             : Map.of();
     try (SpreadReplayer replayer =
         new SpreadReplayer(instances::replaySchedule, clock, held::recordProgress)) {
-      replayer.startExchange(link, worker.id(), task.taskId(), builds::getSelection);
+      replayer.startExchange(link, worker.id(), task.taskId(), builds::getSelection, null);
       FindingTasks findings =
           new FindingTasks(
               link,
@@ -91,11 +94,18 @@ public record TaskRunner(
     }
   }
 
-  /** Its replays stay on this slot, because replay jobs run on their task's own build. */
   SpreadReplayer openStoredBuild(String definitionId, HeldTask held)
       throws IOException, InterruptedException {
-    return new SpreadReplayer(
-        builds.getStoredInstances(definitionId)::replaySchedule, clock, held::recordProgress);
+    SpreadReplayer replayer =
+        new SpreadReplayer(
+            builds.getStoredInstances(definitionId)::replaySchedule, clock, held::recordProgress);
+    replayer.startExchange(
+        link,
+        worker.id(),
+        held.getTaskId(),
+        builds::getSelection,
+        builds.describeStoredBuild(definitionId));
+    return replayer;
   }
 
   /** Runs a seed, and then examines the worker's queued sightings on the run's instance. */
@@ -206,6 +216,21 @@ public record TaskRunner(
       throws InterruptedException {
     ReplayCodec.Request request = ReplayCodec.decodeRequest(task.content());
     builds.selectSettings(request.recordedTarget());
+    SlotBuilds.StoredBuild storedBuild = request.storedBuild();
+    if (storedBuild == null) {
+      return replayRequest(request, instances);
+    }
+    try {
+      return replayRequest(request, builds.getDescribedInstances(storedBuild));
+    } catch (IOException | InconclusiveException | InvalidInputException | ApiException e) {
+      // A failure would count against the set-up of the tested build. The owner runs the replay.
+      LOGGER.debug("{} cannot use {}", task.getJobId(), storedBuild.qualifiedId(), e);
+      return new TaskResult.Released();
+    }
+  }
+
+  private static TaskResult replayRequest(ReplayCodec.Request request, SlotInstances instances)
+      throws InterruptedException {
     return new TaskResult.ReplayOutput(
         ReplayCodec.encodeReplay(
             instances.replaySchedule(request.decodeSchedule(), request.mode())));

@@ -12,13 +12,14 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class ReplayQueueTest implements TimeSource {
   private static final Duration SLOW = Duration.ofSeconds(1);
 
-  private final ReplayQueue queue = new ReplayQueue(this);
+  private final ReplayQueue queue = new ReplayQueue(this, new AtomicLong());
   private long nanos;
 
   @Override

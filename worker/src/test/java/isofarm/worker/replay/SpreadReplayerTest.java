@@ -113,7 +113,8 @@ class SpreadReplayerTest {
                 WorkerApi.class.getClassLoader(),
                 new Class<?>[] {WorkerApi.class},
                 (proxy, method, arguments) -> coordinator.apply((ReplayBatch) arguments[0]));
-    replayer.startExchange(new CoordinatorLink(api, TrafficLog.DISABLED), "worker", 1, () -> null);
+    replayer.startExchange(
+        new CoordinatorLink(api, TrafficLog.DISABLED), "worker", 1, () -> null, null);
     return Stream.generate(() -> replayer.replaySchedule(List.of(), ReplayMode.FRESH))
         .limit(REPLAY_COUNT)
         .toList();
