@@ -3,7 +3,9 @@ package isofarm.report.timeline;
 import isofarm.checker.exact.ExactCheck;
 import isofarm.checker.render.ProofText;
 import isofarm.history.finding.Counterexample;
+import isofarm.history.proof.AbortCase;
 import isofarm.history.proof.Anomaly;
+import isofarm.history.proof.Derivation;
 import isofarm.history.proof.Edge;
 import isofarm.history.proof.Failure;
 import isofarm.history.proof.Observation;
@@ -35,6 +37,7 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -80,6 +83,9 @@ final class TimelineBuilder {
     Proof proof = failure.proof();
     citedKeys = Set.copyOf(proof.listEvidence().stream().map(Observation::key).toList());
     citedTransactions = new HashSet<>(proof.listTransactions());
+    proof
+        .abortCases()
+        .forEach(each -> citedTransactions.addAll(each.anomaly().proof().listTransactions()));
     if (failure instanceof TargetFailure && !steps.isEmpty()) {
       Optional.ofNullable(findTransaction(steps.size() - 1)).ifPresent(citedTransactions::add);
     }
@@ -109,15 +115,7 @@ final class TimelineBuilder {
         foldsTransactions
             && steps.stream().filter(step -> step.hasVerb(Verb.MAINTAIN)).count()
                 > UNFOLDED_MAINTENANCE_LIMIT;
-    List<List<Observation>> evidenceBySentence =
-        Stream.concat(proof.cycle().stream().map(Edge::evidence), groupObservations(failure))
-            .toList();
-    for (int index = 0; index < evidenceBySentence.size(); index++) {
-      for (Observation observation : evidenceBySentence.get(index)) {
-        citeStep(transactions.getStatement(observation).stepIndex()).add(index);
-      }
-    }
-    citeOrderEdges(proof.cycle());
+    citeSentences();
     if (foldsTransactions) {
       selectBoundarySteps();
     }
@@ -148,17 +146,39 @@ final class TimelineBuilder {
         : observations.stream().map(List::of);
   }
 
+  /** Marks the steps of each sentence, in the order of the {@link Explanation}. */
+  private void citeSentences() {
+    Proof proof = failure.proof();
+    List<IntStream> stepsBySentence = new ArrayList<>();
+    proof.cycle().forEach(edge -> stepsBySentence.add(streamSteps(edge)));
+    groupObservations(failure).forEach(group -> stepsBySentence.add(streamSteps(group)));
+    for (Derivation derivation : proof.derivations()) {
+      stepsBySentence.add(streamSteps(derivation.listEvidence()));
+      derivation.path().forEach(edge -> stepsBySentence.add(streamSteps(edge)));
+    }
+    for (AbortCase abortCase : proof.abortCases()) {
+      stepsBySentence.add(streamSteps(abortCase.anomaly().proof().listEvidence()));
+    }
+    for (int index = 0; index < stepsBySentence.size(); index++) {
+      for (int stepIndex : stepsBySentence.get(index).toArray()) {
+        sentencesByCitedStep.computeIfAbsent(stepIndex, unused -> new TreeSet<>()).add(index);
+      }
+    }
+  }
+
+  private IntStream streamSteps(List<Observation> evidence) {
+    return evidence.stream().mapToInt(each -> transactions.getStatement(each).stepIndex());
+  }
+
   /**
    * A real-time or session edge cites no operation: one transaction ends before the other begins.
    */
-  private void citeOrderEdges(List<Edge> cycle) {
-    for (int index = 0; index < cycle.size(); index++) {
-      Edge edge = cycle.get(index);
-      if (edge.evidence().isEmpty()) {
-        citeStep(getLastStep(transactions.getTransaction(edge.from()))).add(index);
-        citeStep(transactions.getTransaction(edge.to()).id()).add(index);
-      }
-    }
+  private IntStream streamSteps(Edge edge) {
+    return edge.evidence().isEmpty()
+        ? IntStream.of(
+            getLastStep(transactions.getTransaction(edge.from())),
+            transactions.getTransaction(edge.to()).id())
+        : streamSteps(edge.evidence());
   }
 
   /** Selects the first few uncited transactions that are open while a cited one runs a step. */
@@ -198,12 +218,9 @@ final class TimelineBuilder {
     cycle.stream()
         .min(Comparator.comparingLong(Edge::from))
         .ifPresent(first -> Collections.rotate(cycle, -cycle.indexOf(first)));
-    return new Anomaly(
-        anomaly.anomaly(),
-        anomaly.adyaClass(),
-        anomaly.signature(),
-        anomaly.weakestViolatedModel(),
-        new Proof(cycle, anomaly.proof().observations()));
+    Proof proof = anomaly.proof();
+    return anomaly.withProof(
+        new Proof(cycle, proof.observations(), proof.derivations(), proof.abortCases()));
   }
 
   Timeline buildTimeline() {
@@ -222,10 +239,6 @@ final class TimelineBuilder {
                 session, faults.describeRole(List.of(faults.getNode(session)), index)));
     return new Timeline(
         List.copyOf(sessions), rows, transactionNames, failure, faults, rolesBySession);
-  }
-
-  private SortedSet<Integer> citeStep(int stepIndex) {
-    return sentencesByCitedStep.computeIfAbsent(stepIndex, unused -> new TreeSet<>());
   }
 
   private @Nullable Long findTransaction(int stepIndex) {

@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import isofarm.checker.Checker;
 import isofarm.config.ConsistencyModel;
 import isofarm.history.finding.Counterexample;
+import isofarm.history.proof.AbortCase;
+import isofarm.history.proof.Anomaly;
+import isofarm.history.proof.Proof;
 import isofarm.history.step.Action;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Step;
@@ -91,5 +94,48 @@ class TimelineTest {
     addTransaction(2, 1, "GET x -> nil");
 
     assertThat(layOutSteps().sessions()).containsExactly(1, 2);
+  }
+
+  @Test
+  void versionOrderOfAnEdgeIsExplainedAndItsStepsAreMarked() {
+    addTransaction(1, 1, "PUT x 1");
+    addTransaction(1, 1, "PUT x 2");
+    addTransaction(1, 1, "GET x -> 1");
+    Timeline timeline = layOutSteps();
+
+    List<String> sentences = Explanation.explainProof(timeline).sentences();
+
+    assertThat(sentences).hasSize(4);
+    assertThat(sentences.get(2)).startsWith("In version order 1, T1 wrote x");
+    assertThat(listCitedRequests(timeline, 2)).containsExactly("PUT x 1", "PUT x 2");
+    assertThat(sentences.get(3)).startsWith("For version order 1, T1 precedes T2");
+    assertThat(listCitedRequests(timeline, 3)).containsExactly("COMMIT", "BEGIN");
+  }
+
+  @Test
+  void otherOutcomeOfAnUnknownCommitIsExplainedAfterTheCycle() {
+    Counterexample plain = Cases.createCase("a", Cases.WRITE_SKEW).counterexample();
+    Anomaly anomaly = (Anomaly) plain.failure();
+    Proof proof = anomaly.proof().withAbortCases(List.of(new AbortCase(1, anomaly)));
+    Timeline timeline =
+        Timeline.layOutSchedule(new Counterexample(plain.steps(), anomaly.withProof(proof)));
+
+    List<String> sentences = Explanation.explainProof(timeline).sentences();
+
+    assertThat(sentences)
+        .hasSize(3)
+        .startsWith(
+            Explanation.explainProof(Timeline.layOutSchedule(plain))
+                .sentences()
+                .toArray(String[]::new));
+    assertThat(sentences.get(2)).startsWith("This assumes that T2 committed");
+    assertThat(listCitedRequests(timeline, 2)).hasSize(4);
+  }
+
+  private static List<String> listCitedRequests(Timeline timeline, int sentenceIndex) {
+    return timeline.listEvents().stream()
+        .filter(event -> event.sentenceIndexes().contains(sentenceIndex))
+        .map(Timeline.Event::request)
+        .toList();
   }
 }
