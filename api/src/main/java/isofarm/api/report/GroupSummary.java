@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  * @param decisions one for each value of {@code --fail-on} that the group does not pass
  * @param muted whether a muting covers the group, or may once its replay exists; only for display
  * @param lastGoodBuild the latest build before {@code firstBadBuild} on which the group was absent
- * @param firstBadBuild the first of the latest consecutive builds that showed the group
+ * @param firstBadBuild the first of the latest consecutive builds that showed the group, or the
+ *     campaign file's baseline if that has it too
  * @param fixedBuild the first build without the group, if its status is {@code FIXED}
  * @param fixedEarlier whether an earlier campaign has already reported that fix
  * @param sightingCount an estimate: each fingerprint key's sightings are divided like its findings

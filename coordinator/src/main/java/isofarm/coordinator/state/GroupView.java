@@ -4,6 +4,7 @@ import isofarm.api.report.BuildSummary;
 import isofarm.api.report.CaseSummary;
 import isofarm.api.report.GroupStatus;
 import isofarm.api.report.GroupSummary;
+import isofarm.api.work.BaselineResult;
 import isofarm.history.finding.Cause;
 import isofarm.history.finding.Label;
 import isofarm.verdict.FindingStatus;
@@ -104,7 +105,7 @@ final class GroupView {
         record == null ? "" : record.note,
         series.getCampaign(members.get(0)).getId(),
         findBuild(range.lastGoodIndex()),
-        state.campaigns.get(range.firstBadIndex()).describeBuild(state),
+        findFirstBadBuild(group, members, range),
         findBuild(fixedIndex),
         fixedIndex != null && wasFixReported(members, fixedIndex),
         Math.round(sightingCounts.getOrDefault(group.id(), 0.0)),
@@ -113,6 +114,24 @@ final class GroupView {
         replays.listCaseRetests(group),
         listPendingIds(group),
         replays.listPendingRetests(group));
+  }
+
+  /** A named baseline has no campaign, and precedes the builds that are compared with it. */
+  private BuildSummary findFirstBadBuild(
+      GroupVerdict group, List<GroupMember> members, RegressionRange range) {
+    return campaign
+        .findNamedBaselineId()
+        .filter(
+            unused ->
+                range.lastGoodIndex() == null && Boolean.FALSE.equals(group.decideIntroduced()))
+        .flatMap(
+            id ->
+                members.stream()
+                    .flatMap(member -> replays.findBaselineResult(member).stream())
+                    .map(BaselineResult::build)
+                    .max(Comparator.comparing(reply -> !reply.isEmpty()))
+                    .map(reply -> new BuildSummary(id, reply, campaign.getId())))
+        .orElseGet(() -> state.campaigns.get(range.firstBadIndex()).describeBuild(state));
   }
 
   private @Nullable BuildSummary findBuild(@Nullable Integer campaignIndex) {

@@ -135,7 +135,7 @@ final class ReplayView {
   }
 
   /** Returns what a case that fails on this build does on the accepted one, if that is known. */
-  private Optional<BaselineResult> findBaselineResult(GroupMember member) {
+  Optional<BaselineResult> findBaselineResult(GroupMember member) {
     FindingVerdict verdict = result.gate.findVerdict(member.getId()).orElse(null);
     if (baselineBuild.isEmpty() || verdict == null || !verdict.status().isFailing()) {
       return Optional.empty();

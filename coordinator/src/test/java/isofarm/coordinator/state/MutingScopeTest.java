@@ -28,7 +28,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Mutings and reports cover only what the user saw. The scenarios of the module verdict test the
@@ -72,7 +71,6 @@ class MutingScopeTest {
   }
 
   @Test
-  @ExpectedToFail(value = "first-bad-build-ignores-baseline", withExceptions = AssertionError.class)
   void branchIsNotTheFirstBadBuildOfABugThatItsBaselineHas() {
     setNamedBaseline("main");
     nights.startBuild("branch", true);
