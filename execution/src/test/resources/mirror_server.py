@@ -5,6 +5,7 @@ It has no optional feature but SCAN, and it serves in a child of the started pro
 """
 import ctypes
 import json
+import mmap
 import os
 import signal
 import socket
@@ -44,6 +45,13 @@ if "brief-port-loss" in options and is_restart and not os.path.exists(address_pa
     os._exit(1)
 if "silent" in options:
     sys.excepthook = lambda *_: os._exit(1)
+if "read-only-mapping" in options:
+    log_path = os.environ["TMPDIR"] + "/log"
+    mapped_file = open(data_directory + "/mapped", "w+")
+    mapped_file.truncate(mmap.PAGESIZE)
+    libc = ctypes.CDLL(None)
+    libc.mmap.restype = ctypes.c_void_p
+    mapping = ctypes.c_void_p(libc.mmap(None, mmap.PAGESIZE, mmap.PROT_READ, mmap.MAP_SHARED, mapped_file.fileno(), ctypes.c_long(0)))
 log = open(log_path, "w+" if "volatile" in options else "a+")
 log.seek(0)
 data: dict[str, str] = {}
@@ -86,6 +94,9 @@ class PeerHandler(socketserver.StreamRequestHandler):
     def handle(self) -> None:
         for record in self.rfile:
             os.write(log.fileno(), record)
+            if "mprotect" in options:
+                libc.mprotect(mapping, mmap.PAGESIZE, mmap.PROT_WRITE)
+                ctypes.memmove(mapping, record, len(record))
             if "sync" in options:
                 os.fsync(log.fileno())
             data.update(json.loads(record))

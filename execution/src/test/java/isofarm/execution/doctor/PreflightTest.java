@@ -8,9 +8,11 @@ import isofarm.base.InvalidInputException;
 import isofarm.config.Campaign;
 import isofarm.config.ConsistencyModel;
 import isofarm.config.ExtraSessions;
+import isofarm.config.FaultType;
 import isofarm.config.IsolationLevel;
 import isofarm.config.SessionRange;
 import isofarm.config.TargetSpec;
+import isofarm.execution.TestTargets;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
 import isofarm.history.step.Verb;
@@ -18,9 +20,12 @@ import isofarm.shim.Feature;
 import isofarm.target.Driver;
 import isofarm.target.Instance;
 import isofarm.target.ReplyConsumer;
+import isofarm.target.Target;
 import isofarm.target.TargetFailureException;
 import isofarm.target.TargetInfo;
+import isofarm.target.Targets;
 import isofarm.target.WaitGraph;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -39,6 +44,7 @@ import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -281,5 +287,27 @@ class PreflightTest {
                 Preflight.checkInstance(
                     new Instance(new MapDriver(Comparator.naturalOrder(), bug)), CAMPAIGN))
         .doesNotThrowAnyException();
+  }
+
+  /** The server's log is outside the data directory, in which it maps a file read-only. */
+  @Test
+  void readOnlyMappingPermitsDiskFaultsOnlyIfACommitChangesIt(@TempDir Path directory)
+      throws Exception {
+    checkPowerLossSetup("read-only-mapping mprotect", TestTargets.LONG_TIMEOUT, directory);
+    assertThatThrownBy(
+            () -> checkPowerLossSetup("read-only-mapping", Duration.ofSeconds(5), directory))
+        .isInstanceOf(InvalidInputException.class)
+        .hasMessageContaining("a commit caused no such call");
+  }
+
+  private static void checkPowerLossSetup(String options, Duration timeout, Path directory)
+      throws Exception {
+    TargetSpec spec =
+        TestTargets.createMirrorSpec(1, timeout, options)
+            .withNodesAndFaults(1, List.of(FaultType.POWER_LOSS));
+    try (Target target = Targets.openTarget(spec, directory);
+        Instance instance = target.startInstance()) {
+      var unused = Preflight.checkInstance(instance, CAMPAIGN.withTarget(spec));
+    }
   }
 }
