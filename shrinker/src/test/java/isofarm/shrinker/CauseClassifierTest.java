@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -52,6 +53,31 @@ class CauseClassifierTest {
             "3 GET z; 4 PUT y 1; 4 COMMIT; 3 GET y; 3 COMMIT;" + Scripts.LOST_UPDATE);
 
     assertThat(classifyCase(finding.counterexample(), build, build).key())
+        .startsWith("lost-update");
+  }
+
+  /** Otherwise a muting of the corrupt reads would cover a lost update, also after its return. */
+  @Test
+  void corruptReadOfEveryCommittedValueDoesNotExplainALostUpdate() throws Exception {
+    InMemoryBuild build = createBuild("LOST_UPDATE");
+    UnaryOperator<Step> corruptRead =
+        step ->
+            step.hasVerb(Verb.GET) && step.reply() instanceof Reply.Value value
+                ? new Step(
+                    step.session(), step.action(), new Reply.Value("corrupt" + value.text()), 0)
+                : step;
+    Replayer corrupting =
+        new SynchronousReplayer(
+            (schedule, mode) ->
+                build
+                    .replaySchedule(schedule, mode)
+                    .join()
+                    .mapSteps(steps -> steps.stream().map(corruptRead).toList()));
+
+    assertThat(
+            classifyCase(
+                    build.recordFinding(Scripts.LOST_UPDATE).counterexample(), build, corrupting)
+                .key())
         .startsWith("lost-update");
   }
 

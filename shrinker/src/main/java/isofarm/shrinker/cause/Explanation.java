@@ -14,10 +14,12 @@ record Explanation(Symptom symptom, List<TriggerCondition> conditions) {
 
   /**
    * Returns whether {@code incorrectRead}, found in a prefix of this schedule, explains it. One
-   * without conditions is in the schedules of unrelated bugs too, and none explains a bug of scans.
+   * that needs at most a committed version is in the schedules of unrelated bugs too, and none
+   * explains a bug of scans.
    */
   boolean followsFrom(Explanation incorrectRead) {
-    return incorrectRead.hasFeature(feature -> feature.rank != Rank.DETAIL)
+    return incorrectRead.hasFeature(
+            feature -> feature.rank != Rank.DETAIL && feature != WorkloadFeature.EXISTING_KEY)
         && !hasFeature(WorkloadFeature.SCAN::equals);
   }
 

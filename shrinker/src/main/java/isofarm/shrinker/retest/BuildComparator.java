@@ -111,6 +111,12 @@ public final class BuildComparator {
       return new BuildComparator(supported, testedBuild, olderBuild)
           .judgeMissingFeature(problem.get());
     }
+    if (new PhantomExperiment(stored, testedBuild, FIRST_RUN_COUNT).showsOwnBug(supported)) {
+      return new BuildComparator(stored, testedBuild, olderBuild)
+          .createResult(
+              ReplayOutcome.ABSENT,
+              "the build has no scans, and the tested one protects only the rows that they return");
+    }
     BuildComparison comparison = compareBuilds(supported, testedBuild, olderBuild);
     if (comparison.outcome() == ReplayOutcome.OTHER_FAILURE) {
       // A bug that the tested build has fixed can show in a statement that the failure does not

@@ -43,8 +43,7 @@ public final class Insertions {
    * connections.
    */
   public static Schedule insertLeadingCommits(Schedule schedule, Request begin, int count) {
-    int beginIndex =
-        (int) schedule.getSteps().stream().takeWhile(step -> !step.hasVerb(Verb.BEGIN)).count();
+    int beginIndex = findFirstBegin(schedule);
     int unusedSession = schedule.findUnusedSession();
     return insertSteps(
         schedule,
@@ -59,6 +58,24 @@ public final class Insertions {
               createStep(session, Request.COMMIT));
         },
         index -> index == beginIndex ? count : 0);
+  }
+
+  /** Before the first BEGIN, commits a row for each of {@code keys} in its session. */
+  public static Schedule insertLeadingRows(Schedule schedule, Request begin, List<String> keys) {
+    int beginIndex = findFirstBegin(schedule);
+    int session = schedule.getStep(beginIndex).session();
+    return insertSteps(
+        schedule,
+        number ->
+            Stream.of(
+                    begin, new Request(Verb.PUT, keys.get(number), "lead" + number), Request.COMMIT)
+                .map(action -> createStep(session, action))
+                .toList(),
+        index -> index == beginIndex ? keys.size() : 0);
+  }
+
+  private static int findFirstBegin(Schedule schedule) {
+    return (int) schedule.getSteps().stream().takeWhile(step -> !step.hasVerb(Verb.BEGIN)).count();
   }
 
   /** Sleeps at each context switch. */
