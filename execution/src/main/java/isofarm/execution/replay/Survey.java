@@ -95,14 +95,21 @@ record Survey(List<Point> points) {
    * the further points, except plain accesses.
    */
   private Optional<Preempt> findPointOutsideCall(Preempt preempt, int direction) {
-    int startIndex = findIndex(preempt);
+    // A survey has only the plain accesses that its own process has seen racing, so the most
+    // similar point stands for the time of another one.
+    boolean isUnlisted = findIndex(preempt) < 0 && preempt.isAtPlainAccess();
+    int startIndex =
+        isUnlisted
+            ? listSimilarPoints(preempt).stream().findFirst().map(this::findIndex).orElse(-1)
+            : findIndex(preempt);
     if (startIndex < 0) {
       return Optional.empty();
     }
     Point start = points.get(startIndex);
+    List<SourceFrame> stack = isUnlisted ? preempt.stack() : start.stack;
     int ownIndex = PreemptionSteps.findOwnFrameIndex(preempt);
     int skippedCount = 0;
-    for (int index = startIndex + direction;
+    for (int index = isUnlisted ? startIndex : startIndex + direction;
         0 <= index && index < points.size();
         index += direction) {
       Point point = points.get(index);
@@ -110,7 +117,7 @@ record Survey(List<Point> points) {
           || (skippedCount > 0 && point.hit.kind() == SiteKind.SHARED_ACCESS)) {
         continue;
       }
-      CommonCall call = findCommonCall(start.stack, point.stack);
+      CommonCall call = findCommonCall(stack, point.stack);
       if (call == null) {
         // The stacks do not reach their common call, so the earliest point is the name.
         return direction > 0 || preempt.rank() > 0

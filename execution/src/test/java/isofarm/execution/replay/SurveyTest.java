@@ -58,6 +58,24 @@ class SurveyTest {
   }
 
   @Test
+  void windowExtendsFromAPlainAccessThatTheSurveyLacks() {
+    List<SourceFrame> stack =
+        createPoint(16, SiteKind.SHARED_ACCESS, true, "destroy:1 append:2 commit:3 serve:5")
+            .stack();
+    Preempt access = new Preempt(1, "shared_access:1", 1, false, stack);
+    Survey survey =
+        new Survey(
+            List.of(
+                createPoint(16, SiteKind.ATOMIC, true, "parse:1 serve:4"),
+                createPoint(16, SiteKind.ATOMIC, true, "append:1 commit:3 serve:5")));
+
+    Preempt moved = survey.choosePoint(access.withMove(Preempt.Move.BEFORE_CALL, 0));
+
+    assertThat(moved.isMissed()).isFalse();
+    assertThat(PreemptionSteps.nameFunction(moved)).isEqualTo("append");
+  }
+
+  @Test
   void rankOfAMoveOutOfACallSkipsPlainAccesses() {
     Survey.Point start = createPoint(16, SiteKind.ATOMIC, true, "validate:1 commit:2 serve:9");
     Survey survey =

@@ -94,10 +94,13 @@ public final class CauseFormatter {
         selectKeyConditions(
             conditions.stream()
                 .filter(each -> !isEarlierHistory(each, phenomenon, minimal))
-                .filter(each -> !FaultSites.isImplied(each, conditions))
                 .toList());
     Recording recording = result.symptom().recording();
-    if (recording.isRepeated() || recording.schedule().hasPreemption()) {
+    boolean isNamedByPreemption =
+        recording.schedule().hasPreemption()
+            && (!recording.schedule().hasFault()
+                || result.hasFeature(WorkloadFeature.PREEMPTION::equals));
+    if (recording.isRepeated() || isNamedByPreemption) {
       // The effect of a race depends on the statements that follow it.
       return new Cause(
           (failure instanceof Anomaly ? INTERMEDIATE_KEY : formatFailureKey(failure))
@@ -355,6 +358,7 @@ public final class CauseFormatter {
   static List<TriggerCondition> selectKeyConditions(List<TriggerCondition> conditions) {
     Map<Rank, List<TriggerCondition>> byRank =
         conditions.stream()
+            .filter(each -> !FaultSites.isImplied(each, conditions))
             .sorted(SIGNIFICANCE)
             .collect(Collectors.groupingBy(each -> each.feature().rank));
     List<TriggerCondition> selected = new ArrayList<>(byRank.getOrDefault(Rank.FAULT, List.of()));

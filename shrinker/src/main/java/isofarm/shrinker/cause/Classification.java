@@ -9,7 +9,9 @@ import isofarm.history.run.ReplayMode;
 import isofarm.history.step.Action;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Step;
+import isofarm.history.step.Suspension;
 import isofarm.history.step.Verb;
+import isofarm.shrinker.cause.PreemptionExperiment.Outcome;
 import isofarm.shrinker.feature.TriggerCondition;
 import isofarm.shrinker.feature.WorkloadFeature;
 import isofarm.shrinker.feature.WorkloadFeature.Rank;
@@ -67,31 +69,47 @@ record Classification(
 
   /** The location names the bug, and an edit of the statements would move that location. */
   private Cause explainPreemptions(Symptom failure) throws InterruptedException {
-    PreemptionExperiment experiment = new PreemptionExperiment(context, reduced);
-    // Under a single seed, the removal of any fault or preemption loses the failure.
-    if (!experiment.isRepeatable()) {
-      return formatPreemptionCause(
-          new Explanation(failure, List.of(new TriggerCondition(WorkloadFeature.CHANCE))));
+    PreemptionExperiment.Result result = PreemptionExperiment.runExperiment(context, reduced);
+    if (result.suspension() != null) {
+      return explainLocation(failure, result.suspension());
     }
-    List<TriggerCondition> conditions = new ArrayList<>(listReducedConditions(failure));
-    conditions.addAll(experiment.listConditions());
-    if (conditions.isEmpty()) {
-      // In a schedule with any preemption, each step waits for the background work that it starts.
-      conditions.add(PreemptionConditions.BACKGROUND_WORK);
+    TriggerCondition timing =
+        switch (result.outcome()) {
+          // In a schedule with any preemption, each step waits for the background work it starts.
+          case NEEDLESS -> PreemptionConditions.BACKGROUND_WORK;
+          case DELAY -> PreemptionConditions.DELAY;
+          default -> new TriggerCondition(WorkloadFeature.CHANCE);
+        };
+    if (reduced.schedule().hasFault()) {
+      // The faults name the group, as they do for the same failure without a preemption.
+      Symptom symptom = finder.findSymptom(reduced);
+      return result.outcome() == Outcome.RARE
+          ? formatRareCause(symptom)
+          : formatCause(new Explanation(symptom, listReducedConditions(symptom)));
     }
-    return formatPreemptionCause(new Explanation(failure, conditions));
-  }
-
-  /** Without a location, the conditions alone would match the slices of every other bug. */
-  private Cause formatPreemptionCause(Explanation explanation) throws InterruptedException {
-    List<TriggerCondition> conditions = explanation.conditions();
+    // Without a location, the conditions alone would match the slices of every other bug.
+    Explanation explanation = new Explanation(failure, List.of(timing));
     return CauseFormatter.formatCause(
         explanation,
         reduced.failure(),
         CauseFormatter.formatPreemptionVariant(explanation),
-        conditions.stream().anyMatch(each -> each.feature() == WorkloadFeature.PREEMPTION)
-            ? conditions.stream().map(TriggerCondition::formatName).sorted().toList()
-            : finder.listConditionNames(explanation.symptom()));
+        finder.listConditionNames(failure));
+  }
+
+  /** Faults that have ended before {@code suspension} only prepare the data for its race. */
+  private Cause explainLocation(Symptom failure, Suspension suspension) {
+    List<TriggerCondition> own =
+        PreemptionConditions.listConditions(reduced.schedule(), suspension);
+    List<TriggerCondition> all =
+        Stream.concat(listReducedConditions(failure).stream(), own.stream()).toList();
+    boolean followsFaults =
+        failure.locateCore().trace().getFaults().getEndIndexesByFault().values().stream()
+            .allMatch(endIndex -> endIndex < suspension.originIndex());
+    return CauseFormatter.formatCause(
+        new Explanation(failure, followsFaults ? own : all),
+        reduced.failure(),
+        CauseFormatter.formatPreemptionVariant(new Explanation(failure, all)),
+        all.stream().map(TriggerCondition::formatName).sorted().toList());
   }
 
   /**
@@ -236,7 +254,8 @@ record Classification(
             each ->
                 switch (each.feature()) {
                   case FAULT, UNREACHABLE_NODE, DEADLOCK -> true;
-                  case RACE -> !reduced.schedule().hasFault();
+                  case RACE ->
+                      !reduced.schedule().hasFault() || !reduced.schedule().hasSeveralNodes();
                   default -> each.feature().isVolume() && !reduced.schedule().isShort();
                 })
         .toList();

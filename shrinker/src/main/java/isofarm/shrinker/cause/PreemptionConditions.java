@@ -25,7 +25,21 @@ final class PreemptionConditions {
   static final TriggerCondition BACKGROUND_WORK =
       new TriggerCondition(WorkloadFeature.BACKGROUND_WORK);
 
+  /** Shares the group of the failures that need chance, since neither has a location. */
+  static final TriggerCondition DELAY =
+      new TriggerCondition(WorkloadFeature.CHANCE, "", "a thread that is delayed at any location");
+
   private PreemptionConditions() {}
+
+  /** Returns the conditions that name {@code suspension}, which {@code reduced} needs. */
+  static List<TriggerCondition> listConditions(Schedule reduced, Suspension suspension) {
+    TriggerCondition location =
+        new TriggerCondition(
+            WorkloadFeature.PREEMPTION, PreemptionSteps.nameFunction(suspension.preempt()));
+    return overlapsBackgroundWork(reduced, suspension)
+        ? List.of(location, BACKGROUND_WORK)
+        : List.of(location);
+  }
 
   /** Returns the names that a cause of {@code slice} could have for its preemptions. */
   static Stream<String> streamPossibleNames(Recording slice) {

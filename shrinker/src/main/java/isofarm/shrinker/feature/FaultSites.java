@@ -19,6 +19,7 @@ public final class FaultSites {
 
   private static final int PROLONGED_FAULT_MILLIS = 3_000;
 
+  private static final String KILL_NAME = "kill";
   private static final String WRITE_ERROR_NAME = "write error";
   private static final String SYNC_ERROR_NAME = "sync error";
 
@@ -55,12 +56,28 @@ public final class FaultSites {
     return site.getStep().action().getName();
   }
 
-  /** Returns whether {@code condition} is a kill, and another names a fault that includes one. */
+  /**
+   * Returns whether a fault among {@code conditions} makes {@code condition} tell no bugs apart. A
+   * power loss and a disk error include a kill, a held disk makes statements overlap, and time and
+   * volume are interchangeable ways to start the background work that a fault interrupts.
+   */
   public static boolean isImplied(TriggerCondition condition, List<TriggerCondition> conditions) {
-    return condition.equals(new TriggerCondition(WorkloadFeature.FAULT, "kill"))
-        && Stream.of("power-loss", WRITE_ERROR_NAME, SYNC_ERROR_NAME)
-            .anyMatch(
-                name -> conditions.contains(new TriggerCondition(WorkloadFeature.FAULT, name)));
+    List<String> faults =
+        conditions.stream()
+            .filter(each -> each.feature() == WorkloadFeature.FAULT)
+            .map(TriggerCondition::qualifier)
+            .toList();
+    boolean impliesKill =
+        faults.contains(KILL_NAME)
+            && Stream.of("power-loss", WRITE_ERROR_NAME, SYNC_ERROR_NAME)
+                .anyMatch(faults::contains);
+    return switch (condition.feature()) {
+      case FAULT -> impliesKill && condition.qualifier().equals(KILL_NAME);
+      case REPEATED_FAULT -> impliesKill;
+      case RACE -> faults.stream().anyMatch(name -> name.startsWith("hold-"));
+      case SLEEP, LONG_VALUE -> !faults.isEmpty();
+      default -> condition.feature().isVolume() && !faults.isEmpty();
+    };
   }
 
   /** Returns whether the same fault has hit the same node before. */

@@ -33,20 +33,33 @@ public final class RaceNaming {
   private RaceNaming() {}
 
   public static void nameRaces(Reduction reduction) throws InterruptedException {
+    if (reduction.getSchedule().hasPreemption()) {
+      reduceAfter(reduction, SuspensionIsolation.isolateSuspension(reduction));
+    }
+    ConditionRemoval.removeConditions(reduction);
     if (!reduction.getSchedule().isShort() || !reduction.getSchedule().hasPreemption()) {
       return;
     }
-    if (SuspensionTransfer.transferSuspension(reduction)) {
-      reduction.forgetEdits();
-      Reducer.FINDINGS.runPasses(reduction);
-    }
-    if (removeBackgroundWork(reduction)) {
-      reduction.forgetEdits();
-      Reducer.FINDINGS.runPasses(reduction);
-    }
+    reduceAfter(reduction, SuspensionTransfer.transferSuspension(reduction));
     for (int position = 0; position < listSuspensions(reduction).size(); position++) {
       moveToClient(reduction, position);
     }
+    findEnclosingCalls(reduction);
+    if (removeBackgroundWork(reduction)) {
+      reduceAfter(reduction, true);
+      findEnclosingCalls(reduction);
+    }
+  }
+
+  private static void reduceAfter(Reduction reduction, boolean isChanged)
+      throws InterruptedException {
+    if (isChanged) {
+      reduction.forgetEdits();
+      Reducer.FINDINGS.runPasses(reduction);
+    }
+  }
+
+  private static void findEnclosingCalls(Reduction reduction) throws InterruptedException {
     for (int position = 0; position < listSuspensions(reduction).size(); position++) {
       findEnclosingCall(reduction, position);
     }
@@ -76,7 +89,10 @@ public final class RaceNaming {
     int index = plain.findIndex(schedule.getId(suspension.index()));
     for (int rank = 1; !units.isEmpty() && rank <= MAX_SIMILAR_RANK; rank++) {
       if (adoptPreemption(
-          reduction, plain, index, suspension.preempt().withMove(Move.SIMILAR, rank))) {
+          reduction,
+          plain,
+          index,
+          suspension.preempt().withFrameIndex(0).withMove(Move.SIMILAR, rank))) {
         return true;
       }
     }
@@ -194,13 +210,14 @@ public final class RaceNaming {
     Optional<Recording> hit =
         reduction
             .findHit(schedule.withSteps(steps))
-            .filter(
-                each ->
-                    Suspension.listSuspensions(each.schedule().getSteps()).stream()
-                            .filter(suspension -> !suspension.preempt().isMissed())
-                            .count()
-                        == count);
+            .filter(each -> countSuspendedThreads(each) == count);
     hit.ifPresent(reduction::setCurrent);
     return hit.isPresent();
+  }
+
+  private static long countSuspendedThreads(Recording recording) {
+    return Suspension.listSuspensions(recording.schedule().getSteps()).stream()
+        .filter(suspension -> !suspension.preempt().isMissed())
+        .count();
   }
 }

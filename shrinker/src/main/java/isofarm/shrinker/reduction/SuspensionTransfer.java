@@ -7,6 +7,7 @@ import isofarm.history.step.Action;
 import isofarm.history.step.Action.Preempt;
 import isofarm.history.step.Step;
 import isofarm.history.step.Suspension;
+import isofarm.shrinker.schedule.BlockedSteps;
 import isofarm.shrinker.schedule.Recording;
 import isofarm.shrinker.schedule.Schedule;
 import isofarm.shrinker.schedule.ScheduleEditor;
@@ -15,6 +16,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * A suspended thread that holds a lock, or that serves a queue, can stop another statement in that
@@ -27,8 +29,7 @@ record SuspensionTransfer(Reduction reduction, Suspension holder, int waiterInde
   /** The window can begin after the lock for which the waiter has waited. */
   private static final int MAX_RANK = 8;
 
-  /** The end of a sleep, in which its timer fires. A suspension cannot span a long sleep. */
-  private static final int TIMER_MILLIS = 20;
+  private static final int SLACK_MILLIS = 40;
 
   /** Returns whether a waiter has replaced a suspended thread. */
   static boolean transferSuspension(Reduction reduction) throws InterruptedException {
@@ -72,9 +73,8 @@ record SuspensionTransfer(Reduction reduction, Suspension holder, int waiterInde
   private boolean adoptTransfer() throws InterruptedException {
     Optional<Preempt> blocking = findBlockingPoint();
     long waiterCount = streamWaiters(reduction.getSchedule(), holder).count();
-    for (int rank = 1; blocking.isPresent() && rank <= MAX_RANK; rank++) {
-      Optional<Recording> hit =
-          reduction.findHit(createSchedule(blocking.get().withMove(Preempt.Move.SIMILAR, rank)));
+    for (Schedule candidate : blocking.map(this::listCandidates).orElse(List.of())) {
+      Optional<Recording> hit = reduction.findHit(candidate);
       // With as many waiters, the two statements have only changed their roles.
       if (hit.isPresent()
           && findAddedSuspension(hit.get().schedule().getSteps())
@@ -85,6 +85,30 @@ record SuspensionTransfer(Reduction reduction, Suspension holder, int waiterInde
       }
     }
     return false;
+  }
+
+  private List<Schedule> listCandidates(Preempt blocking) {
+    return Stream.concat(
+            Stream.of(replaceHolder(blocking.withMove(Preempt.Move.SIMILAR, 1))),
+            IntStream.rangeClosed(1, MAX_RANK)
+                .mapToObj(rank -> createSchedule(blocking.withMove(Preempt.Move.SIMILAR, rank))))
+        .toList();
+  }
+
+  /** Keeps the order of the steps. Without the holder, they reach a timer a little later. */
+  private Schedule replaceHolder(Preempt preempt) {
+    Schedule schedule = reduction.getSchedule();
+    ScheduleEditor editor = new ScheduleEditor(schedule).removeStep(holder.index());
+    if (holder.endIndex() < schedule.countSteps()) {
+      editor.removeStep(holder.endIndex());
+    }
+    editor.insertAfter(waiterIndex, createStep(0, preempt));
+    if (schedule.hasAction(Action.Sleep.class::isInstance)) {
+      editor.insertAfter(holder.endIndex(), createStep(0, new Action.Sleep(SLACK_MILLIS)));
+    }
+    return editor
+        .insertAfter(holder.endIndex(), createStep(0, new Action.ResumeThread(addedId)))
+        .buildSchedule();
   }
 
   private Optional<Preempt> findBlockingPoint() throws InterruptedException {
@@ -115,13 +139,9 @@ record SuspensionTransfer(Reduction reduction, Suspension holder, int waiterInde
     ScheduleEditor editor = new ScheduleEditor(schedule);
     if (schedule.getStep(originIndex).session() == session) {
       originIndex++; // The holder is a background thread, whose work that session has started.
-    } else if (schedule.getStep(originIndex).action() instanceof Action.Sleep sleep
-        && sleep.millis() > TIMER_MILLIS) {
-      editor
-          .removeStep(originIndex)
-          .insertAfter(
-              originIndex - 1, createStep(0, new Action.Sleep(sleep.millis() - TIMER_MILLIS)))
-          .insertAfter(originIndex, createStep(0, new Action.Sleep(2 * TIMER_MILLIS)));
+    } else {
+      // A suspension cannot span a long sleep.
+      BlockedSteps.postponeTimer(editor, schedule, originIndex, originIndex);
     }
     editor
         .removeStep(holder.index())

@@ -40,7 +40,10 @@ public final class WeakerFaults {
       return Stream.of(replaceSteps(schedule, fault, List.of(plain), List.of(kill.createEnd())));
     } else if (start instanceof Action.DiskError error && fault.getLastIndex() > startIndex) {
       Action.Kill kill = new Action.Kill(error.node());
-      return Stream.of(replaceSteps(schedule, fault, List.of(), List.of(kill, kill.createEnd())));
+      // The error may also serve to keep the later statements from changing the disk.
+      return Stream.of(
+          replaceSteps(schedule, fault, List.of(), List.of(kill, kill.createEnd())),
+          replaceSteps(schedule, fault, List.of(kill), List.of(kill.createEnd())));
     } else if (!(start instanceof Action.Kill kill)
         || nodeCount == 1
         || kill.afterOutputCount() > 0

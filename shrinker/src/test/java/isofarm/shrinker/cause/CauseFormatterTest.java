@@ -7,6 +7,8 @@ import isofarm.shrinker.feature.TriggerCondition;
 import isofarm.shrinker.feature.WorkloadFeature;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class CauseFormatterTest {
   private static final TriggerCondition KILL = new TriggerCondition(WorkloadFeature.FAULT, "kill");
@@ -31,6 +33,17 @@ class CauseFormatterTest {
         .doesNotHaveDuplicates();
     assertThat(CauseFormatter.formatProvisionalCause(report.markAfterPause()).title())
         .startsWith("the target exited with code 1 after a pause: no tick in runWatchdog;");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"SLEEP", "LONG_VALUE", "MANY_WRITES", "MANY_OPERATIONS"})
+  void waysToStartBackgroundWorkSeparateKeysOnlyWithoutAFault(WorkloadFeature feature) {
+    TriggerCondition condition = new TriggerCondition(feature);
+
+    assertThat(CauseFormatter.selectKeyConditions(List.of(KILL, condition))).containsExactly(KILL);
+    assertThat(CauseFormatter.selectKeyConditions(List.of(KILL, condition, COMMIT_RACE)))
+        .isEqualTo(CauseFormatter.selectKeyConditions(List.of(KILL, COMMIT_RACE)));
+    assertThat(CauseFormatter.selectKeyConditions(List.of(condition))).containsExactly(condition);
   }
 
   @Test
