@@ -66,10 +66,7 @@ public final class CampaignOptions {
     return Files.writeString(
         directory.resolve("campaign.yaml"),
         "name: yardstick\nduration: %s\ndrain_timeout: %s\ntarget:\n%s"
-            .formatted(
-                duration,
-                drainTimeout,
-                formatTarget(build, isForReplay ? "statement_timeout: 3s" : "bundle: bundle")));
+            .formatted(duration, drainTimeout, formatTarget(build, isForReplay)));
   }
 
   private void writeJvmLauncher(Build build, Path script, boolean isForReplay) throws IOException {
@@ -87,17 +84,19 @@ public final class CampaignOptions {
   }
 
   /** Returns the keys under {@code target}, and the campaign keys that depend on the engine. */
-  private static String formatTarget(Build build, String extraKey) {
+  private static String formatTarget(Build build, boolean isForReplay) {
     if (build.formatName().equals("h2-write-skew")) {
       return "  protocol: h2\nisolation: serializable\nmodel: serializable\n";
     }
     String strictModel = "isolation: serializable\nmodel: strict-serializable\n";
+    String extraKey = isForReplay ? "statement_timeout: 3s" : "bundle: bundle";
     String program = "  " + extraKey + "\n  command: [./bundle/server, ";
     if (build.engine().equals(NativeEngine.NAME)) {
+      // A case of another build of this engine can have faults.
       return program
           + "'--port={port}', '--data-dir={data_dir}', '--bugs=%s']\n"
               .formatted(NativeEngine.formatSwitches(build))
-          + (NativeEngine.needsFaults(build)
+          + (isForReplay || NativeEngine.needsFaults(build)
               ? "faults: [kill, power-loss, slow-disk, disk-error]\n"
               : "")
           + strictModel;
