@@ -74,18 +74,21 @@ public final class CampaignQueue {
   }
 
   private Optional<Job> findJob(Sequence sequence, Urgency minUrgency, Predicate<Job> filter) {
-    if (sequence.cursor.isExhausted()
-        || !budget.hasFreeCore(sequence.jobClass, Urgency.AWAITED)
-        || (sequence.hasFindingJobs && !budget.mayStartFindingJob(sequence.jobClass))) {
+    if (sequence.cursor.isExhausted() || !mayStartJob(sequence, Urgency.AWAITED)) {
       return Optional.empty();
     }
     Urgency permitted = Urgency.OPTIONAL;
     if (sequence.hasFindingJobs && budget.countSpareCores() <= 0) {
       permitted = Urgency.PROMPT;
-    } else if (!budget.hasFreeCore(sequence.jobClass, Urgency.OPTIONAL)
+    } else if (!mayStartJob(sequence, Urgency.OPTIONAL)
         || (sequence.hasFindingJobs && !budget.mayStartOptionalJob())) {
       permitted = Urgency.AWAITED;
     }
     return sequence.cursor.findJob(Collections.min(List.of(permitted, minUrgency)), filter);
+  }
+
+  private boolean mayStartJob(Sequence sequence, Urgency urgency) {
+    return budget.hasFreeCore(sequence.jobClass, urgency)
+        && (!sequence.hasFindingJobs || budget.mayStartFindingJob(sequence.jobClass, urgency));
   }
 }

@@ -19,6 +19,10 @@ public final class CoreBudget {
    */
   private static final int MIN_FIRST_CASE_SLOT_COUNT = 4;
 
+  /** The sum of the shares of the classes other than fuzzing. */
+  private static final double POOLED_SHARE =
+      streamFindingClasses().mapToDouble(JobClass::getShare).sum();
+
   private final Progress progress;
   private final int slotCount;
   private final Map<JobClass, CoreUsage> usage = new EnumMap<>(JobClass.class);
@@ -30,6 +34,9 @@ public final class CoreBudget {
 
   /** The core time of which each class may have spent its share by now. */
   private final double sharedMillis;
+
+  /** Whether the classes other than fuzzing have had less than their shares so far, together. */
+  private final boolean hasPooledTime;
 
   /**
    * The state of a campaign at cluster time {@code nowMillis}.
@@ -53,6 +60,9 @@ public final class CoreBudget {
             Math.min(
                 spentMillis + CREDIT_MILLIS * slotCount,
                 Math.max(spentMillis, progress.durationMillis() * slotCount));
+    this.hasPooledTime =
+        streamFindingClasses().mapToDouble(this::computeSpentMillis).sum()
+            < POOLED_SHARE * (double) spentMillis;
   }
 
   /** Records that a lease which the usage includes is that of a job on a finding. */
@@ -85,7 +95,11 @@ public final class CoreBudget {
         && (urgency == Urgency.OPTIONAL || computeUnspentMillis() < 0)) {
       return 0;
     }
-    return isFirstResult ? slotCount : countSlots(BURST_FACTOR * jobClass.getShare());
+    return isFirstResult ? slotCount : countSlots(BURST_FACTOR * jobClass.getShare(), urgency);
+  }
+
+  private static Stream<JobClass> streamFindingClasses() {
+    return Stream.of(JobClass.values()).filter(jobClass -> jobClass != JobClass.FUZZING);
   }
 
   private double computeSpentMillis(JobClass jobClass) {
@@ -94,8 +108,7 @@ public final class CoreBudget {
 
   /** Returns what the classes other than fuzzing have left of their budgets together. */
   private double computeUnspentMillis() {
-    return Stream.of(JobClass.values())
-        .filter(jobClass -> jobClass != JobClass.FUZZING)
+    return streamFindingClasses()
         .mapToDouble(jobClass -> jobClass.getShare() * sharedMillis - computeSpentMillis(jobClass))
         .sum();
   }
@@ -114,9 +127,9 @@ public final class CoreBudget {
    * A started job can overrun any budget, so jobs on findings hold only their class's share of the
    * slots. Those shares are rounded up, so a class also leaves half of a small farm to lower ones.
    */
-  boolean mayStartFindingJob(JobClass jobClass) {
+  boolean mayStartFindingJob(JobClass jobClass, Urgency urgency) {
     return !isFuzzing()
-        || (countFindingCores(jobClass::equals) < countSlots(jobClass.getShare())
+        || (countFindingCores(jobClass::equals) < countSlots(jobClass.getShare(), urgency)
             && countFindingCores(other -> other.compareTo(jobClass) <= 0)
                 < Math.max(1, slotCount / 2));
   }
@@ -142,8 +155,13 @@ public final class CoreBudget {
     return usage.values().stream().mapToInt(CoreUsage::coreCount).sum();
   }
 
-  private int countSlots(double share) {
-    return (int) Math.ceil(share * slotCount);
+  /**
+   * A job that a drain would wait for may also take the slots of the other classes, since a small
+   * farm would otherwise leave their time unspent and that job to the drain.
+   */
+  private int countSlots(double share, Urgency urgency) {
+    boolean usesPool = hasPooledTime && urgency != Urgency.OPTIONAL;
+    return (int) Math.ceil((usesPool ? Math.max(share, POOLED_SHARE) : share) * slotCount);
   }
 
   private int countFindingCores(Predicate<JobClass> filter) {

@@ -213,7 +213,8 @@ class PlacementTest {
     assertThat(farm.getSummary(campaignId).fuzzingSlotCount()).isEqualTo(1);
     farm.advanceSeconds(4, "a");
 
-    assertThat(((Task.Fuzz) farm.leaseTask("a")).timeLimit()).isEqualTo(Duration.ofSeconds(15));
+    // The lost run had a time limit of 1 s, so its rerun gets the minimum.
+    assertThat(((Task.Fuzz) farm.leaseTask("a")).timeLimit()).isEqualTo(Duration.ofSeconds(10));
   }
 
   @Test

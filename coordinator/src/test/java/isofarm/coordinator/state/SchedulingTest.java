@@ -485,6 +485,30 @@ class SchedulingTest {
   }
 
   @Test
+  void awaitedLabelsUseTheSharesThatOtherClassesHaveNotSpent() {
+    List<Task> runs = farm.leaseTasks("a", 8);
+    farm.advanceSeconds(100, "a");
+    runs.forEach(run -> farm.reportOutcome("a", run, FarmDriver.SEED_OUTCOME));
+    IntStream.range(0, 6).forEach(index -> farm.publishCase(campaignId, "k" + index, "g" + index));
+
+    List<Task> tasks = farm.leaseTasks("a", 8);
+
+    assertThat(tasks).filteredOn(Task.Confirm.class::isInstance).hasSize(4);
+    assertThat(tasks).filteredOn(Task.Fuzz.class::isInstance).isNotEmpty();
+  }
+
+  @Test
+  void optionalLabelsKeepToTheShareOfTheirClass() {
+    farm.labelFinding(campaignId, farm.publishCase(campaignId, "first", "g"));
+    List<Task> runs = farm.leaseTasks("a", 8);
+    farm.advanceSeconds(100, "a");
+    runs.forEach(run -> farm.reportOutcome("a", run, FarmDriver.SEED_OUTCOME));
+    IntStream.range(0, 6).forEach(index -> farm.publishCase(campaignId, "k" + index, "g"));
+
+    assertThat(farm.leaseTasks("a", 8)).filteredOn(Task.Confirm.class::isInstance).hasSize(1);
+  }
+
+  @Test
   void drainGivesEveryFindingItsAttemptsInParallel() {
     farm.labelFinding(campaignId, farm.publishCase(campaignId, "key", "g"));
     farm.slotCount = 20;
