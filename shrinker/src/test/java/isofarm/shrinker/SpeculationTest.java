@@ -5,14 +5,21 @@ import static isofarm.shrinker.Scripts.createFiller;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import isofarm.execution.replay.Replayer;
+import isofarm.history.finding.Counterexample;
 import isofarm.history.finding.Finding;
 import isofarm.history.run.ReplayMode;
 import isofarm.history.step.Action;
 import isofarm.history.step.Step;
+import isofarm.shrinker.cause.CauseClassifier;
+import isofarm.shrinker.schedule.FaultEdits;
+import isofarm.shrinker.schedule.Schedule;
 import isofarm.shrinker.trial.ReplayCost;
 import isofarm.standin.engine.Bug;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -23,17 +30,26 @@ class SpeculationTest {
 
   private record Result(ReducedFinding reduced, ReplayCost cost, SimulatedSlots slots) {}
 
-  /**
-   * The bug needs a kill and four of the earlier writes, and occurs under {@code rate} of seeds.
-   */
+  /** The bug needs a kill and two earlier writes, and occurs under {@code rate} of the seeds. */
   private static Result reduceFinding(double rate, int idleCount, Duration replayTime)
       throws InterruptedException {
-    SeededBuild build =
-        new SeededBuild(
-            InMemoryBuild.withBugs(Bug.LOST_UPDATE), 1, steps -> hasTrigger(steps) ? rate : 0);
-    Finding finding =
-        build.recordFinding(
-            List.of(new Action.Kill(1), new Action.Start(1)), createFiller("row", 4) + LOST_UPDATE);
+    return reduceFinding(
+        List.of(new Action.Kill(1), new Action.Start(1)),
+        2,
+        steps -> countKills(steps) > 0 && countWrites(steps) >= 4 ? rate : 0,
+        idleCount,
+        replayTime);
+  }
+
+  private static Result reduceFinding(
+      List<Action> actions,
+      int fillerCount,
+      ToDoubleFunction<List<Step>> rate,
+      int idleCount,
+      Duration replayTime)
+      throws InterruptedException {
+    SeededBuild build = new SeededBuild(InMemoryBuild.withBugs(Bug.LOST_UPDATE), 1, rate);
+    Finding finding = build.recordFinding(actions, createFiller("row", fillerCount) + LOST_UPDATE);
     Replayer exact =
         new SynchronousReplayer(
             (schedule, mode) -> build.replaySchedule(schedule, ReplayMode.FRESH).join());
@@ -45,12 +61,14 @@ class SpeculationTest {
         slots);
   }
 
-  private static boolean hasTrigger(List<Step> steps) {
-    return steps.stream().anyMatch(step -> step.action() instanceof Action.Kill)
-        && steps.stream()
-                .filter(step -> step.isOperation() && step.request().verb().isWrite())
-                .count()
-            >= 6;
+  private static long countKills(List<Step> steps) {
+    return steps.stream().filter(step -> step.action() instanceof Action.Kill).count();
+  }
+
+  private static long countWrites(List<Step> steps) {
+    return steps.stream()
+        .filter(step -> step.isOperation() && step.request().verb().isWrite())
+        .count();
   }
 
   @ParameterizedTest
@@ -73,5 +91,65 @@ class SpeculationTest {
     // Each of the two modes has a first replay, beside which three others may start.
     assertThat((long) result.slots().getSubmittedCount())
         .isLessThanOrEqualTo(result.cost().replayCount() + 6);
+  }
+
+  @Test
+  void idleSlotsFindTheNeededNumberOfWritesInFewRounds() throws Exception {
+    List<Action> restart = List.of(new Action.Kill(1), new Action.Start(1));
+    ToDoubleFunction<List<Step>> rate =
+        steps -> countKills(steps) > 0 && countWrites(steps) >= 77 ? 1 : 0;
+
+    Result result = reduceFinding(restart, 400, rate, 100, SLOW);
+
+    assertThat(countWrites(result.reduced().counterexample().steps())).isEqualTo(77);
+    assertThat(result.slots().getElapsedTime()).isLessThan(SLOW.multipliedBy(25));
+  }
+
+  @Test
+  void publicationTakesFewerRoundsThanItRemovesScatteredTransactions() throws Exception {
+    List<String> neededValues =
+        IntStream.range(0, 100).mapToObj(index -> "row" + 2 * index).toList();
+    InMemoryBuild build = InMemoryBuild.withBugs(Bug.LOST_UPDATE);
+    Replayer replayer =
+        build.failWhen(
+            (steps, mode) ->
+                steps.stream()
+                    .filter(Step::isOperation)
+                    .map(step -> step.request().second())
+                    .toList()
+                    .containsAll(neededValues));
+    Finding finding = build.recordFinding(createFiller("row", 200) + LOST_UPDATE);
+    SimulatedSlots slots = new SimulatedSlots(replayer, 100, unused -> SLOW);
+    Counterexample start = finding.counterexample();
+
+    MinimalCase minimal =
+        Shrunk.createShrinker(finding, slots, ShrinkListener.NONE)
+            .publishCase(
+                start, new ReducedFinding(start, CauseClassifier.guessCause(start)), null, 0)
+            .orElseThrow();
+
+    assertThat(minimal.schedule().counterexample().countOperations()).isEqualTo(104);
+    assertThat(slots.getElapsedTime()).isLessThan(SLOW.multipliedBy(100));
+  }
+
+  @Test
+  void manyOutagesAndSleepsGoInChunksOnOneSlot() throws Exception {
+    Action.Kill powerLoss = new Action.Kill(1, /* losesPower= */ true);
+    List<Action> actions = new ArrayList<>();
+    for (int index = 0; index < 68; index++) {
+      actions.add(index == 0 ? powerLoss : new Action.Kill(1));
+      actions.addAll(List.of(new Action.Start(1), new Action.Sleep(150_000)));
+    }
+    ToDoubleFunction<List<Step>> rate =
+        steps ->
+            steps.stream().map(Step::action).anyMatch(powerLoss::equals)
+                    && FaultEdits.countSleepMillis(Schedule.fromSteps(steps)) >= 20_000
+                ? 1
+                : 0;
+
+    Result result = reduceFinding(actions, 0, rate, 0, SLOW);
+
+    assertThat(countKills(result.reduced().counterexample().steps())).isOne();
+    assertThat(result.cost().replayCount()).isLessThan(100);
   }
 }

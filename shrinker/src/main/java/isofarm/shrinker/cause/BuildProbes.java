@@ -1,5 +1,6 @@
 package isofarm.shrinker.cause;
 
+import isofarm.execution.replay.Replay;
 import isofarm.history.run.ReplayMode;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
@@ -19,6 +20,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
  * Finds which phenomena one build shows on plain schedules. These are part of its design, whereas a
@@ -91,23 +93,35 @@ record BuildProbes(
       Oracle oracle = new PhenomenonDetector(SnapshotTime.BEGIN).createOracle(phenomenon);
       int hitCount = 0;
       int runCount = 0;
-      for (; PROBE_TEST.decide(hitCount, runCount - hitCount) == Decision.UNDECIDED; runCount++) {
-        // Each run has other keys, so that a bug which depends on keys does not look usual.
-        Schedule plain =
-            Schedule.fromSteps(
-                parseNotation(
-                    PRELOADS.get(runCount % PRELOADS.size()) + notation,
-                    context.begin(),
-                    runCount));
-        Schedule schedule = Insertions.insertSeedOf(plain, classified);
-        hitCount +=
-            oracle.countMatches(
-                schedule, context.evaluator().runReplay(schedule, ReplayMode.ACCELERATED));
+      while (PROBE_TEST.decide(hitCount, runCount - hitCount) == Decision.UNDECIDED) {
+        // No decision is possible before the last run of this batch.
+        int missCount = runCount - hitCount;
+        int batchSize =
+            Math.min(
+                PROBE_TEST.countHitsToHigh(hitCount, missCount),
+                PROBE_TEST.countMissesToLow(hitCount, missCount));
+        List<Schedule> schedules =
+            IntStream.range(runCount, runCount + batchSize)
+                .mapToObj(index -> createProbe(notation, index))
+                .toList();
+        List<Replay> replays = context.evaluator().runReplays(schedules, ReplayMode.ACCELERATED);
+        for (int index = 0; index < batchSize; index++) {
+          hitCount += oracle.countMatches(schedules.get(index), replays.get(index));
+        }
+        runCount += batchSize;
       }
       isUsual = PROBE_TEST.decide(hitCount, runCount - hitCount) == Decision.HIGH;
       resultsByProbe.put(phenomenon + notation, isUsual);
     }
     return isUsual;
+  }
+
+  /** Each run has other keys, so that a bug which depends on keys does not look usual. */
+  private Schedule createProbe(String notation, int runIndex) {
+    String preload = PRELOADS.get(runIndex % PRELOADS.size());
+    return Insertions.insertSeedOf(
+        Schedule.fromSteps(parseNotation(preload + notation, context.begin(), runIndex)),
+        classified);
   }
 
   /** Returns the steps of {@code notation}, with {@code keySuffix} after each key. */

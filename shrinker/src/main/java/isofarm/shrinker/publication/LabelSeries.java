@@ -200,22 +200,31 @@ public final class LabelSeries {
     Trial others =
         Trial.forCounting(
             schedule, new FailureMatcher(model, typicalRecording, Criterion.SIGNATURE));
+    neighborhoodCounts =
+        evaluator.runWithForecast(
+            () -> replayOthers(evaluator, others),
+            dryEvaluator ->
+                dryEvaluator.consumeFreshReplays(
+                    schedule, Scope.OTHERS, NEIGHBORHOOD_RUN_LIMIT, replay -> true));
+  }
+
+  private static ReplayCounts replayOthers(ReplayEvaluator evaluator, Trial others)
+      throws InterruptedException {
     for (int count = NEIGHBORHOOD_HIT_COUNT; count > 0; ) {
       // Whole batches count, since a hit may complete sooner than a miss.
       evaluator.consumeFreshReplays(
-          schedule,
+          others.getSchedule(),
           Scope.OTHERS,
           count,
           replay -> {
             var unused = others.addReplay(replay);
             return true;
           });
-      neighborhoodCounts = others.getCounts();
+      ReplayCounts counts = others.getCounts();
       count =
-          Math.min(
-              NEIGHBORHOOD_HIT_COUNT - neighborhoodCounts.hits(),
-              NEIGHBORHOOD_RUN_LIMIT - neighborhoodCounts.runs());
+          Math.min(NEIGHBORHOOD_HIT_COUNT - counts.hits(), NEIGHBORHOOD_RUN_LIMIT - counts.runs());
     }
+    return others.getCounts();
   }
 
   private void addReplay(Replay replay) {

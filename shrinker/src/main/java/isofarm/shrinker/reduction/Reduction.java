@@ -20,6 +20,7 @@ import isofarm.shrinker.trial.ReplayEvaluator;
 import isofarm.shrinker.trial.Trial;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -250,7 +251,8 @@ public final class Reduction {
       // Other seeds seldom fail, so each candidate gets the stored one.
       rate = SINGLE_SEED_RATE;
       setTest(SINGLE_REPLAY_TEST);
-    } else if (rate == 0 || needsDeterminism) {
+    } else if (rate == 0 || needsDeterminism || (acceptsSingleSeed && !getSchedule().isShort())) {
+      // A long schedule has hundreds of candidates, so each gets only the stored seed.
       return rate;
     } else if (rate < 1) {
       // The estimate is lowered by half of its relative standard error.
@@ -399,11 +401,54 @@ public final class Reduction {
         .filter(Predicate.not(accepted.stream().toList()::contains))
         .forEach(trial -> rejectedHashes.add(trial.getSchedule().hashActions()));
     if (accepted.isPresent()) {
-      gainCount++;
-      setCurrent(accepted.get().findAcceptedHit().orElseThrow());
-      gainListener.acceptGain(current);
+      adoptGain(accepted.get().findAcceptedHit().orElseThrow());
     }
     return accepted.map(editsByTrial::get);
+  }
+
+  private void adoptGain(Recording gain) throws InterruptedException {
+    gainCount++;
+    setCurrent(gain);
+    gainListener.acceptGain(gain);
+  }
+
+  /** Returns 0 if replays are too fast to gain from other slots. */
+  int countIdleSlots() {
+    return context.evaluator().countIdleSlots(getSchedule(), mode);
+  }
+
+  /** Tests all {@code candidates} side by side on idle slots, and returns the result of each. */
+  List<Optional<Recording>> findHits(List<Schedule> candidates) throws InterruptedException {
+    Map<Long, Trial> trialsByHash = new LinkedHashMap<>();
+    candidates.stream()
+        .filter(candidate -> !rejectedHashes.contains(candidate.hashActions()))
+        .forEach(
+            candidate ->
+                trialsByHash.putIfAbsent(candidate.hashActions(), createTrial(candidate, test)));
+    context.evaluator().runSpeculativeTrials(List.copyOf(trialsByHash.values()), mode);
+    trialsByHash.values().stream()
+        .filter(trial -> trial.getDecision() == Decision.LOW)
+        .forEach(trial -> rejectedHashes.add(trial.getSchedule().hashActions()));
+    return candidates.stream()
+        .map(
+            candidate ->
+                Optional.ofNullable(trialsByHash.get(candidate.hashActions()))
+                    .flatMap(Trial::findAcceptedHit))
+        .toList();
+  }
+
+  /** Adopts the shortest of {@code hits} that is simpler, and that the baseline passes. */
+  void adoptSmallestHit(List<Recording> hits) throws InterruptedException {
+    for (Recording hit :
+        hits.stream()
+            .sorted(Comparator.comparingInt(each -> each.schedule().countSteps()))
+            .toList()) {
+      if (gainTest.isGain(this, hit)
+          && context.passesOnBaseline(hit, createOracle.apply(current), mode)) {
+        adoptGain(hit);
+        return;
+      }
+    }
   }
 
   /**
@@ -437,6 +482,11 @@ public final class Reduction {
   /** Like {@link #markEdit}, for the removal of {@code units}. */
   boolean markRemoval(List<Unit> units) {
     return !current.isCostly() || triedEdits.addRemoval(getSchedule(), units);
+  }
+
+  /** Returns whether {@link #markRemoval} would return false. */
+  boolean isRejected(List<Unit> units) {
+    return current.isCostly() && triedEdits.isRejected(getSchedule(), units);
   }
 
   /**

@@ -12,6 +12,7 @@ import isofarm.shrinker.trial.BaselineCheck;
 import isofarm.shrinker.trial.FailureMatcher;
 import isofarm.shrinker.trial.FailureMatcher.Criterion;
 import isofarm.shrinker.trial.Forecast;
+import isofarm.shrinker.trial.Oracle;
 import isofarm.shrinker.trial.ReplayEvaluator;
 import isofarm.shrinker.trial.Trial;
 import isofarm.target.TargetInfo;
@@ -92,10 +93,7 @@ public record SearchContext(
     while (true) {
       Optional<Trial> accepted = evaluator.searchTrials(trials, mode);
       Optional<Recording> hit = accepted.flatMap(Trial::findAcceptedHit);
-      if (hit.isEmpty()
-          || baseline == null
-          || baseline.isPassing(
-              hit.get(), accepted.orElseThrow().getOracle().restrictTo(hit.get()), mode)) {
+      if (hit.isEmpty() || passesOnBaseline(hit.get(), accepted.orElseThrow().getOracle(), mode)) {
         return accepted;
       }
     }
@@ -110,6 +108,11 @@ public record SearchContext(
         dryEvaluator -> {
           var unused = dryEvaluator.searchTrials(copyTrials.get(), mode);
         });
+  }
+
+  boolean passesOnBaseline(Recording hit, Oracle oracle, ReplayMode mode)
+      throws InterruptedException {
+    return baseline == null || baseline.isPassing(hit, oracle.restrictTo(hit), mode);
   }
 
   /** Returns true if there is no baseline. */

@@ -3,6 +3,7 @@ package isofarm.shrinker.reduction;
 import isofarm.history.step.Action;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Step;
+import isofarm.shrinker.schedule.FaultEdits;
 import isofarm.shrinker.schedule.Schedule;
 import isofarm.shrinker.trial.Neighborhood;
 import java.util.ArrayList;
@@ -16,7 +17,51 @@ final class SleepPasses {
   /** Leaves a margin above the timer in most cases, so that other seeds fail too. */
   private static final int DIVISOR = 4;
 
+  /** More sleeps are shortened singly only after the removals, with which most of them go. */
+  private static final int FEW_SLEEPS = 4;
+
   private SleepPasses() {}
+
+  /** Gives many sleeps one limit, so that one timer keeps firing in each of them. */
+  static void shortenAllSleeps(Reduction reduction) throws InterruptedException {
+    Schedule start = reduction.getSchedule();
+    if (!Neighborhood.hasMembers(start)
+        || countLongSleeps(start) <= FEW_SLEEPS
+        || !reduction.markEdit(SleepPasses.class)) {
+      return;
+    }
+    for (long limit = MIN_SHORTENED_MILLIS / DIVISOR * 2;
+        limit <= Integer.MAX_VALUE;
+        limit *= DIVISOR) {
+      int millis = (int) limit;
+      Schedule shortened =
+          start.mapSteps(step -> getMillis(step) > millis ? createSleep(millis) : step);
+      if (2 * FaultEdits.countSleepMillis(shortened) > FaultEdits.countSleepMillis(start)
+          || reduction.adoptVariant(shortened)) {
+        return;
+      }
+    }
+  }
+
+  static void shortenFewSleeps(Reduction reduction) throws InterruptedException {
+    if (countLongSleeps(reduction.getSchedule()) <= FEW_SLEEPS) {
+      shortenSleeps(reduction);
+    }
+  }
+
+  private static long countLongSleeps(Schedule schedule) {
+    return schedule.getSteps().stream()
+        .filter(step -> getMillis(step) >= MIN_SHORTENED_MILLIS)
+        .count();
+  }
+
+  private static int getMillis(Step step) {
+    return step.action() instanceof Action.Sleep sleep ? sleep.millis() : 0;
+  }
+
+  private static Step createSleep(int millis) {
+    return new Step(0, new Action.Sleep(millis), Reply.OK, 0);
+  }
 
   static void shortenSleeps(Reduction reduction) throws InterruptedException {
     Schedule start = reduction.getSchedule();
@@ -41,7 +86,7 @@ final class SleepPasses {
         index >= 0 && 2 * millis <= recordedMillis;
         millis *= DIVISOR) {
       List<Step> steps = new ArrayList<>(schedule.getSteps());
-      steps.set(index, new Step(0, new Action.Sleep((int) millis), Reply.OK, 0));
+      steps.set(index, createSleep((int) millis));
       if (reduction.adoptVariant(schedule.withSteps(steps))) {
         return;
       }

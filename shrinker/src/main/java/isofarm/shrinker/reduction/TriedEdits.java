@@ -23,21 +23,29 @@ final class TriedEdits {
     return edits.add(edit);
   }
 
-  /**
-   * Returns false if {@code units} include all that is left of a rejected removal. For example, if
-   * A and B could not go together, and A has gone since, then B must stay.
-   */
+  /** Records the removal of {@code units} and returns true, unless it {@link #isRejected}. */
   boolean addRemoval(Schedule schedule, List<Unit> units) {
-    BitSet removedIds = new BitSet();
-    units.forEach(
-        unit -> unit.stepIndexes().forEach(index -> removedIds.set(schedule.getId(index))));
+    return !isRejected(schedule, units) && removals.add(collectIds(schedule, units));
+  }
+
+  private static BitSet collectIds(Schedule schedule, List<Unit> units) {
+    BitSet ids = new BitSet();
+    units.forEach(unit -> unit.stepIndexes().forEach(index -> ids.set(schedule.getId(index))));
+    return ids;
+  }
+
+  /**
+   * Returns whether {@code units} include all that is left of a rejected removal. For example, if A
+   * and B could not go together, and A has gone since, then B must stay.
+   */
+  boolean isRejected(Schedule schedule, List<Unit> units) {
+    BitSet removedIds = collectIds(schedule, units);
     BitSet keptIds = new BitSet();
     IntStream.range(0, schedule.countSteps()).map(schedule::getId).forEach(keptIds::set);
     keptIds.andNot(removedIds);
     // Nothing is left of an adopted removal, so it intersects neither set.
     return removals.stream()
-            .noneMatch(earlier -> earlier.intersects(removedIds) && !earlier.intersects(keptIds))
-        && removals.add(removedIds);
+        .anyMatch(earlier -> earlier.intersects(removedIds) && !earlier.intersects(keptIds));
   }
 
   void forgetEdits() {

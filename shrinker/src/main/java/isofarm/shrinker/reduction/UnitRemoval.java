@@ -73,6 +73,17 @@ public final class UnitRemoval {
   static void removeEachUnit(Reduction reduction) throws InterruptedException {
     UnitRemoval removal = new UnitRemoval(reduction);
     Predicate<Unit> isRemovable = unit -> !unit.isCited() && !unit.isRepeated();
+    Optional<ParallelRemoval> parallel = ParallelRemoval.findForReduction(reduction);
+    if (parallel.isPresent()) {
+      parallel
+          .get()
+          .removeUnion(
+              splitUnits(
+                  UnitTree.listUnits(reduction.getCurrent()).stream().filter(isRemovable).toList(),
+                  0,
+                  1));
+      return;
+    }
     for (Selector selector :
         List.of(selectRoots(isRemovable), selectChildren(root -> true, isRemovable))) {
       for (int index = removal.listUnits(selector).size() - 1; index >= 0; index--) {
@@ -151,8 +162,24 @@ public final class UnitRemoval {
     }
   }
 
+  /** Each outage costs a replay of its own, and prolongs every other one. */
+  private void removeManyOutages() throws InterruptedException {
+    for (int partCount = 2; partCount <= MAX_RANGE_COUNT; ) {
+      List<Unit> outages = listOutages();
+      int size = (outages.size() + partCount - 1) / partCount;
+      boolean isRemoved = false;
+      for (int start = 0;
+          size >= FEW_UNITS && start < outages.size() && !isRemoved;
+          start += size) {
+        isRemoved = adoptRemoval(outages.subList(start, Math.min(outages.size(), start + size)));
+      }
+      partCount *= isRemoved ? 1 : 2;
+    }
+  }
+
   /**
-   * Removes whole outages, and then single faults. Chunks would nearly always hold a needed one.
+   * Removes whole outages, and then single faults. A chunk of few would nearly always hold a needed
+   * one.
    */
   private void removeFaults() throws InterruptedException {
     removeAtOnce(selectRoots(this::isMomentaryStall));
@@ -163,10 +190,18 @@ public final class UnitRemoval {
               || (reduction.getSchedule().hasSeveralNodes()
                   && reduction.markEdit(reduction.getSchedule().getId(outage.getFirstIndex()))
                   && reduction.adoptCandidate(reduction.getSchedule().removeFaultOnly(outage)));
-      index += isRemoved ? 0 : 1;
+      if (isRemoved) {
+        removeFurtherChunks(splitUnits(listOutages(), index, 1));
+      } else {
+        index++;
+      }
     }
     for (int index = 0; index < listSimultaneousFaults().size(); ) {
-      index += adoptRemoval(listSimultaneousFaults().get(index)) ? 0 : 1;
+      if (adoptRemoval(listSimultaneousFaults().get(index))) {
+        removeFurtherChunks(listSimultaneousFaults());
+      } else {
+        index++;
+      }
     }
     removeChunks(selectRoots(root -> root.kind() == Unit.Kind.FAULT), 1);
   }
@@ -251,9 +286,10 @@ public final class UnitRemoval {
    */
   private Schedule createCandidate(List<Unit> units) {
     Schedule schedule = reduction.getSchedule();
-    if (!reduction.markRemoval(units)) {
-      return schedule;
-    }
+    return reduction.markRemoval(units) ? createRemoval(schedule, units) : schedule;
+  }
+
+  static Schedule createRemoval(Schedule schedule, List<Unit> units) {
     return schedule.hasFault()
         ? FaultEdits.mergeSleeps(schedule.removeUnits(units))
         : schedule.removeUnits(units);
@@ -280,6 +316,7 @@ public final class UnitRemoval {
 
     removeAtOnce(selectRoots(IS_CONCURRENT.and(root -> !root.changesState())));
     if (reduction.getSchedule().hasFault()) {
+      removeManyOutages();
       removeTraffic();
       // Sleeps go first, because they prolong every later replay.
       for (Class<?> type : List.of(Action.Sleep.class, Request.class, Action.class)) {
@@ -357,9 +394,23 @@ public final class UnitRemoval {
    */
   private void bisectCount(Selector selector, int failedSize) throws InterruptedException {
     Optional<Integer> index = removeChunk(selector, 1, listChunkStarts(selector, 0, 1));
-    for (int size = failedSize / 2; index.isPresent() && size >= 1; size /= 2) {
-      int start = Math.max(0, Math.min(index.get(), listUnits(selector).size() - size));
-      var unused = removeChunk(selector, size, List.of(start));
+    for (int limit = failedSize; index.isPresent() && limit > 1; ) {
+      Optional<ParallelRemoval> parallel = ParallelRemoval.findForReduction(reduction);
+      int size =
+          Math.max(
+              1, limit / parallel.map(each -> Integer.highestOneBit(each.slotCount())).orElse(2));
+      List<Unit> units = listUnits(selector);
+      int start = Math.max(0, Math.min(index.get(), units.size() - (limit - size)));
+      if (parallel.isPresent()) {
+        parallel
+            .get()
+            .removePrefix(
+                splitUnits(
+                    units.subList(0, Math.min(units.size(), start + limit - size)), start, size));
+      } else {
+        var unused = removeChunk(selector, size, List.of(start));
+      }
+      limit = size;
     }
   }
 
@@ -372,8 +423,32 @@ public final class UnitRemoval {
       List<Integer> starts = listChunkStarts(selector, firstStart, size);
       boolean isSampled = isSampled(starts, size);
       next = removeChunk(selector, size, starts).map(start -> isSampled ? firstStart : start);
+      if (next.isPresent()) {
+        removeFurtherChunks(splitUnits(listUnits(selector), next.get(), size));
+      }
     }
     return listUnits(selector).size() < unitCount;
+  }
+
+  /** Where one chunk could go, usually others can too. Does nothing without idle slots. */
+  private void removeFurtherChunks(List<List<Unit>> further) throws InterruptedException {
+    Optional<ParallelRemoval> parallel = ParallelRemoval.findForReduction(reduction);
+    List<List<Unit>> chunks =
+        parallel.isEmpty()
+            ? List.of()
+            : further.stream()
+                .filter(chunk -> !reduction.isRejected(chunk))
+                .limit(parallel.get().slotCount())
+                .toList();
+    if (chunks.size() >= ParallelRemoval.MIN_CHUNK_COUNT) {
+      parallel.orElseThrow().removeUnion(chunks);
+    }
+  }
+
+  private static List<List<Unit>> splitUnits(List<Unit> units, int firstStart, int size) {
+    return IntStream.iterate(firstStart, start -> start < units.size(), start -> start + size)
+        .mapToObj(start -> units.subList(start, Math.min(units.size(), start + size)))
+        .toList();
   }
 
   /** Removes the chunk at one of {@code starts}, and returns its start. */

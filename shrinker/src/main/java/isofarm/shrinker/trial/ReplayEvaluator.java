@@ -142,8 +142,13 @@ public final class ReplayEvaluator {
     return copy;
   }
 
+  /** Returns 0 if replays like those of {@code schedule} are too fast to gain from idle slots. */
+  public int countIdleSlots(Schedule schedule, ReplayMode mode) {
+    return computePrefetchWidth(schedule, mode) == 0 ? 0 : replayer.countIdleSlots();
+  }
+
   /** Returns how many speculative replays like those of {@code schedule} are worth their slots. */
-  public int computePrefetchWidth(Schedule schedule, ReplayMode mode) {
+  private int computePrefetchWidth(Schedule schedule, ReplayMode mode) {
     // A reused instance needs a start on each further slot, and its first wait may include one.
     boolean reusesInstance = mode == ReplayMode.ACCELERATED && !Neighborhood.hasMembers(schedule);
     double meanNanos =
@@ -291,8 +296,30 @@ public final class ReplayEvaluator {
     try (ReplayQueue<Schedule> queue = new ReplayQueue<>(mode)) {
       queue.submitReplay(
           neighborhood.chooseSchedule(schedule, Scope.ALL, isRepetition ? 1 : 0), schedule);
-      return queue.awaitRawReplay();
+      return queue.awaitRawReplay().getValue();
     }
+  }
+
+  /**
+   * Replays the stored execution of each of {@code schedules}, side by side if that is worth other
+   * slots. The schedules must be distinct objects.
+   */
+  public List<Replay> runReplays(List<Schedule> schedules, ReplayMode mode)
+      throws InterruptedException {
+    IdentityHashMap<Schedule, Replay> replays = new IdentityHashMap<>();
+    try (ReplayQueue<Schedule> queue = new ReplayQueue<>(mode)) {
+      Iterator<Schedule> unsubmitted = schedules.iterator();
+      while (replays.size() < schedules.size()) {
+        while (unsubmitted.hasNext()
+            && queue.owners.size() <= countIdleSlots(schedules.get(0), mode)) {
+          Schedule schedule = unsubmitted.next();
+          queue.submitReplay(schedule, schedule);
+        }
+        Map.Entry<Schedule, Replay> result = queue.awaitRawReplay();
+        replays.put(result.getKey(), result.getValue());
+      }
+    }
+    return schedules.stream().map(schedule -> requireNonNull(replays.get(schedule))).toList();
   }
 
   /** Runs a fresh replay that waits through its quiet periods, whatever the other replays do. */
@@ -345,6 +372,32 @@ public final class ReplayEvaluator {
     return runTrials(trials, ReplayMode.FRESH, this::computeBatchWidth, check);
   }
 
+  /**
+   * Runs all {@code trials} to their end, side by side. They are meant for idle slots, so they
+   * count neither toward the budget nor toward the time of a replay.
+   */
+  public void runSpeculativeTrials(List<Trial> trials, ReplayMode mode)
+      throws InterruptedException {
+    long remainder = costLimit - cost.countStatementEquivalents(statementsPerLockWait);
+    boolean hasBudget = costLimit != Long.MAX_VALUE;
+    Deque<Long> earlierWaits = new ArrayDeque<>(getWaitNanos(mode));
+    int stepCount =
+        trials.stream().mapToInt(trial -> trial.getSchedule().countSteps()).max().orElse(0);
+    long width =
+        Math.min(
+            2L * (1 + replayer.countIdleSlots()),
+            1 + Prefetcher.MAXIMUM_STEP_COUNT / (1 + stepCount));
+    clearBudget();
+    try {
+      var unused = runTrials(trials.iterator(), mode, () -> width, trial -> false);
+    } finally {
+      waitNanos.put(mode, earlierWaits);
+      if (hasBudget) {
+        setBudget(remainder, statementsPerLockWait);
+      }
+    }
+  }
+
   private long computeBatchWidth() {
     return Math.max(MINIMUM_BATCH_WIDTH, 2L * getParallelism());
   }
@@ -368,7 +421,7 @@ public final class ReplayEvaluator {
       }
       boolean needsReplay = true;
       while (needsReplay && !queue.owners.isEmpty()) {
-        needsReplay = consumer.test(queue.awaitRawReplay());
+        needsReplay = consumer.test(queue.awaitRawReplay().getValue());
       }
     }
   }
@@ -516,11 +569,11 @@ public final class ReplayEvaluator {
     }
 
     /** The caller may read any part of the result, which a dry run cannot predict. */
-    Replay awaitRawReplay() throws InterruptedException {
+    Map.Entry<T, Replay> awaitRawReplay() throws InterruptedException {
       if (isDryRun) {
         throw new Forecast.EndException();
       }
-      return awaitReplay().getValue();
+      return awaitReplay();
     }
 
     private Schedule getSchedule(T owner) {
