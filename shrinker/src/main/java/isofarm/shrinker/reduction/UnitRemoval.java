@@ -78,10 +78,11 @@ public final class UnitRemoval {
       parallel
           .get()
           .removeUnion(
-              splitUnits(
-                  UnitTree.listUnits(reduction.getCurrent()).stream().filter(isRemovable).toList(),
-                  0,
-                  1));
+              UnitTree.listUnits(reduction.getCurrent()).stream()
+                  .filter(isRemovable)
+                  .map(List::of)
+                  .filter(chunk -> !reduction.isRejected(chunk))
+                  .toList());
       return;
     }
     for (Selector selector :
