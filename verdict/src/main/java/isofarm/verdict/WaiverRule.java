@@ -39,6 +39,7 @@ final class WaiverRule {
   private final BitSet laterPositions = new BitSet();
   private final List<FindingHistory> listedFindings;
   private final Set<String> listedKeys = new HashSet<>();
+  private final Set<String> successorKeys = new HashSet<>();
   private final Set<String> listedFingerprints = new HashSet<>();
   private final Set<String> listedAnomalies = new HashSet<>();
   private final Map<String, Set<String>> listedRacesByKind = new HashMap<>();
@@ -65,6 +66,8 @@ final class WaiverRule {
     listedFindings = listFindings(waiver, findings);
     for (FindingHistory listed : listedFindings) {
       listedKeys.add(FindingIndex.formatKey(listed.finding));
+      OutdatedKeys.findSuccessor(FindingIndex.formatKey(listed.finding))
+          .ifPresent(successorKeys::add);
       listedFingerprints.add(listed.finding.fingerprint());
       listedAnomalies.add(listed.finding.anomaly());
       if (waiver.kind() == Waiver.Kind.MUTED
@@ -221,19 +224,22 @@ final class WaiverRule {
     return waiver.kind() == Waiver.Kind.ACCEPTED
         || (finding.cause() == null
             ? listedFingerprints.contains(finding.fingerprint())
-            : listedKeys.contains(FindingIndex.formatKey(finding)));
+            : listedKeys.contains(FindingIndex.formatKey(finding))
+                || (successorKeys.contains(FindingIndex.formatKey(finding))
+                    && !wasReported(finding)));
   }
 
-  /**
-   * One race has many keys, and they change with the build. A cause that the waived campaign has
-   * reported and the waiver omits was omitted on purpose.
-   */
+  /** One race has many keys, and they change with the build. */
   private boolean mayBeListedRace(FindingFacts finding) {
+    return listedRacesByKind.containsKey(finding.raceKind()) && !wasReported(finding);
+  }
+
+  /** A cause that the waived campaign has reported and the waiver omits was omitted on purpose. */
+  private boolean wasReported(FindingFacts finding) {
     int waivedPosition = campaigns.getPosition(waiver.campaignIndex());
-    return listedRacesByKind.containsKey(finding.raceKind())
-        && findings.listPeers(finding).stream()
-            .filter(peer -> peer.finding.cause() != null && peer.originPosition <= waivedPosition)
-            .noneMatch(peer -> peer.failingPositions.get(waivedPosition));
+    return findings.listPeers(finding).stream()
+        .filter(peer -> peer.finding.cause() != null && peer.originPosition <= waivedPosition)
+        .anyMatch(peer -> peer.failingPositions.get(waivedPosition));
   }
 
   /** Returns the finding or its successor, if the waiver lists it only as a possible race. */

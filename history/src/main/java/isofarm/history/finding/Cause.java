@@ -35,6 +35,8 @@ public record Cause(
           "(?:((?:crash|hang|error-reply)[^+]*+)|[^+]*+)(.*?)\\+(?:preemption|race):.*"
               + "|intermediate-state\\+(?:chance|background-work)");
 
+  private static final Pattern HOLD = Pattern.compile("\\+fault:hold-(write|sync)");
+
   public Cause(String key, String variant, String title, String description) {
     this(key, variant, title, description, List.of());
   }
@@ -64,7 +66,10 @@ public record Cause(
 
   /** Returns the key without its location and its type of anomaly, if this is a thread race. */
   public Optional<String> findRaceKind() {
-    Matcher matcher = RACE_KEY.matcher(getPlainKey());
+    String withoutHolds = HOLD.matcher(getPlainKey()).replaceAll("");
+    // Before another fault, a held disk makes statements overlap.
+    boolean isHeldRace = !withoutHolds.equals(getPlainKey()) && withoutHolds.contains("+fault:");
+    Matcher matcher = RACE_KEY.matcher(isHeldRace ? withoutHolds + "+race:" : getPlainKey());
     return matcher.matches() ? Optional.of(matcher.replaceFirst("race:$1$2")) : Optional.empty();
   }
 

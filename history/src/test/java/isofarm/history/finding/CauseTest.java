@@ -13,6 +13,8 @@ class CauseTest {
     "wrong-read+race:commit-and-read, race:",
     "intermediate-state+chance, race:",
     "intermediate-state+fault:kill+preemption:commit, race:+fault:kill",
+    "wrong-version+fault:hold-sync+fault:kill, race:+fault:kill",
+    "wrong-version+fault:hold-sync,",
     "crash+preemption:commit, race:crash",
     "error-reply:1f+race:commit-and-read, race:error-reply:1f",
     "intermediate-state+pause-point:commit,",
