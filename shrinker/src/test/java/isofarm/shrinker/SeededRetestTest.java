@@ -334,6 +334,32 @@ class SeededRetestTest {
   }
 
   @Test
+  void neighborsOfARaceNeedNoSurvey() throws Exception {
+    List<Action.Preempt> locations = createLocations("commit serve");
+    Case race = createRace();
+    List<Action> stored = listRequests(race.counterexample().steps());
+    Set<String> requested = new HashSet<>();
+    Replayer build =
+        new SynchronousReplayer(
+            (steps, mode) -> {
+              if (!listRequests(steps).equals(stored)) {
+                Suspension.listSuspensions(steps)
+                    .forEach(each -> requested.add(each.preempt().location()));
+              }
+              return replayAtLocations(steps, locations, unused -> false);
+            });
+
+    RetestResult result = new Retest(race, build).withNeighbors(null, null).decideVerdict();
+
+    assertThat(result.verdict()).isEqualTo(CaseVerdict.ABSENT);
+    assertThat(requested).containsExactly(locations.get(0).location());
+  }
+
+  private static List<Action> listRequests(List<Step> steps) {
+    return steps.stream().filter(Step::isRequest).map(Step::action).toList();
+  }
+
+  @Test
   void eachLocationIsTriedIfTheSlotsRankThemDifferently() throws Exception {
     List<Action.Preempt> locations = createLocations("commit serve");
     Set<Action.Preempt> tried = new HashSet<>();

@@ -12,13 +12,11 @@ import isofarm.target.Instance;
 import isofarm.target.InstancePool;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,14 +26,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Relocation {
   private static final int MAX_CACHED_SURVEY_COUNT = 16;
-
-  /**
-   * So many preemptions each get a survey of their own, with all earlier ones in effect. For the
-   * hundreds of an unreduced finding, that would take quadratic time.
-   */
-  private static final int MAX_SINGLE_SURVEY_COUNT = 4;
-
-  private static final int MAX_SHARED_SURVEY_COUNT = 4;
 
   /** Sampling every access takes up to a second for each step. */
   private static final int MAX_SAMPLED_STEP_COUNT = 200;
@@ -48,8 +38,8 @@ public final class Relocation {
   /** By the actions up to the surveyed step, without the seed. */
   private final Map<Long, Survey> surveys = createCache();
 
-  /** The results of {@link #findSharedPoints}, by the actions of the schedule without the seed. */
-  private final Map<Long, Map<Integer, Action.Preempt>> sharedPoints = createCache();
+  /** The results of {@link #findSharedSurveys}, by the actions of the schedule without the seed. */
+  private final Map<Long, Map<Integer, Survey>> sharedSurveys = createCache();
 
   public Relocation(InstancePool pool) {
     this.pool = pool;
@@ -83,10 +73,15 @@ public final class Relocation {
     }
     Surveyor surveyor = new Surveyor(pool, instance, () -> startSandbox(schedule, needsRealStart));
     learnAccesses(surveyor, schedule, pending);
-    if (pending.size() > MAX_SINGLE_SURVEY_COUNT) {
-      Map<Integer, Action.Preempt> points = findSharedPoints(surveyor, relocated, pending);
-      points.forEach((index, point) -> setPreemption(relocated, index, point));
-      pending.removeIf(suspension -> points.containsKey(suspension.index()));
+    List<Suspension> similar =
+        pending.stream().filter(each -> needsOneSimilarPoint(each.preempt())).toList();
+    if (similar.size() > SharedSurveys.MAX_SINGLE_COUNT) {
+      Map<Integer, Survey> shared = findSharedSurveys(surveyor, relocated, similar);
+      for (Suspension suspension : similar) {
+        Survey survey = requireNonNull(shared.get(suspension.index()));
+        setPreemption(relocated, suspension.index(), survey.choosePoint(suspension.preempt()));
+      }
+      pending.removeIf(suspension -> shared.containsKey(suspension.index()));
     }
     List<Action.Preempt> locations = List.of();
     for (Suspension suspension : pending) {
@@ -112,47 +107,27 @@ public final class Relocation {
             || requireNonNull(instance.getPreemptor()).isOwnLocation(preempt.location()));
   }
 
-  /**
-   * Returns by step index the points of all but {@link #MAX_SINGLE_SURVEY_COUNT} of {@code
-   * pending}, from replays that each survey all of those that are left. A step can reach its
-   * location only because of an earlier suspension, so a preemption is left for the next replay
-   * until its step has reached the functions of its stack.
-   */
-  private Map<Integer, Action.Preempt> findSharedPoints(
-      Surveyor surveyor, List<Step> schedule, List<Suspension> pending)
+  private static boolean needsOneSimilarPoint(Action.Preempt preempt) {
+    return preempt.move() == Action.Preempt.Move.NONE
+        || (preempt.move() == Action.Preempt.Move.SIMILAR && preempt.rank() == 1);
+  }
+
+  /** Returns by step index the surveys of {@code suspensions}, which serve each seed and rank. */
+  private Map<Integer, Survey> findSharedSurveys(
+      Surveyor surveyor, List<Step> schedule, List<Suspension> suspensions)
       throws InterruptedException {
-    long key = hashSteps(schedule);
-    Map<Integer, Action.Preempt> cached = sharedPoints.get(key);
-    if (cached != null) {
-      return cached;
-    }
-    Map<Integer, Action.Preempt> points = new HashMap<>();
     List<Step> steps = new ArrayList<>(schedule);
-    List<Suspension> left = pending;
-    for (int passCount = 1; left.size() > MAX_SINGLE_SURVEY_COUNT; passCount++) {
-      List<Survey> passSurveys = surveyor.surveySteps(steps, left);
-      List<Suspension> unmatched = new ArrayList<>();
-      for (int position = 0; position < left.size(); position++) {
-        Suspension suspension = left.get(position);
-        Survey survey = passSurveys.get(position);
-        Action.Preempt point = survey.choosePoint(suspension.preempt());
-        points.put(suspension.index(), point);
-        if (reachesFunctions(survey, suspension.preempt())) {
-          setPreemption(steps, suspension.index(), point);
-        } else {
-          unmatched.add(suspension);
-        }
-      }
-      // A finding ends with its failure, so the last preemptions matter most.
-      boolean isLast = passCount == MAX_SHARED_SURVEY_COUNT || unmatched.size() == left.size();
-      left =
-          unmatched.subList(
-              isLast ? Math.max(0, unmatched.size() - MAX_SINGLE_SURVEY_COUNT) : 0,
-              unmatched.size());
+    for (Suspension suspension : suspensions) {
+      setPreemption(
+          steps, suspension.index(), suspension.preempt().withMove(Action.Preempt.Move.SIMILAR, 1));
     }
-    left.forEach(suspension -> points.remove(suspension.index()));
-    sharedPoints.put(key, points);
-    return points;
+    long key = hashSteps(steps);
+    Map<Integer, Survey> shared = sharedSurveys.get(key);
+    if (shared == null) {
+      shared = new SharedSurveys(surveyor, steps).surveySuspensions(suspensions);
+      sharedSurveys.put(key, shared);
+    }
+    return shared;
   }
 
   /**
@@ -206,23 +181,9 @@ public final class Relocation {
     if (schedule.size() <= MAX_SAMPLED_STEP_COUNT && !newLocations.isEmpty()) {
       surveyor.sampleAccesses(schedule);
       surveys.clear();
-      sharedPoints.clear();
+      sharedSurveys.clear();
       learnedLocations.addAll(newLocations);
     }
-  }
-
-  /** A stack of a JVM has no callers unless a survey has recorded it. */
-  private static boolean reachesFunctions(Survey survey, Action.Preempt preempt) {
-    List<String> expected = preempt.stack().stream().map(PreemptionSteps::nameFrame).toList();
-    return survey.points().stream()
-        .anyMatch(
-            point ->
-                point.stack().size() >= expected.size()
-                    && IntStream.range(0, expected.size())
-                        .allMatch(
-                            index ->
-                                PreemptionSteps.nameFrame(point.stack().get(index))
-                                    .equals(expected.get(index))));
   }
 
   private static void setPreemption(List<Step> steps, int index, Action.Preempt preempt) {

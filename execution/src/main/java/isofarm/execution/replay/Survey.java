@@ -39,11 +39,11 @@ record Survey(List<Point> points) {
   }
 
   private Optional<Preempt> findSimilarPoint(Preempt preempt) {
-    List<Preempt> ranked = listSimilarPoints(preempt);
+    List<Point> ranked = rankPoints(preempt);
     int index = Math.max(0, preempt.rank() - 1);
     return ranked.isEmpty() || (index >= ranked.size() && preempt.move() == Preempt.Move.SIMILAR)
         ? Optional.empty()
-        : Optional.of(ranked.get(index % ranked.size()));
+        : Optional.of(movePreemption(preempt, ranked.get(index % ranked.size())));
   }
 
   /**
@@ -51,9 +51,19 @@ record Survey(List<Point> points) {
    * those of other functions follow all other points.
    */
   List<Preempt> listSimilarPoints(Preempt preempt) {
+    return rankPoints(preempt).stream().map(point -> movePreemption(preempt, point)).toList();
+  }
+
+  /** Returns the survey of the {@code count} points that are most similar to {@code preempt}. */
+  Survey keepSimilarPoints(Preempt preempt, int count) {
+    return new Survey(rankPoints(preempt).stream().limit(count).toList());
+  }
+
+  private List<Point> rankPoints(Preempt preempt) {
     record RankedPoint(Point point, boolean isMinor, double similarity, int difference) {}
     String innermost = preempt.stack().isEmpty() ? "" : preempt.stack().get(0).function();
     Map<List<?>, Integer> counts = new HashMap<>();
+    Map<List<SourceFrame>, Double> similarities = new HashMap<>();
     return points.stream()
         .filter(
             point ->
@@ -66,14 +76,16 @@ record Survey(List<Point> points) {
                     point.hit.kind() == SiteKind.SHARED_ACCESS
                         && point.stack.stream()
                             .noneMatch(frame -> frame.function().equals(innermost)),
-                    StackSimilarity.computeSimilarity(preempt.stack(), point.stack),
+                    similarities.computeIfAbsent(
+                        point.stack,
+                        stack -> StackSimilarity.computeSimilarity(preempt.stack(), stack)),
                     2 * Math.abs(point.hit.hitCount() - preempt.hitCount())
                         + (haveOneKind(point.hit.location(), preempt.location()) ? 0 : 1)))
         .sorted(
             Comparator.comparing(RankedPoint::isMinor)
                 .thenComparingDouble(each -> -each.similarity)
                 .thenComparingInt(RankedPoint::difference))
-        .map(each -> movePreemption(preempt, each.point))
+        .map(RankedPoint::point)
         .toList();
   }
 

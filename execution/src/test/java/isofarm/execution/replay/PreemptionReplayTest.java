@@ -13,6 +13,7 @@ import isofarm.history.proof.TargetFailure;
 import isofarm.history.run.ReplayMode;
 import isofarm.history.step.Action;
 import isofarm.history.step.Action.Preempt;
+import isofarm.history.step.PreemptionSteps;
 import isofarm.history.step.Reply;
 import isofarm.history.step.SourceFrame;
 import isofarm.history.step.Step;
@@ -218,8 +219,7 @@ class PreemptionReplayTest {
     assertThat(relocated.stack().get(0).function()).isEqualTo("count_read");
   }
 
-  @Test
-  void preemptionsOfALongHistoryShareTheirSurveys() throws Exception {
+  private static List<Step> createLongHistory() {
     List<Step> steps = new ArrayList<>(parseSteps("0 seed 1"));
     for (int count = 0; count < 30; count++) {
       steps.addAll(parseSteps("1 BEGIN; 1 GET x -> nil"));
@@ -231,8 +231,23 @@ class PreemptionReplayTest {
       steps.addAll(parseSteps("1 COMMIT"));
     }
 
+    return steps;
+  }
+
+  @Test
+  void preemptionAmongManyStillListsItsLocations() throws Exception {
+    List<Step> steps =
+        PreemptionSteps.replacePreemption(
+            createLongHistory(), 3, WINDOW_START.withMove(Preempt.Move.SIMILAR, 0));
+
+    assertThat(replaySteps("none", steps).locations())
+        .anyMatch(each -> each.stack().get(0).function().equals("enter_window"));
+  }
+
+  @Test
+  void preemptionsOfALongHistoryShareTheirSurveys() throws Exception {
     List<Preempt> relocated =
-        Suspension.listSuspensions(replaySteps("none", steps).steps()).stream()
+        Suspension.listSuspensions(replaySteps("none", createLongHistory()).steps()).stream()
             .map(Suspension::preempt)
             .toList();
 

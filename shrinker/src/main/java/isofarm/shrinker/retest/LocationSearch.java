@@ -65,6 +65,9 @@ final class LocationSearch {
       BiPredicate<Preempt, Preempt> isRelevant,
       VariantCheck check)
       throws InterruptedException {
+    if (stored.hasPreemption()) {
+      search.adoptOwnLocations();
+    }
     for (Suspension suspension : Suspension.listSuspensions(stored.getSteps())) {
       LocationSearch locations = new LocationSearch(stored, suspension, search, build);
       Optional<Variant> failing =

@@ -14,8 +14,10 @@ import isofarm.history.finding.ReplayCounts;
 import isofarm.history.proof.Anomaly;
 import isofarm.history.run.ReplayMode;
 import isofarm.history.step.Action;
+import isofarm.history.step.PreemptionSteps;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Step;
+import isofarm.history.step.Suspension;
 import isofarm.history.step.Verb;
 import isofarm.shrinker.schedule.DiskFaultEdits;
 import isofarm.shrinker.schedule.Recording;
@@ -30,6 +32,7 @@ import isofarm.shrinker.trial.ReplayEvaluator;
 import isofarm.shrinker.trial.Trial;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -68,6 +71,7 @@ final class VariantSearch {
   private final ReplayEvaluator evaluator;
   private final SequentialTest test;
   private final IdentityHashMap<Variant, Trial> decidedTrials = new IdentityHashMap<>();
+  private final Map<Action.Preempt, Action.Preempt> ownLocations = new HashMap<>();
   private int hitCount;
   private boolean wasRefused;
   private @Nullable String doubt;
@@ -188,9 +192,37 @@ final class VariantSearch {
         schedules.stream().map(schedule -> createVariant(name, schedule)).toList());
   }
 
+  /**
+   * Gives later variants the locations at which the stored schedule suspends threads of this build.
+   * A variant then needs a survey only if it misses one of them.
+   */
+  void adoptOwnLocations() throws InterruptedException {
+    Replay replay = evaluator.runReplay(stored.schedule(), ReplayMode.FRESH);
+    for (Suspension suspension : Suspension.listSuspensions(replay.steps())) {
+      int index = replay.sourceIndexes()[suspension.index()];
+      Action.Preempt own = suspension.preempt();
+      if (index >= 0
+          && stored.schedule().getStep(index).action() instanceof Action.Preempt foreign
+          && !own.isMissed()
+          && !own.location().equals(foreign.location())) {
+        ownLocations.put(foreign, own.withMove(Action.Preempt.Move.NONE, 1));
+      }
+    }
+  }
+
+  private Schedule useOwnLocations(Schedule schedule) {
+    return ownLocations.isEmpty()
+        ? schedule
+        : schedule.withSteps(
+            PreemptionSteps.mapPreemptions(
+                schedule.getSteps(), preempt -> ownLocations.getOrDefault(preempt, preempt)));
+  }
+
   Variant createVariant(String name, Schedule schedule) {
     return new Variant(
-        name, schedule, new FailureMatcher(storedCase.origin().model(), stored, Criterion.ANY));
+        name,
+        useOwnLocations(schedule),
+        new FailureMatcher(storedCase.origin().model(), stored, Criterion.ANY));
   }
 
   /** Ignores other kinds of failure, because a correct target may refuse the connections. */
@@ -200,7 +232,7 @@ final class VariantSearch {
             storedCase.origin().model(),
             stored,
             stored.failure() instanceof Anomaly ? Criterion.SAME_KIND : Criterion.SIGNATURE);
-    return new Variant(name, schedule, matcher, matcher);
+    return new Variant(name, useOwnLocations(schedule), matcher, matcher);
   }
 
   /**

@@ -83,7 +83,7 @@ public final class Neighborhood {
                     schedule.getSteps(),
                     preempt ->
                         preempt.move() == Action.Preempt.Move.NONE
-                            ? preempt.withMove(preempt.move(), rank)
+                            ? preempt.withMove(preempt.move(), Math.max(rank, preempt.rank()))
                             : preempt)
                 : schedule.getSteps(),
             new Action.Seed(
