@@ -1,0 +1,87 @@
+package isofarm.shrinker.exchange;
+
+import isofarm.history.step.Action;
+import isofarm.history.step.Action.Preempt;
+import isofarm.history.step.PreemptionSteps;
+import isofarm.history.step.Request;
+import isofarm.history.step.Step;
+import isofarm.history.step.Suspension;
+import isofarm.history.step.Verb;
+import isofarm.shrinker.schedule.Schedule;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * A schedule in which one suspension can be moved to any point of its step.
+ *
+ * @param ownPoint where the case itself suspends that thread, or {@link Overlaps#UNKNOWN_POINT}
+ */
+record Form(Schedule schedule, Suspension suspension, Preempt ownPoint) {
+  boolean hasOwnPoint() {
+    return !ownPoint.equals(Overlaps.UNKNOWN_POINT);
+  }
+
+  /** A replay that does not reach {@code point} uses the most similar one. */
+  Schedule moveTo(Preempt point) {
+    return createSchedule(point, Preempt.Move.NONE, 1);
+  }
+
+  /** Returns the schedule whose replay lists all points of the step. */
+  Schedule createSurvey() {
+    return createSchedule(ownPoint, Preempt.Move.SIMILAR, 0);
+  }
+
+  private Schedule createSchedule(Preempt point, Preempt.Move move, int rank) {
+    Preempt moved =
+        new Preempt(
+            suspension.preempt().id(),
+            point.location(),
+            point.hitCount(),
+            point.background(),
+            point.stack());
+    return schedule.withSteps(
+        PreemptionSteps.replacePreemption(
+            schedule.getSteps(), suspension.index(), moved.withMove(move, rank)));
+  }
+
+  /** Returns the names of the faults that start after the suspension. */
+  Set<String> listLaterFaults() {
+    return schedule.getSteps().stream()
+        .skip(suspension.index())
+        .map(Step::action)
+        .filter(Action::startsFault)
+        .map(Action::getName)
+        .collect(Collectors.toSet());
+  }
+
+  /** Returns whether two transactions that the suspension overlaps lock one key. */
+  boolean hasWriteConflict() {
+    if (suspension.originIndex() < 0 || ownPoint.background()) {
+      return false;
+    }
+    List<Step> steps = schedule.getSteps();
+    int session = steps.get(suspension.originIndex()).session();
+    Set<String> ownKeys = listLockedKeys(suspension.originIndex());
+    for (int index = suspension.index(); index < suspension.endIndex(); index++) {
+      if (steps.get(index).isRequest()
+          && steps.get(index).session() != session
+          && listLockedKeys(index).stream().anyMatch(ownKeys::contains)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private Set<String> listLockedKeys(int index) {
+    int session = schedule.getStep(index).session();
+    return schedule.getSteps().stream()
+        .skip(Overlaps.findBegin(schedule, index) + 1)
+        .filter(step -> step.isRequest() && step.session() == session)
+        .map(Step::request)
+        .takeWhile(request -> request.verb() != Verb.BEGIN)
+        .filter(request -> request.verb().isWrite() || request.verb() == Verb.GETFORUPDATE)
+        .map(Request::first)
+        .collect(Collectors.toSet());
+  }
+}

@@ -1,0 +1,156 @@
+package isofarm.shrinker.exchange;
+
+import isofarm.history.step.Action.Preempt;
+import isofarm.history.step.Suspension;
+import isofarm.history.step.VolumeFiller;
+import isofarm.shrinker.exchange.CaseReplayer.Run;
+import isofarm.shrinker.schedule.Schedule;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Finds the thread whose suspension alone gives the failure of a case, and its window. */
+record WindowSearch(CaseReplayer replayer) {
+  private static final int MAX_POINT_COUNT = 64;
+  private static final int MAX_RELOCATION_POINT_COUNT = 400;
+  private static final int MAX_SUSPENSION_COUNT = 3;
+  private static final int PROBE_COUNT = 4;
+
+  /**
+   * Returns the window of the overlapped statement for which the fewest others wait. If no
+   * statement has one, returns those of the suspensions of {@code schedule} itself.
+   */
+  List<Window> findWindows(Schedule schedule) throws InterruptedException {
+    List<Form> forms = new ArrayList<>();
+    for (int index : Overlaps.listStatements(schedule, replayer.stored().listCitedIds())) {
+      Schedule shortened = shortenOverlap(schedule, index);
+      forms.add(Overlaps.suspendStatement(shortened, shortened.findIndex(schedule.getId(index))));
+    }
+    List<Window> direct = sampleForms(forms, listPoints(forms, WindowSearch::selectMajorPoints));
+    if (!direct.isEmpty()) {
+      return List.of(
+          direct.stream()
+              .min(
+                  Comparator.comparingInt(Window::countWaiters)
+                      .thenComparingInt(each -> -each.listFailingPoints().size()))
+              .orElseThrow());
+    }
+    List<Form> own = listOwnForms(schedule);
+    return sampleForms(own, own.stream().map(form -> List.of(form.ownPoint())).toList());
+  }
+
+  /** On another build, the most similar point can lie outside the window. */
+  List<Window> findRelocatedWindows(Schedule schedule) throws InterruptedException {
+    List<Form> own = listOwnForms(schedule);
+    return sampleForms(
+        own, listPoints(own, points -> points.stream().limit(MAX_RELOCATION_POINT_COUNT).toList()));
+  }
+
+  private static List<Form> listOwnForms(Schedule schedule) {
+    List<Form> forms =
+        Suspension.listSuspensions(schedule.getSteps()).stream()
+            .filter(each -> !each.preempt().isMissed())
+            .map(each -> new Form(schedule, each, each.preempt()))
+            .toList();
+    return forms.size() > MAX_SUSPENSION_COUNT ? List.of() : forms;
+  }
+
+  private Schedule shortenOverlap(Schedule schedule, int index) throws InterruptedException {
+    List<Run> hits =
+        replayer.runSchedules(Overlaps.listShorterOverlaps(schedule, index)).stream()
+            .filter(Run::fails)
+            .toList();
+    return hits.isEmpty() ? schedule : hits.get(0).schedule();
+  }
+
+  /** Returns the points to try for each of {@code forms}. */
+  private List<List<Preempt>> listPoints(
+      List<Form> forms, Function<List<Preempt>, List<Preempt>> selector)
+      throws InterruptedException {
+    List<Run> surveys = replayer.runSchedules(forms.stream().map(Form::createSurvey).toList());
+    List<List<Preempt>> points = new ArrayList<>();
+    for (Form form : forms) {
+      List<Preempt> ofThread =
+          surveys.get(points.size()).replay().locations().stream()
+              .filter(point -> point.background() == form.ownPoint().background())
+              .toList();
+      points.add(
+          Stream.concat(
+                  Stream.of(form.ownPoint()).filter(unused -> form.hasOwnPoint()),
+                  selector.apply(ofThread).stream())
+              .toList());
+    }
+    return points;
+  }
+
+  /**
+   * The point after an atomic instruction mostly has the effect of the one before the next, and
+   * plain accesses are too many.
+   */
+  private static List<Preempt> selectMajorPoints(List<Preempt> points) {
+    return selectEvenly(
+        points.stream()
+            .filter(
+                point -> !point.isAtPlainAccess() && !Window.getKind(point).equals("after_atomic"))
+            .toList(),
+        MAX_POINT_COUNT);
+  }
+
+  private static List<Preempt> selectEvenly(List<Preempt> points, int limit) {
+    int count = Math.min(limit, points.size());
+    return IntStream.range(0, count)
+        .mapToObj(index -> points.get(index * points.size() / count))
+        .toList();
+  }
+
+  /** Returns the windows that are not empty. */
+  private List<Window> sampleForms(List<Form> forms, List<List<Preempt>> points)
+      throws InterruptedException {
+    List<Schedule> schedules = new ArrayList<>();
+    for (int index = 0; index < forms.size(); index++) {
+      points.get(index).stream().map(forms.get(index)::moveTo).forEach(schedules::add);
+    }
+    List<Run> runs = replayer.runSchedules(schedules);
+    List<Window> windows = new ArrayList<>();
+    for (int index = 0, start = 0; index < forms.size(); index++) {
+      int end = start + points.get(index).size();
+      windows.add(
+          new Window(forms.get(index), listSamples(forms.get(index), runs.subList(start, end))));
+      start = end;
+    }
+    return windows.stream().filter(window -> !window.isEmpty()).toList();
+  }
+
+  private static List<Sample> listSamples(Form form, List<Run> runs) {
+    return runs.stream().flatMap(run -> Sample.fromRun(form, run).stream()).toList();
+  }
+
+  /** Returns {@code own} with samples at some points of {@code other} that it has not tried. */
+  Window probePoints(Window own, Window other) throws InterruptedException {
+    List<Preempt> untried =
+        other.listFailingPoints().stream().filter(point -> !own.hasSampleAt(point)).toList();
+    List<Schedule> schedules =
+        selectEvenly(untried, PROBE_COUNT).stream().map(own.form()::moveTo).toList();
+    return own.addSamples(listSamples(own.form(), replayer.runSchedules(schedules)));
+  }
+
+  /** Returns whether the failure is lost without the sleeps, tasks and filler of the schedule. */
+  boolean needsBackgroundWork(Window window) throws InterruptedException {
+    Form form = window.form();
+    if (form.schedule().getSteps().stream().noneMatch(VolumeFiller::startsBackgroundWork)) {
+      return false;
+    }
+    return form.ownPoint().background()
+        || replayer
+            .runSchedules(
+                selectEvenly(window.listFailingPoints(), PROBE_COUNT).stream()
+                    .map(
+                        point -> form.moveTo(point).removeSteps(VolumeFiller::startsBackgroundWork))
+                    .toList())
+            .stream()
+            .noneMatch(Run::fails);
+  }
+}
