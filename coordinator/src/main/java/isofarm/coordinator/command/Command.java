@@ -45,6 +45,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = Command.ArchiveCampaign.class, name = "archive-campaign"),
   @JsonSubTypes.Type(value = Command.RecordComparison.class, name = "record-comparison"),
   @JsonSubTypes.Type(value = Command.RecordVerdict.class, name = "record-verdict"),
+  @JsonSubTypes.Type(value = Command.MergeMatchedGroups.class, name = "merge-matched-groups"),
   @JsonSubTypes.Type(value = Command.MoveMembers.class, name = "move-members"),
   @JsonSubTypes.Type(value = Command.InheritNote.class, name = "inherit-note"),
   @JsonSubTypes.Type(value = Command.AcceptBuild.class, name = "accept-build"),
@@ -215,6 +216,9 @@ public sealed interface Command {
       @Nullable String targetGroupId,
       boolean sharesKeys)
       implements Command {}
+
+  /** Merges two groups that experiments have shown to have one bug. No waiver changes. */
+  record MergeMatchedGroups(String sourceGroupId, String targetGroupId) implements Command {}
 
   /** Appends the note of a provisional group to that of another group, once. */
   record InheritNote(String sourceGroupId, String targetGroupId) implements Command {}

@@ -21,22 +21,33 @@ final class CampaignGate {
   final CampaignRecord campaign;
   final Gate gate;
 
-  private final Map<String, GroupVerdict> groupsById = new LinkedHashMap<>();
+  private final Map<String, GroupVerdict> groupsById;
+
+  /** By id, the verdicts of {@link CampaignSeries#unmatchedGroups}. */
+  final Map<String, GroupVerdict> unmatchedGroups;
 
   CampaignGate(CampaignSeries series, CampaignRecord campaign) {
     this.series = series;
     this.campaign = campaign;
     gate = evaluateGate(new GateInputs(series, campaign));
+    groupsById = groupVerdicts(series.groups);
+    unmatchedGroups = groupVerdicts(series.unmatchedGroups);
+  }
+
+  /** Returns by id those of {@code groups} that the campaign shows or retests. */
+  private Map<String, GroupVerdict> groupVerdicts(GroupIndex groups) {
+    Map<String, GroupVerdict> verdictsById = new LinkedHashMap<>();
     for (FindingVerdict verdict : gate.listVerdicts()) {
       if (verdict.status() != FindingStatus.REPRESENTED) {
-        groupsById
+        verdictsById
             .computeIfAbsent(
-                series.getGroupId(getMember(verdict)),
+                groups.getGroupId(getMember(verdict)),
                 id -> new GroupVerdict(id, new ArrayList<>()))
             .verdicts()
             .add(verdict);
       }
     }
+    return verdictsById;
   }
 
   /** Returns the groups that the campaign shows or retests. */

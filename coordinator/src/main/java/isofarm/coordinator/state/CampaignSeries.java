@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import isofarm.coordinator.command.WaiverRecord;
 import isofarm.verdict.BuildId;
 import isofarm.verdict.ReplayOutcome;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -28,8 +27,11 @@ final class CampaignSeries {
 
   private final Map<String, GroupMember> membersById = new LinkedHashMap<>();
   private final Map<String, FindingRecord> successorsById = new HashMap<>();
-  private final Map<String, String> groupIdsByMemberId = new HashMap<>();
-  private final Map<String, List<GroupMember>> membersByGroupId = new LinkedHashMap<>();
+  final GroupIndex groups = new GroupIndex();
+
+  /** The groups as they would be without the merges of {@link GroupMergePolicy}. */
+  final GroupIndex unmatchedGroups = new GroupIndex();
+
   private final Map<CampaignRecord, CampaignGate> gates = new HashMap<>();
 
   CampaignSeries(FarmState state, String name) {
@@ -46,9 +48,9 @@ final class CampaignSeries {
       }
     }
     for (GroupMember member : membersById.values()) {
-      String groupId = GroupRules.getGroupId(state, findRepresentative(member));
-      groupIdsByMemberId.put(member.getId(), groupId);
-      membersByGroupId.computeIfAbsent(groupId, unused -> new ArrayList<>()).add(member);
+      String groupId = GroupRules.getUnmatchedGroupId(state, findRepresentative(member));
+      unmatchedGroups.addMember(member, groupId);
+      groups.addMember(member, GroupRules.resolveMerges(state, groupId));
     }
   }
 
@@ -63,11 +65,11 @@ final class CampaignSeries {
 
   /** Returns the members of a group, oldest first. */
   List<GroupMember> listMembers(String groupId) {
-    return membersByGroupId.getOrDefault(groupId, List.of());
+    return groups.listMembers(groupId);
   }
 
   Set<String> listGroupIds() {
-    return membersByGroupId.keySet();
+    return groups.listGroupIds();
   }
 
   GroupMember getMember(String id) {
@@ -75,7 +77,7 @@ final class CampaignSeries {
   }
 
   String getGroupId(GroupMember member) {
-    return requireNonNull(groupIdsByMemberId.get(member.getId()));
+    return groups.getGroupId(member);
   }
 
   CampaignRecord getCampaign(GroupMember member) {

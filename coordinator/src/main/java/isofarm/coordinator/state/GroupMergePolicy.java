@@ -2,7 +2,6 @@ package isofarm.coordinator.state;
 
 import static java.util.Objects.requireNonNull;
 
-import isofarm.api.campaign.GroupEdit;
 import isofarm.api.work.Task;
 import isofarm.coordinator.command.Command;
 import isofarm.coordinator.queue.Job;
@@ -75,10 +74,7 @@ final class GroupMergePolicy {
 
     Group(CampaignSeries series, GroupVerdict verdict) {
       this.verdict = verdict;
-      hasMuting =
-          Stream.concat(series.state.waivers.stream(), series.state.endedMutings.stream())
-              .flatMap(waiver -> Stream.ofNullable(waiver.groupId()))
-              .anyMatch(id -> GroupRules.resolveMerges(series.state, id).equals(verdict.id()));
+      hasMuting = GroupRules.hasMuting(series.state, verdict.id());
       for (GroupMember member : series.listMembers(verdict.id())) {
         failingBuilds.addAll(series.evidence.listFailingBuilds(member));
         passingBuilds.addAll(series.evidence.listPassingBuilds(member));
@@ -144,7 +140,7 @@ final class GroupMergePolicy {
               && policy.mayMerge(sorted.get(1), sorted.get(0))
               && Collections.disjoint(busyIds, List.of(sourceId, targetId))) {
             Collections.addAll(busyIds, sourceId, targetId);
-            merges.add(new Command.EditGroup(sourceId, new GroupEdit.Merge(targetId)));
+            merges.add(new Command.MergeMatchedGroups(sourceId, targetId));
           }
         });
     return merges;

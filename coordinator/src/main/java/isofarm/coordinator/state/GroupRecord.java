@@ -50,6 +50,10 @@ final class GroupRecord {
   /** The group that took over this one's findings. */
   @Nullable String mergedInto;
 
+  /** Whether {@link #mergedInto} follows from an experiment, and not from a user's edit. */
+  @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+  boolean isMatched;
+
   /** The findings that a provisional group had at its edits. Their later groups inherit those. */
   final NavigableSet<String> editedFindingIds = new TreeSet<>();
 

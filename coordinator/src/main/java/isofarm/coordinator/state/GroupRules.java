@@ -61,7 +61,7 @@ final class GroupRules {
         move.memberIds().stream()
             .filter(id -> state.findings.containsKey(CaseSummary.parseFindingId(id)))
             .map(id -> GroupMember.parseId(state, id))
-            .filter(member -> getGroupId(state, member).equals(source.id))
+            .filter(member -> getUnmatchedGroupId(state, member).equals(source.id))
             .toList();
     if (members.isEmpty()) {
       return;
@@ -73,6 +73,23 @@ final class GroupRules {
       targetId = target.id;
     }
     assignMembers(state, members, targetId);
+  }
+
+  /** Has no effect if a user has merged or muted the source since the leader's decision. */
+  static void mergeMatchedGroups(FarmState state, Command.MergeMatchedGroups merge) {
+    GroupRecord source = state.getGroup(merge.sourceGroupId());
+    GroupRecord target = state.getGroup(merge.targetGroupId());
+    if (source.mergedInto == null && target.mergedInto == null && !hasMuting(state, source.id)) {
+      mergeGroups(state, source, target);
+      source.isMatched = true;
+    }
+  }
+
+  /** Returns whether a muting names the group, even one that has ended. */
+  static boolean hasMuting(FarmState state, String groupId) {
+    return Stream.concat(state.waivers.stream(), state.endedMutings.stream())
+        .flatMap(waiver -> Stream.ofNullable(waiver.groupId()))
+        .anyMatch(id -> resolveMerges(state, id).equals(groupId));
   }
 
   static void inheritNote(FarmState state, Command.InheritNote inheritance) {
@@ -116,6 +133,17 @@ final class GroupRules {
   /** Returns the group to which the member was moved, or else that of its cause or its anomaly. */
   static String getGroupId(FarmState state, GroupMember member) {
     return resolveMerges(state, getUnmergedGroupId(state, member));
+  }
+
+  /** Like {@link #getGroupId}, without the merges of {@link Command.MergeMatchedGroups}. */
+  static String getUnmatchedGroupId(FarmState state, GroupMember member) {
+    String id = getUnmergedGroupId(state, member);
+    GroupRecord group = state.groups.get(id);
+    while (group != null && group.mergedInto != null && !group.isMatched) {
+      id = group.mergedInto;
+      group = state.groups.get(id);
+    }
+    return id;
   }
 
   private static String getUnmergedGroupId(FarmState state, GroupMember member) {

@@ -29,11 +29,15 @@ import java.util.stream.Stream;
  * the same key. B's findings are absent on a waived build on which g1 fails, so they move to a new
  * group g2. Later findings with key K start in g1, and move to g2 for the same reason, or because
  * only g2 still fails.
+ *
+ * <p>A move can withdraw a waiver from a finding, so it must not depend on an automatic merge. This
+ * policy therefore sees the groups without those.
  */
 final class GroupSplitPolicy {
   private final FarmState state;
   private final CampaignSeries series;
   private final CampaignGate result;
+  private final GroupIndex groups;
   private final Map<String, Set<BuildId>> failingBuildsByGroup = new HashMap<>();
   private final Map<String, Set<BuildId>> passingBuildsByGroup = new HashMap<>();
 
@@ -41,13 +45,14 @@ final class GroupSplitPolicy {
     this.result = result;
     series = result.series;
     state = series.state;
+    groups = series.unmatchedGroups;
   }
 
   /** Returns the edits that the evidence of a running campaign calls for. One can call for more. */
   static List<Command> listEdits(CampaignGate result) {
     GroupSplitPolicy policy = new GroupSplitPolicy(result);
     List<Command> edits = new ArrayList<>();
-    for (GroupVerdict group : result.listGroups()) {
+    for (GroupVerdict group : result.unmatchedGroups.values()) {
       policy.findMove(group).or(() -> policy.findFixedVariants(group)).ifPresent(edits::add);
     }
     edits.addAll(policy.listMerges());
@@ -62,7 +67,7 @@ final class GroupSplitPolicy {
       return Optional.empty();
     }
     Map<Optional<String>, List<String>> idsByTarget = new LinkedHashMap<>();
-    for (GroupMember member : series.listMembers(group.id())) {
+    for (GroupMember member : groups.listMembers(group.id())) {
       if (result.isOwn(member) && member.findCause().isPresent()) {
         Optional<String> targetId = chooseGroup(member, group);
         if (!targetId.equals(Optional.of(group.id()))) {
@@ -83,7 +88,7 @@ final class GroupSplitPolicy {
 
   /** Returns nothing if {@code member} needs a new group. */
   private Optional<String> chooseGroup(GroupMember member, GroupVerdict current) {
-    Optional<String> followedId = findSeparatedPeer(member).map(series::getGroupId);
+    Optional<String> followedId = findSeparatedPeer(member).map(groups::getGroupId);
     if (followedId.isPresent()) {
       return followedId;
     }
@@ -121,7 +126,7 @@ final class GroupSplitPolicy {
                             each.key().equals(cause.key())
                                 && each.variant().equals(cause.variant()))
                     .isPresent())
-        .filter(peer -> state.getGroup(series.getGroupId(peer)).isSeparated())
+        .filter(peer -> state.getGroup(groups.getGroupId(peer)).isSeparated())
         .findFirst();
   }
 
@@ -132,7 +137,7 @@ final class GroupSplitPolicy {
     return series.listMembers().stream()
         .filter(
             each -> each.findCause().filter(cause -> cause.getPlainKey().equals(key)).isPresent())
-        .map(series::getGroupId)
+        .map(groups::getGroupId)
         .distinct()
         .filter(id -> !GroupRules.isProvisional(id) && !state.getGroup(id).isUserSplit)
         .filter(id -> !isSeparated(member, id))
@@ -144,7 +149,7 @@ final class GroupSplitPolicy {
     Set<BuildId> builds = series.evidence.listPassingBuilds(member);
     builds.retainAll(listFailingBuilds(groupId));
     // A build that passes earlier members too has already failed to separate the group.
-    series.listMembers(groupId).stream()
+    groups.listMembers(groupId).stream()
         .takeWhile(unused -> !builds.isEmpty())
         .filter(result::isEarlier)
         .filter(this::isFailing)
@@ -167,14 +172,14 @@ final class GroupSplitPolicy {
   }
 
   private Set<BuildId> collectBuilds(String groupId, Function<GroupMember, Set<BuildId>> selector) {
-    return series.listMembers(groupId).stream()
+    return groups.listMembers(groupId).stream()
         .filter(member -> member.findCause().isPresent())
         .flatMap(member -> selector.apply(member).stream())
         .collect(Collectors.toCollection(HashSet::new));
   }
 
   private boolean hasEarlierFailure(String groupId) {
-    return result.findGroup(groupId).stream()
+    return Stream.ofNullable(result.unmatchedGroups.get(groupId))
         .flatMap(GroupVerdict::streamFailures)
         .map(result::getMember)
         .anyMatch(result::isEarlier);
@@ -213,7 +218,7 @@ final class GroupSplitPolicy {
     }
     fixedKeys.removeAll(failingKeys);
     List<String> fixedIds =
-        series.listMembers(group.id()).stream()
+        groups.listMembers(group.id()).stream()
             .filter(
                 member -> result.isEarlier(member) && fixedKeys.contains(member.getVariantKey()))
             .map(GroupMember::getId)

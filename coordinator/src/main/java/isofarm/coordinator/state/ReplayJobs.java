@@ -63,7 +63,8 @@ final class ReplayJobs {
         jobs.addComparison(member, replay.build());
       }
     }
-    result.listGroups().forEach(jobs::addRangeSearch);
+    // These replays can separate findings, which must not depend on an automatic merge.
+    result.unmatchedGroups.values().forEach(jobs::addRangeSearch);
     MatchJobs.listJobs(result).forEach(job -> jobs.jobsById.putIfAbsent(job.getId(), job));
     GroupMergePolicy.listJobs(result).forEach(job -> jobs.jobsById.putIfAbsent(job.getId(), job));
     return List.copyOf(jobs.jobsById.values());
@@ -140,7 +141,7 @@ final class ReplayJobs {
    * group is introduced already. Showing an absence takes dozens of replays.
    */
   private boolean isSuperfluous(GroupMember member) {
-    GroupVerdict group = result.findGroup(series.getGroupId(member)).orElse(null);
+    GroupVerdict group = result.unmatchedGroups.get(series.unmatchedGroups.getGroupId(member));
     FindingVerdict own = result.gate.findVerdict(member.getId()).orElseThrow();
     return !member.isCase()
         && group != null

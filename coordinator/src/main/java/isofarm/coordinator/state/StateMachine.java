@@ -254,6 +254,8 @@ public final class StateMachine implements Application {
       WaiverRules.recordVerdict(state, verdict);
     } else if (command instanceof Command.MoveMembers move) {
       GroupRules.moveMembers(state, move);
+    } else if (command instanceof Command.MergeMatchedGroups merge) {
+      GroupRules.mergeMatchedGroups(state, merge);
     } else if (command instanceof Command.InheritNote inheritance) {
       GroupRules.inheritNote(state, inheritance);
     } else if (command instanceof Command.AddBundle bundle) {

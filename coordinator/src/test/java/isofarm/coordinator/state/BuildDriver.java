@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiFunction;
+import java.util.function.Predicate;
 
 /** Runs campaigns on builds with named bugs, and answers each replay as such a build would. */
 final class BuildDriver {
@@ -92,9 +93,14 @@ final class BuildDriver {
 
   /** {@code experiment} gets the bugs of the two cases. */
   int runMatches(BiFunction<String, String, MatchOutcome> experiment) {
+    return runMatches(experiment, task -> true);
+  }
+
+  int runMatches(
+      BiFunction<String, String, MatchOutcome> experiment, Predicate<Task.Match> filter) {
     int count = 0;
     do {
-      for (Task.Match task : nights.listTasks(Task.Match.class)) {
+      for (Task.Match task : nights.listTasks(Task.Match.class).stream().filter(filter).toList()) {
         MatchOutcome outcome =
             experiment.apply(
                 bugsByFindingId.get(task.findingId()), bugsByFindingId.get(task.referenceId()));
@@ -102,7 +108,7 @@ final class BuildDriver {
         count++;
       }
       runReplays();
-    } while (!nights.listTasks(Task.Match.class).isEmpty());
+    } while (nights.listTasks(Task.Match.class).stream().anyMatch(filter));
     return count;
   }
 

@@ -9,13 +9,20 @@ import isofarm.api.report.GroupSummary;
 import isofarm.api.work.FailureKind;
 import isofarm.api.work.Task;
 import isofarm.api.work.TaskResult;
+import isofarm.api.work.Verdict;
 import isofarm.coordinator.command.Outcome;
 import isofarm.verdict.FailOn;
 import isofarm.verdict.MatchOutcome;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** How experiments between cases merge groups. */
 class GroupMergeTest {
@@ -179,6 +186,43 @@ class GroupMergeTest {
 
     assertThat(farm.getSummary(nights.campaignId).state()).isEqualTo(CampaignState.FINISHED);
     assertThat(listGroups()).hasSize(2);
+  }
+
+  /** The experiment is wrong for most pairs, so that groups hold several bugs. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 98, 164, 256, 363, 438})
+  void mergesChangeNoExitCode(int seed) {
+    assertThat(runRandomNights(seed, task -> true))
+        .isEqualTo(runRandomNights(seed, task -> !task.definitionId().equals(task.campaignId())));
+  }
+
+  private static List<Integer> runRandomNights(int seed, Predicate<Task.Match> filter) {
+    Random random = new Random(seed);
+    BuildDriver driver = new BuildDriver();
+    List<Integer> exitCodes = new ArrayList<>();
+    for (int night = 0; night < 6; night++) {
+      String[] bugs =
+          Stream.of("A", "B", "C").filter(unused -> random.nextInt(4) > 0).toArray(String[]::new);
+      driver.startBuild(bugs);
+      for (String bug : bugs) {
+        for (int count = random.nextInt(3); count > 0; count--) {
+          driver.publishCase(
+              bug, formatKey((random.nextInt(4) == 0 ? "" : bug) + random.nextInt(3)));
+        }
+      }
+      driver.runMatches((first, second) -> MatchOutcome.SAME_BUG, filter);
+      Stream.of(FailOn.values())
+          .forEach(each -> exitCodes.add(driver.nights.computeExitCode(each)));
+      switch (random.nextInt(3)) {
+        case 0 -> driver.nights.acceptBuild();
+        case 1 ->
+            driver.nights.getReport().groups().stream()
+                .filter(group -> group.verdict() == Verdict.REPRODUCED)
+                .forEach(group -> driver.nights.editGroup(group.id(), new GroupEdit.Mute(true)));
+        default -> {}
+      }
+    }
+    return exitCodes;
   }
 
   private void startDrainWithOneExperiment() {
