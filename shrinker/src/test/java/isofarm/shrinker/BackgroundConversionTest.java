@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -120,6 +121,19 @@ class BackgroundConversionTest {
 
     assertThat(findReducedLocations(createShrinker(isSuspendedAt(3).or(isFirstWholeReplay))))
         .contains(List.of(formatLocation(3)));
+  }
+
+  @Test
+  void chanceHitsOfLongSlicesStartNoReduction() throws Exception {
+    int halfStepCount = finding.counterexample().steps().size() / 2;
+    AtomicInteger longReplayCount = new AtomicInteger();
+    Shrinker shrinker =
+        createShrinker(
+            steps -> steps.size() > halfStepCount && longReplayCount.getAndIncrement() % 4 == 0);
+    shrinker.setSandboxCheck(() -> false);
+
+    assertThat(shrinker.reduceFinding(finding.counterexample(), 2)).isEmpty();
+    assertThat(longReplayCount).hasValueLessThan(30);
   }
 
   @Test

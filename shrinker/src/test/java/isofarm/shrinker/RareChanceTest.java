@@ -27,7 +27,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A bug that is active during few statements, and that an ordinary run has sighted. */
 class RareChanceTest {
@@ -61,7 +60,6 @@ class RareChanceTest {
   }
 
   @Test
-  @ExpectedToFail("known-2")
   void longSandboxedFindingBecomesARepeatedCase() throws Exception {
     assertRepeatedCase(1, List.of(new Step(0, new Action.Seed(1), Reply.OK, 0)));
   }

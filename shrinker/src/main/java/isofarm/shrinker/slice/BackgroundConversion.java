@@ -2,7 +2,6 @@ package isofarm.shrinker.slice;
 
 import isofarm.history.run.ReplayMode;
 import isofarm.history.step.Action;
-import isofarm.history.step.RaceBlock;
 import isofarm.shrinker.reduction.SearchContext;
 import isofarm.shrinker.schedule.Linearizations;
 import isofarm.shrinker.schedule.Recording;
@@ -33,9 +32,10 @@ import org.jspecify.annotations.Nullable;
  * that a waived build has, so a hit that fails there too is used only if the search finds no other.
  */
 public final class BackgroundConversion {
-  /** The effort multiplies both limits. A later attempt or the native search follows a miss. */
-  private static final Duration TIME_LIMIT = Duration.ofSeconds(20);
+  /** A miss must not hold the drain. Each later attempt tries other locations and more volume. */
+  private static final Duration FIRST_TIME_LIMIT = Duration.ofSeconds(20);
 
+  private static final Duration LATER_TIME_LIMIT = Duration.ofSeconds(40);
   private static final int MAX_REPLAY_COUNT = 6_000;
 
   /** The search with witnesses gets this part of each limit, since they can hide the failure. */
@@ -75,17 +75,21 @@ public final class BackgroundConversion {
     ProofSlice proof = new ProofSlice(finding);
     Oracle oracle = new ObservationMatcher(context.model(), finding, proof);
     List<Recording> waivedHits = new ArrayList<>();
-    Optional<Recording> hit =
-        proof.getWitnesses().isEmpty()
-            ? Optional.empty()
-            : searchWindows(
-                context,
-                oracle,
-                listWitnessWindows(context, proof),
-                WITNESS_LIMIT_DIVISOR,
-                waivedHits);
+    Schedule narrow = proof.createSlice(UncitedReads.NONE);
+    Schedule witnessed = proof.createSlice(UncitedReads.WITNESSES);
+    Optional<Recording> hit = Optional.empty();
+    if (witnessed.countSteps() > narrow.countSteps()) {
+      List<RaceWindow> windows = listWindows(context, proof, witnessed, 1);
+      hit = searchWindows(context, oracle, windows, WITNESS_LIMIT_DIVISOR, waivedHits);
+    }
     if (hit.isEmpty()) {
-      hit = searchWindows(context, oracle, listWindows(context, proof), 1, waivedHits);
+      Schedule wide =
+          finding.isRepeated()
+              ? finding.schedule().removeSteps(step -> step.action() instanceof Action.Repeat)
+              : proof.createSlice(UncitedReads.OWN);
+      List<RaceWindow> windows = listWindows(context, proof, narrow, 1);
+      windows.addAll(listWindows(context, proof, wide, WIDE_SLICE_FACTOR));
+      hit = searchWindows(context, oracle, windows, 1, waivedHits);
     }
     return hit.or(() -> waivedHits.stream().findFirst());
   }
@@ -98,12 +102,12 @@ public final class BackgroundConversion {
       int limitDivisor,
       List<Recording> waivedHits)
       throws InterruptedException {
-    long endNanos =
-        clock.getAsLong() + TIME_LIMIT.toNanos() * context.getEffortFactor() / limitDivisor;
-    int replayLimit = MAX_REPLAY_COUNT * context.getEffortFactor() / limitDivisor;
+    Duration timeLimit = context.effort() == 0 ? FIRST_TIME_LIMIT : LATER_TIME_LIMIT;
+    long endNanos = clock.getAsLong() + timeLimit.toNanos() / limitDivisor;
+    int replayLimit = MAX_REPLAY_COUNT / limitDivisor;
     WindowSearch search =
         new WindowSearch(
-            context.evaluator(),
+            context,
             oracle,
             windows,
             replayCount -> replayCount < replayLimit && clock.getAsLong() - endNanos < 0);
@@ -121,33 +125,12 @@ public final class BackgroundConversion {
     return Optional.empty();
   }
 
-  private static List<RaceWindow> listWitnessWindows(SearchContext context, ProofSlice proof) {
-    Schedule slice = proof.createSlice(UncitedReads.WITNESSES);
-    return slice.isShort()
-        ? BackgroundWindows.listStaleReadWindows(context, proof, slice)
-        : List.of();
-  }
-
-  private static List<RaceWindow> listWindows(SearchContext context, ProofSlice proof) {
-    Schedule history = proof.getHistory();
-    Schedule wide =
-        RaceBlock.isRepeated(history.getSteps())
-            ? history.removeSteps(step -> step.action() instanceof Action.Repeat)
-            : proof.createSlice(UncitedReads.OWN);
+  /** {@code factor} multiplies the weights. */
+  private static List<RaceWindow> listWindows(
+      SearchContext context, ProofSlice proof, Schedule slice, double factor) {
     List<RaceWindow> windows = new ArrayList<>();
-    addWindows(context, proof, proof.createSlice(UncitedReads.NONE), 1, windows);
-    addWindows(context, proof, wide, WIDE_SLICE_FACTOR, windows);
-    return windows;
-  }
-
-  private static void addWindows(
-      SearchContext context,
-      ProofSlice proof,
-      Schedule slice,
-      double factor,
-      List<RaceWindow> windows) {
     if (!slice.isShort()) {
-      return;
+      return windows;
     }
     Schedule history = proof.getHistory();
     List<RaceWindow> overlapping = new ArrayList<>();
@@ -164,6 +147,7 @@ public final class BackgroundConversion {
         BackgroundWindows.listOverlapWindows(context, slice, Overlap.listOverlaps(history, slice)),
         BACKGROUND_OVERLAP_WEIGHT);
     addKind.accept(BackgroundWindows.listAllWindows(context, slice), OTHER_WEIGHT);
+    return windows;
   }
 
   /**

@@ -47,7 +47,7 @@ final class RaceConversion {
             .map(each -> createWindow(slice, each))
             .toList();
     return new WindowSearch(
-            context.evaluator(),
+            context,
             new FailureMatcher(context.model(), finding, Criterion.SAME_KIND),
             windows,
             replayCount -> replayCount < MAX_REPLAY_COUNT)

@@ -59,10 +59,10 @@ record RaceWindow(Schedule schedule, double weight) {
 
   /**
    * Returns those of {@code locations} that suit the preemption. The first differ most: first hits,
-   * before a lock or a system call. They are shuffled, so that a wide race is soon found wherever
-   * it lies.
+   * before a lock or a system call. {@code seed} shuffles them, so that a wide race is soon found
+   * wherever it lies.
    */
-  List<Preempt> orderLocations(List<Preempt> locations) {
+  List<Preempt> orderLocations(List<Preempt> locations, int seed) {
     boolean isBackground =
         schedule.hasAction(action -> action instanceof Preempt preempt && preempt.background());
     return locations.stream()
@@ -70,7 +70,8 @@ record RaceWindow(Schedule schedule, double weight) {
         .sorted(
             Comparator.comparingInt(Preempt::hitCount)
                 .thenComparing(each -> each.isAtPlainAccess() || isAfterAtomic(each))
-                .thenComparingInt(each -> HashCommon.murmurHash3(each.location().hashCode())))
+                .thenComparingInt(
+                    each -> HashCommon.murmurHash3(each.location().hashCode() + seed)))
         .toList();
   }
 

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import isofarm.base.InconclusiveException;
 import isofarm.base.InvalidInputException;
-import isofarm.history.finding.ReplayCounts;
 import isofarm.history.proof.Anomaly;
 import isofarm.history.proof.TargetFailure;
 import isofarm.history.run.ReplayMode;
@@ -83,11 +82,6 @@ public final class SliceSearch {
   /** Finds a slice that fails under 2% of the sandbox seeds in 19 of 20 searches. */
   private static final int RARE_SLICE_SEED_COUNT = 150;
 
-  /** A history passes this test in 69% of the attempts at a rate of 0.5, and in 0.5% at 0.03. */
-  private static final int HISTORY_REPLAY_COUNT = 4;
-
-  private static final int HISTORY_HIT_COUNT = 2;
-
   /** Continues from a failing slice. If it returns nothing, the search tries the next slice. */
   public interface Continuation {
     Optional<Recording> continueFrom(FailingSlice slice) throws InterruptedException;
@@ -104,10 +98,20 @@ public final class SliceSearch {
   private final SearchContext context;
   private final Recording finding;
   private final Continuation continuation;
+  private final HistoryReplays historyReplays;
   private @Nullable BackgroundConversion conversion;
   private boolean hasHit;
 
   public SliceSearch(SearchContext context, Recording finding, Continuation continuation) {
+    this(context, finding, continuation, new HistoryReplays(context, finding.schedule()));
+  }
+
+  private SliceSearch(
+      SearchContext context,
+      Recording finding,
+      Continuation continuation,
+      HistoryReplays historyReplays) {
+    this.historyReplays = historyReplays;
     this.context = context;
     this.finding = finding;
     this.continuation = continuation;
@@ -132,15 +136,36 @@ public final class SliceSearch {
     }
     result = result.isPresent() ? result : searchOwnProof(modes);
     if (result.isEmpty() && context.effort() > 0) {
-      result =
-          runStages(
-              List.of(
-                  new Stage(
-                      ReplayMode.FRESH, Criterion.SAME_KIND, true, List.of(finding::schedule))));
+      result = searchSameKind();
     }
     return result.isEmpty() && context.isLastResort() && Neighborhood.hasMembers(finding.schedule())
         ? searchExactExecutions()
         : result;
+  }
+
+  /** A replay of the history is a history of its own, whose failure may have a narrow slice. */
+  private Optional<Recording> searchSameKind() throws InterruptedException {
+    if (!isLongNative(finding.schedule())) {
+      return runStages(
+          List.of(
+              new Stage(ReplayMode.FRESH, Criterion.SAME_KIND, true, List.of(finding::schedule))));
+    }
+    Optional<Recording> hit = historyReplays.findSameKind(finding);
+    if (hit.isEmpty() || !context.passesOnBaseline(hit.get())) {
+      return Optional.empty();
+    }
+    // The long slices of a chance hit would fare no better than those of the finding.
+    SearchContext hitContext =
+        historyReplays.repeatsProof(hit.get()) ? context : context.withEffort(0);
+    return new SliceSearch(hitContext, hit.get(), continuation, historyReplays)
+        .searchOwnProof(List.of(ReplayMode.ACCELERATED, ReplayMode.FRESH));
+  }
+
+  /** Returns whether {@code schedule} has many statements, of which any can fail by chance. */
+  private static boolean isLongNative(Schedule schedule) {
+    return schedule.countSteps() > FIRST_STEP_LIMIT
+        && !schedule.hasFault()
+        && !Neighborhood.hasMembers(schedule);
   }
 
   /**
@@ -279,10 +304,12 @@ public final class SliceSearch {
                             .filter(each -> each.countSteps() <= stepLimit)
                             .orElseGet(slices.listPreemptionSlices().get(0)))
             .toList();
-    return runStages(
-        List.of(
-            new Stage(ReplayMode.ACCELERATED, Criterion.SAME_KEY, false, narrow),
-            new Stage(ReplayMode.ACCELERATED, Criterion.SAME_KEY, false, List.of(() -> history))));
+    Optional<Recording> result =
+        runStages(List.of(createExactStage(ReplayMode.ACCELERATED, narrow)));
+    result = result.isPresent() ? result : searchRepeatedSlice();
+    return result.isPresent()
+        ? result
+        : runStages(List.of(createExactStage(ReplayMode.ACCELERATED, List.of(() -> history))));
   }
 
   private Optional<Recording> searchRepeatedSlice() throws InterruptedException {
@@ -419,6 +446,7 @@ public final class SliceSearch {
     Stage sameKey = new Stage(firstMode, Criterion.SAME_KEY, false, slices.listSparseSlices());
     if (context.effort() == 0) {
       result = runStages(List.of(dense.get(0), sameKey));
+      // A race of the same build must not take the place of a bug that needs the whole history.
       return result.isPresent() || !isConvertible(finding) || isHistoryFailing()
           ? result
           : convertBackgroundRace(finding);
@@ -436,32 +464,19 @@ public final class SliceSearch {
                     Math.min(context.effort(), context.countSleepDurations()))));
     result = result.isPresent() ? result : runStages(List.of(sleeping));
     result = result.isPresent() ? result : searchRepeatedSlice();
+    if (result.isPresent()) {
+      return result;
+    }
     // Long dense slices are worth their replays only if the whole history fails.
-    return result.isPresent()
-        ? result
-        : isHistoryFailing() ? runStages(dense) : convertBackgroundRace(finding);
+    return isHistoryFailing() ? runStages(dense) : convertBackgroundRace(finding);
   }
 
-  /** One hit of a long native history can be chance, and no reduction would keep its rate. */
   private boolean isHistoryFailing() throws InterruptedException {
-    Schedule history = finding.schedule();
-    Trial trial = createTrial(history, new Stage(ReplayMode.FRESH, true, List.of()));
-    if (history.isShort() || Neighborhood.hasMembers(history)) {
-      return context.evaluator().runTrial(trial, ReplayMode.FRESH).isPresent();
+    if (isLongNative(finding.schedule())) {
+      return historyReplays.repeatsProof(finding);
     }
-    context
-        .evaluator()
-        .consumeFreshReplays(
-            history,
-            Neighborhood.Scope.ALL,
-            HISTORY_REPLAY_COUNT,
-            replay -> {
-              var unused = trial.addReplay(replay);
-              ReplayCounts counts = trial.getCounts();
-              return counts.hits() < HISTORY_HIT_COUNT
-                  && counts.runs() - counts.hits() <= HISTORY_REPLAY_COUNT - HISTORY_HIT_COUNT;
-            });
-    return trial.getCounts().hits() >= HISTORY_HIT_COUNT;
+    Trial trial = createTrial(finding.schedule(), new Stage(ReplayMode.FRESH, true, List.of()));
+    return context.evaluator().runTrial(trial, ReplayMode.FRESH).isPresent();
   }
 
   /** Inserted background steps can trigger another bug, so they follow slices of similar cost. */
@@ -543,7 +558,7 @@ public final class SliceSearch {
           context
               .searchTrials(trials, () -> createTrials(stage), stage.mode)
               .flatMap(Trial::findAcceptedHit);
-      if (hit.isPresent()) {
+      if (hit.isPresent() && !isChanceHit(hit.get(), stage.mode)) {
         hasHit = true;
         // To abandon a cheap reduction would cost more, since the next effort repeats it.
         if (!stage.isDense || hit.get().schedule().isShort()) {
@@ -551,13 +566,22 @@ public final class SliceSearch {
         }
         result =
             stage.criterion == Criterion.SAME_KIND
-                // The replay is a history of its own, whose failure may have a narrow slice.
                 ? new SliceSearch(context, hit.get(), continuation)
                     .searchOwnProof(List.of(ReplayMode.ACCELERATED, ReplayMode.FRESH))
                 : continuation.continueFrom(new FailingSlice(hit.get(), stage.mode));
       }
     }
     return result;
+  }
+
+  /** A reduction takes hundreds of replays, so a long slice must fail again in one of two. */
+  private boolean isChanceHit(Recording hit, ReplayMode mode) throws InterruptedException {
+    Oracle oracle = new FailureMatcher(context.model(), hit, Criterion.OWN_PROOF);
+    return isLongNative(hit.schedule())
+        && context
+            .evaluator()
+            .runTrial(new Trial(hit.schedule(), oracle, createPresenceTest(2), 1), mode)
+            .isEmpty();
   }
 
   private Iterator<Trial> createTrials(Stage stage) {

@@ -5,10 +5,10 @@ import isofarm.base.InvalidInputException;
 import isofarm.history.run.ReplayMode;
 import isofarm.history.step.Action.Preempt;
 import isofarm.history.step.Step;
+import isofarm.shrinker.reduction.SearchContext;
 import isofarm.shrinker.schedule.Recording;
 import isofarm.shrinker.statistics.SequentialTest;
 import isofarm.shrinker.trial.Oracle;
-import isofarm.shrinker.trial.ReplayEvaluator;
 import isofarm.shrinker.trial.Trial;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -46,7 +46,7 @@ final class WindowSearch {
     }
   }
 
-  private final ReplayEvaluator evaluator;
+  private final SearchContext context;
   private final Oracle oracle;
   private final List<Cursor> cursors;
   private final IntPredicate hasBudget;
@@ -58,8 +58,8 @@ final class WindowSearch {
    * @param hasBudget decides by the number of replays so far whether another may start
    */
   WindowSearch(
-      ReplayEvaluator evaluator, Oracle oracle, List<RaceWindow> windows, IntPredicate hasBudget) {
-    this.evaluator = evaluator;
+      SearchContext context, Oracle oracle, List<RaceWindow> windows, IntPredicate hasBudget) {
+    this.context = context;
     this.oracle = oracle;
     this.hasBudget = hasBudget;
     LongSet hashes = new LongOpenHashSet();
@@ -86,7 +86,7 @@ final class WindowSearch {
           }
         };
     try {
-      var unused = evaluator.searchTrials(trials, ReplayMode.FRESH);
+      var unused = context.evaluator().searchTrials(trials, ReplayMode.FRESH);
     } catch (InvalidInputException | InconclusiveException e) {
       // The sandbox cannot serve this schedule, but a native replay can.
     }
@@ -105,7 +105,7 @@ final class WindowSearch {
     return new Trial(
         cursor.rank++ == 0 ? window.schedule() : window.withLocation(cursor.locations.remove()),
         (schedule, replay) -> {
-          cursor.locations.addAll(window.orderLocations(replay.locations()));
+          cursor.locations.addAll(window.orderLocations(replay.locations(), context.effort()));
           if (replay.steps().stream().noneMatch(WindowSearch::isMissedPreemption)) {
             oracle.matchTrace(schedule, replay).ifPresent(hits::add);
           }
