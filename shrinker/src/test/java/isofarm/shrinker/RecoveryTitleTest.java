@@ -136,6 +136,17 @@ class RecoveryTitleTest {
   }
 
   @Test
+  void lossThatItsReaderOverwritesIsALostCommit() throws Exception {
+    Cause cause =
+        classifySchedule(
+            surroundKill("1 GET x; 1 PUT x 1; 1 COMMIT", "2 GET x; 2 PUT x 2; 2 COMMIT"),
+            ConsistencyModel.SNAPSHOT_ISOLATION,
+            steps -> replayOnStore(steps, Integer.MAX_VALUE, false));
+
+    assertThat(cause.title()).isEqualTo("lost commit; needs a kill");
+  }
+
+  @Test
   void writersThatOverlapBeforeAKillAreSerialized() {
     List<Step> overlapping =
         surroundKill("1 PUT x 1; 2 PUT x 2; 1 COMMIT; 2 COMMIT", "3 GET x; 3 COMMIT");

@@ -18,6 +18,7 @@ import isofarm.shrinker.reduction.SearchContext;
 import isofarm.shrinker.retest.VisibilityTimeout;
 import isofarm.shrinker.schedule.LossEvidence;
 import isofarm.shrinker.schedule.Schedule;
+import isofarm.shrinker.schedule.ScheduleEditor;
 import isofarm.shrinker.trial.Oracle;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -57,21 +58,34 @@ final class LossExperiment {
 
   /** Returns the weakest model that the loss violates, or nothing if no replay proves a loss. */
   Optional<ConsistencyModel> proveLoss() throws InterruptedException {
-    Optional<ConsistencyModel> model = proveLoss(trace.getSteps());
+    Optional<ConsistencyModel> model = proveLoss(removeLaterWrites().buildSchedule().getSteps());
     return model.isEmpty() && needsVersionOrder ? proveLoss(addOrderingRead()) : model;
+  }
+
+  /** A write of the key after the stale read would hide the loss. */
+  private ScheduleEditor removeLaterWrites() {
+    ScheduleEditor editor = trace.createEditor();
+    IntStream.range(read.stepIndex() + 1, trace.countSteps())
+        .filter(index -> trace.getStep(index).isOperation())
+        .filter(index -> writesKey(trace.getStep(index).request()))
+        .forEach(index -> editor.removeSteps(trace.listStatementSteps(index)));
+    return editor;
+  }
+
+  private boolean writesKey(Request request) {
+    return request.verb().isWrite() && request.coversKey(read.key());
   }
 
   /** Without real-time order, only the writer's read shows which version its write replaces. */
   private List<Step> addOrderingRead() {
     int index =
         write.transaction().operations().stream()
-            .filter(each -> each.request().verb().isWrite() && each.request().coversKey(read.key()))
+            .filter(each -> writesKey(each.request()))
             .findFirst()
             .orElseThrow()
             .stepIndex();
-    List<Step> steps = new ArrayList<>(trace.getSteps());
-    steps.add(index, new Step(write.transaction().session(), createRead(), getStaleReply(), 0));
-    return steps;
+    Step ordering = new Step(write.transaction().session(), createRead(), getStaleReply(), 0);
+    return removeLaterWrites().insertBefore(index, ordering).buildSchedule().getSteps();
   }
 
   private Optional<ConsistencyModel> proveLoss(List<Step> prefix) throws InterruptedException {
