@@ -6,6 +6,7 @@ import java.net.URI;
 import java.net.http.HttpRequest;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +44,10 @@ public record Campaign(
   public static final Duration DEFAULT_DRAIN_TIMEOUT = Duration.ofMinutes(30);
   private static final Duration CLOCK_TOLERANCE = Duration.ofSeconds(10);
 
+  /** The features that isofarm also uses outside workloads, in replays and reductions. */
+  private static final List<String> DRIVER_FEATURES =
+      List.of("waits", "batch", "reset", "maintain");
+
   /** Omits the default from the JSON form, which therefore stays that of earlier versions. */
   static final class DefaultPriority {
     @Override
@@ -57,6 +62,9 @@ public record Campaign(
   }
 
   public Campaign {
+    target =
+        target.withDisabledFeatures(
+            search.disabledFeatures().stream().filter(DRIVER_FEATURES::contains).toList());
     // The JSON form omits the default.
     priority = priority == 0 ? DEFAULT_PRIORITY : priority;
     if (priority < 0 || priority > MAX_PRIORITY) {

@@ -469,7 +469,9 @@ public final class Secrets {
                 mapping.mapField(new Field(section, entry.getKey(), entry.getValue().asText()))));
       }
     }
-    return Json.MAPPER.convertValue(root, TargetSpec.class);
+    return Json.MAPPER
+        .convertValue(root, TargetSpec.class)
+        .withDisabledFeatures(spec.disabledFeatures());
   }
 
   private static List<String> mapCommand(List<String> command, FieldMapping mapping) {

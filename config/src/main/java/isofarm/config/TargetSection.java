@@ -77,7 +77,8 @@ final class TargetSection {
             readLimits(section),
             faultTolerance,
             alternatives,
-            null);
+            null,
+            List.of());
     validateTarget(section, target);
     PlaceholderRules.checkTarget(section, target);
     SettingRules.checkSettings(section, target);

@@ -2,6 +2,7 @@ package isofarm.config;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import isofarm.base.InconclusiveException;
 import java.io.File;
@@ -37,6 +38,7 @@ import org.jspecify.annotations.Nullable;
  * @param alternatives by setting, the values from which each run draws one. {@code settings} has
  *     the first value in a campaign, and the drawn value in a run, a finding or a case
  * @param execution null means {@code auto}, which stored targets omit
+ * @param disabledFeatures those of the {@link Campaign} that has this target; no part of a build
  */
 public record TargetSpec(
     Protocol protocol,
@@ -58,7 +60,8 @@ public record TargetSpec(
     @JsonInclude(value = JsonInclude.Include.CUSTOM, valueFilter = FaultTolerance.class)
         FaultTolerance faultTolerance,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, List<String>> alternatives,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ExecutionMode execution) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ExecutionMode execution,
+    @JsonIgnore List<String> disabledFeatures) {
   public static final Duration DEFAULT_START_TIMEOUT = Duration.ofSeconds(60);
   public static final Duration DEFAULT_STATEMENT_TIMEOUT = Duration.ofSeconds(10);
   public static final Duration DEFAULT_STOP_TIMEOUT = Duration.ofSeconds(5);
@@ -66,6 +69,7 @@ public record TargetSpec(
   /** Applies the defaults of the components that earlier formats lack. */
   public TargetSpec {
     nodes = Math.max(1, nodes);
+    disabledFeatures = requireNonNullElse(disabledFeatures, List.of());
     execution = execution == ExecutionMode.AUTO ? null : execution;
     faults = requireNonNullElse(faults, List.<FaultType>of()).stream().distinct().sorted().toList();
     limits = Map.copyOf(requireNonNullElse(limits, Map.of()));
@@ -96,7 +100,8 @@ public record TargetSpec(
         Map.of(),
         new FaultTolerance(),
         Map.of(),
-        null);
+        null,
+        List.of());
   }
 
   public TargetSpec withExecution(@Nullable ExecutionMode mode) {
@@ -119,7 +124,8 @@ public record TargetSpec(
         limits,
         faultTolerance,
         alternatives,
-        mode);
+        mode,
+        disabledFeatures);
   }
 
   public TargetSpec withStatementTimeout(Duration timeout) {
@@ -147,7 +153,8 @@ public record TargetSpec(
         newLimits,
         faultTolerance,
         alternatives,
-        execution);
+        execution,
+        disabledFeatures);
   }
 
   /** Returns {@code sandbox} or {@code native}. */
@@ -235,7 +242,8 @@ public record TargetSpec(
         limits,
         faultTolerance,
         alternatives,
-        execution);
+        execution,
+        disabledFeatures);
   }
 
   /**
@@ -273,7 +281,8 @@ public record TargetSpec(
         limits,
         faultTolerance,
         alternatives,
-        execution);
+        execution,
+        disabledFeatures);
   }
 
   public TargetSpec withNodesAndFaults(int nodeCount, List<FaultType> faultTypes) {
@@ -301,7 +310,8 @@ public record TargetSpec(
         limits,
         tolerance,
         alternatives,
-        execution);
+        execution,
+        disabledFeatures);
   }
 
   /** Returns the target of the run of {@code seed}, with one value for each of the alternatives. */
@@ -422,6 +432,31 @@ public record TargetSpec(
         limits,
         faultTolerance,
         newAlternatives,
-        execution);
+        execution,
+        disabledFeatures);
+  }
+
+  TargetSpec withDisabledFeatures(List<String> names) {
+    return new TargetSpec(
+        protocol,
+        command,
+        directory,
+        env,
+        binDir,
+        settings,
+        startTimeout,
+        statementTimeout,
+        stopTimeout,
+        maxInstances,
+        bundle,
+        nodes,
+        cores,
+        faults,
+        jdbc,
+        limits,
+        faultTolerance,
+        alternatives,
+        execution,
+        names);
   }
 }

@@ -257,4 +257,22 @@ class CampaignFileTest {
   void parsesDurations(String text, long expectedMilliseconds) {
     assertThat(Durations.parseDuration(text)).isEqualTo(Duration.ofMillis(expectedMilliseconds));
   }
+
+  @Test
+  void targetHasTheDisabledFeaturesOfItsCampaignButDoesNotStoreThem() {
+    Campaign plain =
+        Campaign.forTarget(
+            "a",
+            TargetSpec.forCommand(List.of("server")),
+            IsolationLevel.SERIALIZABLE,
+            ConsistencyModel.SERIALIZABLE);
+    Campaign campaign =
+        plain.withSearch(plain.search().withDisabledFeatures(List.of("scan", "reset")));
+
+    assertThat(Secrets.hideSecrets(campaign.target()).disabledFeatures()).containsExactly("reset");
+    assertThat(Json.MAPPER.valueToTree(campaign.target()).toString())
+        .isEqualTo(Json.MAPPER.valueToTree(plain.target()).toString());
+    assertThat(Json.MAPPER.convertValue(Json.MAPPER.valueToTree(campaign), Campaign.class))
+        .isEqualTo(campaign);
+  }
 }

@@ -49,7 +49,8 @@ public final class TestTargets {
         Map.of(),
         new FaultTolerance(),
         Map.of(),
-        null);
+        null,
+        List.of());
   }
 
   /** Returns a {@link ThreadedServer} with {@code properties} such as {@code waits=true}. */

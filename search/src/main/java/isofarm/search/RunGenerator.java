@@ -356,7 +356,7 @@ final class RunGenerator implements PlanListener {
     return new TargetInfo(
         info.build(),
         features,
-        tasks.stream().sorted().toList(),
+        features.contains(Feature.MAINTAIN) ? tasks.stream().sorted().toList() : List.of(),
         campaign.search().disabledFeatures().contains("access-paths")
             ? info.forms().withoutPaths()
             : info.forms());

@@ -79,7 +79,7 @@ public final class Shrinker {
       Replayer replayer,
       ShrinkListener listener) {
     this.model = model;
-    this.target = target;
+    this.target = target.withoutDisabledTasks();
     this.classifier = classifier;
     clock = replayer::getNanos;
     conversion = new BackgroundConversion(clock, null);

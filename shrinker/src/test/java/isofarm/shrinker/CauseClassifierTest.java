@@ -21,7 +21,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -60,23 +59,12 @@ class CauseClassifierTest {
   @Test
   void corruptReadOfEveryCommittedValueDoesNotExplainALostUpdate() throws Exception {
     InMemoryBuild build = createBuild("LOST_UPDATE");
-    UnaryOperator<Step> corruptRead =
-        step ->
-            step.hasVerb(Verb.GET) && step.reply() instanceof Reply.Value value
-                ? new Step(
-                    step.session(), step.action(), new Reply.Value("corrupt" + value.text()), 0)
-                : step;
-    Replayer corrupting =
-        new SynchronousReplayer(
-            (schedule, mode) ->
-                build
-                    .replaySchedule(schedule, mode)
-                    .join()
-                    .mapSteps(steps -> steps.stream().map(corruptRead).toList()));
 
     assertThat(
             classifyCase(
-                    build.recordFinding(Scripts.LOST_UPDATE).counterexample(), build, corrupting)
+                    build.recordFinding(Scripts.LOST_UPDATE).counterexample(),
+                    build,
+                    build.withCorruptReads())
                 .key())
         .startsWith("lost-update");
   }

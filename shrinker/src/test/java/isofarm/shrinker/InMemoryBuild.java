@@ -17,6 +17,7 @@ import isofarm.history.run.ReplayMode;
 import isofarm.history.step.Action;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Step;
+import isofarm.history.step.Verb;
 import isofarm.shim.Feature;
 import isofarm.shrinker.cause.CauseClassifier;
 import isofarm.standin.engine.Bug;
@@ -30,6 +31,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
+import java.util.function.UnaryOperator;
 
 /** A seeded, synchronous replayer on one configuration of the stand-in's engine. */
 final class InMemoryBuild implements Replayer {
@@ -150,6 +152,21 @@ final class InMemoryBuild implements Replayer {
     return new SynchronousReplayer(
         (schedule, mode) ->
             (isBugOn.test(schedule, mode) ? this : correct).replaySchedule(schedule, mode).join());
+  }
+
+  /** Returns a replayer on which every GET of an existing key also returns a wrong value. */
+  Replayer withCorruptReads() {
+    UnaryOperator<Step> corruptRead =
+        step ->
+            step.hasVerb(Verb.GET) && step.reply() instanceof Reply.Value value
+                ? new Step(
+                    step.session(), step.action(), new Reply.Value("corrupt" + value.text()), 0)
+                : step;
+    return new SynchronousReplayer(
+        (schedule, mode) ->
+            replaySchedule(schedule, mode)
+                .join()
+                .mapSteps(steps -> steps.stream().map(corruptRead).toList()));
   }
 
   @Override

@@ -21,7 +21,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FuzzIT {
   @TempDir Path directory;
@@ -49,7 +48,6 @@ class FuzzIT {
   }
 
   @Test
-  @ExpectedToFail(value = "connectors-9", withExceptions = AssertionError.class)
   void targetGetsNoRequestOfADisabledFeature() throws Exception {
     Path campaign =
         Files.writeString(

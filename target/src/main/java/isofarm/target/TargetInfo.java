@@ -25,6 +25,21 @@ public record TargetInfo(
     return new TargetInfo(build, remaining, tasks, forms);
   }
 
+  /** Keeps the tasks, so that a stored case with a disabled {@code maintain} still runs. */
+  public TargetInfo withoutFeatures(Collection<String> disabledNames) {
+    Set<Feature> remaining = EnumSet.noneOf(Feature.class);
+    remaining.addAll(features);
+    remaining.removeIf(feature -> disabledNames.contains(EnumNames.formatName(feature)));
+    return new TargetInfo(build, remaining, tasks, forms);
+  }
+
+  /** Returns this information with the tasks that a new schedule may use. */
+  public TargetInfo withoutDisabledTasks() {
+    return features.contains(Feature.MAINTAIN)
+        ? this
+        : new TargetInfo(build, features, List.of(), forms);
+  }
+
   /** Removes from {@code features} those of {@code disabledNames}, and those that need them. */
   public static void removeDisabledFeatures(
       Set<Feature> features, Collection<String> disabledNames) {

@@ -56,7 +56,8 @@ class InstancePoolTest {
             Map.of(),
             new FaultTolerance(),
             Map.of(),
-            null);
+            null,
+            List.of());
     return new Target(spec, this::startFakeInstance, () -> {});
   }
 

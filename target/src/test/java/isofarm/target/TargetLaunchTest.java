@@ -61,7 +61,8 @@ class TargetLaunchTest {
         Map.of(),
         new FaultTolerance(),
         Map.of(),
-        null);
+        null,
+        List.of());
   }
 
   private Target openWrapper(String script) {

@@ -16,6 +16,7 @@ import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CredentialVariablesTest {
   @TempDir Path directory;
@@ -62,6 +63,17 @@ class CredentialVariablesTest {
     startRun("--fencing-token=strict");
 
     assertThat(environment).containsEntry("ISOFARM_CREDENTIAL_1", "strict");
+  }
+
+  /** That build ran with "strict", but its state has no trace of the value. */
+  @Test
+  @ExpectedToFail(
+      value = "upgrade-gives-accepted-build-new-value",
+      withExceptions = AssertionError.class)
+  void buildOfThePreviousReleaseDoesNotGetAChangedValue() throws IOException {
+    startRun("--fencing-token=off");
+
+    assertThat(environment).doesNotContainEntry("ISOFARM_CREDENTIAL_1", "off");
   }
 
   private TargetSpec startRun(String... command) throws IOException {

@@ -116,11 +116,15 @@ final class GroupView {
         replays.listPendingRetests(group));
   }
 
-  /** A named baseline has no campaign, and precedes the builds that are compared with it. */
+  /**
+   * A named baseline has no campaign, and precedes the builds that are compared with it. The report
+   * of an earlier release stays as it was.
+   */
   private BuildSummary findFirstBadBuild(
       GroupVerdict group, List<GroupMember> members, RegressionRange range) {
     return campaign
         .findNamedBaselineId()
+        .filter(unused -> !campaign.isConverted)
         .filter(
             unused ->
                 range.lastGoodIndex() == null && Boolean.FALSE.equals(group.decideIntroduced()))

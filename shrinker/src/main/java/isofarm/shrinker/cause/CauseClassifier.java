@@ -65,7 +65,7 @@ public final class CauseClassifier {
   /** Creates a classifier for a build whose plain transactions run at {@code isolation}. */
   public CauseClassifier(ConsistencyModel model, IsolationLevel isolation, TargetInfo target) {
     this.model = model;
-    this.target = target;
+    this.target = target.withoutDisabledTasks();
     begin = new Request(Verb.BEGIN, isolation.toString(), "");
   }
 

@@ -1,5 +1,6 @@
 package isofarm.shrinker.cause;
 
+import isofarm.history.step.Reply;
 import isofarm.shrinker.feature.TriggerCondition;
 import isofarm.shrinker.feature.WorkloadFeature;
 import isofarm.shrinker.feature.WorkloadFeature.Rank;
@@ -14,12 +15,21 @@ record Explanation(Symptom symptom, List<TriggerCondition> conditions) {
 
   /**
    * Returns whether {@code incorrectRead}, found in a prefix of this schedule, explains it. One
-   * that needs at most a committed version is in the schedules of unrelated bugs too, and none
-   * explains a bug of scans.
+   * without conditions is in the schedules of unrelated bugs too, and none explains a bug of scans.
+   * Nearly every schedule has an earlier version, so that counts only if this one reads a value.
    */
   boolean followsFrom(Explanation incorrectRead) {
+    boolean readsValue =
+        symptom.recording().schedule().getSteps().stream()
+            .anyMatch(
+                step ->
+                    step.isRequest()
+                        && step.request().verb().isRead()
+                        && step.reply() instanceof Reply.Value);
     return incorrectRead.hasFeature(
-            feature -> feature.rank != Rank.DETAIL && feature != WorkloadFeature.EXISTING_KEY)
+            feature ->
+                feature.rank != Rank.DETAIL
+                    && (readsValue || feature != WorkloadFeature.EXISTING_KEY))
         && !hasFeature(WorkloadFeature.SCAN::equals);
   }
 

@@ -14,6 +14,7 @@ import isofarm.target.jdbc.JdbcCommand;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -43,7 +44,11 @@ public final class RespInstanceFactory implements InstanceFactory {
                 deployment,
                 (process, timeout) ->
                     connectDriver(
-                        process.getAddress(), process, timeout, spec.statementTimeout())));
+                        process.getAddress(),
+                        process,
+                        timeout,
+                        spec.statementTimeout(),
+                        spec.disabledFeatures())));
   }
 
   /** Connects to a server that the user started; with {@code resetsData}, removes its keys. */
@@ -53,7 +58,7 @@ public final class RespInstanceFactory implements InstanceFactory {
     String name = address.getHostString() + ":" + address.getPort();
     try {
       Instance instance =
-          new Instance(connectDriver(address, null, statementTimeout, statementTimeout));
+          new Instance(connectDriver(address, null, statementTimeout, statementTimeout, List.of()));
       if (!resetsData) {
         instance.forbidReset();
       } else if (!instance.resetData()) {
@@ -73,7 +78,8 @@ public final class RespInstanceFactory implements InstanceFactory {
       InetSocketAddress address,
       @Nullable Server process,
       Duration readinessTimeout,
-      Duration statementTimeout)
+      Duration statementTimeout,
+      List<String> disabledFeatures)
       throws IOException, InterruptedException {
     RespClient client =
         new RespClient(
@@ -83,7 +89,12 @@ public final class RespInstanceFactory implements InstanceFactory {
     try {
       ControlConnection control = new ControlConnection(client, process, statementTimeout);
       control.checkReadiness(readinessTimeout);
-      return new RespDriver(client, control, control.readInfo(), process, statementTimeout);
+      return new RespDriver(
+          client,
+          control,
+          control.readInfo().withoutFeatures(disabledFeatures),
+          process,
+          statementTimeout);
     } catch (IOException | InterruptedException | RuntimeException e) {
       client.close();
       throw e;

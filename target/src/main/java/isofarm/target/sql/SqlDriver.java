@@ -55,7 +55,7 @@ final class SqlDriver implements Driver {
   private final @Nullable Server process;
   private final Duration statementTimeout;
   private final StatementFormatter formatter;
-  private final TargetInfo info;
+  private TargetInfo info;
   private final ReplicationRole role;
 
   private final Map<Integer, SqlSession> sessions = new HashMap<>();
@@ -163,6 +163,10 @@ final class SqlDriver implements Driver {
       // Prepared transactions survive a kill of the server, and of an attached client.
       control.rollBackPrepared(name -> true);
     }
+  }
+
+  void disableFeatures(List<String> names) {
+    info = info.withoutFeatures(names);
   }
 
   /** Sends each later BEGIN together with its session's next statement. */

@@ -21,6 +21,7 @@ import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 
@@ -33,6 +34,7 @@ public final class SqlInstanceFactory implements InstanceFactory {
   private final SqlServers servers;
   private final Duration statementTimeout;
   private final boolean isReplicated;
+  private final List<String> disabledFeatures;
 
   /**
    * PostgreSQL's BEGIN takes no snapshot and no lock, so its own JDBC driver defers it too. With
@@ -59,6 +61,7 @@ public final class SqlInstanceFactory implements InstanceFactory {
     database = SqlDatabase.forProtocol(spec.protocol());
     servers = serverFactory.apply(database.commands());
     statementTimeout = spec.statementTimeout();
+    disabledFeatures = spec.disabledFeatures();
     isReplicated = spec.nodes() > 1 && spec.protocol() == Protocol.POSTGRESQL;
     defersBegin =
         spec.protocol() == Protocol.POSTGRESQL
@@ -81,6 +84,7 @@ public final class SqlInstanceFactory implements InstanceFactory {
     SqlDriver driver =
         SqlDriver.openDriver(
             database, servers.getEndpoint(process), process, statementTimeout, isReplicated);
+    driver.disableFeatures(disabledFeatures);
     if (defersBegin) {
       driver.deferBeginStatements();
     }
