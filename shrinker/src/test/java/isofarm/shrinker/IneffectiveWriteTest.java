@@ -41,17 +41,20 @@ class IneffectiveWriteTest {
 
   @ParameterizedTest
   @CsvSource({
-    "UNVALIDATED_READ_OF_WRITER, false",
-    "CONCURRENT_WRITES, false",
-    "CONCURRENT_WRITES, true"
+    "DELETERANGE x y, UNVALIDATED_READ_OF_WRITER, false",
+    "DELETERANGE x y, CONCURRENT_WRITES, false",
+    "DELETERANGE x y, CONCURRENT_WRITES, true",
+    "DELETE x, UNBLOCKED_OVERWRITE, false",
+    "DELETE x, CONCURRENT_WRITES, false",
+    "DELETE x, CONCURRENT_WRITES, true"
   })
-  void rangeDeleteWritesOnlyKeysThatMayHaveARow(Phenomenon phenomenon, boolean hasRow) {
+  void deleteWritesOnlyKeysThatMayHaveARow(String delete, Phenomenon phenomenon, boolean hasRow) {
     List<Step> steps = new ArrayList<>();
     if (hasRow) {
       steps.addAll(parseSteps(3, "BEGIN serializable; PUT x 0; COMMIT"));
     }
     steps.addAll(parseSteps(1, "BEGIN serializable; GET x; PUT x 1"));
-    steps.addAll(parseSteps(2, "BEGIN serializable; DELETERANGE x y; COMMIT"));
+    steps.addAll(parseSteps(2, "BEGIN serializable; " + delete + "; COMMIT"));
     steps.addAll(parseSteps(1, "COMMIT"));
 
     assertThat(hasPhenomenon(phenomenon, steps)).isEqualTo(hasRow);

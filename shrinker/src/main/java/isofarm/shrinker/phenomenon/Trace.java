@@ -65,14 +65,15 @@ public final class Trace {
   }
 
   /**
-   * Returns {@code effects} without those of a range delete on keys that cannot have had a row. An
-   * engine that deletes row by row writes nothing there, and so detects no conflict.
+   * Returns {@code effects} without the deletes of keys that cannot have had a row. An engine that
+   * looks for the row first writes nothing there, and so detects no conflict.
    */
   private List<Effect> removeEmptyDeletes(Transaction transaction, List<Effect> effects) {
     List<Effect> kept = new ArrayList<>(effects.size());
     for (Effect effect : effects) {
       String key = effect.request().first();
-      if (effect.source().request().verb() != Verb.DELETERANGE
+      if (effect.request().verb() != Verb.DELETE
+          || effect.reply().equals(Reply.ROW_DELETED)
           || !transaction.isCommitted()
           || findFirstCommitIndex(key) < transaction.endIndex()
           || kept.stream().anyMatch(earlier -> writesValue(earlier.request(), key))) {
