@@ -10,6 +10,7 @@ import isofarm.history.run.RaceMode;
 import isofarm.search.ModeSelector;
 import isofarm.search.SandboxCheck;
 import isofarm.shrinker.cause.CauseClassifier;
+import isofarm.shrinker.exchange.TriggerCache;
 import isofarm.target.CpuAffinity;
 import isofarm.target.ExcuseCounter;
 import isofarm.target.InstancePool;
@@ -44,10 +45,9 @@ public final class Build {
   private static final int MAX_PROFILE_COUNT = 16;
 
   /**
-   * What the target reports under one combination of settings, and the classifier that caches its
-   * experiments.
+   * What the target reports under one combination of settings, and the caches of its experiments.
    */
-  record Profile(TargetInfo info, CauseClassifier classifier) {}
+  record Profile(TargetInfo info, CauseClassifier classifier, TriggerCache triggers) {}
 
   private record ProfileKey(Map<String, String> settings, boolean usesSandbox) {
     ProfileKey(TargetSpec spec) {
@@ -162,7 +162,9 @@ public final class Build {
             new ProfileKey(spec),
             unused ->
                 new Profile(
-                    info, new CauseClassifier(campaign.model(), campaign.isolation(), info)));
+                    info,
+                    new CauseClassifier(campaign.model(), campaign.isolation(), info),
+                    new TriggerCache()));
     if (profiles.size() > MAX_PROFILE_COUNT) {
       profiles.remove(profiles.keySet().iterator().next());
     }

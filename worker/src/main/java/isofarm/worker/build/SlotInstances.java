@@ -18,6 +18,7 @@ import isofarm.history.run.RunParameters;
 import isofarm.history.step.RaceBlock;
 import isofarm.history.step.SandboxSteps;
 import isofarm.history.step.Step;
+import isofarm.shrinker.exchange.TriggerCache;
 import isofarm.target.Instance;
 import isofarm.target.InstancePool;
 import isofarm.target.SandboxErrors;
@@ -186,6 +187,10 @@ public final class SlotInstances implements AutoCloseable {
 
   public TargetInfo fetchTargetInfo() throws InterruptedException {
     return fetchProfile().info();
+  }
+
+  public TriggerCache fetchTriggerCache() throws InterruptedException {
+    return fetchProfile().triggers();
   }
 
   /** Starts an instance, because a program outside the bundle can change after the first start. */

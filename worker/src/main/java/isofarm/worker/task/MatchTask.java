@@ -14,6 +14,7 @@ import isofarm.shrinker.exchange.CaseExchange;
 import isofarm.shrinker.exchange.ExchangeResult;
 import isofarm.shrinker.retest.CaseMigration;
 import isofarm.verdict.MatchOutcome;
+import isofarm.worker.build.SlotInstances;
 import isofarm.worker.replay.SpreadReplayer;
 import java.io.IOException;
 import org.slf4j.Logger;
@@ -35,10 +36,15 @@ record MatchTask(TaskRunner runner, Task.Match task, Campaign campaign, Replayer
       TargetSpec target = reference.origin().target();
       runner.builds().selectSettings(target.usesSandbox() ? target : candidate.origin().target());
       if (task.definitionId().equals(task.campaignId())) {
-        return runExperiment(candidate, reference, testedBuild);
+        return runExperiment(
+            candidate, reference, testedBuild, runner.builds().getInstances(task.campaignId()));
       }
       try (SpreadReplayer storedBuild = runner.openStoredBuild(task.definitionId(), held)) {
-        return runExperiment(candidate, reference, storedBuild);
+        return runExperiment(
+            candidate,
+            reference,
+            storedBuild,
+            runner.builds().getStoredInstances(task.definitionId()));
       }
     } catch (InconclusiveException | InvalidInputException | ApiException e) {
       // The cause can be this worker, so another one repeats the task.
@@ -46,9 +52,11 @@ record MatchTask(TaskRunner runner, Task.Match task, Campaign campaign, Replayer
     }
   }
 
-  private TaskResult runExperiment(Case candidate, Case reference, Replayer build)
+  private TaskResult runExperiment(
+      Case candidate, Case reference, Replayer build, SlotInstances instances)
       throws InterruptedException {
-    ExchangeResult result = CaseExchange.compareCases(candidate, reference, build);
+    ExchangeResult result =
+        CaseExchange.compareCases(candidate, reference, build, instances.fetchTriggerCache());
     LOGGER.debug("{}: {}", task.getJobId(), result);
     return new TaskResult.Matched(MatchOutcome.valueOf(result.outcome().name()), result.reason());
   }
