@@ -5,14 +5,14 @@ import static java.util.Objects.requireNonNull;
 import isofarm.verdict.Coverage.Reason;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -42,7 +42,11 @@ final class WaiverRule {
   private final Set<String> successorKeys = new HashSet<>();
   private final Set<String> listedFingerprints = new HashSet<>();
   private final Set<String> listedAnomalies = new HashSet<>();
-  private final Map<String, Set<String>> listedRacesByKind = new HashMap<>();
+
+  /** By cause, one finding of each muted cause that no build has fixed. */
+  private final Map<String, FindingFacts> mutedCauses = new TreeMap<>();
+
+  private final Map<String, List<MissingMatch>> experimentsByCause = new HashMap<>();
   private final Map<List<String>, BitSet> passingPositionsByKey = new HashMap<>();
   private final Map<List<Object>, Boolean> hasUnreliableSighting = new HashMap<>();
 
@@ -70,12 +74,9 @@ final class WaiverRule {
           .ifPresent(successorKeys::add);
       listedFingerprints.add(listed.finding.fingerprint());
       listedAnomalies.add(listed.finding.anomaly());
-      if (waiver.kind() == Waiver.Kind.MUTED
-          && listed.finding.raceKind() != null
-          && !hasKeyEnded(listed)) {
-        listedRacesByKind
-            .computeIfAbsent(listed.finding.raceKind(), unused -> new TreeSet<>())
-            .add(requireNonNull(listed.finding.cause()));
+      String cause = listed.finding.cause();
+      if (waiver.kind() == Waiver.Kind.MUTED && cause != null && !hasKeyEnded(listed)) {
+        mutedCauses.putIfAbsent(cause, listed.finding);
       }
     }
   }
@@ -110,7 +111,8 @@ final class WaiverRule {
     // One race has anomalies of many types, also in runs that schedule no race.
     boolean mayGetListedKey =
         successor.orElse(history).finding.cause() == null
-            ? listedAnomalies.contains(history.finding.anomaly()) || !listedRacesByKind.isEmpty()
+            ? listedAnomalies.contains(history.finding.anomaly())
+                || mutedCauses.values().stream().anyMatch(each -> each.raceKind() != null)
             : awaitsListedCause(history.finding.fingerprint());
     if (!isListed && !mayGetListedKey) {
       return Coverage.NONE;
@@ -231,7 +233,7 @@ final class WaiverRule {
 
   /** One race has many keys, and they change with the build. */
   private boolean mayBeListedRace(FindingFacts finding) {
-    return listedRacesByKind.containsKey(finding.raceKind()) && !wasReported(finding);
+    return !listExperiments(finding).isEmpty() && !wasReported(finding);
   }
 
   /** A cause that the waived campaign has reported and the waiver omits was omitted on purpose. */
@@ -253,33 +255,49 @@ final class WaiverRule {
         : candidates.stream().filter(this::mayBeListedRace).findFirst();
   }
 
-  /** Only a match with a listed cause counts, so no chain of matches widens the waiver. */
+  /**
+   * Only a match with a listed cause counts, so no chain of matches widens the waiver. The listed
+   * causes are those of one group, so one that no experiment can use is no reason for doubt.
+   */
   private Reason matchRace(FindingFacts race) {
-    return streamExperiments(race)
-        .map(
-            experiment ->
-                findOutcome(experiment)
-                    .map(
-                        outcome ->
-                            switch (outcome) {
-                              case SAME_BUG -> Reason.SAME_FAILURE;
-                              case DIFFERENT -> Reason.OTHER_RACE;
-                              case UNDECIDED -> Reason.UNDECIDED_MATCH;
-                            })
-                    .orElse(Reason.NEEDS_MATCH))
-        .min(Comparator.naturalOrder())
-        .orElseThrow();
+    List<Optional<MatchOutcome>> outcomes =
+        listExperiments(race).stream().map(this::findOutcome).toList();
+    if (outcomes.contains(Optional.of(MatchOutcome.SAME_BUG))) {
+      return Reason.SAME_FAILURE;
+    } else if (outcomes.contains(Optional.empty())) {
+      return Reason.NEEDS_MATCH;
+    }
+    return outcomes.contains(Optional.of(MatchOutcome.DIFFERENT))
+        ? Reason.OTHER_RACE
+        : Reason.UNDECIDED_MATCH;
   }
 
   Stream<MissingMatch> streamMissingMatches(FindingHistory history) {
     return findUnlistedRace(history).filter(unused -> decideCoverage(history).needsMatch()).stream()
-        .flatMap(this::streamExperiments)
+        .flatMap(race -> listExperiments(race).stream())
         .filter(experiment -> findOutcome(experiment).isEmpty());
   }
 
-  private Stream<MissingMatch> streamExperiments(FindingFacts race) {
-    return listedRacesByKind.getOrDefault(race.raceKind(), Set.of()).stream()
-        .map(listed -> new MissingMatch(waiver.build(), requireNonNull(race.cause()), listed));
+  private List<MissingMatch> listExperiments(FindingFacts finding) {
+    String cause = finding.cause();
+    if (cause == null || mutedCauses.isEmpty()) {
+      return List.of();
+    }
+    return experimentsByCause.computeIfAbsent(
+        cause,
+        unused ->
+            mutedCauses.entrySet().stream()
+                .filter(muted -> mayBeOneRace(finding, muted.getValue()))
+                .map(muted -> new MissingMatch(waiver.build(), cause, muted.getKey()))
+                .toList());
+  }
+
+  /** A fault that delays a thread, such as a held write, can replace a race's suspension. */
+  private boolean mayBeOneRace(FindingFacts finding, FindingFacts muted) {
+    return (finding.raceKind() != null || muted.raceKind() != null)
+        && (Objects.equals(finding.raceKind(), muted.raceKind())
+            || matches.isComparable(
+                requireNonNull(finding.cause()), requireNonNull(muted.cause())));
   }
 
   private Optional<MatchOutcome> findOutcome(MissingMatch experiment) {

@@ -18,10 +18,10 @@
  * <ol>
  *   <li>The waiver lists a finding with the same cause. An unreduced failure needs only a listed
  *       fingerprint, and a listed unreduced finding stands for the cause of its successor. A muted
- *       race also stands for a cause with its kind of failure and its faults, if an experiment on
- *       the muted build matches the two, and the muted campaign has not reported that cause. An
- *       accepted build covers every cause, except one that fuzzing now sights so often that the
- *       accepted campaign cannot have missed it.
+ *       race also stands for another cause, if an experiment on the muted build matches the two,
+ *       and the muted campaign has not reported that cause. An accepted build covers every cause,
+ *       except one that fuzzing now sights so often that the accepted campaign cannot have missed
+ *       it.
  *   <li>The failure's schedule also fails on the waived build, in the same way and not far less
  *       often. A schedule that is too rare, or that this build cannot run or fails in another way,
  *       is undecided. Only fuzzing of that build without a sighting can then refute the waiver.

@@ -224,8 +224,18 @@ final class SimulatedFarm {
             return campaigns.get(laterIndex).searchWidth >= campaigns.get(earlierIndex).searchWidth;
           }
         },
-        (build, cause, mutedCause) ->
-            Optional.ofNullable(matches.get(new MissingMatch(build, cause, mutedCause))));
+        new RaceMatches() {
+          @Override
+          public boolean isComparable(String cause, String mutedCause) {
+            return false;
+          }
+
+          @Override
+          public Optional<MatchOutcome> findOutcome(
+              BuildId build, String cause, String mutedCause) {
+            return Optional.ofNullable(matches.get(new MissingMatch(build, cause, mutedCause)));
+          }
+        });
   }
 
   void acceptBuild(Build build, Campaign campaign) {

@@ -70,6 +70,8 @@ final class FarmState {
   /** By campaign name, the cache of {@link #getGate}. */
   @JsonIgnore private final Map<String, CampaignSeries> seriesByName = new HashMap<>();
 
+  @JsonIgnore final SimilarityCache similarities = new SimilarityCache();
+
   /** By hash, when a bundle was last uploaded or submitted. */
   final NavigableMap<String, Instant> bundles = new TreeMap<>();
 

@@ -4,6 +4,7 @@ import isofarm.api.campaign.CampaignState;
 import isofarm.api.campaign.Submission;
 import isofarm.config.Campaign;
 import isofarm.coordinator.command.WaiverRecord;
+import isofarm.history.finding.Cause;
 import isofarm.history.finding.ReplayCounts;
 import isofarm.verdict.BuildId;
 import isofarm.verdict.CampaignFacts;
@@ -34,6 +35,7 @@ final class GateInputs implements SearchComparison, RaceMatches {
   private final CampaignRecord tested;
   private final List<FindingFacts> findings = new ArrayList<>();
   private final List<Replay> replays = new ArrayList<>();
+  private final Map<String, Cause> causesByKey = new HashMap<>();
 
   GateInputs(CampaignSeries series, CampaignRecord tested) {
     this.series = series;
@@ -47,6 +49,7 @@ final class GateInputs implements SearchComparison, RaceMatches {
               series.findSuccessorId(member.getId()).orElse(null),
               isExemptFromRetests(member));
       addFinding(facts, member.findOwnReplays().orElse(null));
+      member.findCause().ifPresent(cause -> causesByKey.putIfAbsent(cause.getPlainKey(), cause));
       scheduleIdsByMemberId.put(facts.id(), facts.scheduleId());
     }
     series.campaigns.stream()
@@ -78,10 +81,21 @@ final class GateInputs implements SearchComparison, RaceMatches {
         getSettings(laterIndex).search(), getSettings(earlierIndex).search());
   }
 
+  /** A key with a suffix has no entry, and one whose findings are deleted keeps its results. */
+  @Override
+  public boolean isComparable(String cause, String mutedCause) {
+    Cause first = causesByKey.get(cause);
+    Cause second = causesByKey.get(mutedCause);
+    return !hasEndedBeforeFormat6()
+        && (first == null || second == null
+            ? series.matches.findOutcome(cause, mutedCause).isPresent()
+            : state.similarities.estimateSimilarity(first, second) > 0);
+  }
+
   /** Each campaign repeats an undecided experiment. An upgrade changes no final verdict. */
   @Override
   public Optional<MatchOutcome> findOutcome(BuildId build, String cause, String mutedCause) {
-    if (tested.state.hasEnded() && !tested.grouping.matchesRaces) {
+    if (hasEndedBeforeFormat6()) {
       return Optional.of(MatchOutcome.SAME_BUG);
     }
     return series.matches.listRows(cause, mutedCause).stream()
@@ -90,6 +104,10 @@ final class GateInputs implements SearchComparison, RaceMatches {
             row -> row.match().outcome() != MatchOutcome.UNDECIDED || row.campaign().equals(tested))
         .map(row -> row.match().outcome())
         .min(Comparator.naturalOrder());
+  }
+
+  private boolean hasEndedBeforeFormat6() {
+    return tested.state.hasEnded() && !tested.grouping.matchesRaces;
   }
 
   private Campaign getSettings(int campaignIndex) {

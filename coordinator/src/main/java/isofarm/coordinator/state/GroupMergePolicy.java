@@ -8,7 +8,6 @@ import isofarm.coordinator.queue.Job;
 import isofarm.coordinator.queue.JobClass;
 import isofarm.coordinator.queue.Urgency;
 import isofarm.history.finding.Cause;
-import isofarm.history.finding.CauseSimilarity;
 import isofarm.history.finding.Label;
 import isofarm.verdict.BuildId;
 import isofarm.verdict.FindingVerdict;
@@ -247,7 +246,8 @@ final class GroupMergePolicy {
           && !group.hasMuting
           && !group.isSeparatedFrom(candidate.group)) {
         similarities.put(
-            reference, CauseSimilarity.estimateSimilarity(candidate.cause, reference.cause));
+            reference,
+            series.state.similarities.estimateSimilarity(candidate.cause, reference.cause));
       }
     }
     similarities.values().removeIf(similarity -> similarity == 0);

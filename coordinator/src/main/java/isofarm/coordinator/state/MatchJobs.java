@@ -6,7 +6,6 @@ import isofarm.api.work.Task;
 import isofarm.coordinator.queue.Job;
 import isofarm.coordinator.queue.JobClass;
 import isofarm.coordinator.queue.Urgency;
-import isofarm.history.finding.CauseSimilarity;
 import isofarm.history.finding.Label;
 import isofarm.verdict.BuildId;
 import isofarm.verdict.FindingVerdict;
@@ -53,7 +52,7 @@ final class MatchJobs {
       return Optional.empty();
     }
     int similarity =
-        CauseSimilarity.estimateSimilarity(
+        result.series.state.similarities.estimateSimilarity(
             candidate.findCause().orElseThrow(), reference.findCause().orElseThrow());
     return Optional.of(
         Job.forTask(

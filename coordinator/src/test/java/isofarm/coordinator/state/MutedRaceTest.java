@@ -10,6 +10,8 @@ import isofarm.verdict.FailOn;
 import isofarm.verdict.MatchOutcome;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** How an experiment on the muted build decides whether a muting covers another race. */
 class MutedRaceTest {
@@ -53,6 +55,16 @@ class MutedRaceTest {
     assertThat(nights.getReport().groups())
         .extracting(GroupSummary::id, GroupSummary::muted)
         .containsExactly(tuple("g2", false), tuple("g1", true));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"A,fault:hold-write,0", "B,fault:hold-write,1", "A,task:flush,1"})
+  void formWithoutASuspensionIsMatchedIfItsFaultCanReplaceOne(
+      String bug, String condition, int exitCode) {
+    builds.publishCase(bug, "intermediate-state+" + condition);
+    builds.runMatches();
+
+    assertThat(nights.computeExitCode(FailOn.ANY)).isEqualTo(exitCode);
   }
 
   @Test
