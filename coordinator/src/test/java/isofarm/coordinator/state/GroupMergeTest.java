@@ -139,7 +139,7 @@ class GroupMergeTest {
   @Test
   void mergedGroupHasTheTitleOfItsCommonestCauseWithALocation() {
     builds.startBuild("A");
-    builds.publishCase("A", "intermediate-state+chance");
+    builds.publishCase("A", "intermediate-state+fault:hold-write");
     publishRace("A", "accept");
     publishRace("A", "commit");
     builds.addReducedFinding("A", formatKey("commit"));
