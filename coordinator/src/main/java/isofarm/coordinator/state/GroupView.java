@@ -122,9 +122,10 @@ final class GroupView {
    */
   private BuildSummary findFirstBadBuild(
       GroupVerdict group, List<GroupMember> members, RegressionRange range) {
+    boolean hasEndedBeforeFormat6 = campaign.state.hasEnded() && !campaign.grouping.matchesRaces;
     return campaign
         .findNamedBaselineId()
-        .filter(unused -> !campaign.isConverted)
+        .filter(unused -> !hasEndedBeforeFormat6)
         .filter(
             unused ->
                 range.lastGoodIndex() == null && Boolean.FALSE.equals(group.decideIntroduced()))
