@@ -87,7 +87,7 @@ final class GateInputs implements SearchComparison, RaceMatches {
     Cause first = causesByKey.get(cause);
     Cause second = causesByKey.get(mutedCause);
     return !hasEndedBeforeFormat6()
-        && (first == null || second == null
+        && ((first == null || second == null)
             ? series.matches.findOutcome(cause, mutedCause).isPresent()
             : state.similarities.estimateSimilarity(first, second) > 0);
   }
