@@ -26,26 +26,34 @@ final class FaultForms {
 
   private FaultForms() {}
 
-  /** Returns the index of the last kill, power loss or disk error, or -1. */
+  /**
+   * Returns the index of the last kill, power loss or disk error, or -1. A kill that ends a disk
+   * error belongs to that.
+   */
   static int findLastFault(Schedule schedule) {
-    return IntStream.range(0, schedule.countSteps())
-        .filter(
-            index ->
-                schedule.getStep(index).action() instanceof Kill
-                    || schedule.getStep(index).action() instanceof Action.DiskError)
-        .max()
+    int lastIndex = -1;
+    boolean hasOpenError = false;
+    for (int index = 0; index < schedule.countSteps(); index++) {
+      Action action = schedule.getStep(index).action();
+      if (action instanceof Action.DiskError
+          || (action instanceof Kill kill && (kill.losesPower() || !hasOpenError))) {
+        lastIndex = index;
+      }
+      hasOpenError = action instanceof Action.DiskError || (hasOpenError && !isRestart(action));
+    }
+    return lastIndex;
+  }
+
+  /** Returns the index of the first restart after {@code index}, or -1. */
+  private static int findRestart(Schedule schedule, int index) {
+    return IntStream.range(index, schedule.countSteps())
+        .filter(each -> isRestart(schedule.getStep(each).action()))
+        .findFirst()
         .orElse(-1);
   }
 
-  /**
-   * Returns the index of the step that restarts the node after its fault at {@code index}, or -1.
-   */
-  private static int findRestart(Schedule schedule, int index) {
-    Action end = ((Action.FaultStart) schedule.getStep(index).action()).createEnd();
-    return IntStream.range(index, schedule.countSteps())
-        .filter(each -> schedule.getStep(each).action().equals(end))
-        .findFirst()
-        .orElse(-1);
+  private static boolean isRestart(Action action) {
+    return action instanceof Action.Start || action instanceof Action.RepairDisk;
   }
 
   /** Replaces a last power loss or disk error by a kill, which both include. */

@@ -8,9 +8,10 @@ import isofarm.history.step.Step;
 import isofarm.history.step.Suspension;
 import isofarm.history.step.Verb;
 import isofarm.shrinker.schedule.Schedule;
-import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * A schedule in which one suspension can be moved to any point of its step.
@@ -55,33 +56,34 @@ record Form(Schedule schedule, Suspension suspension, Preempt ownPoint) {
         .collect(Collectors.toSet());
   }
 
-  /** Returns whether two transactions that the suspension overlaps lock one key. */
+  /**
+   * Returns whether a transaction that the suspension overlaps writes a key of the suspended one.
+   */
   boolean hasWriteConflict() {
     if (suspension.originIndex() < 0 || ownPoint.background()) {
       return false;
     }
-    List<Step> steps = schedule.getSteps();
-    int session = steps.get(suspension.originIndex()).session();
-    Set<String> ownKeys = listLockedKeys(suspension.originIndex());
-    for (int index = suspension.index(); index < suspension.endIndex(); index++) {
-      if (steps.get(index).isRequest()
-          && steps.get(index).session() != session
-          && listLockedKeys(index).stream().anyMatch(ownKeys::contains)) {
-        return true;
-      }
-    }
-    return false;
+    int session = schedule.getStep(suspension.originIndex()).session();
+    Set<String> lockedKeys =
+        streamRequests(suspension.originIndex())
+            .filter(request -> request.verb().isWrite() || request.verb() == Verb.GETFORUPDATE)
+            .map(Request::first)
+            .collect(Collectors.toSet());
+    return IntStream.range(suspension.index(), suspension.endIndex())
+        .filter(index -> schedule.getStep(index).isRequest())
+        .filter(index -> schedule.getStep(index).session() != session)
+        .boxed()
+        .flatMap(this::streamRequests)
+        .anyMatch(request -> request.verb().isWrite() && lockedKeys.contains(request.first()));
   }
 
-  private Set<String> listLockedKeys(int index) {
+  /** Returns the requests of the transaction of the step at {@code index}, after its BEGIN. */
+  private Stream<Request> streamRequests(int index) {
     int session = schedule.getStep(index).session();
     return schedule.getSteps().stream()
         .skip(Overlaps.findBegin(schedule, index) + 1)
         .filter(step -> step.isRequest() && step.session() == session)
         .map(Step::request)
-        .takeWhile(request -> request.verb() != Verb.BEGIN)
-        .filter(request -> request.verb().isWrite() || request.verb() == Verb.GETFORUPDATE)
-        .map(Request::first)
-        .collect(Collectors.toSet());
+        .takeWhile(request -> request.verb() != Verb.BEGIN);
   }
 }

@@ -1,0 +1,262 @@
+package isofarm.shrinker.exchange;
+
+import static isofarm.shrinker.exchange.ExchangeResult.Outcome.DIFFERENT;
+import static isofarm.shrinker.exchange.ExchangeResult.Outcome.SAME_BUG;
+import static isofarm.shrinker.exchange.ExchangeResult.Outcome.UNDECIDED;
+import static isofarm.shrinker.exchange.PointBuild.createPoint;
+import static isofarm.shrinker.exchange.PointBuild.createRace;
+import static isofarm.shrinker.schedule.ScheduleEditor.createStep;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import isofarm.base.Json;
+import isofarm.config.ConsistencyModel;
+import isofarm.config.FaultType;
+import isofarm.config.IsolationLevel;
+import isofarm.config.TargetSpec;
+import isofarm.history.finding.Case;
+import isofarm.history.finding.Counterexample;
+import isofarm.history.finding.Finding;
+import isofarm.history.finding.RunOrigin;
+import isofarm.history.step.Action;
+import isofarm.history.step.Action.Kill;
+import isofarm.history.step.Action.Preempt;
+import isofarm.history.step.Reply;
+import isofarm.history.step.Request;
+import isofarm.history.step.Step;
+import isofarm.history.step.Verb;
+import isofarm.shrinker.Scripts;
+import isofarm.shrinker.exchange.ExchangeResult.Outcome;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
+
+class CaseExchangeTest {
+  private static final List<Step> WRITER = parseScript("2 PUT x 2; 2 COMMIT");
+  private static final List<Step> OTHER_WRITER = parseScript("2 PUT y 2; 2 COMMIT");
+  private static final List<Step> SLEEP = createSteps(new Action.Sleep(500));
+  private static final Predicate<Step> IS_WRITE = step -> step.hasVerb(Verb.PUT);
+
+  @Test
+  void pointsOfOneWindowShowOneBug() throws Exception {
+    assertOutcome(
+        createRace(4, 9, IS_WRITE), createRaceCase(4, WRITER), createRaceCase(9, WRITER), SAME_BUG);
+  }
+
+  @Test
+  void separateWindowsOfOneStatementAreTwoBugs() throws Exception {
+    Predicate<List<Step>> bugs =
+        createRace(2, 4, writesValue("2")).or(createRace(9, 12, writesValue("3")));
+    assertOutcome(
+        bugs, createRaceCase(3, WRITER), createRaceCase(9, parseScript("2 PUT x 3")), DIFFERENT);
+  }
+
+  @Test
+  void commonPointOfTwoWindowsIsNotEnough() throws Exception {
+    Predicate<List<Step>> bugs =
+        createRace(2, 8, writesValue("2")).or(createRace(7, 14, writesValue("3")));
+    assertOutcome(
+        bugs, createRaceCase(8, WRITER), createRaceCase(8, parseScript("2 PUT x 3")), DIFFERENT);
+  }
+
+  @Test
+  void equalWindowsThatNeedDifferentStepsAreTwoBugs() throws Exception {
+    Predicate<List<Step>> bugs = createRace(4, 9, IS_WRITE.or(CaseExchangeTest::isSleep));
+    assertOutcome(bugs, createRaceCase(5, OTHER_WRITER), createRaceCase(5, SLEEP), DIFFERENT);
+    assertOutcome(bugs, createRaceCase(5, OTHER_WRITER), createRaceCase(5, WRITER), DIFFERENT);
+  }
+
+  @Test
+  void onlyWindowsOfBackgroundWorkMayBeNested() throws Exception {
+    Predicate<List<Step>> writes =
+        createRace(2, 12, writesValue("2")).or(createRace(11, 12, IS_WRITE));
+    assertOutcome(
+        writes, createRaceCase(3, WRITER), createRaceCase(12, parseScript("2 PUT x 3")), DIFFERENT);
+    Predicate<List<Step>> timer =
+        createRace(2, 12, SLEEP::contains).or(createRace(11, 12, CaseExchangeTest::isSleep));
+    assertOutcome(
+        timer,
+        createRaceCase(3, SLEEP),
+        createRaceCase(12, createSteps(new Action.Sleep(100))),
+        SAME_BUG);
+  }
+
+  @Test
+  void needlessSleepSeparatesNoCases() throws Exception {
+    assertOutcome(
+        createRace(4, 9, IS_WRITE),
+        createRaceCase(4, WRITER),
+        createRaceCase(5, join(WRITER, SLEEP)),
+        SAME_BUG);
+  }
+
+  @Test
+  void heldDiskCallShowsTheBugOfASuspension() throws Exception {
+    Case held =
+        createOverlap(new Action.HoldSync(1, 0, 1), WRITER, new Action.ReleaseDisk(1), List.of());
+    assertOutcome(createRace(4, 9, IS_WRITE), held, createRaceCase(9, WRITER), SAME_BUG);
+  }
+
+  @Test
+  void caseOfAnotherBuildIsComparedByItsWindowOnThisOne() throws Exception {
+    Preempt foreign = new Preempt(1, "stripped:1f", 1, false, List.of());
+    Case rebuilt = createOverlap(foreign, WRITER, new Action.ResumeThread(1), List.of());
+    assertOutcome(createRace(4, 9, IS_WRITE), rebuilt, createRaceCase(9, WRITER), SAME_BUG);
+  }
+
+  @Test
+  void caseThatDoesNotFailDecidesNothing() throws Exception {
+    assertOutcome(
+        createRace(4, 9, writesValue("2")),
+        createRaceCase(5, WRITER),
+        createRaceCase(5, parseScript("2 PUT x 3")),
+        UNDECIDED);
+  }
+
+  @Test
+  void powerLossEqualsAKillOnlyIfAKillSuffices() throws Exception {
+    Case killed = createRaceCase(5, WRITER, new Kill(1), new Action.Start(1));
+    Case unpowered =
+        createRaceCase(6, parseScript("2 PUT x 3"), new Kill(1, true), new Action.Start(1));
+    Predicate<List<Step>> afterKill = hasAction(Kill.class::isInstance);
+    assertOutcome(createRace(4, 9, IS_WRITE).and(afterKill), killed, unpowered, SAME_BUG);
+    assertOutcome(
+        createRace(4, 9, writesValue("2"))
+            .and(afterKill)
+            .or(createRace(4, 9, IS_WRITE).and(hasAction(new Kill(1, true)::equals))),
+        killed,
+        unpowered,
+        DIFFERENT);
+  }
+
+  @Test
+  void killsShowOneBugIfTheyFailAfterTheSameCalls() throws Exception {
+    Kill afterDeletion = new Kill(1).withOutputCount(Kill.Output.DELETION, 1);
+    Kill afterRename = new Kill(1).withOutputCount(Kill.Output.RENAME, 1);
+    Case counted = createKillCase(WRITER, new Kill(1, true, 7));
+    Case other = createKillCase(OTHER_WRITER, afterRename);
+    Predicate<List<Step>> first = hasAction(afterDeletion::equals);
+    assertOutcome(first, counted, other, SAME_BUG);
+    assertOutcome(
+        first
+            .and(steps -> steps.containsAll(WRITER))
+            .or(hasAction(afterRename::equals).and(steps -> steps.containsAll(OTHER_WRITER))),
+        counted,
+        other,
+        DIFFERENT);
+  }
+
+  @Test
+  void failuresOfAnyKillAreNotMerged() throws Exception {
+    assertOutcome(
+        hasAction(Kill.class::isInstance),
+        createKillCase(WRITER, new Kill(1)),
+        createKillCase(OTHER_WRITER, new Kill(1)),
+        UNDECIDED);
+  }
+
+  @Test
+  void diskErrorsShowOneBugIfTheyDamageTheSameKindOfFile() throws Exception {
+    Predicate<List<Step>> bugs = hasAction(Action.DiskError.class::isInstance);
+    Case log = createDiskErrorCase("discarded the write of 44 bytes at offset 0 of 1.log");
+    assertOutcome(
+        bugs,
+        log,
+        createDiskErrorCase("discarded the write of 9 bytes at offset 70 of 12.log"),
+        SAME_BUG);
+    assertOutcome(
+        bugs,
+        log,
+        createDiskErrorCase("discarded the write of 44 bytes at offset 0 of 1.table"),
+        DIFFERENT);
+  }
+
+  @Test
+  void cachedCasesNeedNoFurtherReplays() throws Exception {
+    PointBuild build = new PointBuild(createRace(4, 9, IS_WRITE));
+    TriggerCache cache = new TriggerCache();
+    Case first = createRaceCase(4, WRITER);
+    Case second = createRaceCase(9, WRITER);
+    ExchangeResult result = CaseExchange.compareCases(first, second, build, cache);
+    int replayCount = build.replayCount;
+    assertThat(CaseExchange.compareCases(second, first, build, cache)).isEqualTo(result);
+    assertThat(build.replayCount).isEqualTo(replayCount);
+  }
+
+  private static void assertOutcome(
+      Predicate<List<Step>> bugs, Case first, Case second, Outcome expected) throws Exception {
+    for (ExchangeResult result :
+        List.of(
+            CaseExchange.compareCases(first, second, new PointBuild(bugs)),
+            CaseExchange.compareCases(second, first, new PointBuild(bugs)))) {
+      assertThat(result.outcome()).as(result.reason()).isEqualTo(expected);
+    }
+  }
+
+  private static boolean isSleep(Step step) {
+    return step.action() instanceof Action.Sleep;
+  }
+
+  private static Predicate<Step> writesValue(String value) {
+    return IS_WRITE.and(step -> step.request().second().equals(value));
+  }
+
+  private static Predicate<List<Step>> hasAction(Predicate<Action> isMatch) {
+    return steps -> steps.stream().map(Step::action).anyMatch(isMatch);
+  }
+
+  private static Case createRaceCase(int pointNumber, List<Step> inner, Action... later) {
+    return createOverlap(
+        createPoint(pointNumber), inner, new Action.ResumeThread(1), createSteps(later));
+  }
+
+  /** The commit of a write of x overlaps the steps from {@code start} to {@code end}. */
+  private static Case createOverlap(Action start, List<Step> inner, Action end, List<Step> later) {
+    List<Step> overlapped = join(join(createSteps(start), inner), createSteps(end));
+    Step commit = new Step(1, Request.COMMIT, Reply.OK, overlapped.size());
+    return createCase(
+        join(join(parseScript("1 PUT x 1"), List.of(commit)), join(overlapped, later)));
+  }
+
+  private static Case createKillCase(List<Step> steps, Kill kill) {
+    return createCase(join(steps, createSteps(kill, new Action.Sleep(500), new Action.Start(1))));
+  }
+
+  private static Case createDiskErrorCase(String effect) {
+    Step error =
+        createStep(0, new Action.DiskError(1, Action.DiskError.Kind.FAIL_WRITEBACK, 0, 1))
+            .withEffects(List.of(effect));
+    return createCase(join(join(List.of(error), WRITER), createSteps(new Action.RepairDisk(1))));
+  }
+
+  private static Case createCase(List<Step> steps) {
+    TargetSpec target =
+        TargetSpec.forCommand(List.of("unused"))
+            .withNodesAndFaults(1, List.of(FaultType.KILL, FaultType.POWER_LOSS));
+    RunOrigin origin =
+        new RunOrigin(
+            1,
+            Json.MAPPER.createObjectNode(),
+            "simulated",
+            target,
+            IsolationLevel.SERIALIZABLE,
+            ConsistencyModel.SERIALIZABLE);
+    Counterexample counterexample =
+        new Counterexample(join(createSteps(new Action.Seed(1)), steps), PointBuild.FAILURE);
+    return Case.forPendingFinding("id", "g1", new Finding(origin, counterexample), "");
+  }
+
+  private static List<Step> parseScript(String script) {
+    return Scripts.parseScript(script, IsolationLevel.SERIALIZABLE);
+  }
+
+  private static List<Step> createSteps(Action... actions) {
+    return List.of(actions).stream().map(action -> createStep(0, action)).toList();
+  }
+
+  private static List<Step> join(List<Step> first, List<Step> second) {
+    List<Step> steps = new ArrayList<>(first);
+    steps.addAll(second);
+    return steps;
+  }
+}
