@@ -88,9 +88,9 @@ class SpeculationTest {
   void fastReplaysAreNotPrefetchedOnceTheirTimeIsKnown() throws Exception {
     Result result = reduceFinding(1, 100, Duration.ofMillis(1));
 
-    // Each of the two modes has a first replay, beside which three others may start.
+    // Each of the two modes has a first replay, beside which four others may start.
     assertThat((long) result.slots().getSubmittedCount())
-        .isLessThanOrEqualTo(result.cost().replayCount() + 6);
+        .isLessThanOrEqualTo(result.cost().replayCount() + 8);
   }
 
   @Test

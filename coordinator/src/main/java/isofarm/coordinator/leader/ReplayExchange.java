@@ -49,6 +49,7 @@ final class ReplayExchange {
   private final class Owner {
     final Map<Long, Task.Replay> jobs = new LinkedHashMap<>();
     final Map<Long, byte[]> results = new HashMap<>();
+    String campaignId = "";
 
     boolean isKnown(long replayId) {
       return jobs.containsKey(replayId) || results.containsKey(replayId);
@@ -75,6 +76,7 @@ final class ReplayExchange {
 
   void applyChanges(String campaignId, ReplayBatch batch) {
     Owner owner = getOwner(batch.taskId());
+    owner.campaignId = campaignId;
     batch.cancelledIds().forEach(owner::removeReplay);
     for (ReplayBatch.Entry entry : batch.added()) {
       if (!owner.isKnown(entry.id()) && reserveBytes(entry.content(), MAX_BYTES)) {
@@ -121,6 +123,16 @@ final class ReplayExchange {
         .sorted(Comparator.comparingInt(entry -> entry.getValue().computeSizeRank()))
         .forEachOrdered(entry -> jobs.put(entry.getKey(), entry.getValue().jobs.values()));
     return jobs;
+  }
+
+  /** Returns the number of replays without a result that other tasks of the same campaign own. */
+  int countOtherJobs(long taskId) {
+    Owner own = getOwner(taskId);
+    return ownersByTaskId.values().stream()
+            .filter(owner -> owner.campaignId.equals(own.campaignId))
+            .mapToInt(owner -> owner.jobs.size())
+            .sum()
+        - own.jobs.size();
   }
 
   /** Returns the logged task {@code leased} with its content, unless the job has ended. */

@@ -341,6 +341,7 @@ public final class TaskDispatcher {
                         replays.takeResults(
                             batch,
                             policy.countHelpers(batch.taskId()),
-                            policy.countIdleSlots(batch.taskId()))));
+                            policy.countIdleSlots(
+                                batch.taskId(), replays.countOtherJobs(batch.taskId())))));
   }
 }

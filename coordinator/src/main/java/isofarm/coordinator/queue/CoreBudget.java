@@ -92,10 +92,18 @@ public final class CoreBudget {
     boolean isFirstResult = jobClass == JobClass.FIRST_CASE && !progress.hasCase();
     double budgetMillis = (isFirstResult ? BURST_FACTOR : 1) * jobClass.getShare() * sharedMillis;
     if (computeSpentMillis(jobClass) > budgetMillis
-        && (urgency == Urgency.OPTIONAL || computeUnspentMillis() < 0)) {
+        && (urgency == Urgency.OPTIONAL || !mayBorrowTime(jobClass))) {
       return 0;
     }
     return isFirstResult ? slotCount : countSlots(BURST_FACTOR * jobClass.getShare(), urgency);
+  }
+
+  /** While the drain is far away, retries do not spend the credit of the other classes. */
+  private boolean mayBorrowTime(JobClass jobClass) {
+    boolean isDrainNear = sharedMillis >= (double) progress.durationMillis() * slotCount;
+    return jobClass == JobClass.BACKGROUND && !isDrainNear
+        ? hasPooledTime
+        : computeUnspentMillis() >= 0;
   }
 
   private static Stream<JobClass> streamFindingClasses() {

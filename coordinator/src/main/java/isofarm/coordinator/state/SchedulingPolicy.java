@@ -154,8 +154,10 @@ public final class SchedulingPolicy {
   /**
    * Returns how many speculative replays the lease {@code taskId} may have. The jobs for which a
    * drain waits share the slots that no other job holds.
+   *
+   * @param otherReplayCount the waiting and running replay jobs of the campaign's other leases
    */
-  public int countIdleSlots(long taskId) {
+  public int countIdleSlots(long taskId, int otherReplayCount) {
     Lease lease = state.leases.get(taskId);
     if (lease == null || getJob(lease).urgency() == Urgency.OPTIONAL) {
       return 0;
@@ -174,7 +176,8 @@ public final class SchedulingPolicy {
         ownerCount += isOwner ? 1 : 0;
       }
     }
-    return (Math.max(0, idleCount) + ownerCount - 1) / Math.max(1, ownerCount);
+    int share = (idleCount + ownerCount - 1) / Math.max(1, ownerCount);
+    return Math.max(0, Math.min(share, idleCount - otherReplayCount));
   }
 
   /**

@@ -406,8 +406,12 @@ class SchedulingTest {
     assertThat(addReplays(owner).idleCount()).isEqualTo(slotCount - 1);
 
     farm.addReducedFinding(campaignId, "w", "h");
-    assertThat(farm.leaseTask("b")).isInstanceOf(Task.Publish.class);
+    Task other = farm.leaseTask("a");
+    assertThat(other).isInstanceOf(Task.Publish.class);
     assertThat(addReplays(owner).idleCount()).isEqualTo((slotCount - 1) / 2);
+
+    addReplays(other, LongStream.range(0, slotCount).toArray());
+    assertThat(addReplays(owner).idleCount()).isZero();
   }
 
   @Test

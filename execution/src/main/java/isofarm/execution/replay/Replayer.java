@@ -18,6 +18,16 @@ public interface Replayer {
     return 0;
   }
 
+  /**
+   * Like {@link #replaySchedule}, but the replay may wait until {@link #requireReplay} is called.
+   */
+  default CompletableFuture<Replay> prefetchReplay(List<Step> schedule, ReplayMode mode) {
+    return replaySchedule(schedule, mode);
+  }
+
+  /** Records that the caller now waits for {@code prefetched}. */
+  default void requireReplay(CompletableFuture<Replay> prefetched) {}
+
   /** Reads the monotonic clock by which callers time replays. By default, replays take no time. */
   default long getNanos() {
     return 0;

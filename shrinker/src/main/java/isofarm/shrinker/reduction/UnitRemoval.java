@@ -59,6 +59,9 @@ public final class UnitRemoval {
     if (reduction.getSchedule().hasPreemption()) {
       removal.removeRanges();
     }
+    if (reduction.getSchedule().hasFault()) {
+      removal.removeManyOutages();
+    }
     if (reduction.getCurrent().isCostly()) {
       removal.removeUncitedKeys();
     }
@@ -170,7 +173,7 @@ public final class UnitRemoval {
       int size = (outages.size() + partCount - 1) / partCount;
       boolean isRemoved = false;
       for (int start = 0;
-          size >= FEW_UNITS && start < outages.size() && !isRemoved;
+          size > 1 && outages.size() >= FEW_UNITS && start < outages.size() && !isRemoved;
           start += size) {
         isRemoved = adoptRemoval(outages.subList(start, Math.min(outages.size(), start + size)));
       }
@@ -317,7 +320,6 @@ public final class UnitRemoval {
 
     removeAtOnce(selectRoots(IS_CONCURRENT.and(root -> !root.changesState())));
     if (reduction.getSchedule().hasFault()) {
-      removeManyOutages();
       removeTraffic();
       // Sleeps go first, because they prolong every later replay.
       for (Class<?> type : List.of(Action.Sleep.class, Request.class, Action.class)) {

@@ -7,6 +7,7 @@ import isofarm.history.step.Step;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The replays that have started before a request for them. A request takes one only if it is equal,
@@ -33,9 +34,18 @@ final class Prefetcher {
 
   /** Returns the prefetched replay of {@code request}, or else a new one. */
   CompletableFuture<Replay> takeReplay(Request request) {
+    CompletableFuture<Replay> prefetched = removeReplay(request);
+    if (prefetched == null) {
+      return replayer.replaySchedule(request.steps(), request.mode());
+    }
+    replayer.requireReplay(prefetched);
+    return prefetched;
+  }
+
+  private @Nullable CompletableFuture<Replay> removeReplay(Request request) {
     int index = requests.indexOf(request);
     if (index < 0) {
-      return replayer.replaySchedule(request.steps(), request.mode());
+      return null;
     }
     requests.remove(index);
     return results.remove(index);
@@ -49,8 +59,11 @@ final class Prefetcher {
     long stepCount = 0;
     for (Request request : expected) {
       stepCount += request.steps().size();
-      if (hasReplay(request) || (runningCount < width && stepCount <= MAXIMUM_STEP_COUNT)) {
-        CompletableFuture<Replay> result = takeReplay(request);
+      CompletableFuture<Replay> result = removeReplay(request);
+      if (result == null && runningCount < width && stepCount <= MAXIMUM_STEP_COUNT) {
+        result = replayer.prefetchReplay(request.steps(), request.mode());
+      }
+      if (result != null) {
         runningCount += result.isDone() ? 0 : 1;
         keptRequests.add(request);
         keptResults.add(result);

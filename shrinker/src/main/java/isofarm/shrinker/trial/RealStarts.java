@@ -39,8 +39,21 @@ public record RealStarts(Replayer build) implements Replayer {
 
   @Override
   public CompletableFuture<Replay> replaySchedule(List<Step> schedule, ReplayMode mode) {
-    return build.replaySchedule(
-        schedule, SandboxSteps.findSeed(schedule).isPresent() ? ReplayMode.REAL_START : mode);
+    return build.replaySchedule(schedule, chooseMode(schedule, mode));
+  }
+
+  @Override
+  public CompletableFuture<Replay> prefetchReplay(List<Step> schedule, ReplayMode mode) {
+    return build.prefetchReplay(schedule, chooseMode(schedule, mode));
+  }
+
+  @Override
+  public void requireReplay(CompletableFuture<Replay> prefetched) {
+    build.requireReplay(prefetched);
+  }
+
+  private static ReplayMode chooseMode(List<Step> schedule, ReplayMode mode) {
+    return SandboxSteps.findSeed(schedule).isPresent() ? ReplayMode.REAL_START : mode;
   }
 
   @Override

@@ -50,9 +50,25 @@ public final class ReplayCache {
     return index < replays.size() ? Optional.of(replays.get(index)) : Optional.empty();
   }
 
+  /** A sandboxed replay is fresh in either mode, so a classification can reuse a reduction's. */
   synchronized void addReplay(Schedule schedule, ReplayMode mode, Replay replay) {
+    Key key = new Key(schedule, mode);
+    Key freshKey = new Key(schedule, ReplayMode.FRESH);
+    if (mode == ReplayMode.ACCELERATED
+        && Neighborhood.hasMembers(schedule)
+        && countReplays(freshKey) == countReplays(key)) {
+      addReplay(freshKey, replay);
+    }
+    addReplay(key, replay);
+  }
+
+  private int countReplays(Key key) {
+    return replaysByKey.getOrDefault(key, List.of()).size();
+  }
+
+  private void addReplay(Key key, Replay replay) {
     replaysByKey
-        .computeIfAbsent(new Key(schedule, mode), unused -> new ArrayList<>(1))
+        .computeIfAbsent(key, unused -> new ArrayList<>(1))
         .add(
             new Replay(
                 // The executor's list has room for 1,024 steps, however few it holds.

@@ -53,9 +53,9 @@ public final class ReplayEvaluator {
    * A job may have one speculative replay for each this much of a replay's time. Faster replays
    * gain little on another slot, and their leases would overload the coordinator.
    */
-  private static final Duration TIME_PER_PREFETCH = Duration.ofMillis(10);
+  private static final Duration TIME_PER_PREFETCH = Duration.ofMillis(5);
 
-  private static final int MINIMUM_PREFETCH_WIDTH = 3;
+  private static final int MINIMUM_PREFETCH_WIDTH = 4;
 
   /** By mode, how long the caller waited for each of the latest replays. */
   private final Map<ReplayMode, Deque<Long>> waitNanos = new EnumMap<>(ReplayMode.class);
@@ -149,11 +149,11 @@ public final class ReplayEvaluator {
 
   /** Returns how many speculative replays like those of {@code schedule} are worth their slots. */
   private int computePrefetchWidth(Schedule schedule, ReplayMode mode) {
-    // A reused instance needs a start on each further slot, and its first wait may include one.
+    // The first wait for a reused instance may include its start.
     boolean reusesInstance = mode == ReplayMode.ACCELERATED && !Neighborhood.hasMembers(schedule);
     double meanNanos =
         reusesInstance
-            ? computeMeanWaitNanos(mode) / (double) MINIMUM_PREFETCH_WIDTH
+            ? (double) computeMeanWaitNanos(mode)
             : getWaitNanos(mode).stream()
                 .mapToLong(nanos -> nanos)
                 .average()

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import isofarm.execution.replay.Replay;
 import isofarm.history.run.ReplayMode;
+import isofarm.history.step.Action;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
 import isofarm.history.step.Step;
@@ -34,6 +35,22 @@ class ReplayCacheTest {
   @Test
   void ordinaryRepliesAreRetained() {
     assertThat(countRetainedReplays(new Reply.Value("1"))).isEqualTo(REPLAY_COUNT);
+  }
+
+  @Test
+  void acceleratedReplayInTheSandboxServesFreshTrialsOfItsOwnSeed() {
+    ReplayCache cache = new ReplayCache();
+    Replay replay = new Replay(List.of(), new int[0], -1, List.of(), true, "");
+
+    cache.addReplay(createSeeded(1), ReplayMode.ACCELERATED, replay);
+    cache.addReplay(createSeeded(2), ReplayMode.ACCELERATED, replay);
+
+    assertThat(cache.findReplay(createSeeded(1), ReplayMode.FRESH, 0)).isPresent();
+    assertThat(cache.findReplay(createSeeded(2), ReplayMode.FRESH, 0)).isEmpty();
+  }
+
+  private static Schedule createSeeded(int seed) {
+    return Schedule.fromSteps(List.of(new Step(0, new Action.Seed(seed), Reply.OK, 0)));
   }
 
   private static long countRetainedReplays(Reply reply) {

@@ -8,9 +8,11 @@ import isofarm.history.step.Step;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.EnumMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +31,9 @@ final class ReplayQueue {
   /** A replay job costs two log commits and four requests, so faster replays stay local. */
   static final Duration MIN_REMOTE_DURATION = Duration.ofMillis(100);
 
+  /** The round trip of a replay job in a drain, whose idle slots also take replays this slow. */
+  private static final Duration MIN_IDLE_DURATION = Duration.ofMillis(20);
+
   /** A posted replay is overdue after this many times the duration of recent local ones. */
   private static final int OVERDUE_FACTOR = 2;
 
@@ -41,7 +46,7 @@ final class ReplayQueue {
   private static final int MAX_HELPER_COUNT = 127;
   private static final long OVERDUE_POLL_MILLIS = 10;
 
-  /** The age at which the counts of slots are requested again during a long replay. */
+  /** The age at which the counts of slots are requested again while the local slot replays. */
   private static final Duration MAX_COUNT_AGE = Duration.ofSeconds(1);
 
   /** One requested replay. */
@@ -60,6 +65,11 @@ final class ReplayQueue {
   private final Map<Long, Entry> entries = new LinkedHashMap<>();
   private final Map<Long, Long> postNanosById = new LinkedHashMap<>();
   private final Set<Long> localOnlyIds = new HashSet<>();
+
+  /** The results that nobody awaits yet. The local slot stays free for the others. */
+  private final Set<CompletableFuture<Replay>> speculativeResults =
+      Collections.newSetFromMap(new IdentityHashMap<>());
+
   private final List<Long> cancelledIds = new ArrayList<>();
   private final Map<ReplayMode, Deque<Duration>> localDurations = new EnumMap<>(ReplayMode.class);
   private boolean latestReusesInstance = true;
@@ -71,6 +81,7 @@ final class ReplayQueue {
 
   ReplayQueue(TimeSource clock, AtomicLong lastId) {
     this.lastId = lastId;
+    exchangeNanos = clock.getNanos();
     this.clock = clock;
   }
 
@@ -90,6 +101,23 @@ final class ReplayQueue {
     return entry.result();
   }
 
+  synchronized CompletableFuture<Replay> addSpeculativeReplay(
+      List<Step> schedule, ReplayMode mode) {
+    CompletableFuture<Replay> result = addReplay(schedule, mode);
+    speculativeResults.add(result);
+    var unused = result.whenComplete((replay, failure) -> requireReplay(result));
+    return result;
+  }
+
+  synchronized void requireReplay(CompletableFuture<Replay> result) {
+    speculativeResults.remove(result);
+    notifyAll();
+  }
+
+  private boolean isRequired(Entry entry) {
+    return !speculativeResults.contains(entry.result());
+  }
+
   /** Returns how many replays like the latest one can run at once. */
   synchronized int getParallelism() {
     return isSpread(latestReusesInstance) ? 1 + helperCount : 1;
@@ -107,11 +135,12 @@ final class ReplayQueue {
   synchronized Optional<Entry> pollLocalEntry() {
     Optional<Entry> next =
         streamWaitingEntries()
+            .filter(this::isRequired)
             .findFirst()
             .or(
                 () ->
                     entries.values().stream()
-                        .filter(this::isOverdue)
+                        .filter(entry -> isRequired(entry) && isOverdue(entry))
                         .reduce((older, newer) -> newer));
     next.ifPresent(entry -> removeEntry(entry.id()));
     isLocalSlotIdle = next.isEmpty();
@@ -142,16 +171,23 @@ final class ReplayQueue {
 
   /** Posts replays for the helpers. Returns nothing if no exchange is necessary. */
   synchronized Optional<Changes> pollChanges() {
+    long speculativeCount =
+        entries.values().stream()
+            .filter(entry -> !isRequired(entry) && postNanosById.containsKey(entry.id()))
+            .count();
     List<Entry> added =
-        streamWaitingEntries()
-            .skip(isLocalSlotIdle ? 1 : 0)
+        Stream.concat(
+                streamWaitingEntries().filter(this::isRequired).skip(isLocalSlotIdle ? 1 : 0),
+                streamWaitingEntries()
+                    .filter(entry -> !isRequired(entry))
+                    .limit(Math.max(0, idleCount - speculativeCount)))
             .filter(entry -> !localOnlyIds.contains(entry.id()) && isSpread(entry.reusesInstance()))
             .limit(Math.max(0, POSTED_PER_HELPER * helperCount - postNanosById.size()))
             .toList();
     added.forEach(entry -> postNanosById.put(entry.id(), clock.getNanos()));
-    isHelperCountStale |= !isLocalSlotIdle && clock.hasElapsed(exchangeNanos, MAX_COUNT_AGE);
     if (postNanosById.isEmpty()
         && cancelledIds.isEmpty()
+        && (isLocalSlotIdle || !clock.hasElapsed(exchangeNanos, MAX_COUNT_AGE))
         && !(isHelperCountStale && isSpread(latestReusesInstance))) {
       return Optional.empty();
     }
@@ -166,7 +202,7 @@ final class ReplayQueue {
   synchronized Changes takeChanges() throws InterruptedException {
     Optional<Changes> changes = pollChanges();
     while (changes.isEmpty()) {
-      wait(MAX_COUNT_AGE.toMillis());
+      wait(MAX_COUNT_AGE.toMillis() / 4);
       changes = pollChanges();
     }
     return changes.get();
@@ -204,6 +240,7 @@ final class ReplayQueue {
   private boolean isOverdue(Entry entry) {
     Long postNanos = postNanosById.get(entry.id());
     return postNanos != null
+        && (idleCount == 0 || clock.hasElapsed(postNanos, MIN_REMOTE_DURATION))
         && getDurations(entry.mode()).stream()
             .allMatch(
                 duration -> clock.hasElapsed(postNanos, duration.multipliedBy(OVERDUE_FACTOR)));
@@ -212,10 +249,9 @@ final class ReplayQueue {
   /** One slow accelerated replay is no evidence, because it may have started an instance. */
   private boolean isSpread(boolean reusesInstance) {
     Deque<Duration> durations = getDurations(ReplayMode.ACCELERATED);
+    Duration minDuration = idleCount > 0 ? MIN_IDLE_DURATION : MIN_REMOTE_DURATION;
     return !reusesInstance
-        || durations.stream()
-                .filter(duration -> duration.compareTo(MIN_REMOTE_DURATION) >= 0)
-                .count()
+        || durations.stream().filter(duration -> duration.compareTo(minDuration) >= 0).count()
             > Math.max(1, durations.size() / 2);
   }
 

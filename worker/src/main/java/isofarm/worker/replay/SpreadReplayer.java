@@ -98,6 +98,16 @@ public final class SpreadReplayer implements Replayer, AutoCloseable {
   }
 
   @Override
+  public CompletableFuture<Replay> prefetchReplay(List<Step> schedule, ReplayMode mode) {
+    return queue.addSpeculativeReplay(schedule, mode);
+  }
+
+  @Override
+  public void requireReplay(CompletableFuture<Replay> prefetched) {
+    queue.requireReplay(prefetched);
+  }
+
+  @Override
   public long getNanos() {
     return clock.getNanos();
   }

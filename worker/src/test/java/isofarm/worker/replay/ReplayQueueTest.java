@@ -84,6 +84,22 @@ class ReplayQueueTest implements TimeSource {
   }
 
   @Test
+  void localSlotTakesBackASpeculativeReplayOnlyOnceItIsRequired() {
+    queue.recordLocalDuration(ReplayMode.FRESH, SLOW);
+    List<CompletableFuture<Replay>> results =
+        Stream.generate(() -> queue.addSpeculativeReplay(List.of(), ReplayMode.FRESH))
+            .limit(4)
+            .toList();
+    assertThat(postReplays(3)).containsExactly(1L, 2L, 3L);
+    nanos += 2 * SLOW.toNanos();
+    assertThat(queue.pollLocalEntry()).isEmpty();
+
+    queue.requireReplay(results.get(1));
+
+    assertThat(queue.pollLocalEntry().orElseThrow().id()).isEqualTo(2);
+  }
+
+  @Test
   void ignoresRemoteResultOfOverdueReplay() {
     addReplays(2, ReplayMode.FRESH);
     assertThat(queue.pollLocalEntry()).isPresent();
