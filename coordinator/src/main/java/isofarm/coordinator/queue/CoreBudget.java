@@ -98,12 +98,10 @@ public final class CoreBudget {
     return isFirstResult ? slotCount : countSlots(BURST_FACTOR * jobClass.getShare(), urgency);
   }
 
-  /** While the drain is far away, retries do not spend the credit of the other classes. */
+  /** Retries and labels keep to their own budget until the credit reaches the drain. */
   private boolean mayBorrowTime(JobClass jobClass) {
     boolean isDrainNear = sharedMillis >= (double) progress.durationMillis() * slotCount;
-    return jobClass == JobClass.BACKGROUND && !isDrainNear
-        ? hasPooledTime
-        : computeUnspentMillis() >= 0;
+    return (jobClass != JobClass.BACKGROUND || isDrainNear) && computeUnspentMillis() >= 0;
   }
 
   private static Stream<JobClass> streamFindingClasses() {

@@ -19,9 +19,9 @@ class CoreBudgetTest {
   }
 
   @Test
-  void retriesSpendTheCreditOfOtherClassesOnlyShortlyBeforeTheDrain() {
+  void retriesSpendTheTimeOfOtherClassesOnlyShortlyBeforeTheDrain() {
     assertThat(computeRetryLimit(30_000, 600_000)).isZero();
-    assertThat(computeRetryLimit(20_000, 600_000)).isPositive();
+    assertThat(computeRetryLimit(10_000, 600_000)).isPositive();
     assertThat(computeRetryLimit(30_000, 120_000)).isPositive();
   }
 }
