@@ -7,6 +7,7 @@ import isofarm.execution.replay.Replay;
 import isofarm.execution.replay.Replayer;
 import isofarm.history.run.ReplayMode;
 import isofarm.history.step.Step;
+import isofarm.history.step.Suspension;
 import isofarm.shrinker.schedule.Recording;
 import isofarm.shrinker.schedule.Schedule;
 import isofarm.shrinker.trial.FailureMatcher;
@@ -31,12 +32,11 @@ record CaseReplayer(Recording stored, ConsistencyModel model, Replayer build) {
           futures.computeIfAbsent(
               schedule.getSteps(), steps -> build.replaySchedule(steps, ReplayMode.FRESH));
     }
-    FailureMatcher matcher = new FailureMatcher(model, stored, Criterion.OWN_PROOF);
     try {
       List<Run> runs = new ArrayList<>();
       for (Schedule schedule : schedules) {
         Replay replay = requireNonNull(futures.get(schedule.getSteps())).get();
-        runs.add(new Run(schedule, replay, matcher.matchReplay(schedule, replay).isPresent()));
+        runs.add(new Run(schedule, replay, hasFailure(schedule, replay)));
       }
       return runs;
     } catch (ExecutionException e) {
@@ -44,5 +44,19 @@ record CaseReplayer(Recording stored, ConsistencyModel model, Replayer build) {
     } finally {
       futures.values().forEach(future -> future.cancel(false));
     }
+  }
+
+  /** A data race gives a crash at one access, and a wrong value at the next. */
+  private boolean hasFailure(Schedule schedule, Replay replay) {
+    Criterion criterion =
+        isAtPlainAccess(stored.schedule().getSteps()) && isAtPlainAccess(replay.steps())
+            ? Criterion.ANY
+            : Criterion.OWN_PROOF;
+    return new FailureMatcher(model, stored, criterion).matchReplay(schedule, replay).isPresent();
+  }
+
+  private static boolean isAtPlainAccess(List<Step> steps) {
+    List<Suspension> suspensions = Suspension.listSuspensions(steps);
+    return suspensions.size() == 1 && suspensions.get(0).preempt().isAtPlainAccess();
   }
 }

@@ -46,6 +46,13 @@ record Form(Schedule schedule, Suspension suspension, Preempt ownPoint) {
             schedule.getSteps(), suspension.index(), moved.withMove(move, rank)));
   }
 
+  /** Returns whether the suspended thread runs a timer's or a task's work. */
+  boolean suspendsBackgroundWork() {
+    return ownPoint.background()
+        || suspension.originIndex() < 0
+        || schedule.getStep(suspension.originIndex()).hasVerb(Verb.MAINTAIN);
+  }
+
   /** Returns the names of the faults that start after the suspension. */
   Set<String> listLaterFaults() {
     return schedule.getSteps().stream()
@@ -60,7 +67,7 @@ record Form(Schedule schedule, Suspension suspension, Preempt ownPoint) {
    * Returns whether a transaction that the suspension overlaps writes a key of the suspended one.
    */
   boolean hasWriteConflict() {
-    if (suspension.originIndex() < 0 || ownPoint.background()) {
+    if (suspendsBackgroundWork()) {
       return false;
     }
     int session = schedule.getStep(suspension.originIndex()).session();

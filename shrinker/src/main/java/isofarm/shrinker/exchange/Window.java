@@ -4,10 +4,13 @@ import isofarm.history.step.Action.Preempt;
 import isofarm.history.step.PreemptionSteps;
 import isofarm.history.step.SourceFrame;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The points at which a suspension makes {@code form} fail, and those at which it does not. */
 record Window(Form form, List<Sample> samples) {
+  private static final int MAX_PROBE_COUNT = 12;
+
   /** Returns {@link Integer#MAX_VALUE} if no sample fails. */
   int countWaiters() {
     return samples.stream()
@@ -23,6 +26,18 @@ record Window(Form form, List<Sample> samples) {
     return samples.stream()
         .filter(sample -> sample.fails() && sample.waiterCount() == waiterCount)
         .map(Sample::point)
+        .toList();
+  }
+
+  /** Returns the failing points at which another case is tried. */
+  List<Preempt> listProbePoints() {
+    return selectEvenly(listFailingPoints(), MAX_PROBE_COUNT);
+  }
+
+  static List<Preempt> selectEvenly(List<Preempt> points, int limit) {
+    int count = Math.min(limit, points.size());
+    return IntStream.range(0, count)
+        .mapToObj(index -> points.get(index * points.size() / count))
         .toList();
   }
 
@@ -45,7 +60,7 @@ record Window(Form form, List<Sample> samples) {
   double computeCoverageBy(Window other) {
     int hitCount = 0;
     int count = 0;
-    for (Preempt point : listFailingPoints()) {
+    for (Preempt point : listProbePoints()) {
       List<SourceFrame> frames = listInnerFrames(point);
       List<Sample> matches =
           other.samples.stream()

@@ -9,7 +9,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Finds the thread whose suspension alone gives the failure of a case, and its window. */
@@ -17,7 +16,12 @@ record WindowSearch(CaseReplayer replayer) {
   private static final int MAX_POINT_COUNT = 64;
   private static final int MAX_RELOCATION_POINT_COUNT = 400;
   private static final int MAX_SUSPENSION_COUNT = 3;
-  private static final int PROBE_COUNT = 4;
+  private static final int PLAIN_RUN_COUNT = 4;
+
+  /**
+   * A background thread passes hundreds of points in a sleep, so only the most similar are tried.
+   */
+  private static final int NEIGHBOR_COUNT = 16;
 
   /**
    * Returns the window of the overlapped statement for which the fewest others wait. If no
@@ -29,7 +33,13 @@ record WindowSearch(CaseReplayer replayer) {
       Schedule shortened = shortenOverlap(schedule, index);
       forms.add(Overlaps.suspendStatement(shortened, shortened.findIndex(schedule.getId(index))));
     }
-    List<Window> direct = sampleForms(forms, listPoints(forms, WindowSearch::selectMajorPoints));
+    List<Window> direct =
+        sampleForms(
+            forms,
+            listPoints(
+                forms,
+                points ->
+                    Window.selectEvenly(streamMajorPoints(points).toList(), MAX_POINT_COUNT)));
     if (!direct.isEmpty()) {
       return List.of(
           direct.stream()
@@ -39,7 +49,8 @@ record WindowSearch(CaseReplayer replayer) {
               .orElseThrow());
     }
     List<Form> own = listOwnForms(schedule);
-    return sampleForms(own, own.stream().map(form -> List.of(form.ownPoint())).toList());
+    return sampleForms(
+        own, listPoints(own, points -> streamMajorPoints(points).limit(NEIGHBOR_COUNT).toList()));
   }
 
   /** On another build, the most similar point can lie outside the window. */
@@ -90,20 +101,9 @@ record WindowSearch(CaseReplayer replayer) {
    * The point after an atomic instruction mostly has the effect of the one before the next, and
    * plain accesses are too many.
    */
-  private static List<Preempt> selectMajorPoints(List<Preempt> points) {
-    return selectEvenly(
-        points.stream()
-            .filter(
-                point -> !point.isAtPlainAccess() && !Window.getKind(point).equals("after_atomic"))
-            .toList(),
-        MAX_POINT_COUNT);
-  }
-
-  private static List<Preempt> selectEvenly(List<Preempt> points, int limit) {
-    int count = Math.min(limit, points.size());
-    return IntStream.range(0, count)
-        .mapToObj(index -> points.get(index * points.size() / count))
-        .toList();
+  private static Stream<Preempt> streamMajorPoints(List<Preempt> points) {
+    return points.stream()
+        .filter(point -> !point.isAtPlainAccess() && !Window.getKind(point).equals("after_atomic"));
   }
 
   /** Returns the windows that are not empty. */
@@ -128,12 +128,13 @@ record WindowSearch(CaseReplayer replayer) {
     return runs.stream().flatMap(run -> Sample.fromRun(form, run).stream()).toList();
   }
 
-  /** Returns {@code own} with samples at some points of {@code other} that it has not tried. */
+  /** Returns {@code own} with samples at the probe points of {@code other}. */
   Window probePoints(Window own, Window other) throws InterruptedException {
-    List<Preempt> untried =
-        other.listFailingPoints().stream().filter(point -> !own.hasSampleAt(point)).toList();
     List<Schedule> schedules =
-        selectEvenly(untried, PROBE_COUNT).stream().map(own.form()::moveTo).toList();
+        other.listProbePoints().stream()
+            .filter(point -> !own.hasSampleAt(point))
+            .map(own.form()::moveTo)
+            .toList();
     return own.addSamples(listSamples(own.form(), replayer.runSchedules(schedules)));
   }
 
@@ -143,10 +144,10 @@ record WindowSearch(CaseReplayer replayer) {
     if (form.schedule().getSteps().stream().noneMatch(VolumeFiller::startsBackgroundWork)) {
       return false;
     }
-    return form.ownPoint().background()
+    return form.suspendsBackgroundWork()
         || replayer
             .runSchedules(
-                selectEvenly(window.listFailingPoints(), PROBE_COUNT).stream()
+                Window.selectEvenly(window.listFailingPoints(), PLAIN_RUN_COUNT).stream()
                     .map(
                         point -> form.moveTo(point).removeSteps(VolumeFiller::startsBackgroundWork))
                     .toList())

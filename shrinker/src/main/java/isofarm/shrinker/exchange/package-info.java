@@ -16,8 +16,9 @@
  * </ul>
  *
  * <p>Two damages show one bug if they are equal. Two races do if each fails in most of the other's
- * window, and if they need the same during and after the suspension: background work, a second
- * writer of a key, and faults. With background work, one window may lie inside the other.
+ * window, and if both or neither need background work and each later fault. The windows must be
+ * nearly equal if only one case has two writers of a key. The window of a statement that races with
+ * background work may lie inside the other.
  */
 @NullMarked
 package isofarm.shrinker.exchange;

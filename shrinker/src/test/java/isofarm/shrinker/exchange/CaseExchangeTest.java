@@ -63,7 +63,24 @@ class CaseExchangeTest {
   void equalWindowsThatNeedDifferentStepsAreTwoBugs() throws Exception {
     Predicate<List<Step>> bugs = createRace(4, 9, IS_WRITE.or(CaseExchangeTest::isSleep));
     assertOutcome(bugs, createRaceCase(5, OTHER_WRITER), createRaceCase(5, SLEEP), DIFFERENT);
-    assertOutcome(bugs, createRaceCase(5, OTHER_WRITER), createRaceCase(5, WRITER), DIFFERENT);
+  }
+
+  @Test
+  void windowsMustBeEqualIfOnlyOneCaseHasTwoWritersOfAKey() throws Exception {
+    Case disjoint = createRaceCase(5, OTHER_WRITER);
+    Predicate<List<Step>> narrow = createRace(4, 9, IS_WRITE);
+    assertOutcome(narrow, disjoint, createRaceCase(5, WRITER), SAME_BUG);
+    Predicate<List<Step>> wider = narrow.or(createRace(2, 9, writesValue("3")));
+    assertOutcome(wider, disjoint, createRaceCase(5, parseScript("2 PUT x 3")), DIFFERENT);
+    assertOutcome(wider, disjoint, createRaceCase(5, parseScript("2 PUT y 3")), SAME_BUG);
+  }
+
+  @Test
+  void nestedWindowsOfATaskAreTwoBugs() throws Exception {
+    Predicate<List<Step>> bugs =
+        createRace(2, 12, writesValue("2")).or(createRace(11, 12, IS_WRITE));
+    assertOutcome(
+        bugs, createTaskCase(WRITER), createTaskCase(parseScript("2 PUT x 3")), DIFFERENT);
   }
 
   @Test
@@ -216,6 +233,13 @@ class CaseExchangeTest {
     Step commit = new Step(1, Request.COMMIT, Reply.OK, overlapped.size());
     return createCase(
         join(join(parseScript("1 PUT x 1"), List.of(commit)), join(overlapped, later)));
+  }
+
+  private static Case createTaskCase(List<Step> inner) {
+    List<Step> overlapped =
+        join(join(createSteps(createPoint(12)), inner), createSteps(new Action.ResumeThread(1)));
+    Step task = new Step(1, new Request(Verb.MAINTAIN, "flush", ""), Reply.OK, overlapped.size());
+    return createCase(join(List.of(task), overlapped));
   }
 
   private static Case createKillCase(List<Step> steps, Kill kill) {
