@@ -6,3 +6,9 @@
 - **Fix:** Only a sync on the mount of `{data_dir}` does.
 - **Test:** `OutsideChangeTest.renameIsUndoneWhollyOrNotAtAll`.
 - **Cost:** A sync of an unrelated file in `TMPDIR` or `/tmp` still commits these renames, as it can on ext4.
+
+## The same on one file system
+
+An unrelated file in `TMPDIR` hid the missing sync too. A sync of an outside file now follows the rule of `{data_dir}`: it commits the renames before that file's last growth, resize or rename.
+A directory or an empty file commits all of them, since no outside creation is logged. A file that grows after the rename still commits it, as the journals of ext4 and XFS do.
+`OutsideChangeTest` has eight further scripts, of which four failed before.

@@ -12,3 +12,7 @@
 
 **Left.** The tester's second script still exits 1. One of its two groups is now covered. The other is probably a stall at the added round trip, where only the new build has a message:
 that build fails at two counts and the old one at one, which is exactly what an added bug looks like.
+
+**Considered later, and not built.** The comparison already tries every smaller count, so only a build that *removes* more than eight messages before its bug escapes it.
+Sweeping up to the last message of the schedule would include the heartbeats of its sleeps, at one replay each in every retest. A wider sweep also lets more fixed bugs at other counts cover an added one.
+For the second script, a new round trip with the old bug and a new bug at that round trip give the same results at every count.

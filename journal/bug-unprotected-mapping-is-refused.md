@@ -7,3 +7,7 @@
 - **First attempt:** Any shared mapping counted. An independent model tester showed that one constant mapped file let a store with its log outside `{data_dir}` pass.
 - **Test:** `DiskTest.readOnlyMappingCountsOnlyAfterAStore`, which replaces a test that asserted the first attempt.
 - **Cost:** The set-up check reads `{data_dir}` if the target has a read-only mapping and its commit made no counted write.
+
+**Independent review of the replaced test.** The old test asserted that a read-only mapping alone counts, which was the bug; it is not in 4024f1f8. The replacement still requires that the mapping is noticed, and adds
+that it does not count as writable and that only a store changes the checksum, so it is stricter. Neither test reached the decision in `Preflight`.
+`PreflightTest.readOnlyMappingPermitsDiskFaultsOnlyIfACommitChangesIt` now tests both sides of it on a real server.

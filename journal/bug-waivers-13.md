@@ -19,5 +19,5 @@ The tester also showed that a waived build ran with its own timeout and limits, 
 - A fix on an earlier build was dropped with the other evidence under the old limits, so a declared limit revived a muting. An absence on an earlier build now stays (`retests.txt`).
 - Once the rejecting campaign was archived, its rejection counted although a declared limit allowed the error: the same build exited 0, 0, 0, 1, 1, 1.
   A retest under other limits or another timeout now ends it (`GroupEvidenceTest.declaredLimitStillAllowsAnErrorAfterItsRejectionIsArchived`).
-- Open, and worse than in the last release: a stored build gets the tested timeout for every type of failure, so after a lower `statement_timeout` a slow control hangs before its anomaly, and the campaign exits with 3.
+- [Fixed later](bug-lower-timeout-voids-waiver.md): a stored build gets the tested timeout for every type of failure, so after a lower `statement_timeout` a slow control hangs before its anomaly, and the campaign exits with 3.
   The larger timeout would do for all but hangs. A slot opens a stored build before it knows the failure, and triage replays all types on the same instances.
