@@ -65,11 +65,11 @@ static void end_process(const char *key) {
     *(volatile char *)protected_page = 1;
     exit_with_buffer(16 << 10);
   }
-  if (!strcmp(key, "jump")) {
+  if (!strcmp(key, "jump") || !strcmp(key, "jump-and-exit")) {
     sigaction(SIGSEGV, &(struct sigaction){.sa_handler = leave_handler, .sa_flags = SA_NODEFER}, NULL);
     sched_yield(); /* The lazy binding of a first call would overwrite the frame. */
     if (!sigsetjmp(recovery, 1)) *null_pointer = 1;
-    sched_yield();
+    if (!strcmp(key, "jump")) sched_yield();
     exit_with_buffer(16 << 10);
   }
   if (!strcmp(key, "bind")) fputs("bind: Address already in use\n", stderr), abort();

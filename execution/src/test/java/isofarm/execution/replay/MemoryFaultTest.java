@@ -28,6 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No fault and no limit of the sandbox excuses a memory fault of fault_server.c. */
 class MemoryFaultTest {
@@ -147,5 +148,11 @@ class MemoryFaultTest {
     assertThat(excuseCounts)
         .containsEntry(Excuse.EXIT_AFTER_DISK_ERROR, 1L)
         .containsEntry(Excuse.ERROR_DURING_FAULT, 1L);
+  }
+
+  @Test
+  @ExpectedToFail(value = "stale-signal-frame", withExceptions = AssertionError.class)
+  void deliberateExitDirectlyAfterAJumpIsCounted() throws Exception {
+    assertThat(replayDiskError("plain", "jump-and-exit")).isEmpty();
   }
 }

@@ -4,10 +4,12 @@ import static isofarm.history.finding.AbsenceRule.MAXIMUM_RUN_COUNT;
 import static isofarm.history.finding.AbsenceRule.MINIMUM_RUN_COUNT;
 
 import isofarm.base.InconclusiveException;
+import isofarm.base.InvalidInputException;
 import isofarm.config.ConsistencyModel;
 import isofarm.execution.replay.Repetitions;
 import isofarm.execution.replay.Replay;
 import isofarm.execution.replay.Replayer;
+import isofarm.execution.replay.Traces;
 import isofarm.history.finding.AbsenceRule;
 import isofarm.history.finding.Counterexample;
 import isofarm.history.finding.Finding;
@@ -65,6 +67,10 @@ public final class ReplaySeries {
   private ReplayCounts measuredCounts;
   private @Nullable Counterexample reproduction;
   private @Nullable String failureLog;
+  private @Nullable Replayer control;
+
+  /** An anomaly of the serial run that {@link #control} has too. */
+  private @Nullable Counterexample sharedFailure;
 
   /** The first failure of the stored type, and the number of replays with one. */
   private @Nullable Counterexample ownFailure;
@@ -158,6 +164,14 @@ public final class ReplaySeries {
     }
   }
 
+  void setControl(@Nullable Replayer controlBuild) {
+    control = controlBuild;
+  }
+
+  @Nullable Counterexample getSharedFailure() {
+    return sharedFailure;
+  }
+
   void setMeasuredCounts(ReplayCounts counts) {
     measuredCounts = counts;
   }
@@ -201,7 +215,10 @@ public final class ReplaySeries {
         && serial.getRunCount() == 0
         && countRuns(Status.NOT_EXECUTED) + countRuns(Status.UNSUPPORTED_BY_HOST) < runs.size()) {
       replayBatched();
-      replaySerially();
+      if (!hasFailed()) {
+        replaySerially();
+        acceptSharedAnomaly();
+      }
       if (!hasFailed() && serial.hasMissedCommit()) {
         replayWithLag();
       }
@@ -246,6 +263,36 @@ public final class ReplaySeries {
     if (!stored.isRepeated() && !stored.schedule().hasFault()) {
       Schedule batched = Insertions.insertBatchStep(stored.schedule());
       recordFailures(batched, evaluator.runReplay(batched, ReplayMode.FRESH));
+    }
+  }
+
+  /**
+   * Accepts a serial run with an anomaly of another type if the control gives the same replies. The
+   * control has the stored failure all the same, so that anomaly does not explain its absence.
+   */
+  private void acceptSharedAnomaly() throws InterruptedException {
+    Counterexample shared =
+        otherFailures.values().stream()
+            .filter(each -> !haveSameType(each.failure(), stored.failure()))
+            .findFirst()
+            .orElse(null);
+    if (control == null
+        || shared == null
+        || otherFailures.values().stream().anyMatch(each -> !(each.failure() instanceof Anomaly))) {
+      return;
+    }
+    Replay replay;
+    try {
+      replay = new ReplayEvaluator(control).runReplay(serial.getSchedule(), ReplayMode.FRESH);
+    } catch (InconclusiveException | InvalidInputException e) {
+      // The anomalies then stay the result of this series.
+      return;
+    }
+    if (Traces.areEqual(serial.getSchedule().mapReplay(replay).getSteps(), shared.steps())) {
+      sharedFailure = shared;
+      otherFailures.clear();
+      serial = new SerialRun(stored, 0);
+      serial.addAcceptedReplay(replay);
     }
   }
 

@@ -74,6 +74,7 @@ public final class Retest {
   /** Adds the build that showed the case. It confirms a fix, and measures a finding's hit rate. */
   public Retest withControl(@Nullable Replayer controlBuild) {
     control = controlBuild;
+    series.setControl(controlBuild);
     return this;
   }
 
@@ -215,6 +216,7 @@ public final class Retest {
             report.doubt() == null ? series.getFloor() : AbsenceRule.HIGHEST_FLOOR);
     failingVariant = findFailingVariant(search, report.doubt() == null).orElse(null);
     variantCounts = search.getCounts();
+    reproduction = reproduction == null ? series.getSharedFailure() : reproduction;
     if (failingVariant != null) {
       return createResult(
           CaseVerdict.STILL_FAILING, failingVariant.name() + " gives the anomaly", report);

@@ -180,14 +180,21 @@ final class SerialRun {
 
   /** Adds a replay of {@link #getSchedule}. */
   void addReplay(Replay replay) {
-    runCount++;
     Schedule recorded = serial.mapReplay(replay);
     if (!Checker.checkSteps(recorded.getSteps(), ConsistencyModel.STRICT_SERIALIZABLE)
         .anomalies()
         .isEmpty()) {
+      runCount++;
       hasMissedCommit |= recorded.getSteps().stream().allMatch(step -> isSettled(step.reply()));
-      return;
+    } else {
+      addAcceptedReplay(replay);
     }
+  }
+
+  /** Adds a replay whose reads do not explain a pass of the stored schedule. */
+  void addAcceptedReplay(Replay replay) {
+    Schedule recorded = serial.mapReplay(replay);
+    runCount++;
     correctRunCount++;
     for (Transaction transaction :
         Transactions.splitSteps(recorded.getSteps()).listTransactions()) {
