@@ -25,7 +25,6 @@ final class GroupView {
   private final CampaignRecord campaign;
   private final CampaignSeries series;
   private final ReplayView replays;
-  private final Comparator<GroupMember> bestCaseOrder;
   private final Map<String, Double> sightingCounts = new HashMap<>();
 
   /** By the id of a group that has lost all its findings, the group of the first of them. */
@@ -37,19 +36,6 @@ final class GroupView {
     result = state.evaluateGate(campaign);
     series = result.series;
     replays = new ReplayView(result);
-    // Of the causes in a merged group, one with a location says most, and a rare one least.
-    Map<String, Integer> findingCounts = new HashMap<>();
-    GroupMember.listMembers(state, campaign.findingIds)
-        .forEach(member -> findingCounts.merge(getCauseKey(member), 1, Integer::sum));
-    bestCaseOrder =
-        Comparator.comparing((GroupMember member) -> !replays.isIntroduced(member))
-            .thenComparing(GroupMember::masked)
-            .thenComparing(member -> member.getCase().label() == Label.FLAKY)
-            .thenComparing(member -> !getCauseKey(member).contains("+preemption:"))
-            .thenComparingInt(member -> -findingCounts.getOrDefault(getCauseKey(member), 0))
-            .thenComparing(member -> member.getCase().label())
-            .thenComparing(member -> member.getCase().schedule().size())
-            .thenComparingDouble(member -> member.finding().publishedAfterSeconds);
     divideSightings();
     findSuccessors();
   }
@@ -75,7 +61,7 @@ final class GroupView {
 
   private GroupSummary summarizeGroup(GroupVerdict group) {
     List<GroupMember> members = series.listMembers(group.id());
-    List<GroupMember> cases = sortCases(members.stream().filter(result::isOwn));
+    List<GroupMember> cases = sortCases(group, members.stream().filter(result::isOwn));
     GroupMember example = selectExample(group, cases);
     Cause cause =
         example.findCause().orElseGet(() -> describeUnclassifiedFinding(example.finding()));
@@ -166,12 +152,13 @@ final class GroupView {
    */
   private GroupMember selectExample(GroupVerdict group, List<GroupMember> ownCases) {
     List<GroupMember> members = series.listMembers(group.id());
-    List<GroupMember> failingCases = sortCases(group.streamFailures().map(result::getMember));
+    List<GroupMember> failingCases =
+        sortCases(group, group.streamFailures().map(result::getMember));
     return ownCases.stream()
         .findFirst()
         .orElseGet(
             () ->
-                Stream.of(failingCases, sortCases(members.stream()), members)
+                Stream.of(failingCases, sortCases(group, members.stream()), members)
                     .flatMap(List::stream)
                     .min(
                         Comparator.comparing((GroupMember member) -> member.findCause().isEmpty())
@@ -245,12 +232,19 @@ final class GroupView {
         .removeIf(id -> result.findGroup(GroupRules.resolveMerges(state, id)).isPresent());
   }
 
-  private static String getCauseKey(GroupMember member) {
-    return member.findCause().map(Cause::getPlainKey).orElse("");
-  }
-
-  private List<GroupMember> sortCases(Stream<GroupMember> members) {
-    return members.filter(GroupMember::isCase).sorted(bestCaseOrder).toList();
+  /** Returns the cases among {@code members}, which belong to {@code group}, best first. */
+  private List<GroupMember> sortCases(GroupVerdict group, Stream<GroupMember> members) {
+    return members
+        .filter(GroupMember::isCase)
+        .sorted(
+            Comparator.comparing((GroupMember member) -> !replays.isIntroduced(member))
+                .thenComparing(GroupMember::masked)
+                .thenComparing(member -> member.getCase().label() == Label.FLAKY)
+                .thenComparing(CauseOrder.createComparator(series.listMembers(group.id())))
+                .thenComparing(member -> member.getCase().label())
+                .thenComparing(member -> member.getCase().schedule().size())
+                .thenComparingDouble(member -> member.finding().publishedAfterSeconds))
+        .toList();
   }
 
   private static Cause describeUnclassifiedFinding(FindingRecord finding) {

@@ -151,6 +151,18 @@ class GroupMergeTest {
   }
 
   @Test
+  void titleOfAMergedGroupOmitsALocationThatAnotherCaseDoesNotNeed() {
+    builds.startBuild("A");
+    builds.publishCase("A", "crash+fault:power-loss+preemption:read");
+    builds.publishCase("A", "crash+fault:power-loss");
+    builds.runMatches();
+
+    assertThat(nights.getReport().groups())
+        .extracting(GroupSummary::title)
+        .containsExactly("title of crash+fault:power-loss");
+  }
+
+  @Test
   void webhookIsToldOfNoGroupThatIsAboutToBeMerged() {
     nights.webhook = Submission.WEBHOOK_VARIABLE;
     builds.startBuild("A", "B");
